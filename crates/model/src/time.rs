@@ -57,7 +57,12 @@ pub fn parse_timestamp(text: &str) -> Result<Timestamp> {
 
 /// Parses an RFC 3339 timestamp, or a date or local time in `timezone`. A date means its first instant.
 pub fn parse_instant(text: &str, timezone: &TimeZone) -> Result<Timestamp> {
-    let instant = text.parse::<jiff::Timestamp>().or_else(|_| timezone.to_timestamp(text.parse()?));
+    // A civil time would parse a zone in brackets and discard it.
+    let instant = if text.contains('[') {
+        text.parse::<jiff::Timestamp>().or_else(|_| text.parse::<jiff::ZonedDateTime>().map(|time| time.timestamp()))
+    } else {
+        text.parse::<jiff::Timestamp>().or_else(|_| timezone.to_timestamp(text.parse()?))
+    };
     instant.map(|instant| instant.as_microsecond()).map_err(|_| {
         Error::invalid_request(format!(
             "expected an RFC 3339 timestamp or a date such as \"2026-11-01\", found {text:?}"
@@ -89,6 +94,13 @@ mod tests {
         for text in ["", "d", "30", "-1d", "1.5h", "1 d", "99999999999999999999d"] {
             assert!(parse_duration(text).unwrap_err().message.contains(&format!("{text:?}")));
         }
+    }
+
+    #[test]
+    fn a_zone_in_brackets_applies() {
+        let parse = |text| parse_instant(text, &TimeZone::UTC).map(format_timestamp);
+        assert_eq!(parse("2026-11-02T00:00[Europe/Berlin]").unwrap(), "2026-11-01T23:00:00Z");
+        assert!(parse("2026-11-02T00:00[Europe/Nowhere]").is_err());
     }
 
     #[test]

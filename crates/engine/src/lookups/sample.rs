@@ -93,14 +93,14 @@ impl<S: BatchScanner> Sampler<S> {
         }
         self.control.check_cancelled()?;
         let result = self.run_analysis(users)?;
-        if self.sample.is_positive_in(&result)? {
-            if let [user] = users {
+        if let [user] = users {
+            if self.sample.is_positive_in(&result)? {
                 self.ranking.lock().add_user(user.hash, user.id);
-            } else {
-                let (lower_half, upper_half) = users.split_at(users.len() / 2);
-                self.search_users(lower_half)?;
-                self.search_users(upper_half)?;
             }
+        } else if self.sample.may_be_positive_for_user_in(&result)? {
+            let (lower_half, upper_half) = users.split_at(users.len() / 2);
+            self.search_users(lower_half)?;
+            self.search_users(upper_half)?;
         }
         Ok(())
     }

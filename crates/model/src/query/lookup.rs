@@ -8,8 +8,8 @@ use super::fields::Fields;
 use super::json_types::{Integer, JsonType, Objects, define_object};
 use super::matcher::MatcherJson;
 use super::parse::CommonFields;
-use super::{Analysis, AttributionModel, MAX_PATH_DEPTH, Matcher, Query};
-use crate::{Error, OwnedId, Period, QueryResult, Result, Value};
+use super::{Analysis, AttributionModel, Field, MAX_PATH_DEPTH, Matcher, Query};
+use crate::{Error, OwnedId, Period, PropertyType, QueryResult, Result, Value};
 
 const MAX_LOOKUP_LIMIT: usize = 10_000;
 const MAX_SAMPLE_LIMIT: usize = 1_000;
@@ -80,10 +80,33 @@ impl RowKey {
         }
         accepts(&self.path, &row.path)
             && self.steps.iter().all(|condition| row.path.as_ref().is_some_and(|path| condition.accepts_path(path)))
-            && accepts(&self.group, &row.group)
+            && self
+                .group
+                .as_ref()
+                .is_none_or(|group| row.group.as_ref().is_some_and(|other| is_same_group(group, other)))
             && accepts(&self.period, &row.period)
             && accepts(&self.cohort, &row.cohort)
             && accepts(&self.model, &row.model)
+    }
+}
+
+/// JSON does not tell a whole decimal from an integer.
+fn is_same_group(left: &[Value], right: &[Value]) -> bool {
+    let is_same_value = |(left, right): (&Value, &Value)| {
+        left == right || left.to_amount().is_some_and(|amount| right.to_amount() == Some(amount))
+    };
+    left.len() == right.len() && left.iter().zip(right).all(is_same_value)
+}
+
+fn is_possible_value(value: &Value, field: &Field) -> bool {
+    match value {
+        _ if field.property_type == PropertyType::Unknown => true,
+        Value::Null => true,
+        Value::Boolean(_) => field.property_type == PropertyType::Boolean,
+        Value::Integer(_) | Value::Decimal(_) => {
+            matches!(field.property_type, PropertyType::Integer | PropertyType::Decimal)
+        }
+        Value::String(_) => field.property_type == PropertyType::String,
     }
 }
 
@@ -111,6 +134,61 @@ impl Sample {
             }
         }
         Ok(false)
+    }
+
+    /// Returns whether the number can be above zero for one of the users whose analysis is `result`.
+    pub fn may_be_positive_for_user_in(&self, result: &QueryResult) -> Result<bool> {
+        let parse_step = |pointer: &str| pointer.strip_prefix("/users/")?.parse::<usize>().ok();
+        let steps = parse_step(&self.cell).zip(self.minus.as_deref().and_then(parse_step));
+        let is_later_step =
+            matches!(result, QueryResult::Funnel { .. }) && steps.is_some_and(|(cell, minus)| cell < minus);
+        if self.minus.is_none() || is_later_step {
+            return self.is_positive_in(result);
+        }
+        // Unless `minus` counts a subset of `cell`, the negative difference of one user can hide that of another.
+        Self { minus: None, ..self.clone() }.is_positive_in(result)
+    }
+
+    /// Fails if a selector has a field that no row of `analysis` has.
+    pub(super) fn check_selector_fields(&self, fields: &Fields, analysis: &Analysis) -> Result<()> {
+        let has_periods = match analysis {
+            Analysis::Count(count) => count.interval.is_some(),
+            Analysis::Funnel(funnel) => funnel.interval.is_some(),
+            Analysis::Attribution(attribution) => attribution.interval.is_some(),
+            _ => false,
+        };
+        let has_paths = matches!(analysis, Analysis::Paths(_));
+        for (index, row) in self.rows.iter().flatten().enumerate() {
+            let field_checks = [
+                ("group", row.group.is_some(), !has_paths),
+                ("period", row.period.is_some(), has_periods),
+                ("cohort", row.cohort.is_some(), matches!(analysis, Analysis::Retention(_))),
+                ("path", row.path.is_some(), has_paths),
+                ("steps", !row.steps.is_empty(), has_paths),
+                ("model", row.model.is_some(), matches!(analysis, Analysis::Attribution(_))),
+            ];
+            if let Some((name, ..)) = field_checks.iter().find(|(_, is_given, is_valid)| *is_given && !is_valid) {
+                return Err(
+                    fields.reject(&format!("sample.rows[{index}].{name}"), "no row of this query has that field")
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a selector has a group that `breakdown` cannot give.
+    pub(super) fn check_selector_groups(&self, fields: &Fields, breakdown: &[Field]) -> Result<()> {
+        for (index, row) in self.rows.iter().flatten().enumerate() {
+            if let Some(group) = &row.group
+                && (group.len() != breakdown.len()
+                    || !group.iter().zip(breakdown).all(|(value, field)| is_possible_value(value, field)))
+            {
+                let types = Vec::from_iter(breakdown.iter().map(|field| field.property_type.to_string()));
+                let message = format!("expected one value for each property of breakdown, of the types {types:?}");
+                return Err(fields.reject(&format!("sample.rows[{index}].group"), message));
+            }
+        }
+        Ok(())
     }
 
     /// Removes from `analysis` what the sample does not need.

@@ -127,6 +127,7 @@ impl CommonFields {
         };
         let user_filters = self.user_filters.into_iter().enumerate().map(resolve_filter).collect::<Result<_>>()?;
         if let Some(sample) = &sample {
+            sample.check_selector_fields(fields, &analysis)?;
             sample.reduce_analysis(fields, &mut analysis)?;
         }
         Ok(Query {
@@ -195,6 +196,7 @@ impl GroupedFields {
             let message = format!("expected at most {MAX_BREAKDOWN_FIELDS} properties, found {}", breakdown.len());
             return Err(fields.reject("breakdown", message));
         }
+        sample.iter().try_for_each(|sample| sample.check_selector_groups(fields, &breakdown))?;
         Ok(Query { breakdown, ..common.build_query(fields, analysis, limit, sample)? })
     }
 }

@@ -20,6 +20,7 @@ mod offline;
 mod operations;
 mod reports;
 mod restore;
+mod samples;
 mod schemas;
 mod security;
 mod shell;
