@@ -3,6 +3,8 @@
 //! Invariant: after the first I/O error the node is out of service and [`Context::run_storage_job`] runs nothing more
 //! in this boot, so a failed fsync is never retried and trusted.
 
+mod clock;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Environment, JobPriority, NodeId, Request, Rpc};
 use userseq_storage::{Disk, StorageError, WithPath};
 
+use self::clock::PeerClocks;
 use crate::error::ClusterError;
 use crate::space::DiskSpace;
 use crate::{NodeConfig, Settings};
@@ -32,6 +35,7 @@ pub(crate) struct Context {
     pub catalog: Catalog,
     pub disk: Arc<dyn Disk>,
     pub space: DiskSpace,
+    peer_clocks: PeerClocks,
     /// Notifies of every catalog change except live commits, which concern nobody until their epoch closes.
     changes: Notify,
     /// The time of the last failed call to each peer that has not answered since.
@@ -42,9 +46,11 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn start(config: NodeConfig, rpc: Rpc, catalog: Catalog, disk: Arc<dyn Disk>) -> Arc<Self> {
-        let (space, changes, failed_calls, successful_calls) = Default::default();
-        let context = Arc::new(Self { config, rpc, catalog, disk, space, changes, failed_calls, successful_calls });
+        let (space, peer_clocks, changes, failed_calls, successful_calls) = Default::default();
+        let context =
+            Arc::new(Self { config, rpc, catalog, disk, space, peer_clocks, changes, failed_calls, successful_calls });
         context.environment().spawn(context.clone().forward_changes());
+        context.start_clock_polling();
         context
     }
 

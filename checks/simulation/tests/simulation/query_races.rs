@@ -167,9 +167,14 @@ fn a_query_that_outlives_its_snapshot_restarts_at_a_newer_one() {
         let first_snapshot = client.count_events(0, client.ingest(50).await).await?.snapshot;
         cluster.network.interfere("query.gather", Interference::HoldRequests);
         let expire_snapshot = async {
-            client.ingest(50).await;
-            wait_for_state(cluster, "the expiry", |state| state.get_snapshot_floor() > Sequence(first_snapshot))
-                .await?;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            // A coordinator that runs renews the snapshot of its query.
+            inject_fault(cluster, &[0], &Fault::Pause, async {
+                client.ingest(50).await;
+                wait_for_state(cluster, "the expiry", |state| state.get_snapshot_floor() > Sequence(first_snapshot))
+                    .await
+            })
+            .await?;
             sleep_seconds(3).await;
             cluster.network.heal();
             anyhow::Ok(())

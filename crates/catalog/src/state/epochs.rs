@@ -53,7 +53,7 @@ impl CatalogState {
     }
 
     /// Returns the last time that a majority of the voters' clocks had reached, or 0 before the first epoch is closed.
-    pub(super) fn get_newest_watermark(&self) -> Timestamp {
+    pub(crate) fn get_newest_watermark(&self) -> Timestamp {
         self.published.watermark.max(self.epochs.get(&self.closed_sequence).map_or(0, |epoch| epoch.watermark))
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use userseq_catalog::*;
+use userseq_runtime::memory::MemoryNetwork;
 
 use crate::harness::{Cluster, from_seconds, get_address};
 
@@ -73,6 +74,50 @@ async fn watermark_advances_when_idle_and_ignores_one_wrong_clock() {
         let lag = cluster.nodes[(leader + 1) % 3].environment.get_wall_time() - cluster.get_state().published.watermark;
         assert!((0..1_500_000).contains(&lag), "lag of {lag} microseconds with offset {offset}");
     }
+}
+
+fn get_watermark_lag(cluster: &Cluster, index: usize) -> i64 {
+    cluster.nodes[index].environment.get_wall_time() - cluster.get_state().published.watermark
+}
+
+#[tokio::test(start_paused = true)]
+async fn watermark_ignores_one_wrong_clock_beside_a_dead_voter() {
+    for (offset, leader_distance) in [(-3_600_000_000, 0), (-3_600_000_000, 1), (3_600_000_000, 0)] {
+        let cluster = Cluster::start(3, 5).await;
+        let leader = cluster.find_leader();
+        cluster.nodes[(leader + leader_distance) % 3].host.set_clock_offset(offset);
+        cluster.kill((leader + 2) % 3);
+        sleep(from_seconds(100)).await;
+        let lag = get_watermark_lag(&cluster, (leader + 1 - leader_distance) % 3);
+        assert!((0..1_500_000).contains(&lag), "lag of {lag} microseconds with offset {offset}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn watermark_ignores_the_fast_clock_of_a_founder_or_of_a_sole_survivor() {
+    let config = CatalogConfig { join: (0..3).map(get_address).collect(), ..CatalogConfig::default() };
+    let mut cluster = Cluster { network: MemoryNetwork::new(5), nodes: Vec::new(), config, address_offset: 0 };
+    cluster.add_nodes(3).await;
+    cluster.nodes[0].host.set_clock_offset(86_400_000_000);
+    assert_eq!(cluster.nodes[0].catalog.init(3).await, Ok(true));
+    cluster.wait_until_settled().await;
+    assert!((0..1_500_000).contains(&get_watermark_lag(&cluster, 1)), "after the founding");
+
+    [1, 2].into_iter().for_each(|index| cluster.kill(index));
+    cluster.nodes[0].catalog.override_quorum().await.unwrap();
+    sleep(from_seconds(10)).await;
+    cluster.restart(1).await;
+    cluster.wait_until_settled().await;
+    assert!((0..1_500_000).contains(&get_watermark_lag(&cluster, 1)), "after the override");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_commit_without_a_timestamp_does_not_make_a_new_cluster_an_upgraded_one() {
+    let cluster = Cluster::start(3, 5).await;
+    cluster.commit(0, "a").await.unwrap();
+    sleep(from_seconds(5)).await;
+    let state = cluster.get_state();
+    assert_eq!(state.find_upgrade_time(&state.datasets["events"]), None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -113,7 +113,7 @@ impl Coordinator {
     /// Validates a query that arrived at `start`, and chooses its snapshot.
     async fn pin_query(&self, dataset: &str, query_json: &str, start: Instant) -> Result<PinnedQuery> {
         self.context.catalog.check_ready()?;
-        let (query_json, now) = (Arc::from(query_json), Some(self.context.environment().get_wall_time()));
+        let (query_json, now) = (Arc::from(query_json), Some(self.context.read_corrected_time().await));
         let request = self.prepare_query(dataset, &query_json, now).await?;
         let query = request.query();
         let (dataset, snapshot) =
@@ -248,11 +248,17 @@ impl Coordinator {
         self.executions.join_or_start(&pinned, pinned.oldest_snapshot, execution).await
     }
 
-    /// A query that outlives its snapshot also finds its partitions unavailable, and so restarts at a newer one.
+    /// A query whose snapshot has expired also finds its partitions unavailable, and so restarts at a newer one.
     async fn execute_with_restarts(self: Arc<Self>, mut pinned: PinnedQuery, start: Instant) -> Result<Arc<Answer>> {
         let mut restart_delays = RESTART_DELAYS.into_iter();
         let mut response = loop {
-            let error = match self.executor.execute_query(&pinned).await {
+            // Queries that name a snapshot do not renew it, or a series of them would keep erased events for good.
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.executor.execute_query(&pinned) => outcome,
+                never = self.retainer.keep_renewing(pinned.snapshot.sequence), if pinned.first_request.query().snapshot.is_none() => match never {},
+            };
+            let error = match outcome {
                 Err(error) if error.code == ErrorCode::PartitionUnavailable => error,
                 outcome => break outcome?,
             };

@@ -1,9 +1,11 @@
-//! Keeps a snapshot readable after a query has returned it.
+//! Keeps a snapshot readable while a query reads it, and after the query has returned it.
 //!
 //! The catalog counts the retention from the moment that a snapshot was superseded. That leaves too little of it after
 //! a slow query, or on a node whose catalog state is behind. Both show in the age of the answer's watermark.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::watch;
 use userseq_catalog::{RetainSnapshot, Sequence};
@@ -16,7 +18,7 @@ const MARGIN_DIVISOR: u32 = 10;
 
 /// Renews the retention of returned snapshots, one proposal at a time.
 pub(super) struct SnapshotRetainer {
-    max_lag_seconds: f64,
+    margin: Duration,
     oldest_sequence: watch::Sender<Option<Sequence>>,
 }
 
@@ -33,15 +35,26 @@ impl SnapshotRetainer {
                 tokio::time::sleep(margin / 2).await;
             }
         });
-        Self { max_lag_seconds: margin.as_secs_f64(), oldest_sequence }
+        Self { margin, oldest_sequence }
     }
 
     /// Notes that a query which did not name a snapshot is about to return `response`.
     pub fn retain_snapshot(&self, response: &QueryResponse) {
-        if response.lag_seconds > self.max_lag_seconds {
-            let sequence = Sequence(response.snapshot);
-            self.oldest_sequence
-                .send_modify(|oldest| *oldest = Some(oldest.map_or(sequence, |oldest| oldest.min(sequence))));
+        if response.lag_seconds > self.margin.as_secs_f64() {
+            self.request_renewal(Sequence(response.snapshot));
         }
+    }
+
+    /// Renews the retention of the snapshot `sequence` until it is dropped.
+    pub async fn keep_renewing(&self, sequence: Sequence) -> Infallible {
+        loop {
+            tokio::time::sleep(2 * self.margin).await;
+            self.request_renewal(sequence);
+        }
+    }
+
+    fn request_renewal(&self, sequence: Sequence) {
+        self.oldest_sequence
+            .send_modify(|oldest| *oldest = Some(oldest.map_or(sequence, |oldest| oldest.min(sequence))));
     }
 }

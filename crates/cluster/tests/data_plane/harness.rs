@@ -1,6 +1,6 @@
 //! A cluster of in-memory nodes that records its commits and compares exports with the reference engine.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use userseq_catalog::{CatalogConfig, CatalogState, LoadPart};
 use userseq_cluster::{Node, NodeConfig, Settings, SliceAddress};
 use userseq_model::{ErrorCode, Event, EventBatch, OwnedId, PropertyType, Result, Schema, Sequence, Value};
 use userseq_reference::{Commit, CommitKind, Dataset};
-use userseq_runtime::memory::MemoryNetwork;
+use userseq_runtime::memory::{MemoryHost, MemoryNetwork};
 use userseq_storage::{MemoryDisk, Slice, StoreOptions};
 
 pub const DATASET: &str = "events";
@@ -88,6 +88,8 @@ pub struct Cluster {
     pub network: MemoryNetwork,
     pub disks: Vec<MemoryDisk>,
     pub commits: Vec<Commit>,
+    /// The host of each node's newest boot.
+    pub hosts: BTreeMap<usize, Arc<MemoryHost>>,
     config: NodeConfig,
     nodes: Vec<Option<Node>>,
 }
@@ -98,7 +100,8 @@ impl Cluster {
         let filter = tracing_subscriber::EnvFilter::new(std::env::var("USERSEQ_LOG").unwrap_or_else(|_| "off".into()));
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let (network, commits) = (MemoryNetwork::new(1), Vec::new());
-        let mut cluster = Self { network, disks: Vec::new(), commits, config, nodes: Vec::new() };
+        let mut cluster =
+            Self { network, disks: Vec::new(), commits, hosts: BTreeMap::new(), config, nodes: Vec::new() };
         for _ in 0..node_count {
             cluster.add_node().await;
         }
@@ -135,7 +138,8 @@ impl Cluster {
         let mut config = self.config.clone();
         config.catalog.zone = format!("zone{}", index % 3);
         config.catalog.join = (0..3).map(Self::get_address).collect();
-        let (rpc, _) = self.network.add_node(&Self::get_address(index));
+        let (rpc, host) = self.network.add_node(&Self::get_address(index));
+        self.hosts.insert(index, host);
         self.nodes[index] = Some(Node::start(config, rpc, Arc::new(self.disks[index].clone())).await.unwrap());
     }
 

@@ -1,11 +1,14 @@
 //! The answer of a snapshot depends on nothing that happens later to types, names, tables or the dataset.
 
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use userseq_cluster::{Node, TableDefinition};
-use userseq_model::{ErrorCode, Event, EventBatch, HashRange, PropertyType, QueryResult, Schema, Sequence, Value};
+use userseq_model::{
+    ErrorCode, Event, EventBatch, HashRange, MICROS_PER_DAY, PropertyType, QueryResult, Schema, Sequence, Value,
+};
 
 use crate::harness::{Cluster, DATASET, create_batch, create_config, create_schema, read_events, wait_until};
 
@@ -160,5 +163,52 @@ async fn a_new_property_does_not_hide_the_table_column_of_an_older_snapshot() {
     let properties = Schema::with_properties([(column.as_str(), PropertyType::String)]).unwrap().properties;
     node.put_dataset(DATASET, properties, None).await.unwrap();
     assert_eq!(node.query(DATASET, &query_json).await.unwrap().result, expected.result);
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_wrong_clock_shifts_no_relative_time_with_or_without_a_quorum() {
+    let (mut cluster, _) = start_cluster().await;
+    // The events are between 700 and 800 days old.
+    let count_events = async |cluster: &Cluster, index: usize| {
+        let query_json = r#"{"type": "count", "from": "now-800d", "to": "now-700d"}"#;
+        let answer = cluster.node(index).query(DATASET, query_json).await.unwrap();
+        let QueryResult::Count { rows, .. } = &answer.result else { panic!("the query is a count") };
+        rows[0].events
+    };
+    for offset_days in [365, -365] {
+        cluster.hosts[&0].set_clock_offset(offset_days * MICROS_PER_DAY);
+        for index in 0..3 {
+            assert_eq!(count_events(&cluster, index).await, 300, "node {index} with an offset of {offset_days} days");
+            sleep(Duration::from_secs(11)).await;
+        }
+    }
+    cluster.cut_power(1).await;
+    cluster.cut_power(2).await;
+    let start_time = cluster.node(0).read_corrected_time().await;
+    sleep(Duration::from_secs(600)).await;
+    assert_eq!(count_events(&cluster, 0).await, 300);
+    assert_eq!(cluster.node(0).read_corrected_time().await.abs_diff(start_time) / 60_000_000, 10);
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_query_retains_its_snapshot() {
+    let (mut cluster, snapshot) = start_cluster().await;
+    let node = cluster.node(1).clone();
+    cluster.ingest(0, 1000..1100).await;
+    assert_eq!(node.catalog().get_state().published.sequence, snapshot);
+    // Each poll lets the query take one step, so it runs for longer than the retention.
+    let mut query = Box::pin(node.query(DATASET, r#"{"type": "paths", "anchor": {}, "timeout": "1h"}"#));
+    let (start, retention) = (Instant::now(), create_config().catalog.snapshot_retention);
+    let answer = loop {
+        match futures::poll!(&mut query) {
+            Poll::Ready(answer) => break answer.unwrap(),
+            Poll::Pending => sleep(retention * 3 / 4).await,
+        }
+    };
+    assert!(start.elapsed() > retention * 5 / 4, "the query took {:?}", start.elapsed());
+    assert_eq!(answer.snapshot, snapshot.0);
+    node.query(DATASET, &format!(r#"{{"type": "count", "snapshot": {snapshot}}}"#)).await.unwrap();
     cluster.shut_down().await;
 }
