@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use rand::Rng;
 use serde_json::{Value as Json, json};
 use userseq_model::{ErrorCode, MICROS_PER_SECOND, QueryResponse, Timestamp};
-use userseq_testkit::history::Read;
+use userseq_testkit::history::{Read, RefusedRead};
 use userseq_testkit::parse_query;
 use userseq_testkit::random::Random;
 
@@ -38,7 +38,14 @@ impl Session {
         let body =
             match self.attempt_request(Operation::Query, node, node.client.query(&dataset.name, &query_json)).await {
                 Ok(body) => body,
-                Err(failure) => return Ok(Err(failure)),
+                Err(failure) => {
+                    if failure.code == Some(ErrorCode::TooLarge) {
+                        let read =
+                            RefusedRead { node: node.url.clone(), query_json, sent_at, received_at: failure.failed_at };
+                        self.record.lock().histories[dataset_index].refused_reads.push(read);
+                    }
+                    return Ok(Err(failure));
+                }
             };
         let received_at = get_wall_time();
         let response = QueryResponse::from_json(query_type, &body)?;

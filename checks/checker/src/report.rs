@@ -102,14 +102,15 @@ impl Report {
 }
 
 /// Writes may fail for a moment and be retried. A query may fail only on a target, or during a fault that the cluster
-/// does not promise to survive. An expired snapshot was judged when it was reported.
+/// does not promise to survive. An expired snapshot was judged when it was reported, and the history judges a result
+/// that was too large.
 fn is_explained(record: &Record, failure: &Failure, has_outside_faults: bool) -> bool {
     let mut windows = record
         .windows
         .iter()
         .filter(|window| window.started_at <= failure.failed_at && failure.sent_at <= window.recovered_at);
     match failure.operation {
-        Operation::Query if failure.code == Some(ErrorCode::SnapshotExpired) => true,
+        Operation::Query if matches!(failure.code, Some(ErrorCode::SnapshotExpired | ErrorCode::TooLarge)) => true,
         Operation::Query if !has_outside_faults => {
             failure.is_transient()
                 && windows.any(|window| !window.is_survivable || window.targets.contains(&failure.node))

@@ -34,7 +34,7 @@ impl Measure {
     /// Adds to `counters` a user who has `value_count` values with `sum`.
     pub fn add_user(counters: &mut [i128], value_count: u64, sum: i128) {
         counters[0] += i128::from(value_count);
-        counters[1] += sum;
+        counters[1] = counters[1].wrapping_add(sum);
         let limbs = [0, 1, 2].map(|index| (sum.unsigned_abs() >> (index * LIMB_BITS)) as u64 % (1 << LIMB_BITS));
         for (left_index, left) in limbs.into_iter().enumerate().filter(|(_, limb)| *limb != 0) {
             for (term, right) in counters[FIRST_SQUARE_TERM + left_index..].iter_mut().zip(limbs) {

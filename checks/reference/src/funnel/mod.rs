@@ -62,10 +62,10 @@ pub fn add_user(query: &Query, funnel: &Funnel, events: &[EventRef], table: &mut
 /// Returns the indexes of the events that can start a chain.
 fn list_attempts(query: &Query, funnel: &Funnel, events: &[EventRef]) -> Vec<usize> {
     let first_hold = funnel.hold_constant.as_ref().filter(|hold| hold.step_indexes.contains(&0));
-    let indexes = (0..events.len()).filter(|index| {
-        is_match_in_range(query, &funnel.steps[0], events[*index])
-            && first_hold.is_none_or(|hold| events[*index].get_value(&hold.field) != Value::Null)
-    });
+    let matches = (0..events.len()).filter(|index| is_match_in_range(query, &funnel.steps[0], events[*index]));
+    let indexes = matches
+        .take(if funnel.is_first_time { 1 } else { usize::MAX })
+        .filter(|index| first_hold.is_none_or(|hold| events[*index].get_value(&hold.field) != Value::Null));
     indexes.take(if funnel.attempts == Attempts::First { 1 } else { usize::MAX }).collect()
 }
 

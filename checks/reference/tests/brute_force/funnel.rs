@@ -46,6 +46,9 @@ fn visit_ordered_chains(funnel: &Funnel, events: &[Event], chain: &[usize], visi
 
 fn summarize_ordered_chains(query: &Query, funnel: &Funnel, events: &[Event]) -> BTreeSet<Summary> {
     let mut attempts = list_matches_in_range(query, &funnel.steps[0], events);
+    if funnel.is_first_time {
+        attempts.truncate(1);
+    }
     attempts.retain(|attempt| is_valid_step(funnel, events, &[*attempt]));
     if funnel.attempts == Attempts::First {
         attempts.truncate(1);

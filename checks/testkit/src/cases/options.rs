@@ -240,6 +240,18 @@ pub fn a_first_time_precedes_the_range_or_starts_the_analysis(dataset: &mut dyn 
     expect_result(dataset, paths, json!({"rows": rows, "total_users": 2}))
 }
 
+/// The first click of the first two users has no `revenue`, and their later clicks are not first ones.
+pub fn a_first_time_without_the_held_value_starts_no_attempt(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C@9 C$1@10 P$1@11", "C@9 C$1@10", "C$1@10 P$1@11"])?;
+    let steps = json!([{"event": "click"}, {"event": "purchase"}]);
+    let hold = json!({"property": "revenue"});
+    expect_funnel(
+        dataset,
+        json!({"type": "funnel", "steps": steps, "first_time": true, "hold_constant": hold}),
+        &[1, 1],
+    )
+}
+
 /// The users' sums are 3, 0 and -1, with the mean 2/3 and the variance 13/3.
 pub fn measures_count_users_without_a_value(dataset: &mut dyn TestDataset) -> Result<()> {
     load_users(dataset, &["P$1@1 P$2@2", "P@1", "P$-1@1 P$0@2"])?;

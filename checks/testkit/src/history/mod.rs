@@ -69,6 +69,19 @@ pub struct Read {
     pub response: QueryResponse,
 }
 
+/// A query that was refused as `too_large`.
+#[derive(Clone, Debug)]
+pub struct RefusedRead {
+    /// The node that was asked.
+    pub node: String,
+    /// The query as sent.
+    pub query_json: String,
+    /// When the client sent it.
+    pub sent_at: Timestamp,
+    /// When the client had the refusal.
+    pub received_at: Timestamp,
+}
+
 /// A copy of one snapshot: an export or a restored backup.
 #[derive(Clone, Debug)]
 pub struct Export {
@@ -127,6 +140,8 @@ pub struct History {
     pub replacement_starts: Vec<ReplacementStart>,
     /// The answered queries, in any order.
     pub reads: Vec<Read>,
+    /// The queries that were refused as too large, in any order.
+    pub refused_reads: Vec<RefusedRead>,
     /// The exports, in any order.
     pub exports: Vec<Export>,
     /// How far a node's clock may be from the recorder's, in microseconds.
@@ -145,6 +160,7 @@ impl History {
             writes: Vec::new(),
             replacement_starts: Vec::new(),
             reads: Vec::new(),
+            refused_reads: Vec::new(),
             exports: Vec::new(),
             clock_tolerance: 0,
             upgraded_at: MIN_TIMESTAMP,
@@ -182,6 +198,7 @@ impl History {
         let latest_timestamps = LatestTimestamps::new(self);
         let check_read = |read| reads::check_read(self, &dataset, &latest_timestamps, read);
         violations.par_extend(self.reads.par_iter().flat_map_iter(check_read));
+        violations.extend(self.refused_reads.iter().filter_map(|read| reads::check_refusal(self, &dataset, read)));
         violations.extend(reads::check_monotonic_reads(self));
         violations.extend(self.exports.iter().filter_map(|export| exports::check_export(self, &dataset, export)));
         violations

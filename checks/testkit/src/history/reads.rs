@@ -1,10 +1,10 @@
 //! The guarantees on answers.
 
 use anyhow::{Result, bail, ensure};
-use userseq_model::{MICROS_PER_SECOND, Query, format_timestamp};
+use userseq_model::{MICROS_PER_SECOND, MIN_TIMESTAMP, Query, format_timestamp};
 use userseq_reference::Dataset;
 
-use super::{Guarantee, History, LatestTimestamps, Read, Violation};
+use super::{Guarantee, History, LatestTimestamps, Read, RefusedRead, Violation};
 use crate::{check_result, parse_query};
 
 /// `lag_seconds` may be rounded to milliseconds.
@@ -51,6 +51,24 @@ fn check_answer(dataset: &Dataset, query: &Query, read: &Read) -> Result<()> {
     let (expected_count, actual_count) = (dataset.count_events(response.snapshot), response.stats.event_count);
     ensure!(actual_count == expected_count, "stats.event_count is {actual_count}, expected {expected_count}");
     Ok(())
+}
+
+/// A refusal names no snapshot, so the reference must exceed the limit of a variance in one that the query could read.
+pub(super) fn check_refusal(history: &History, dataset: &Dataset, read: &RefusedRead) -> Option<Violation> {
+    let RefusedRead { node, query_json, sent_at, received_at } = read;
+    let is_required = parse_query(query_json, &history.schema).is_ok_and(|query| {
+        let earlier_reads = history.reads.iter().filter(|other| other.node == *node && other.received_at < *sent_at);
+        let oldest = earlier_reads.map(|other| other.response.snapshot).chain(query.min_snapshot).max().unwrap_or(0);
+        let sent_writes = history.iter_acknowledged().filter(|(write, _)| write.sent_at <= *received_at);
+        let sequences = sent_writes.map(|(_, reply)| reply.sequence).filter(|sequence| *sequence > oldest);
+        let snapshots = query.snapshot.map_or_else(|| sequences.chain([oldest]).collect(), |snapshot| vec![snapshot]);
+        snapshots.into_iter().rev().any(|snapshot| {
+            dataset.run_query(&query, snapshot, MIN_TIMESTAMP).is_err_and(|error| error.message.contains("variance"))
+        })
+    });
+    let message =
+        format!("{node} refused at {} a query that has an answer: {query_json}", format_timestamp(*received_at));
+    (!is_required).then_some(Violation { guarantee: Guarantee::ExactAnswer, message })
 }
 
 fn check_snapshot_bounds(history: &History, query: &Query, read: &Read) -> Result<()> {

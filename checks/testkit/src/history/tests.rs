@@ -121,3 +121,19 @@ fn reports_complete_until_that_follows_a_future_event_or_misses_a_past_one() {
     assert_reported(Guarantee::Completeness, |history| history.writes[0].batches[0].timestamps[0] = 0);
     assert_reported(Guarantee::Completeness, |history| history.reads[0].response.open = true);
 }
+
+#[test]
+fn a_refusal_needs_a_snapshot_whose_variance_exceeds_the_limit() {
+    for (user_event_count, violation_count) in [(1, 1), (10, 0)] {
+        let mut history = create_valid_history();
+        let notation =
+            Vec::from_iter((0..user_event_count).map(|second| format!("P$9000000000000@{second}"))).join(" ");
+        let batches = vec![EventBatch::from_events(&history.schema, &parse_events("buyer", &notation))];
+        let (sent_at, event_count) = (30 * MICROS_PER_SECOND, user_event_count);
+        let acknowledgements = vec![Acknowledgement { sequence: 3, event_count, received_at: sent_at + 1 }];
+        history.writes.push(Write { kind: CommitKind::Live, batches, sent_at, acknowledgements });
+        let query_json = r#"{"type": "count", "measures": ["revenue"]}"#.to_owned();
+        history.refused_reads.push(RefusedRead { node: "a".into(), query_json, sent_at, received_at: sent_at + 2 });
+        assert_eq!(history.find_violations().len(), violation_count, "{user_event_count} events");
+    }
+}

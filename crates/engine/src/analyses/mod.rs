@@ -37,9 +37,11 @@ fn swap_states<T: Clone + Default>(states: &mut Vec<T>, left: usize, right: usiz
 /// Converts a sum of a numeric `field`, which is in trillionths for a decimal.
 fn to_amount(sum: i128, field: &Field) -> Result<Amount> {
     let unit = if field.property_type == PropertyType::Decimal { 1 } else { Amount::SCALE };
-    let describe =
-        || Error::new(ErrorCode::TooLarge, format!("the sum of {:?} exceeds the limit of 1.7e26", field.name));
-    sum.checked_mul(unit).map(Amount).ok_or_else(describe)
+    sum.checked_mul(unit).map(Amount).ok_or_else(|| describe_large_sum(field))
+}
+
+fn describe_large_sum(field: &Field) -> Error {
+    Error::new(ErrorCode::TooLarge, format!("the sum of {:?} exceeds the limit of 1.7e26", field.name))
 }
 
 fn name_period(query: &Query, interval: Option<Interval>, ordinal: Option<i32>) -> Option<Period> {

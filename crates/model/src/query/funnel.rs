@@ -36,6 +36,8 @@ pub struct Funnel {
     pub order: StepOrder,
     /// Which events can start a chain.
     pub attempts: Attempts,
+    /// Whether only the first match of the first step in the range can start a chain, even if it lacks the held value.
+    pub is_first_time: bool,
     /// The zero-based index of the step that the breakdown reads.
     pub breakdown_step_index: usize,
     /// If the time to convert is asked for: the increasing, exclusive upper bounds of all its buckets but the last.
@@ -149,6 +151,7 @@ impl FunnelQuery {
                 .transpose()?,
             order: self.order,
             attempts: if self.first_time { Attempts::First } else { self.attempts },
+            is_first_time: self.first_time,
             breakdown_step_index: fields.check_bounds("breakdown_step", self.breakdown_step, 1..=step_count)? - 1,
             time_to_convert: self.time_to_convert,
         };

@@ -15,16 +15,22 @@ pub(super) const WEIGHT_LANES: usize = 8;
 const LIMB_BITS: u32 = 48;
 /// The weight 1 in fixed point.
 pub(super) const UNIT_WEIGHT: i128 = 1 << (2 * LIMB_BITS);
-/// The minimax polynomial for `2^x` on [-0.5, 0.5] that is exact at 0, by degree. Its relative error is below 5e-11.
-const EXP2_COEFFICIENTS: [f64; 8] = [
+/// The Taylor polynomial for `2^x` on [-0.5, 0.5], by degree. It is as precise as a float, because the error of a
+/// purchase's share remains when a refund cancels its value.
+const EXP2_COEFFICIENTS: [f64; 13] = [
     1.0,
-    0.693_147_180_704_533_1,
-    0.240_226_510_665_617_34,
-    0.055_504_103_659_914_23,
-    0.009_618_038_131_979_794,
-    0.001_333_393_505_532_912_8,
-    0.000_154_667_563_404_400_22,
-    0.000_015_196_156_655_266_323,
+    std::f64::consts::LN_2,
+    2.402_265_069_591_007_2e-1,
+    5.550_410_866_482_158e-2,
+    9.618_129_107_628_477e-3,
+    1.333_355_814_642_844_3e-3,
+    1.540_353_039_338_161e-4,
+    1.525_273_380_405_984_1e-5,
+    1.321_548_679_014_431e-6,
+    1.017_808_600_923_97e-7,
+    7.054_911_620_801_123e-9,
+    4.445_538_271_870_811_6e-10,
+    2.567_843_599_348_820_6e-11,
 ];
 
 /// Returns `2^(left * right)` for a product from -1000 to 0, using only operations that IEEE 754 defines exactly.
@@ -131,7 +137,7 @@ mod tests {
     #[test]
     fn exp2_is_accurate_and_exact_at_whole_numbers() {
         for exponent in (0..100_000).map(|step| f64::from(step) * -0.00997) {
-            assert!((exp2(exponent, 1.0) / exponent.exp2() - 1.0).abs() < 5e-11, "{exponent}");
+            assert!((exp2(exponent, 1.0) / exponent.exp2() - 1.0).abs() < 1e-15, "{exponent}");
         }
         assert_eq!([0.0, -0.0, -3.0].map(|exponent| exp2(exponent, 1.0)), [1.0, 1.0, 0.125]);
     }

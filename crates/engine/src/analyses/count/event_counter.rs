@@ -6,10 +6,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use userseq_model::Timestamp;
+use userseq_model::{PropertyType, Timestamp};
 
 use super::super::{grow_to, swap_states};
 use super::group_counts::{GroupCounts, split_counts};
+use super::overflow::get_high_half;
+use super::{HIGH_SUM, SUM};
 use crate::ScanError;
 use crate::control::get_heap_bytes;
 use crate::scan::{
@@ -45,16 +47,19 @@ pub(crate) struct EventCounter {
 #[derive(Clone)]
 struct Sums {
     by_group: Vec<i128>,
+    /// The [high sums](super::overflow) of a decimal, for the groups that need one.
+    high_by_group: Option<Vec<i128>>,
     /// Converts an element of `by_group` to the unit of the output.
     factor: i128,
     operands: [ChunkBuffer<i64>; 2],
 }
 
 impl EventCounter {
-    /// Its rows are the events, the users, and the sum of the operand of `plan` if it has one.
+    /// Its rows are the events, the users, and if `plan` has an operand its sum, with the high sum for a decimal.
     pub fn new(plan: &Arc<Plan>) -> Self {
         let sums = plan.operand.as_ref().map(|field| Sums {
             by_group: Vec::new(),
+            high_by_group: (field.property_type == PropertyType::Decimal).then(Vec::new),
             factor: field.numbers.get_sum_factor().into(),
             operands: Default::default(),
         });
@@ -211,7 +216,9 @@ impl EventCounter {
         self.grouper.memory_bytes()
             + self.selector.as_ref().map_or(0, GroupSelector::memory_bytes)
             + self.counts.memory_bytes()
-            + self.sums.as_ref().map_or(0, |sums| get_heap_bytes(&sums.by_group))
+            + self.sums.as_ref().map_or(0, |sums| {
+                get_heap_bytes(&sums.by_group) + sums.high_by_group.as_ref().map_or(0, get_heap_bytes)
+            })
     }
 
     /// Returns the indexes, among the events and the users, of the counts with which a row starts.
@@ -226,13 +233,16 @@ impl EventCounter {
         }
         let (row_counts, id_count) = (self.get_row_counts(), self.grouper.prepare_indexes(&tables.layout));
         let Self { grouper, counts, sums, has_only_users, .. } = self;
-        let width = row_counts.len() + usize::from(sums.is_some());
+        let width = row_counts.len() + sums.as_ref().map_or(0, |sums| 1 + usize::from(sums.high_by_group.is_some()));
         let mut table = tables.lock_table(width, id_count);
         let mut groups = Vec::new();
         let mut add_sums = |table: &mut IdTable, groups: &[u32], ids: &[u32]| {
-            let Some(Sums { by_group, factor, .. }) = sums else { return };
+            let Some(Sums { by_group, high_by_group, factor, .. }) = sums else { return };
             for (group, id) in groups.iter().zip(ids) {
-                table.add_counter(*id, width - 1, std::mem::take(&mut by_group[*group as usize]) * *factor);
+                table.add_counter(*id, SUM, std::mem::take(&mut by_group[*group as usize]) * *factor);
+                if let Some(high_sum) = high_by_group.as_mut().and_then(|sums| sums.get_mut(*group as usize)) {
+                    table.add_counter(*id, HIGH_SUM, std::mem::take(high_sum));
+                }
             }
         };
         counts.drain_cells(|ids, counts| {
@@ -268,6 +278,8 @@ impl EventCounter {
             row.clear();
             row.extend(counts[row_counts.clone()].iter().map(|count| i128::from(*count)));
             row.extend(self.sums.as_ref().map(|sums| sums.by_group.get(group).unwrap_or(&0) * sums.factor));
+            let high_sums = self.sums.as_ref().and_then(|sums| sums.high_by_group.as_ref());
+            row.extend(high_sums.map(|sums| sums.get(group).unwrap_or(&0)));
             self.grouper.add_to_sums(group, &row, output);
         });
     }
@@ -275,7 +287,9 @@ impl EventCounter {
 
 fn swap_groups(counts: &mut GroupCounts, sums: &mut Option<Sums>, left: usize, right: usize) {
     counts.swap_groups(left, right);
-    sums.iter_mut().for_each(|sums| swap_states(&mut sums.by_group, left, right));
+    if let Some(Sums { by_group, high_by_group, .. }) = sums {
+        [by_group].into_iter().chain(high_by_group).for_each(|sums| swap_states(sums, left, right));
+    }
 }
 
 /// Sums the operands of the selected events of `chunk`, and passes these events and their groups to `count`.
@@ -291,13 +305,18 @@ fn group_events(
     let Some(chunk) = selected_events.as_ref().map_or(Some(chunk), Option::as_ref) else { return };
     let groups = grouper.read_groups(chunk);
     count(chunk, groups);
-    if let Some(Sums { by_group, operands: [buffer, scratch], .. }) = sums {
+    if let Some(Sums { by_group, high_by_group, operands: [buffer, scratch], .. }) = sums {
         let by_group = grow_to(by_group, groups.group_count);
         match chunk.read_operands(buffer, scratch) {
             Some(operands) => groups.update_states(by_group, operands, |sum, _, operand| *sum += i128::from(operand)),
             None => {
                 let mut addends = chunk.iter_rows().map(|row| chunk.source.get_operand().get_addend(row));
-                groups.for_each(|group| by_group[group] += addends.next().unwrap_or(0));
+                let mut high_by_group = high_by_group.as_mut().map(|sums| grow_to(sums, groups.group_count));
+                groups.for_each(|group| {
+                    let addend = addends.next().unwrap_or(0);
+                    by_group[group] = by_group[group].wrapping_add(addend);
+                    high_by_group.iter_mut().for_each(|sums| sums[group] += get_high_half(addend));
+                });
             }
         }
     }

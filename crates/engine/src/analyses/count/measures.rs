@@ -6,23 +6,27 @@ use userseq_model::query::{Count, Field};
 use userseq_model::{Error, ErrorCode, Measure, Result};
 
 use super::super::{grow_to, to_amount};
-use super::{EVENTS, SUM, USERS};
+use super::overflow::{OVERFLOWED_HIGH_SUM, get_high_half, has_overflowed};
+use super::{EVENTS, HIGH_SUM, SUM, USERS};
 use crate::control::get_heap_bytes;
 use crate::scan::{GroupSums, Grouper, Plan, Scanner, Source, User, UserBatch};
 
-const FIRST_MEASURE: usize = SUM + 1;
+const FIRST_MEASURE: usize = HIGH_SUM + 1;
+/// The counters of a measure are those of [`Measure`], and the high sum of its values.
+const MEASURE_WIDTH: usize = Measure::COUNTER_COUNT + 1;
 
 /// Returns the number of counters in a row with `measure_count` measures.
 pub(super) fn count_counters(measure_count: usize) -> usize {
-    FIRST_MEASURE + measure_count * Measure::COUNTER_COUNT
+    FIRST_MEASURE + measure_count * MEASURE_WIDTH
 }
 
 /// Concludes the measures of `fields` from the `counters` of a row, which may lack trailing zeros.
 pub(super) fn build_measures(fields: &[Field], counters: &[i128]) -> Result<Vec<Measure>> {
     let build_measure = |(index, field): (usize, &Field)| {
-        let own_counters: [i128; Measure::COUNTER_COUNT] =
+        let [own_counters @ .., high_sum]: [i128; MEASURE_WIDTH] =
             std::array::from_fn(|offset| counters.get(count_counters(index) + offset).copied().unwrap_or(0));
-        Measure::from_counters(&own_counters, counters[USERS] as u64, to_amount(1, field)?).ok_or_else(|| {
+        let measure = Measure::from_counters(&own_counters, counters[USERS] as u64, to_amount(1, field)?);
+        measure.filter(|_| !has_overflowed(own_counters[1], high_sum)).ok_or_else(|| {
             Error::new(
                 ErrorCode::TooLarge,
                 format!("the sum or the variance of {:?} exceeds the limit of 1.7e26", field.name),
@@ -48,8 +52,8 @@ struct UserSums {
     slots: Vec<u32>,
     /// The groups in which the current user has events.
     user_groups: Vec<u32>,
-    /// For each of `user_groups` and each measure: the number of values and their sum.
-    user_sums: Vec<(u64, i128)>,
+    /// For each of `user_groups` and each measure: the number of values, their sum and their high sum.
+    user_sums: Vec<(u64, i128, i128)>,
 }
 
 impl MeasureScanner {
@@ -72,20 +76,23 @@ impl UserSums {
         let slot = &mut grow_to(&mut self.slots, group + 1)[group];
         if *slot == 0 {
             self.user_groups.push(group as u32);
-            self.user_sums.resize(self.user_groups.len() * measure_count, (0, 0));
+            self.user_sums.resize(self.user_groups.len() * measure_count, (0, 0, 0));
             *slot = self.user_groups.len() as u32;
             counters[USERS] += 1;
         }
         counters[EVENTS] += 1;
         if let Some(field) = &self.plan.operand {
-            counters[SUM] += source.get_operand().get_addend(row) * i128::from(field.numbers.get_sum_factor());
+            let addend = source.get_operand().get_addend(row) * i128::from(field.numbers.get_sum_factor());
+            counters[SUM] = counters[SUM].wrapping_add(addend);
+            counters[HIGH_SUM] += get_high_half(addend);
         }
         let columns = &source.fields[self.plan.breakdown.len()..][..measure_count];
-        for (column, (value_count, sum)) in
+        for (column, (value_count, sum, high_sum)) in
             columns.iter().zip(&mut self.user_sums[(*slot as usize - 1) * measure_count..])
         {
             *value_count += u64::from(column.get(row).is_some());
-            *sum += column.get_addend(row);
+            let addend = column.get_addend(row);
+            (*sum, *high_sum) = (sum.wrapping_add(addend), *high_sum + get_high_half(addend));
         }
     }
 
@@ -93,9 +100,14 @@ impl UserSums {
         let (width, mut user_sums) = (count_counters(self.plan.measures.len()), self.user_sums.drain(..));
         for group in self.user_groups.drain(..).map(|group| group as usize) {
             self.slots[group] = 0;
-            let counters = self.counters[group * width..][FIRST_MEASURE..width].chunks_mut(Measure::COUNTER_COUNT);
-            for ((counters, field), (value_count, sum)) in counters.zip(&self.plan.measures).zip(&mut user_sums) {
+            let counters = self.counters[group * width..][FIRST_MEASURE..width].chunks_mut(MEASURE_WIDTH);
+            for ((counters, field), (value_count, sum, high_sum)) in
+                counters.zip(&self.plan.measures).zip(&mut user_sums)
+            {
                 Measure::add_user(counters, value_count, sum * i128::from(field.numbers.get_sum_factor()));
+                // If other users cancel such a sum, the variance is still too large.
+                counters[MEASURE_WIDTH - 1] +=
+                    if has_overflowed(sum, high_sum) { OVERFLOWED_HIGH_SUM } else { high_sum };
             }
         }
     }

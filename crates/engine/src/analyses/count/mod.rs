@@ -3,17 +3,19 @@
 mod event_counter;
 mod group_counts;
 mod measures;
+mod overflow;
 mod small_cells;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use userseq_model::query::Count;
-use userseq_model::{CountRow, Query, QueryResult, Result, Timestamp};
+use userseq_model::query::{Count, Field};
+use userseq_model::{Amount, CountRow, Query, QueryResult, Result, Timestamp};
 
 pub(super) use self::event_counter::EventCounter;
 use self::measures::{MeasureScanner, build_measures, count_counters};
-use super::{name_period, to_amount};
+use self::overflow::has_overflowed;
+use super::{describe_large_sum, name_period, to_amount};
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
 use crate::scan::{BatchScanner, GroupSums, MemoryCheck, Plan, Reads, Selection, Source, UserBatch, UserSet};
@@ -23,6 +25,7 @@ use crate::top_groups::{GroupFilter, GroupPartial, GroupRows, Ranking};
 const EVENTS: usize = 0;
 const USERS: usize = 1;
 const SUM: usize = 2;
+const HIGH_SUM: usize = 3;
 
 #[derive(Clone)]
 struct CountScanner {
@@ -86,6 +89,12 @@ impl BatchScanner for CountScanner {
     }
 }
 
+/// Concludes the sum of `field` from the `counters` of a row, which may lack trailing zeros.
+fn build_sum(counters: &[i128], field: &Field) -> Result<Amount> {
+    let [sum, high_sum] = [SUM, HIGH_SUM].map(|index| counters.get(index).copied().unwrap_or(0));
+    if has_overflowed(sum, high_sum) { Err(describe_large_sum(field)) } else { to_amount(sum, field) }
+}
+
 impl GroupedAnalysis for Count {
     fn describe_reads(&self, query: &Query) -> Reads {
         let selections = vec![Selection::new_required(&self.events, query.range.clone())];
@@ -134,11 +143,7 @@ impl GroupedAnalysis for Count {
                 period: name_period(query, self.interval, row.period),
                 events: row.counters[EVENTS] as u64,
                 users: row.counters[USERS] as u64,
-                sum: self
-                    .sum
-                    .as_ref()
-                    .map(|field| to_amount(row.counters.get(SUM).copied().unwrap_or(0), field))
-                    .transpose()?,
+                sum: self.sum.as_ref().map(|field| build_sum(row.counters, field)).transpose()?,
                 measures: build_measures(&self.measures, row.counters)?,
                 open: false,
                 partial: false,

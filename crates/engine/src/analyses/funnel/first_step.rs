@@ -17,7 +17,8 @@ use crate::scan::{BatchScanner, GroupSums, Grouper, MemoryCheck, Plan, UserBatch
 #[derive(Clone)]
 pub(super) struct FirstStepScanner<S> {
     steps: Arc<Steps>,
-    /// `None` if a user can count without an event of the first step, or cannot without one of the second.
+    /// `None` if a user can count without an event of the first step, cannot without one of the second, or
+    /// may not count despite a start.
     counter: Option<StartCounter>,
     chains: S,
     /// Whether `chains` leaves the starts of its users to `counter` too.
@@ -35,7 +36,10 @@ enum StartCounter {
 impl<S> FirstStepScanner<S> {
     pub fn new(plan: &Arc<Plan>, funnel: &Funnel, chains: S, counts_all_starts: bool) -> Self {
         let (steps, grouper) = (Arc::new(Steps::new(plan, funnel)), Grouper::for_breakdown(plan, size_of::<u64>()));
-        let is_applicable = steps.order != StepOrder::Any && steps.breakdown_step == 0 && steps.selections[1] != 0;
+        let is_applicable = steps.order != StepOrder::Any
+            && steps.breakdown_step == 0
+            && steps.selections[1] != 0
+            && steps.first_time_selection.is_none();
         let counter = is_applicable.then(|| match grouper.is_trivial() || funnel.attempts == Attempts::First {
             true => StartCounter::First { grouper: grouper.into(), user_counts: Vec::new() },
             false => StartCounter::Each(EventCounter::for_users(plan).into()),

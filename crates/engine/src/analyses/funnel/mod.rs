@@ -51,7 +51,7 @@ mod ties;
 use userseq_model::query::{Funnel, StepOrder};
 use userseq_model::{DurationBucket, FunnelRow, Query, QueryResult, Result, Timestamp};
 
-use self::steps::{Roles, Steps, get_shared_hold, list_selections};
+use self::steps::{Roles, Steps, find_first_time_matcher, get_shared_hold, list_selections};
 use self::strategy::Strategy;
 use super::{accumulate_from_end, name_period};
 use crate::ScanError;
@@ -70,8 +70,9 @@ impl GroupedAnalysis for Funnel {
                 self.order != StepOrder::Any && (0..=self.breakdown_step_index).any(|step| roles.has_step(step));
             Selection { is_required, ..Selection::new(&matcher, times) }
         });
+        let first_matches = find_first_time_matcher(self).map(|matcher| Selection::new(matcher, query.range.clone()));
         Reads {
-            selections: selections.collect(),
+            selections: selections.chain(first_matches).collect(),
             key: get_shared_hold(self).map(|hold| hold.field.clone()),
             interval: self.interval,
             ..Reads::default()

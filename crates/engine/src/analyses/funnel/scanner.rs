@@ -75,6 +75,12 @@ impl<const N: usize, const M: usize> FunnelScanner<N, M> {
                 start => start,
             },
         };
+        if let Some(selection) = steps.first_time_selection
+            && user.get_series(selection).find_first(steps.start_times.clone()).map(|event| event.id())
+                != only_start.map(|event| event.id())
+        {
+            return;
+        }
         match steps.order {
             StepOrder::Any => self.any_order.add_chains(steps, user, (self.any_order_pass.as_mut(), slabs), counts),
             StepOrder::Adjacent => {

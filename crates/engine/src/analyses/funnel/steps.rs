@@ -91,6 +91,13 @@ pub(super) fn list_selections(funnel: &Funnel) -> Vec<(Matcher, Roles)> {
     selections
 }
 
+/// Returns the matcher of the first step if a first match without the held value rules out its user. Its selection
+/// follows those of [`list_selections`].
+pub(super) fn find_first_time_matcher(funnel: &Funnel) -> Option<&Matcher> {
+    let is_first_step_held = funnel.hold_constant.as_ref().is_some_and(|hold| hold.step_indexes.start == 0);
+    (funnel.is_first_time && is_first_step_held).then(|| &funnel.steps[0])
+}
+
 pub(super) struct Steps {
     pub count: usize,
     pub order: StepOrder,
@@ -110,6 +117,8 @@ pub(super) struct Steps {
     pub selections: Vec<usize>,
     /// The selections of the exclusions that follow each step.
     pub exclusions: Vec<Range<usize>>,
+    /// The selection of [`find_first_time_matcher`], which has no roles.
+    pub first_time_selection: Option<usize>,
     /// Per selection.
     pub roles: Vec<Roles>,
     /// Whether an event of each step can also match another step.
@@ -150,6 +159,7 @@ impl Steps {
                         .any(|left| selections[step..].iter().any(|right| may_overlap(*left, *right)))
                 })
                 .collect(),
+            first_time_selection: find_first_time_matcher(funnel).map(|_| roles.len()),
             selections,
             roles,
         }

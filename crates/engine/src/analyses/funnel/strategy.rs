@@ -46,6 +46,7 @@ impl Strategy {
             step_limits,
             order,
             attempts,
+            is_first_time: _,
             breakdown_step_index,
             time_to_convert,
         } = funnel;
