@@ -33,6 +33,8 @@ pub use self::token::*;
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The response header of an export that names its snapshot.
 pub const SNAPSHOT_HEADER: &str = "userseq-snapshot";
+/// The response header of an export that says that its dataset or table has lost rows.
+pub const WARNING_HEADER: &str = "userseq-warning";
 /// The content type of a slice that a loader has already sorted and encoded.
 pub const SLICE_CONTENT_TYPE: &str = "application/vnd.userseq.slice";
 /// The size limit of a live batch or a slice, as sent.

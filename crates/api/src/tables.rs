@@ -87,12 +87,15 @@ pub struct TableList {
 }
 
 /// The acknowledgement of a table's rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TableCommit {
     /// The position of the commit. Pass it as `min_snapshot` to use the table.
     pub sequence: u64,
     /// The number of distinct keys.
     pub row_count: u64,
+    /// Present for an audience that was saved from a dataset that has lost events.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }
 
 impl From<super::LoadCommit> for TableCommit {
@@ -100,6 +103,7 @@ impl From<super::LoadCommit> for TableCommit {
         Self {
             sequence: commit.sequence,
             row_count: commit.counts.map_or(commit.event_count, |counts| counts.inserted_count),
+            warning: None,
         }
     }
 }

@@ -13,22 +13,26 @@ const FLAG: PropertyType = PropertyType::Boolean;
 
 /// Turns each row of a result into one *record* for each of its steps, periods or frequencies.
 ///
-/// The columns follow from the query and the schema alone, so that a scheduled job always finds the same ones.
+/// The columns follow from the query and the schema alone, so that a scheduled job finds the same ones unless events
+/// are lost.
 pub struct FlatLayout {
     /// The groups, then the columns of the analysis, then those that are the same in every record.
     pub columns: Vec<Property>,
     /// For a timeline: the properties that have a column.
     properties: Vec<String>,
     has_own_limit: bool,
+    has_lost_events: bool,
 }
 
 impl FlatLayout {
-    /// With `has_own_limit`, which says that the query sets its limit, the column `is_truncated` is added.
-    pub fn new(query: &Query, schema: &Schema, has_own_limit: bool) -> Self {
+    /// With `has_own_limit`, which says that the query sets its limit, the column `is_truncated` is added. With
+    /// `has_lost_events`, which says that the dataset is incomplete, a column of that name is.
+    pub fn new(query: &Query, schema: &Schema, has_own_limit: bool, has_lost_events: bool) -> Self {
         let measure_columns = list_measure_columns(query);
         let mut own_columns = list_analysis_columns(query, &measure_columns);
         own_columns.push(("snapshot", COUNT));
         own_columns.extend(has_own_limit.then_some(("is_truncated", FLAG)));
+        own_columns.extend(has_lost_events.then_some(("has_lost_events", FLAG)));
         let (prefix, named_columns) = match &query.analysis {
             _ if query.sample.is_some() => ("", Vec::new()),
             Analysis::Timeline(_) => {
@@ -47,7 +51,12 @@ impl FlatLayout {
         columns.extend(
             own_columns.into_iter().map(|(name, property_type)| Property { name: name.to_owned(), property_type }),
         );
-        Self { columns, properties: named_columns.into_iter().map(|(name, _)| name.clone()).collect(), has_own_limit }
+        Self {
+            columns,
+            properties: named_columns.into_iter().map(|(name, _)| name.clone()).collect(),
+            has_own_limit,
+            has_lost_events,
+        }
     }
 
     /// Returns the records of the row at `index` of `response`, or `None` after the last row.
@@ -56,6 +65,7 @@ impl FlatLayout {
         for record in &mut records {
             record.push(convert_count(response.snapshot));
             record.extend(self.has_own_limit.then(|| Value::Boolean(response.result.is_truncated())));
+            record.extend(self.has_lost_events.then_some(Value::Boolean(true)));
         }
         Some(records)
     }

@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, TryStreamExt};
 use parking_lot::Mutex;
-use userseq_api::SNAPSHOT_HEADER;
+use userseq_api::{SNAPSHOT_HEADER, WARNING_HEADER};
 use userseq_cluster::Export;
 use userseq_formats::{EventWriter, Format, RowWriter};
 use userseq_model::{Error, EventBatch, Result, Sequence};
@@ -91,9 +91,10 @@ pub(super) fn stream_export(
     writer: FileWriter,
     output: PendingOutput,
 ) -> Response {
-    let snapshot = export.snapshot();
+    let (snapshot, warning) = (export.snapshot(), export.describe_losses());
     let download = Download { environment: api.environment.clone(), export, writer: Some(writer), output };
-    stream_file(format, snapshot, futures::stream::try_unfold(download, Download::encode_next_chunk))
+    let response = stream_file(format, snapshot, futures::stream::try_unfold(download, Download::encode_next_chunk));
+    (warning.map(|warning| [(WARNING_HEADER, warning)]), response).into_response()
 }
 
 /// Returns the response whose body is `chunks`, a file of `format` with data of `snapshot`.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::response::Response;
 use serde::Deserialize;
-use userseq_cluster::Answer;
+use userseq_cluster::{Answer, describe_losses};
 use userseq_formats::{Format, RowWriter};
 use userseq_model::query::Scope;
 use userseq_model::{Error, ErrorCode, FlatLayout, Query, Result, Sequence, Value};
@@ -80,10 +80,14 @@ pub(super) fn send_flat_result(
     }
     let (state, snapshot) = (api.node.catalog().get_state(), Sequence(answer.snapshot));
     let dataset = state.get_dataset(dataset)?;
-    let (tables, now) = (state.list_tables(dataset.id, snapshot), Some(api.environment.get_wall_time()));
+    let (tables, now) = (state.list_tables(dataset.id, snapshot), Some(api.node.get_corrected_time()));
     let query = Query::parse_in_scope(query_json, Scope { schema: &dataset.schema, tables: &tables, now })?;
-    let (layout, output, is_csv) =
-        (FlatLayout::new(&query, &dataset.schema, has_own_limit), PendingOutput::default(), format == Format::Csv);
+    let warning = describe_losses(&state, dataset.id);
+    let (layout, output, is_csv) = (
+        FlatLayout::new(&query, &dataset.schema, has_own_limit, warning.is_some()),
+        PendingOutput::default(),
+        format == Format::Csv,
+    );
     let mut columns = layout.columns.clone();
     columns.iter_mut().filter(|_| is_csv).for_each(|column| escape_formula(&mut column.name));
     let writer = Some(RowWriter::new(output.clone(), format, columns)?);

@@ -142,7 +142,11 @@ pub(super) async fn save_audience(
         TableDefinition::from(&**table).check_audience()?;
     }
     audit_query(&access.claims.name, dataset, None, &query_json);
-    Ok(Json(convert_receipt(api.node.save_audience(dataset, &table, &query_json).await?).into()))
+    let commit = convert_receipt(api.node.save_audience(dataset, &table, &query_json).await?).into();
+    let state = api.node.catalog().get_state();
+    let warning =
+        state.get_dataset(dataset).ok().and_then(|dataset| userseq_cluster::describe_losses(&state, dataset.id));
+    Ok(Json(TableCommit { warning, ..commit }))
 }
 
 /// Downloads the rows of a table or an audience. The header `Userseq-Snapshot` names their snapshot.

@@ -109,6 +109,7 @@ impl AudienceCommand {
                 let (client, spinner) = (arguments.create_writer()?, start_spinner("Saving"));
                 let commit = client.save_audience(&dataset, &name, &read_query(&query)?).await?;
                 drop(spinner);
+                commit.warning.as_deref().inspect(|warning| print_warning(warning));
                 wait_until_visible(&client, commit.sequence).await;
                 print_json(&commit)
             }

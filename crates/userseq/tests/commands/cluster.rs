@@ -145,6 +145,9 @@ fn abandon_data_resumes_queries_and_every_read_reports_the_loss() {
     assert_eq!(shell.count_events("ads"), 100);
     shell.write_file("count.json", r#"{"type": "count"}"#);
     assert_contains(&shell.run("query ads count.json"), &["the dataset is incomplete"]);
+    assert_contains(&shell.run("query ads count.json --output -"), &["snapshot,has_lost_events\n", ",true\n"]);
+    shell.write_file("users.json", r#"{"type": "users"}"#);
+    assert_contains(&shell.run("audience save ads everybody users.json"), &["the dataset is incomplete"]);
     let backup = shell.spawn("backup ads saved").wait_with_output().unwrap();
     assert!(backup.status.success());
     assert_contains(&String::from_utf8_lossy(&backup.stderr), &["the dataset is incomplete"]);
