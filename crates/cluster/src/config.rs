@@ -23,6 +23,14 @@ const ALLOCATOR_OVERHEAD_BYTES: u64 = 192 << 20;
 const MIN_BLOCK_ROWS: u64 = 1 << 16;
 /// The memory for scans on a node without a memory limit.
 const DEFAULT_SCAN_BYTES: u64 = 16 << 30;
+/// The size of a page of an export, if memory allows.
+const MAX_EXPORT_PAGE_BYTES: u64 = 64 << 20;
+/// The memory for encoding a page, as a multiple of its size.
+const EXPORT_JOB_PAGE_COUNT: u64 = 3;
+/// The event types that a dataset may have under any memory limit.
+const MIN_EVENT_TYPE_LIMIT: u64 = 10_000;
+/// Each block of each store keeps about 1 KB in memory for every event type that it has.
+const MEMORY_BYTES_PER_EVENT_TYPE: u64 = 500_000;
 
 /// Everything that [`crate::Node::start`] needs besides its network endpoint and disk.
 #[derive(Clone, Debug, Default)]
@@ -106,6 +114,22 @@ impl NodeConfig {
     /// Returns the memory for staged rows that several jobs of a load read.
     pub(crate) fn get_shared_staged_bytes(&self) -> usize {
         self.get_load_job_bytes() as usize * self.get_job_limit()
+    }
+
+    /// Returns about the most memory of one page or batch of an export.
+    pub fn get_export_page_bytes(&self) -> usize {
+        self.memory_limit.map_or(MAX_EXPORT_PAGE_BYTES, |limit| (limit / 128).clamp(1, MAX_EXPORT_PAGE_BYTES)) as usize
+    }
+
+    /// Returns the number of pages of exports that may be encoded at a time.
+    pub(crate) fn get_export_job_limit(&self) -> usize {
+        let job_bytes = self.get_export_page_bytes() as u64 * EXPORT_JOB_PAGE_COUNT;
+        (self.get_scan_byte_limit() / 4 / job_bytes).max(1) as usize
+    }
+
+    /// Returns the number of event types beyond which this node adds none to a dataset.
+    pub(crate) fn get_event_type_limit(&self) -> usize {
+        self.memory_limit.map_or(0, |limit| limit / MEMORY_BYTES_PER_EVENT_TYPE).max(MIN_EVENT_TYPE_LIMIT) as usize
     }
 
     /// Returns the number of background jobs of one kind that may run at a time.

@@ -1,7 +1,8 @@
 //! Reads every event of one snapshot, in ascending order of user hash.
 //!
-//! Invariant: the pages tile the hash space. A page is handed out only once it is complete, so a page that fails on
-//! one replica is read again from another without repeating an event.
+//! Invariant: each page ends at the position where the next begins, which is valid for every replica. A page is handed
+//! out only once it is complete, so a page that fails on one replica is read again from another without repeating an
+//! event.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,11 +10,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use userseq_catalog::{Dataset, DatasetId, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, EventSelection, HashRange, Result, Schema};
 use userseq_runtime::{NodeId, Request, Task, frame};
-use userseq_storage::{Snapshot, StorageError};
+use userseq_storage::{PageLimits, ReadPosition, Snapshot, StorageError};
 
 use crate::context::Context;
 use crate::download::{Download, FileServer, PinnedFileSet};
@@ -22,19 +24,21 @@ use crate::pins::PinGuard;
 use crate::replica::{Refusal, Replicas};
 use crate::{Node, describe_losses};
 
-/// Encodes the events of a prefix of `range`, one file per batch.
+/// Encodes the first events from `start` to the user `last_hash`, one file per batch.
 #[derive(Serialize, Deserialize)]
 struct ReadPage {
     dataset_id: DatasetId,
     sequence: Sequence,
-    range: HashRange,
+    start: ReadPosition,
+    last_hash: u64,
     selection: Option<Arc<EventSelection>>,
+    limits: PageLimits,
 }
 
 impl Request for ReadPage {
     const SERVICE: &'static str = "export.read_page";
-    /// The last hash of the page, and its batches.
-    type Response = Result<(u64, PinnedFileSet)>;
+    /// The position of the next page, if any hash is left, and the batches.
+    type Response = Result<(Option<ReadPosition>, PinnedFileSet)>;
 }
 
 /// The side of an export that runs on the replicas.
@@ -46,12 +50,25 @@ pub(crate) struct ExportService {
 
 impl ExportService {
     pub fn register(self) {
-        let service = Arc::new(self);
-        service.context.register(&service, Self::read_page);
+        let Self { context, replicas, file_server } = self;
+        let permits = Arc::new(Semaphore::new(context.config.get_export_job_limit()));
+        let server = Arc::new(PageServer { context, replicas, file_server, permits });
+        server.context.register(&server, PageServer::read_page);
     }
+}
 
-    async fn read_page(self: Arc<Self>, request: ReadPage) -> Result<(u64, PinnedFileSet)> {
-        let (ReadPage { dataset_id, sequence, range, selection }, settings) = (request, self.context.settings());
+struct PageServer {
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    file_server: Arc<FileServer>,
+    /// Bounds the pages that are encoded at a time.
+    permits: Arc<Semaphore>,
+}
+
+impl PageServer {
+    async fn read_page(self: Arc<Self>, request: ReadPage) -> Result<(Option<ReadPosition>, PinnedFileSet)> {
+        let ReadPage { dataset_id, sequence, start, last_hash, selection, mut limits } = request;
+        let (range, settings) = (HashRange::new(start.get_hash(), last_hash), self.context.settings());
         let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, settings.rpc_timeout).await;
         let snapshots = snapshots.map_err(|refusal| {
             let code =
@@ -59,44 +76,44 @@ impl ExportService {
             Error::new(code, format!("{} cannot read snapshot {sequence}: {refusal}", self.context.rpc.address()))
         })?;
         let (snapshot, range) = snapshots.into_iter().next().expect("a range is tiled by at least one part");
-        let page_event_count = settings.export_page_event_count;
-        let page = self
-            .context
-            .environment()
-            .run_blocking(move || encode_page(snapshot, range, page_event_count, selection.as_deref()))
-            .await;
-        let (last_hash, files) = page.inspect_err(|_| self.replicas.report_corruption(dataset_id, range))?;
-        Ok((last_hash, self.file_server.pin_files(files.into_iter().map(|file| Arc::new(file) as _).collect())))
+        limits.byte_count = limits.byte_count.min(self.context.config.get_export_page_bytes());
+        let permit = self.permits.clone().acquire_owned().await;
+        let encode = move || {
+            let _permit = permit;
+            encode_page(snapshot, &start, range.last, limits, selection.as_deref())
+        };
+        let page = self.context.environment().run_blocking(encode).await;
+        let (next_position, files) = page.inspect_err(|_| self.replicas.report_corruption(dataset_id, range))?;
+        Ok((next_position, self.file_server.pin_files(files.into_iter().map(|file| Arc::new(file) as _).collect())))
     }
 }
 
 fn encode_page(
     mut snapshot: Snapshot,
-    range: HashRange,
-    page_event_count: u64,
+    start: &ReadPosition,
+    last_hash: u64,
+    limits: PageLimits,
     selection: Option<&EventSelection>,
-) -> Result<(u64, Vec<Bytes>), StorageError> {
-    let stored_event_count: u64 = snapshot.runs().iter().map(|view| view.run().event_count() as u64).sum();
-    let pages = snapshot.hash_range().split(stored_event_count.div_ceil(page_event_count.max(1)) as usize);
-    let page = pages.filter_map(|page| page.intersect(range)).next().expect("the pages tile the snapshot's range");
+) -> Result<(Option<ReadPosition>, Vec<Bytes>), StorageError> {
+    let range = snapshot.estimate_page_range(start, last_hash, limits);
     if let Some(selection) = selection {
-        snapshot = snapshot.select_events(page, selection.range(), selection.matcher())?;
+        snapshot = snapshot.select_events(range, selection.range(), selection.matcher())?;
     }
-    let files = snapshot.read_batches(page).map(|batch| Ok(frame::encode(&batch?).into()));
-    Ok((page.last, files.collect::<Result<_, StorageError>>()?))
+    let (batches, next_position) = snapshot.read_page(start, range.last, limits)?;
+    Ok((next_position, batches.map(|batch| frame::encode(&batch).into()).collect()))
 }
 
 /// One snapshot of a dataset that is being read.
 pub struct Export {
     reader: Arc<PageReader>,
     /// Reads the next page while the caller consumes this one. `None` after the last page.
-    next_page: Option<(u64, Task<Result<Page>>)>,
+    next_page: Option<(ReadPosition, Task<Result<Page>>)>,
     encoded_batches: VecDeque<Vec<u8>>,
     _pin: Option<PinGuard>,
 }
 
-/// The last hash of a page, and its encoded batches.
-type Page = (u64, VecDeque<Vec<u8>>);
+/// The position of the next page, and the encoded batches.
+type Page = (Option<ReadPosition>, VecDeque<Vec<u8>>);
 
 impl Export {
     /// Starts to read the users in `range` of a snapshot that the caller keeps readable.
@@ -114,7 +131,7 @@ impl Export {
             last_hash: range.last,
             selection: selection.map(Arc::new),
         });
-        let next_page = Some(reader.start_page(range.first));
+        let next_page = Some(reader.start_page(ReadPosition::from_hash(range.first)));
         Self { reader, next_page, encoded_batches: VecDeque::new(), _pin: None }
     }
 
@@ -137,11 +154,11 @@ impl Export {
 
     /// Waits until a batch is buffered or the last page is read.
     async fn fill_buffer(&mut self) -> Result<()> {
-        while let (true, Some((first_hash, task))) = (self.encoded_batches.is_empty(), &mut self.next_page) {
+        while let (true, Some((start, task))) = (self.encoded_batches.is_empty(), &mut self.next_page) {
             let page = task.await.unwrap_or_else(|_| Err(ClusterError::Shutdown.into()));
-            let next_hash = page.as_ref().map_or(Some(*first_hash), |(last_hash, _)| last_hash.checked_add(1));
-            self.next_page =
-                next_hash.filter(|hash| *hash <= self.reader.last_hash).map(|hash| self.reader.start_page(hash));
+            let next_start = page.as_ref().map_or_else(|_| Some(start.clone()), |(next_start, _)| next_start.clone());
+            let next_start = next_start.filter(|start| start.get_hash() <= self.reader.last_hash);
+            self.next_page = next_start.map(|start| self.reader.start_page(start));
             self.encoded_batches = page?.1;
         }
         Ok(())
@@ -173,17 +190,17 @@ struct PageReader {
 }
 
 impl PageReader {
-    fn start_page(self: &Arc<Self>, first_hash: u64) -> (u64, Task<Result<Page>>) {
-        let reader = self.clone();
-        let task = self.context.environment().spawn(async move { reader.read_page_with_retries(first_hash).await });
-        (first_hash, task.abort_on_drop())
+    fn start_page(self: &Arc<Self>, start: ReadPosition) -> (ReadPosition, Task<Result<Page>>) {
+        let (reader, task_start) = (self.clone(), start.clone());
+        let task = self.context.environment().spawn(async move { reader.read_page_with_retries(&task_start).await });
+        (start, task.abort_on_drop())
     }
 
     /// Outlasts a move or a restart of the page's replicas, which would otherwise waste a long export.
-    async fn read_page_with_retries(&self, first_hash: u64) -> Result<Page> {
+    async fn read_page_with_retries(&self, start: &ReadPosition) -> Result<Page> {
         let deadline = Instant::now() + self.context.settings().rpc_timeout;
         loop {
-            match self.read_page(first_hash).await {
+            match self.read_page(start).await {
                 Err(error) if error.code == ErrorCode::PartitionUnavailable && Instant::now() < deadline => {
                     self.context.sleep_before_retry().await;
                 }
@@ -192,14 +209,14 @@ impl PageReader {
         }
     }
 
-    async fn read_page(&self, first_hash: u64) -> Result<Page> {
-        let state = self.context.catalog.get_state();
+    async fn read_page(&self, start: &ReadPosition) -> Result<Page> {
+        let (state, first_hash) = (self.context.catalog.get_state(), start.get_hash());
         let partition = &state.placement.find_partitions(HashRange::new(first_hash, first_hash))[0];
         let range = HashRange::new(first_hash, partition.range.last.min(self.last_hash));
         let own_id = Some(self.context.node_id()).filter(|own_id| partition.replicas.contains(own_id));
         let mut failure = Error::from(ClusterError::TooFewNodes("it has no replica".to_owned()));
         for node_id in own_id.into_iter().chain(self.context.order_peers(&state, partition.replicas.iter().copied())) {
-            match self.read_page_from(node_id, range).await {
+            match self.read_page_from(node_id, start.clone(), range.last).await {
                 Ok(page) => return Ok(page),
                 Err(error) => failure = error,
             }
@@ -207,17 +224,22 @@ impl PageReader {
         Err(failure.with_context(format!("hash range {range} cannot be exported")))
     }
 
-    async fn read_page_from(&self, node_id: NodeId, range: HashRange) -> Result<Page> {
-        let request =
-            ReadPage { dataset_id: self.dataset.id, sequence: self.sequence, range, selection: self.selection.clone() };
-        let (last_hash, file_set) =
+    async fn read_page_from(&self, node_id: NodeId, start: ReadPosition, last_hash: u64) -> Result<Page> {
+        let limits = PageLimits {
+            row_count: self.context.settings().export_page_event_count as usize,
+            byte_count: self.context.config.get_export_page_bytes(),
+            property_count: self.dataset.schema.properties.len(),
+        };
+        let (dataset_id, sequence, selection) = (self.dataset.id, self.sequence, self.selection.clone());
+        let request = ReadPage { dataset_id, sequence, start, last_hash, selection, limits };
+        let (next_position, file_set) =
             self.context.call(node_id, &request, self.context.settings().bulk_rpc_timeout).await?;
         let download = Download::new(&self.context, node_id, file_set);
         let mut encoded_batches = VecDeque::new();
         for file_index in 0..download.file_count() {
             encoded_batches.push_back(download.read_chunks(file_index).try_collect::<Vec<Bytes>>().await?.concat());
         }
-        Ok((last_hash, encoded_batches))
+        Ok((next_position, encoded_batches))
     }
 }
 

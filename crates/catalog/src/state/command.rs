@@ -110,4 +110,5 @@ define_commands![
     ChangeReport,
     ApplyOnce,
     ExtendDataset,
+    AddEventTypes,
 ];

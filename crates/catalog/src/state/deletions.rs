@@ -56,13 +56,20 @@ pub struct Deletion {
     pub filter: Option<Arc<DeletionFilter>>,
     /// The catalog's clock at the commit.
     pub committed_at: Duration,
-    key: Option<IdempotencyKey>,
+    pub(super) key: Option<IdempotencyKey>,
 }
 
 impl Deletion {
     /// Returns whether the request with `key` committed it.
     pub fn has_key(&self, key: IdempotencyKey) -> bool {
         self.key == Some(key)
+    }
+}
+
+impl Deletion {
+    /// Returns whether this is the part of an erasure for a user table.
+    pub(super) fn is_table_erasure(&self) -> bool {
+        matches!(self.kind, DeletionKind::Erasure(_)) && self.key.is_none()
     }
 }
 
@@ -140,6 +147,9 @@ impl CatalogState {
             Some(DeletionFilter::Events(events)) => DeletionKind::Selection(events.range().start, events.range().end),
             None => DeletionKind::Drop,
         };
+        if matches!(kind, DeletionKind::Selection(..) | DeletionKind::Drop) {
+            self.event_type_hashes.remove(&dataset.id);
+        }
         let deletion = Deletion { dataset_id: dataset.id, kind, filter, committed_at: self.clock, key };
         self.record_deletion(sequence, dataset, deletion);
         self.log.insert(sequence, LogRecord::Deletion(sequence));

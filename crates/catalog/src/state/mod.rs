@@ -13,6 +13,7 @@ mod completeness;
 mod datasets;
 mod deletions;
 mod epochs;
+mod event_types;
 mod idempotency;
 mod invariants;
 mod legacy;
@@ -27,6 +28,7 @@ mod replacements;
 mod reports;
 mod requests;
 mod revocations;
+mod shared_filters;
 mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -44,6 +46,7 @@ pub use completeness::{Completeness, RecordUpgrade};
 pub use datasets::*;
 pub use deletions::*;
 pub use epochs::*;
+pub use event_types::*;
 pub use idempotency::*;
 pub use legacy::*;
 pub use loads::*;
@@ -116,6 +119,7 @@ pub struct CatalogState {
     /// The highest dataset, lease or load id issued so far.
     pub last_id: u64,
     /// The deletions that are above the log floor or less than a day old, by sequence.
+    #[serde(with = "shared_filters")]
     pub deletions: OrdMap<Sequence, Deletion>,
     /// The Raft entries up to this index may name erased users or dropped datasets, and the state no longer does.
     pub redacted_index: u64,
@@ -152,6 +156,9 @@ pub struct CatalogState {
     /// The recent requests of [`ApplyOnce`].
     #[serde(default)]
     requests: OrdMap<IdempotencyKey, RequestRecord>,
+    /// The event types that [`AddEventTypes`] has recorded for each dataset.
+    #[serde(default)]
+    event_type_hashes: OrdMap<DatasetId, OrdSet<u64>>,
 }
 
 impl CatalogState {

@@ -63,6 +63,7 @@ pub(crate) async fn stage_slice(
     let slice =
         context.environment().run_blocking(move || Slice::decode(bytes)).await.map_err(|error| describe(&error))?;
     let dataset = widen_dataset(context, dataset, slice.list_properties()).await?;
+    context.add_event_types(dataset.id, slice.get_event_types()).await?;
     let cut_slice = move || {
         slice.validate(&dataset.schema)?;
         check_replaced_range(&job_state, load_id, &slice)?;

@@ -14,7 +14,7 @@ use userseq_catalog::{DatasetId, IdempotencyKey, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Result};
 use userseq_runtime::{NodeId, Request};
 
-use super::admission::{Admission, IngestTicket};
+use super::admission::{Admission, IngestTicket, list_event_types};
 use super::hedging::{register_probe, wait_until_silent};
 use super::plan::WritePlan;
 use super::writer::Writer;
@@ -86,6 +86,8 @@ impl Log {
     pub async fn append(&self, _: IngestTicket, mut batch: AppendBatch) -> Result<Sequence> {
         let (start_time, event_count) = (Instant::now(), batch.count_events());
         let permit = self.admission.admit(event_count)?;
+        let event_types = Vec::from_iter(batch.inputs.iter().flat_map(list_event_types));
+        self.context.add_event_types(batch.dataset_id, &event_types).await?;
         let mut first_error: Option<Error> = None;
         // `overloaded` promises that nothing commits, so it is the answer only if no earlier attempt may commit.
         let choose_error = |first_error: Option<Error>, error: Error| match error.code {

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tokio::sync::Semaphore;
-use userseq_catalog::{CatalogState, Commit, Dataset, Deletion, LoadId, Sequence};
+use userseq_catalog::{CatalogState, Commit, Dataset, DatasetId, Deletion, LoadId, Sequence};
 use userseq_model::{DeletionFilter, HashRange, Result};
 use userseq_runtime::JobPriority;
 use userseq_storage::{MergeInput, PreparedLoad, StorageError};
@@ -18,6 +18,9 @@ use super::state::{Interruption, OpenStore, Replica, ReplicaKey};
 use crate::NodeConfig;
 use crate::context::{Context, wait_for};
 use crate::log::{LiveStep, LogCursor, LogReader, Step, get_dataset_id, plan_step};
+
+/// The most deletions that a store applies in one job.
+const MAX_DELETIONS_PER_JOB: usize = 64;
 
 /// What a store applies next.
 enum Action {
@@ -30,9 +33,10 @@ enum Action {
         sequence: Sequence,
         load_id: LoadId,
     },
-    Deletion {
+    /// The commits up to `sequence` have only these deletions for the store.
+    Deletions {
         sequence: Sequence,
-        filter: Arc<DeletionFilter>,
+        filters: Vec<(Sequence, Arc<DeletionFilter>)>,
     },
 }
 
@@ -79,8 +83,8 @@ impl Follower {
                 }
                 Some(Action::Live(step)) => self.apply_segments(state, dataset, store, step, &mut cursor).await?,
                 Some(Action::Load { sequence, load_id }) => self.apply_load(state, store, sequence, load_id).await?,
-                Some(Action::Deletion { sequence, filter }) => {
-                    self.apply_deletion(state, store, sequence, filter).await?
+                Some(Action::Deletions { sequence, filters }) => {
+                    self.apply_deletions(state, store, sequence, filters).await?
                 }
                 None => {
                     drop(state);
@@ -174,16 +178,24 @@ impl Follower {
             .ok()
     }
 
-    async fn apply_deletion(
+    async fn apply_deletions(
         &self,
         state: Arc<CatalogState>,
         store: &Arc<OpenStore>,
         sequence: Sequence,
-        filter: Arc<DeletionFilter>,
+        filters: Vec<(Sequence, Arc<DeletionFilter>)>,
     ) -> Result<(), StorageError> {
         let epoch = state.epochs.get(&sequence).copied();
-        let apply =
-            move |store: &OpenStore| store.apply_unless_frozen(epoch, || store.apply_deletion(sequence, &filter));
+        let apply = move |store: &OpenStore| {
+            store.apply_unless_frozen(epoch, || {
+                for (sequence, filter) in &filters {
+                    store.skip_commits(Sequence(sequence.0 - 1));
+                    store.apply_deletion(*sequence, filter)?;
+                }
+                store.skip_commits(sequence);
+                Ok(())
+            })
+        };
         let _permit = self.permits.acquire().await;
         store.run_job(&self.context, apply).await?;
         self.replicas.notify_change();
@@ -209,8 +221,12 @@ fn plan_action(
     if applied_sequence < state.log_floor {
         return Err(Interruption::BelowLogFloor { applied_sequence, log_floor: state.log_floor });
     }
-    let is_unrelated =
-        |commit: Commit| matches!(commit, Commit::Segment(segment) if get_dataset_id(segment) != dataset_id);
+    let is_unrelated = |commit: Commit| match commit {
+        Commit::Segment(segment) => get_dataset_id(segment) != dataset_id,
+        Commit::Load(load) => load.dataset_id != dataset_id,
+        Commit::Deletion(deletion) => deletion.dataset_id != dataset_id,
+        Commit::Gap(_) => false,
+    };
     let unrelated_epochs = state.iter_epochs(applied_sequence).take_while(|epoch| {
         let mut commits = state.iter_commits(epoch.previous_sequence.max(applied_sequence), epoch.sequence);
         commits.all(|(_, commit)| is_unrelated(commit))
@@ -233,10 +249,58 @@ fn plan_action(
         Commit::Load(load) if load.dataset_id == dataset_id && !state.is_commit_lost(dataset_id, range, sequence) => {
             Some(Action::Load { sequence, load_id: load.id })
         }
-        Commit::Deletion(Deletion { dataset_id: id, filter: Some(filter), .. }) if *id == dataset_id => {
-            Some(Action::Deletion { sequence, filter: filter.clone() })
-        }
+        Commit::Deletion(_) => Some(plan_deletions(state, dataset_id, applied_sequence)),
         Commit::Segment(segment) if get_dataset_id(segment) == dataset_id => None,
-        Commit::Load(_) | Commit::Segment(_) | Commit::Deletion(_) | Commit::Gap(_) => Some(Action::Skip { sequence }),
+        Commit::Load(_) | Commit::Segment(_) | Commit::Gap(_) => Some(Action::Skip { sequence }),
     })
+}
+
+/// Returns one action for the consecutive deletions that follow `applied_sequence` in its epoch. An erasure commits once
+/// for each user table, so a job for each commit in each store would cost the square of the tables.
+fn plan_deletions(state: &CatalogState, dataset_id: DatasetId, applied_sequence: Sequence) -> Action {
+    let epoch_sequence = state.iter_epochs(applied_sequence).next().map_or(applied_sequence, |epoch| epoch.sequence);
+    let (mut sequence, mut filters) = (applied_sequence, Vec::new());
+    for (next_sequence, commit) in state.iter_commits(applied_sequence, epoch_sequence) {
+        let Commit::Deletion(Deletion { dataset_id: id, filter, .. }) = commit else { break };
+        sequence = next_sequence;
+        filters.extend(filter.as_ref().filter(|_| *id == dataset_id).map(|filter| (sequence, filter.clone())));
+        if filters.len() == MAX_DELETIONS_PER_JOB {
+            break;
+        }
+    }
+    if filters.is_empty() { Action::Skip { sequence } } else { Action::Deletions { sequence, filters } }
+}
+
+#[cfg(test)]
+mod tests {
+    use userseq_catalog::{DeleteEvents, Epoch, IdempotencyKey, PutDataset};
+
+    use super::*;
+
+    #[test]
+    fn the_deletions_of_an_epoch_take_one_job_in_each_store() {
+        let mut state = CatalogState::default();
+        let dataset_ids = ["first", "second", "other"].map(|name| {
+            state.apply(&PutDataset { name: name.into(), properties: Vec::new(), event_order: None }).unwrap().id
+        });
+        for (index, &dataset_id) in dataset_ids[..2].iter().cycle().take(8).enumerate() {
+            let (filter, key) =
+                (DeletionFilter::Users(["ann".into()].into()), IdempotencyKey::new(dataset_id, &index.to_string()));
+            state.apply(&DeleteEvents { dataset_id, filter: filter.into(), key }).unwrap();
+        }
+        let epoch =
+            Epoch { previous_sequence: Sequence::ZERO, previous_hash: 0, sequence: Sequence(6), hash: 1, watermark: 0 };
+        state.epochs.insert(epoch.sequence, epoch);
+        let Action::Deletions { sequence, filters } = plan_deletions(&state, dataset_ids[0], Sequence::ZERO) else {
+            panic!("the dataset has deletions");
+        };
+        assert_eq!(
+            (sequence, Vec::from_iter(filters.iter().map(|(sequence, _)| sequence.0))),
+            (Sequence(6), vec![1, 3, 5])
+        );
+        assert!(matches!(
+            plan_deletions(&state, dataset_ids[2], Sequence::ZERO),
+            Action::Skip { sequence: Sequence(6) }
+        ));
+    }
 }

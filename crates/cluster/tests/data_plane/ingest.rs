@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use userseq_model::{ErrorCode, PropertyColumn, PropertyType, Sequence, Value};
+use userseq_cluster::{NodeConfig, SliceAddress};
+use userseq_model::{ErrorCode, Event, EventBatch, OwnedId, PropertyColumn, PropertyType, Schema, Sequence, Value};
 use userseq_reference::{Commit, CommitKind};
 
 use crate::harness::*;
@@ -293,4 +294,53 @@ async fn an_empty_batch_and_an_empty_load_commit() {
     cluster.ingest(2, 0..0).await;
     cluster.ingest(2, 0..10).await;
     cluster.check_events().await;
+}
+
+/// Returns one event of a type of its own for each id.
+fn create_typed_batch(event_ids: std::ops::Range<i64>) -> EventBatch {
+    let events = Vec::from_iter(create_batch(event_ids, 0).iter_events());
+    let set_type = |event: Event| Event { event_type: event.event_id.as_id().to_string(), ..event };
+    EventBatch::from_events(&create_schema(), &Vec::from_iter(events.into_iter().map(set_type)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn event_types_past_the_limit_are_refused_on_every_node() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    cluster.ingest(0, 0..10).await;
+    for index in 0..3 {
+        let error = cluster.node(index).ingest(DATASET, vec![create_typed_batch(0..9_999)], None).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::TooLarge, "{error}");
+    }
+    let load_id = cluster.node(1).begin_load(DATASET, None).await.unwrap().load_id;
+    let (address, slice) =
+        (SliceAddress { part: 0, attempt: 0, slice_index: 0 }, encode_slice(&create_typed_batch(0..9_999)));
+    assert_eq!(cluster.node(1).add_load_slice(load_id, address, slice).await.unwrap_err().code, ErrorCode::TooLarge);
+    cluster.ingest(1, 10..20).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_batches_of_an_export_follow_the_memory_limit() {
+    const DOCUMENT_BYTES: usize = 60_000;
+    let mut config = NodeConfig { memory_limit: Some(128_000_000), ..create_config() };
+    config.settings.export_page_event_count = 1 << 20;
+    let (page_bytes, cluster) = (config.get_export_page_bytes(), Cluster::start(1, config).await);
+    let schema = Schema::with_properties([("document", PropertyType::String)]).unwrap();
+    retry(async || cluster.node(0).put_dataset(DATASET, schema.properties.clone(), None).await).await;
+    let create_event = |index: u64| Event {
+        user_id: OwnedId::Integer(7),
+        timestamp: 5,
+        event_type: "click".into(),
+        event_id: OwnedId::Integer(index),
+        properties: [("document".to_owned(), Value::String((index % 10).to_string().repeat(DOCUMENT_BYTES)))].into(),
+    };
+    let events = Vec::from_iter((0..100).map(create_event));
+    let receipt = cluster.node(0).ingest(DATASET, vec![EventBatch::from_events(&schema, &events)], None).await.unwrap();
+    wait_until("the batch is visible", async || cluster.get_state().published.sequence >= receipt.sequence).await;
+    let (mut export, mut exported_events) = (cluster.node(0).export(DATASET, None).await.unwrap(), Vec::new());
+    while let Some(batch) = export.read_batch().await.unwrap() {
+        assert!(batch.len() * DOCUMENT_BYTES <= page_bytes + DOCUMENT_BYTES, "a batch has {} rows", batch.len());
+        exported_events.extend(batch.iter_events());
+    }
+    assert!(exported_events == events);
 }

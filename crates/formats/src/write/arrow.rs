@@ -41,7 +41,8 @@ pub(super) fn create_schema(fields: Vec<Field>, schema: &Schema) -> SchemaRef {
 
 /// Writes record batches as a Parquet file or an Arrow stream.
 pub(super) enum BinaryWriter<W: Write + Send> {
-    Parquet(Box<ArrowWriter<W>>),
+    /// With the encoded size at which a row group ends.
+    Parquet(Box<ArrowWriter<W>>, usize),
     Arrow(Box<StreamWriter<W>>),
 }
 
@@ -49,22 +50,34 @@ impl<W: Write + Send> BinaryWriter<W> {
     pub(super) fn new(output: W, format: Format, schema: SchemaRef) -> Result<Self> {
         Ok(if format == Format::Parquet {
             let writer = ArrowWriter::try_new(output, schema, Some(get_parquet_properties()));
-            Self::Parquet(Box::new(writer.map_err(Error::from_write)?))
+            Self::Parquet(Box::new(writer.map_err(Error::from_write)?), usize::MAX)
         } else {
             Self::Arrow(Box::new(StreamWriter::try_new(output, &schema).map_err(Error::from_write)?))
         })
     }
 
+    pub(super) fn limit_row_group_bytes(&mut self, byte_count: usize) {
+        if let Self::Parquet(_, max_row_group_bytes) = self {
+            *max_row_group_bytes = byte_count;
+        }
+    }
+
     pub(super) fn write(&mut self, batch: &RecordBatch) -> Result<()> {
         match self {
-            Self::Parquet(writer) => writer.write(batch).map_err(Error::from_write),
+            Self::Parquet(writer, max_row_group_bytes) => {
+                writer.write(batch).map_err(Error::from_write)?;
+                if writer.in_progress_size() >= *max_row_group_bytes {
+                    writer.flush().map_err(Error::from_write)?;
+                }
+                Ok(())
+            }
             Self::Arrow(writer) => writer.write(batch).map_err(Error::from_write),
         }
     }
 
     pub(super) fn finish(self) -> Result<W> {
         let mut output = match self {
-            Self::Parquet(writer) => writer.into_inner().map_err(Error::from_write)?,
+            Self::Parquet(writer, _) => writer.into_inner().map_err(Error::from_write)?,
             Self::Arrow(writer) => writer.into_inner().map_err(Error::from_write)?,
         };
         output.flush().map_err(Error::from_write)?;

@@ -45,6 +45,13 @@ impl<W: Write + Send> EventWriter<W> {
         }))
     }
 
+    /// Ends a Parquet row group, which stays in memory until then, once its encoded size reaches `byte_count`.
+    pub fn limit_row_group_bytes(&mut self, byte_count: usize) {
+        if let Encoder::Binary(_, writer) = &mut self.0 {
+            writer.limit_row_group_bytes(byte_count);
+        }
+    }
+
     /// Appends the events of `batch`.
     pub fn write(&mut self, batch: &EventBatch) -> Result<()> {
         match &mut self.0 {

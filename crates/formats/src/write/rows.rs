@@ -45,6 +45,13 @@ impl<W: Write + Send> RowWriter<W> {
         Ok(Self { columns, encoder })
     }
 
+    /// Ends a Parquet row group, which stays in memory until then, once its encoded size reaches `byte_count`.
+    pub fn limit_row_group_bytes(&mut self, byte_count: usize) {
+        if let Encoder::Binary(_, writer) = &mut self.encoder {
+            writer.limit_row_group_bytes(byte_count);
+        }
+    }
+
     /// Appends `rows`, each of which has one value for each column: null, or of a type that the column's holds.
     pub fn write(&mut self, rows: &[Vec<Value>]) -> Result<()> {
         match &mut self.encoder {

@@ -80,6 +80,11 @@ impl Slice {
         self.footer.dictionaries.list_properties()
     }
 
+    /// Returns the distinct event types. A slice that was cut from another may not use them all.
+    pub fn get_event_types(&self) -> &[String] {
+        &self.footer.dictionaries.event_types
+    }
+
     /// Returns the range that the slice was cut for, or the whole hash space.
     pub fn hash_range(&self) -> HashRange {
         self.footer.hash_range

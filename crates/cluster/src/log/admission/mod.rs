@@ -5,6 +5,7 @@
 //! same share of their batches.
 
 mod backlog;
+mod event_types;
 mod pending;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use userseq_model::{Error, ErrorCode, Result};
 
 use self::backlog::{BacklogSample, Throttle};
+pub(super) use self::event_types::list_event_types;
 use self::pending::PendingBatches;
 use super::count_live_events;
 use crate::context::Context;

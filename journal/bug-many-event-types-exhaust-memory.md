@@ -1,0 +1,29 @@
+# Unique event types exhausted every replica
+
+**Found by** an independent model test of stress.
+
+**Symptom.** A feed had `event_type` and `event_id` swapped. Every batch got 200 until the replicas exceeded twice their
+`--memory-limit`, and they did so again after each restart.
+
+**Cause.** Nothing limited the event types of a dataset. Each type of each block has a descriptor of about 1 KB in memory,
+and each type of a load an entry in the counts that replicas send to the committing node.
+
+**Fix.** The catalog keeps the hashes of each dataset's types. A node proposes `AddEventTypes` when it logs a batch or
+stages a slice that has a new one, and the command refuses to exceed the limit that it carries: 10,000, or one type per
+500 KB of the node's memory limit if that is more. The refusal is 413, and commits no event. Deleting a selection of
+events clears the hashes, so a dataset that wrong types have filled can take new ones again.
+
+**Failed attempt.** At first every batch with a new type waited for its command. That put a second catalog round trip before
+an ordinary write, which a scripted simulation case exposed. Up to 16 new types are now recorded in the background while
+the dataset has fewer than half of its limit.
+
+**Not chosen.** Counts in the replicas' reports lag behind the feed, and cannot tell a new type from a known one.
+
+**Cost.** One more catalog command for a batch with a new type. A backup with more types than the limit needs a higher
+`--memory-limit` to be restored.
+
+**Remaining.** Types that an earlier release committed are not counted, and their descriptors still take memory. A cluster
+that they have exhausted must be started with more memory, once, to drop the dataset. Removing that need takes footers
+whose sections are decoded on demand.
+
+**Test.** `event_types_past_the_limit_are_refused_on_every_node`, and the unit test in `catalog/src/state/event_types.rs`.
