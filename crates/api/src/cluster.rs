@@ -39,9 +39,12 @@ pub struct Loss {
     pub range: String,
     /// The share of all hashes that `range` covers.
     pub user_share: f64,
-    /// The commits whose events of those users are lost. Absent if all earlier ones are.
+    /// The commits whose events of those users are lost. Absent if all earlier ones are, or those of `interval`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commits: Option<Vec<u64>>,
+    /// The commits above the first sequence and up to the second are lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub interval: Option<[u64; 2]>,
 }
 
 /// The newest snapshot that queries on one node can read.

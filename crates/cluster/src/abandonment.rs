@@ -2,21 +2,115 @@
 //!
 //! Invariant: nothing is recorded as lost that a replica has. One that lacks what another has applied copies that one.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{AbandonNodes, CatalogState, DatasetId, LostCommits, RecordLosses};
-use userseq_model::{HashRange, Result};
+use userseq_catalog::{
+    AbandonNodes, AbandonSegments, CatalogState, DatasetId, LostCommits, LostInterval, RecordLosses, SegmentId,
+    Sequence,
+};
+use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{NodeId, Request};
 
 use crate::Node;
 use crate::context::Context;
 use crate::error::ClusterError;
-use crate::multicast::{Multicast, Outcomes, call_storing_nodes};
+use crate::multicast::{Multicast, Outcomes, call_storing_nodes, call_targets};
 
 /// What one range of one dataset lacks and cannot obtain from the log.
-pub(crate) type Deficit = (DatasetId, HashRange, LostCommits);
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Deficit {
+    /// Empty if the replica lacks nothing.
+    pub losses: Vec<LostCommits>,
+    /// Why the replica must not continue from its store.
+    pub obstacle: Option<String>,
+}
+
+impl Deficit {
+    pub fn new(interval: Option<LostInterval>, sequences: Vec<Sequence>) -> Self {
+        let single_commits = (!sequences.is_empty()).then_some(LostCommits::Only(sequences));
+        Self { losses: interval.map(LostCommits::Interval).into_iter().chain(single_commits).collect(), obstacle: None }
+    }
+
+    /// Orders deficits by their number of commits. Among equal ones, the newest source may still have some of those.
+    pub fn get_rank(&self) -> impl Ord + use<> {
+        let count_commits = |commits: &LostCommits| match commits {
+            LostCommits::Only(sequences) => sequences.len() as u64,
+            LostCommits::Interval(interval) => interval.through.0 - interval.after.0,
+            LostCommits::All => u64::MAX,
+        };
+        let commit_count: u64 = self.losses.iter().map(count_commits).sum();
+        (!self.losses.is_empty(), commit_count, Reverse(self.find_source_sequence()), self.obstacle.is_some())
+    }
+
+    fn find_source_sequence(&self) -> Option<Sequence> {
+        self.losses.iter().find_map(|commits| match commits {
+            LostCommits::Interval(interval) => interval.source.map(|(_, sequence)| sequence),
+            LostCommits::Only(_) | LostCommits::All => None,
+        })
+    }
+
+    /// Fails if recording this deficit for `range` would delete an intact store that has more.
+    fn check_obstacles(
+        &self,
+        dataset_id: DatasetId,
+        range: HashRange,
+        unassigned_stores: &[UnassignedStore],
+    ) -> Result<()> {
+        let may_have_more = |(id, store_range, _): &&UnassignedStore| {
+            *id == dataset_id
+                && store_range.intersect(range).is_some()
+                && !self.losses.is_empty()
+                && self.find_source_sequence().is_none()
+        };
+        let obstacle = self.obstacle.clone().or_else(|| {
+            let (_, _, directory) = unassigned_stores.iter().find(may_have_more)?;
+            Some(format!(
+                "{directory} has events of hash range {range} that its replicas lack. To keep them, move it into the \
+                 `replicas` directory of one of these replicas and restart that node"
+            ))
+        });
+        obstacle.map_or(Ok(()), |obstacle| {
+            let message = format!(
+                "no loss is recorded: {obstacle}. To give up its events, stop its node, remove that directory and start \
+                 the node. Then repeat the command"
+            );
+            Err(Error::new(ErrorCode::Conflict, message))
+        })
+    }
+}
+
+/// A store of a lost history that belongs to none of its node's replicas, with its directory and node.
+type UnassignedStore = (DatasetId, HashRange, String);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct DeficitReport {
+    pub deficits: Vec<(DatasetId, HashRange, Deficit)>,
+    pub unassigned_stores: Vec<UnassignedStore>,
+}
+
+/// Verifies the recipient's copies of segments, and returns those that are damaged or missing.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListUnreadableSegments {
+    pub segment_ids: Vec<SegmentId>,
+}
+
+impl Request for ListUnreadableSegments {
+    const SERVICE: &'static str = "slices.list_unreadable";
+    type Response = Result<Vec<SegmentId>>;
+}
+
+impl Multicast for ListUnreadableSegments {
+    const RELAY_SERVICE: &'static str = "slices.list_unreadable.relay";
+    type Output = Vec<SegmentId>;
+
+    fn get_timeout(context: &Context, _: NodeId) -> Duration {
+        context.settings().bulk_rpc_timeout
+    }
+}
 
 /// Flushes each of the recipient's replicas and returns its deficit, which may be empty.
 #[derive(Serialize, Deserialize)]
@@ -27,12 +121,12 @@ pub(crate) struct ListDeficits {
 
 impl Request for ListDeficits {
     const SERVICE: &'static str = "replica.list_deficits";
-    type Response = Result<Vec<Deficit>>;
+    type Response = Result<DeficitReport>;
 }
 
 impl Multicast for ListDeficits {
     const RELAY_SERVICE: &'static str = "replica.list_deficits.relay";
-    type Output = Vec<Deficit>;
+    type Output = DeficitReport;
 
     fn get_timeout(context: &Context, _: NodeId) -> Duration {
         context.settings().bulk_rpc_timeout
@@ -48,6 +142,8 @@ impl Node {
         let node_ids = lost_nodes.iter().map(|name| state.resolve_node_name(name)).collect::<Result<_>>()?;
         let member_version = catalog.propose(AbandonNodes { node_ids }).await?;
         tracing::warn!(?lost_nodes, "the operator abandons the data that no running node has");
+        let segment_ids = find_unreadable_segments(&self.context).await?;
+        let member_version = catalog.propose(AbandonSegments { member_version, segment_ids }).await?;
         let request = ListDeficits { placement_version: catalog.get_state().placement.version };
         let reports = call_storing_nodes(&self.context, request).await;
         // Read afterwards, so that no reported range is narrower than a partition.
@@ -60,49 +156,66 @@ impl Node {
     }
 }
 
+/// Returns the segments of which every holder has verified that it has no intact copy.
+async fn find_unreadable_segments(context: &Context) -> Result<Vec<SegmentId>> {
+    let state = context.catalog.get_state();
+    let mut held_segments: BTreeMap<NodeId, Vec<SegmentId>> = BTreeMap::new();
+    for segment in state.segments.values() {
+        segment.holders.iter().for_each(|holder| held_segments.entry(*holder).or_default().push(segment.id));
+    }
+    let create_request = |(node_id, segment_ids)| (node_id, Arc::new(ListUnreadableSegments { segment_ids }));
+    let requests = Vec::from_iter(held_segments.into_iter().map(create_request));
+    let mut unreadable_copies = BTreeSet::new();
+    for (node_id, segment_ids) in call_targets(context, &requests).await {
+        unreadable_copies.extend(segment_ids?.into_iter().map(|segment_id| (segment_id, node_id)));
+    }
+    let segments = state.segments.values();
+    let segments = segments
+        .filter(|segment| segment.holders.iter().all(|holder| unreadable_copies.contains(&(segment.id, *holder))));
+    Ok(segments.map(|segment| segment.id).collect())
+}
+
 /// Returns the smallest deficit of each partition, unless it is empty. Equal ones of adjacent partitions are joined.
-fn find_losses(state: &CatalogState, reports: Outcomes<ListDeficits>) -> Result<Vec<Deficit>> {
-    let mut smallest: BTreeMap<(DatasetId, HashRange), (LostCommits, BTreeSet<NodeId>)> = BTreeMap::new();
+fn find_losses(
+    state: &CatalogState,
+    reports: Outcomes<ListDeficits>,
+) -> Result<Vec<(DatasetId, HashRange, LostCommits)>> {
+    let mut deficits: BTreeMap<(DatasetId, HashRange), BTreeMap<NodeId, Deficit>> = BTreeMap::new();
+    let mut unassigned_stores = Vec::new();
     for (node_id, report) in reports {
-        for (dataset_id, range, commits) in report? {
+        let report = report?;
+        unassigned_stores.extend(report.unassigned_stores);
+        for (dataset_id, range, deficit) in report.deficits {
             for partition in state.placement.find_partitions(range) {
-                let entry =
-                    smallest.entry((dataset_id, partition.range)).or_insert((LostCommits::All, BTreeSet::new()));
-                entry.1.insert(node_id);
-                if count_commits(&commits) < count_commits(&entry.0) {
-                    entry.0 = commits.clone();
-                }
+                deficits.entry((dataset_id, partition.range)).or_default().insert(node_id, deficit.clone());
             }
         }
     }
-    let mut losses: Vec<Deficit> = Vec::new();
+    let mut losses: Vec<(DatasetId, HashRange, Vec<LostCommits>)> = Vec::new();
     for dataset in state.datasets.values() {
         for partition in &state.placement.partitions {
-            let deficit = smallest.remove(&(dataset.id, partition.range));
-            let (commits, _) = deficit
-                .filter(|(_, reporters)| partition.replicas.iter().all(|node_id| reporters.contains(node_id)))
+            let deficit = deficits
+                .remove(&(dataset.id, partition.range))
+                .filter(|deficits| partition.replicas.iter().all(|node_id| deficits.contains_key(node_id)))
+                .and_then(|deficits| deficits.into_values().min_by_key(Deficit::get_rank))
                 .ok_or_else(|| {
                     ClusterError::TooFewNodes(format!("a replica of hash range {} is starting", partition.range))
                 })?;
+            deficit.check_obstacles(dataset.id, partition.range, &unassigned_stores)?;
             match losses.last_mut() {
-                _ if count_commits(&commits) == 0 => {}
                 Some((id, range, last))
-                    if (*id, &*last) == (dataset.id, &commits) && range.last + 1 == partition.range.first =>
+                    if (*id, &*last) == (dataset.id, &deficit.losses) && range.last + 1 == partition.range.first =>
                 {
                     range.last = partition.range.last;
                 }
-                _ => losses.push((dataset.id, partition.range, commits)),
+                _ => losses.push((dataset.id, partition.range, deficit.losses)),
             }
         }
     }
-    Ok(losses)
-}
-
-fn count_commits(commits: &LostCommits) -> usize {
-    match commits {
-        LostCommits::Only(sequences) => sequences.len(),
-        LostCommits::All => usize::MAX,
-    }
+    Ok(losses
+        .into_iter()
+        .flat_map(|(id, range, losses)| losses.into_iter().map(move |loss| (id, range, loss)))
+        .collect())
 }
 
 /// Returns the warning that accompanies every read of a dataset that has lost events.

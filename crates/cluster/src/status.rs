@@ -1,18 +1,22 @@
 //! The state of the cluster as one node sees it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{CatalogState, Lifecycle, Member, Progress, REPLICA_COUNT};
+use userseq_catalog::{CatalogState, Lifecycle, Member, Progress, REPLICA_COUNT, Sequence};
 use userseq_model::{Result, Timestamp, get_lag_seconds};
 use userseq_runtime::{NodeId, Request};
 
+use crate::Node;
 use crate::context::Context;
 use crate::multicast::{Multicast, call_nodes};
 
 /// Past this lag the catalog may lack the quorum to declare a node down, so a node that does not answer counts as down.
 const MAX_TRUSTED_LAG_SECONDS: f64 = 5.0;
+/// A snapshot is published once a majority has applied it, so the other replicas are polled again, up to this many
+/// times within one epoch interval.
+const REPEATED_POLL_COUNT: u32 = 5;
 
 /// The state of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,8 +25,9 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     /// The number of partitions.
     pub partition_count: u64,
-    /// The number of partitions with fewer live, current replicas than the cluster can hold. At least 1 while the
-    /// catalog's voters would not survive the loss of one replica of every partition.
+    /// The number of partitions whose live replicas that have applied the published snapshot are fewer, or in fewer
+    /// zones, than the cluster allows. At least 1 while the catalog's voters would not survive the loss of one replica
+    /// of every partition, or of one of three or more zones.
     pub under_replicated_partitions: u64,
     /// The number of partitions with no live, current replica.
     pub unavailable_partitions: u64,
@@ -77,19 +82,16 @@ impl Multicast for ReadProgress {
 pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
     let state = context.catalog.get_state();
     let node_ids = state.members.values().filter(|member| member.is_up()).map(|member| member.peer.id).collect();
-    let outcomes = call_nodes(context, node_ids, ReadProgress).await;
-    let reports: Reports = outcomes.into_iter().filter_map(|(node_id, report)| Some((node_id, report.ok()?))).collect();
+    let sequence = state.published.sequence;
+    let reports = collect_reports(context, node_ids, sequence).await;
     let state = context.catalog.get_state();
     let mut members: Vec<&Member> = state.members.values().filter(|member| member.is_present()).collect();
     members.sort_by_key(|member| member.join_order);
-    let active_count = members.iter().filter(|member| member.lifecycle == Lifecycle::Active).count();
     let lag_seconds = get_lag_seconds(state.published.watermark, context.environment().get_wall_time());
     let is_catalog_current = lag_seconds <= MAX_TRUSTED_LAG_SECONDS;
     // A node that did not answer may be rebuilding, but while the catalog has it up, its partitions are available.
-    let (confirmed_counts, possible_counts) =
-        (count_current_replicas(&state, &reports, false), count_current_replicas(&state, &reports, is_catalog_current));
-    let count_partitions_below =
-        |counts: &[usize], limit: usize| counts.iter().filter(|count| **count < limit).count() as u64;
+    let [confirmed_replicas, possible_replicas] = [false, is_catalog_current]
+        .map(|counts_silent_nodes| list_current_replicas(&state, &reports, sequence, counts_silent_nodes));
     let mut partition_counts: BTreeMap<NodeId, u64> = BTreeMap::new();
     for node_id in state.placement.partitions.iter().flat_map(|partition| &partition.replicas) {
         *partition_counts.entry(*node_id).or_default() += 1;
@@ -98,13 +100,11 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
         let node = describe_node(&state, member, &reports, &partition_counts);
         if is_catalog_current || reports.contains_key(&node.id) { node } else { NodeStatus { state: "down", ..node } }
     };
-    let under_replicated_count = count_partitions_below(&confirmed_counts, active_count.min(REPLICA_COUNT));
-    let is_catalog_under_replicated = active_count >= REPLICA_COUNT && !state.are_voters_anchored();
     ClusterStatus {
         nodes: members.iter().map(describe_member).collect(),
         partition_count: state.placement.partitions.len() as u64,
-        under_replicated_partitions: under_replicated_count.max(is_catalog_under_replicated.into()),
-        unavailable_partitions: count_partitions_below(&possible_counts, 1),
+        under_replicated_partitions: count_under_replicated(&state, &confirmed_replicas),
+        unavailable_partitions: possible_replicas.iter().filter(|node_ids| node_ids.is_empty()).count() as u64,
         snapshot: state.published.sequence.0,
         watermark: state.published.watermark,
     }
@@ -112,19 +112,83 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
 
 type Reports = BTreeMap<NodeId, Progress>;
 
-/// Returns, per partition, the replicas that are up and do not report that they are starting or being rebuilt.
-fn count_current_replicas(state: &CatalogState, reports: &Reports, counts_silent_nodes: bool) -> Vec<usize> {
-    let counts = state.placement.partitions.iter().map(|partition| {
+impl Node {
+    /// Returns [`ClusterStatus::under_replicated_partitions`] without contacting another node. Their replicas count as
+    /// current while they are up, so the maximum over all nodes is 0 only if every replica is.
+    pub async fn count_under_replicated_partitions(&self) -> u64 {
+        let sequence = self.catalog().get_state().published.sequence;
+        let reports = collect_reports(&self.context, [self.context.node_id()].into(), sequence).await;
+        let state = self.catalog().get_state();
+        count_under_replicated(&state, &list_current_replicas(&state, &reports, sequence, true))
+    }
+}
+
+/// Returns [`ClusterStatus::under_replicated_partitions`] for the current `replicas` of each partition.
+fn count_under_replicated(state: &CatalogState, replicas: &[Vec<NodeId>]) -> u64 {
+    let active_members = state.members.values().filter(|member| member.lifecycle == Lifecycle::Active);
+    let active_ids = Vec::from_iter(active_members.map(|member| member.peer.id));
+    let (expected_count, expected_zone_count) =
+        (active_ids.len().min(REPLICA_COUNT), count_nodes_by_zone(state, &active_ids).len().min(REPLICA_COUNT));
+    let is_under_replicated = |node_ids: &&Vec<NodeId>| {
+        node_ids.len() < expected_count || count_nodes_by_zone(state, *node_ids).len() < expected_zone_count
+    };
+    let voter_ids = state.voters.list_node_ids();
+    let has_critical_zone = count_nodes_by_zone(state, &voter_ids).values().any(|count| 2 * count >= voter_ids.len());
+    let is_catalog_under_replicated = (expected_count == REPLICA_COUNT && !state.are_voters_anchored())
+        || (expected_zone_count == REPLICA_COUNT && has_critical_zone);
+    (replicas.iter().filter(is_under_replicated).count() as u64).max(is_catalog_under_replicated.into())
+}
+
+/// Polls `node_ids`, and gives those that have not applied `sequence` one epoch interval to do so.
+async fn collect_reports(context: &Context, node_ids: BTreeSet<NodeId>, sequence: Sequence) -> Reports {
+    let poll_nodes = async |node_ids| {
+        let outcomes = call_nodes(context, node_ids, ReadProgress).await;
+        Reports::from_iter(outcomes.into_iter().filter_map(|(node_id, report)| Some((node_id, report.ok()?))))
+    };
+    let is_lagging =
+        |report: &Progress| report.ranges.iter().any(|range| !range.is_recovering && range.applied_sequence < sequence);
+    let mut reports = poll_nodes(node_ids).await;
+    for _ in 0..REPEATED_POLL_COUNT {
+        let lagging_reports = reports.iter().filter(|(_, report)| is_lagging(report));
+        let node_ids = BTreeSet::from_iter(lagging_reports.map(|(node_id, _)| *node_id));
+        if node_ids.is_empty() {
+            break;
+        }
+        tokio::time::sleep(context.config.catalog.epoch_interval / REPEATED_POLL_COUNT).await;
+        reports.extend(poll_nodes(node_ids).await);
+    }
+    reports
+}
+
+fn count_nodes_by_zone<'a, 'b>(
+    state: &'a CatalogState,
+    node_ids: impl IntoIterator<Item = &'b NodeId>,
+) -> BTreeMap<&'a str, usize> {
+    let mut counts = BTreeMap::new();
+    for member in node_ids.into_iter().filter_map(|node_id| state.members.get(node_id)) {
+        *counts.entry(member.zone.as_str()).or_default() += 1;
+    }
+    counts
+}
+
+/// Returns, per partition, the replicas that are up, are not starting or being rebuilt, and have applied `sequence`.
+fn list_current_replicas(
+    state: &CatalogState,
+    reports: &Reports,
+    sequence: Sequence,
+    counts_silent_nodes: bool,
+) -> Vec<Vec<NodeId>> {
+    let replicas = state.placement.partitions.iter().map(|partition| {
         let is_current = |node_id: &&NodeId| {
             let is_intact = |report: &Progress| {
                 let range = report.find_range(partition.range);
-                range.is_some_and(|range| !range.is_recovering && range.applied_sequence >= state.log_floor)
+                range.is_some_and(|range| !range.is_recovering && range.applied_sequence >= sequence)
             };
             state.is_up(**node_id) && reports.get(node_id).map_or(counts_silent_nodes, is_intact)
         };
-        partition.replicas.iter().filter(is_current).count()
+        partition.replicas.iter().filter(is_current).copied().collect()
     });
-    counts.collect()
+    replicas.collect()
 }
 
 fn describe_node(

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{Either, select, try_join_all};
+use userseq_cluster::Node;
 use userseq_model::Sequence;
-use userseq_simulation::{Client, Crash, Fault, Interference, Simulation, inject_fault};
+use userseq_simulation::{Client, Crash, Fault, Interference, Simulation, inject_fault, wait_until};
 
 use crate::support::*;
 
@@ -158,5 +159,32 @@ fn service_survives_the_loss_of_one_replica_and_of_every_node_that_has_none_yet(
         client.ingest_via(new_machines[0], 10).await;
         let lost_machines = [&[0], &new_machines[..]].concat();
         inject_fault(cluster, &lost_machines, &Fault::Pause, simulation.check_service(&[1, 2])).await
+    });
+}
+
+#[test]
+fn an_override_from_an_old_log_keeps_the_partitions_of_the_other_nodes() {
+    check_script(async |simulation| {
+        simulation.cluster.configure(|config| {
+            config.catalog.five_voter_node_count = usize::MAX;
+            config.catalog.snapshot_retention = Duration::from_secs(60);
+        });
+        let (client, cluster) = (simulation.start(6).await?, &simulation.cluster);
+        let sequence = client.load(30).await;
+        wait_for_state(cluster, "the truncation", |state| state.log_floor.0 >= sequence).await?;
+        simulation.wait_until_converged().await?;
+        let voter_ids = cluster.get_state().voters.list_node_ids().into_iter();
+        let voters = voter_ids.map(|node_id| find_machine(cluster, node_id)).collect::<Result<Vec<_>>>()?;
+        let old_disk = cluster.get_disk(voters[0]).fork();
+        // The client does not record these commits, which every store passes and the override loses.
+        let _ = client.use_temporary_dataset().await;
+        wait_for_state(cluster, "the lost commits", |state| state.published.sequence.0 > sequence).await?;
+
+        voters.iter().for_each(|index| cluster.crash(*index, Crash::PowerLoss));
+        cluster.restart_with_disk(voters[0], old_disk);
+        let override_quorum = |node: Node| async move { Ok(node.catalog().override_quorum().await?) };
+        wait_until("the override", async || Ok(cluster.call(voters[0], override_quorum).await?)).await?;
+        voters[1..].iter().for_each(|index| cluster.restart(*index));
+        simulation.check_service(&cluster.list_machines()).await
     });
 }

@@ -22,7 +22,9 @@ pub(super) fn find_copy<'a>(
         .incoming
         .iter()
         .any(|incoming| incoming.target == node_id && progress.placement_version < incoming.start_version);
-    progress.find_range(partition.range).filter(|range| !range.is_recovering && !predates_move)
+    let predates_override =
+        state.get_last_override().is_some_and(|last| progress.placement_version < last.placement_version);
+    progress.find_range(partition.range).filter(|range| !range.is_recovering && !predates_move && !predates_override)
 }
 
 /// Returns whether `node_id` is no longer expected to return after being down for `delay`.

@@ -23,7 +23,7 @@ use super::recovery::VoterStatuses;
 use super::{Entry, LogId};
 use crate::context::Context;
 use crate::identity::VoterRole;
-use crate::{CatalogError, Position, SkipLostHistory, VoterId, client};
+use crate::{CatalogError, Position, RecordOverride, VoterId, client};
 
 /// Puts the new history after any term that the unreachable voters can have used.
 const TERM_INCREMENT: u64 = 1_000;
@@ -142,7 +142,10 @@ async fn restart_as_sole_voter(context: &Arc<Context>, term: u64) -> std::io::Re
     let index = log.get_last_log_id().map_or(0, |log_id| log_id.index + 1);
     let (mut operations, voters) = create_sole_membership(context, id, Position { term, index });
     let log_id = LogId { leader_id: LeaderId { term, node_id: id.0 }, index: index + 1 };
-    operations.push(Operation::Append(vec![Entry { log_id, payload: EntryPayload::Normal(SkipLostHistory.into()) }]));
+    operations.push(Operation::Append(vec![Entry {
+        log_id,
+        payload: EntryPayload::Normal(RecordOverride { id: id.0 }.into()),
+    }]));
     let result = log.write(operations).await;
     environment.shut_down();
     result?;

@@ -111,4 +111,6 @@ define_commands![
     ApplyOnce,
     ExtendDataset,
     AddEventTypes,
+    RecordOverride,
+    AbandonSegments,
 ];

@@ -1,7 +1,8 @@
 //! Data that an operator has given up because all its copies are gone.
 //!
-//! [`AbandonNodes`] removes the lost nodes, which leaves some segments without a holder. No replica applies such a
-//! segment any more, so the replicas can then report what they lack for good. [`RecordLosses`] commits that.
+//! [`AbandonNodes`] removes the lost nodes, and [`AbandonSegments`] the holders whose copies are all damaged, which
+//! leaves some segments without a holder. No replica applies such a segment any more, so the replicas can then report
+//! what they lack for good. [`RecordLosses`] commits that.
 //!
 //! Invariants:
 //! - A replica omits exactly the commits that a [`Loss`] of its range names, so replicas still agree.
@@ -13,7 +14,10 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{Error, HashRange};
 use userseq_runtime::NodeId;
 
-use super::{CatalogState, Commit, DatasetId, Lifecycle, LogRecord, Member, Proposal, REPLICA_COUNT, Sequence};
+use super::{
+    CatalogState, Commit, DatasetId, HistoryId, Lifecycle, LogRecord, Member, Proposal, REPLICA_COUNT, SegmentId,
+    Sequence,
+};
 use crate::Rejection;
 
 /// Acknowledged events that one dataset no longer has.
@@ -34,6 +38,19 @@ pub enum LostCommits {
     Only(Vec<Sequence>),
     /// All of them.
     All,
+    /// Consecutive ones.
+    Interval(LostInterval),
+}
+
+/// The commits above `after` and up to `through`. The replicas follow the log from `through` on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostInterval {
+    /// The last commit that is known to be kept.
+    pub after: Sequence,
+    /// The last lost commit.
+    pub through: Sequence,
+    /// The history and the snapshot whose events the replicas have at `through`. Without one they are empty there.
+    pub source: Option<(HistoryId, Sequence)>,
 }
 
 impl CatalogState {
@@ -44,15 +61,40 @@ impl CatalogState {
 
     /// Returns the sequence up to which `range` of a dataset has lost all its events, or 0.
     pub fn get_lost_sequence(&self, dataset_id: DatasetId, range: HashRange) -> Sequence {
-        let is_total = |loss: &&Loss| loss.commits == LostCommits::All && loss.range.covers(range);
-        self.get_losses(dataset_id).iter().rfind(is_total).map_or(Sequence::ZERO, |loss| loss.sequence)
+        let find_total_loss = |loss: &Loss| match loss.commits {
+            LostCommits::All => Some(loss.sequence),
+            LostCommits::Interval(LostInterval { through, source: None, .. }) => Some(through),
+            LostCommits::Interval(_) | LostCommits::Only(_) => None,
+        };
+        self.iter_range_losses(dataset_id, range).rev().find_map(find_total_loss).unwrap_or(Sequence::ZERO)
+    }
+
+    /// Returns the last interval that `range` of a dataset has lost, and the commit that recorded it.
+    pub fn find_lost_interval(&self, dataset_id: DatasetId, range: HashRange) -> Option<(Sequence, LostInterval)> {
+        self.iter_range_losses(dataset_id, range).rev().find_map(|loss| match loss.commits {
+            LostCommits::Interval(interval) => Some((loss.sequence, interval)),
+            LostCommits::All | LostCommits::Only(_) => None,
+        })
+    }
+
+    /// Returns whether the snapshot `sequence` of `range` of a dataset may have had events that were lost after it.
+    pub fn is_snapshot_lost(&self, dataset_id: DatasetId, range: HashRange, sequence: Sequence) -> bool {
+        self.iter_range_losses(dataset_id, range).any(|loss| {
+            sequence < loss.sequence
+                && !matches!(&loss.commits, LostCommits::Only(sequences) if sequences.first() > Some(&sequence))
+        })
+    }
+
+    fn iter_range_losses(&self, dataset_id: DatasetId, range: HashRange) -> impl DoubleEndedIterator<Item = &Loss> {
+        self.get_losses(dataset_id).iter().filter(move |loss| loss.range.covers(range))
     }
 
     /// Returns whether the replicas of `range` omit the live batch or load `sequence` of a dataset.
     pub fn is_commit_lost(&self, dataset_id: DatasetId, range: HashRange, sequence: Sequence) -> bool {
-        self.get_losses(dataset_id).iter().filter(|loss| loss.range.covers(range)).any(|loss| match &loss.commits {
+        self.iter_range_losses(dataset_id, range).any(|loss| match &loss.commits {
             LostCommits::Only(sequences) => sequences.binary_search(&sequence).is_ok(),
             LostCommits::All => sequence < loss.sequence,
+            LostCommits::Interval(interval) => interval.after < sequence && sequence <= interval.through,
         })
     }
 
@@ -143,10 +185,35 @@ impl AbandonNodes {
     }
 }
 
+/// Removes all holders of segments of which none has an intact copy. Segments below the log floor are skipped.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AbandonSegments {
+    /// The reply to [`AbandonNodes`].
+    pub member_version: u64,
+    /// The segments.
+    pub segment_ids: Vec<SegmentId>,
+}
+
+impl Proposal for AbandonSegments {
+    /// The resulting [`CatalogState::member_version`], which rejects the repairs that are in progress.
+    type Reply = u64;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<u64, Rejection> {
+        state.check_member_version(self.member_version)?;
+        for segment_id in &self.segment_ids {
+            if let Some(segment) = state.segments.get_mut(segment_id) {
+                Arc::make_mut(segment).holders.clear();
+            }
+        }
+        state.member_version += 1;
+        Ok(state.member_version)
+    }
+}
+
 /// Commits losses, and replaces each segment without a holder by a [`Commit::Gap`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RecordLosses {
-    /// The reply to [`AbandonNodes`]. It also stands for the boot ids of the nodes that reported the losses.
+    /// The reply to [`AbandonSegments`]. It also stands for the boot ids of the nodes that reported the losses.
     pub member_version: u64,
     /// What no replica of each range has.
     pub losses: Vec<(DatasetId, HashRange, LostCommits)>,

@@ -22,6 +22,7 @@ mod log;
 mod losses;
 mod members;
 mod offsets;
+mod overrides;
 mod placement;
 mod properties;
 mod replacements;
@@ -54,6 +55,7 @@ pub use log::*;
 pub use losses::*;
 pub use members::*;
 pub use offsets::*;
+pub use overrides::*;
 pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
 pub use properties::*;
@@ -159,6 +161,9 @@ pub struct CatalogState {
     /// The event types that [`AddEventTypes`] has recorded for each dataset.
     #[serde(default)]
     event_type_hashes: OrdMap<DatasetId, OrdSet<u64>>,
+    /// The quorum overrides, oldest first. Read them with [`Self::get_history_id`].
+    #[serde(default)]
+    overrides: Arc<Vec<QuorumOverride>>,
 }
 
 impl CatalogState {

@@ -4,57 +4,165 @@
 
 use std::sync::Arc;
 
-use userseq_catalog::{CatalogState, Commit, LostCommits};
+use userseq_catalog::{
+    CatalogState, Commit, DELETION_RETENTION, DatasetId, DeletionKind, LostCommits, LostInterval, SegmentId, Sequence,
+};
 use userseq_model::Result;
 
 use super::Replicas;
+use super::directories::Directories;
+use super::stale::{can_rewind, find_common_sequence, find_required_schema, find_resume_point};
 use super::state::{OpenStore, Replica, ReplicaKey};
-use crate::abandonment::{Deficit, ListDeficits};
+use crate::abandonment::{Deficit, DeficitReport, ListDeficits, ListUnreadableSegments};
 use crate::context::{Context, wait_for};
 use crate::load::{FetchError, StagedLoads};
+use crate::log::get_dataset_id;
 use crate::multicast::register_relay;
+use crate::slices::{FileKey, SliceFiles};
 
-/// Answers [`ListDeficits`].
+/// Answers [`ListDeficits`] and [`ListUnreadableSegments`].
 pub(super) struct DeficitReporter {
     context: Arc<Context>,
     replicas: Arc<Replicas>,
+    directories: Arc<Directories>,
+    files: Arc<SliceFiles>,
     staged: Arc<StagedLoads>,
 }
 
 impl DeficitReporter {
-    pub fn register(replicas: &Arc<Replicas>, staged: Arc<StagedLoads>) {
+    pub fn register(
+        replicas: &Arc<Replicas>,
+        directories: Arc<Directories>,
+        files: Arc<SliceFiles>,
+        staged: Arc<StagedLoads>,
+    ) {
         let context = &replicas.context;
-        let reporter = Arc::new(Self { context: context.clone(), replicas: replicas.clone(), staged });
+        let reporter =
+            Arc::new(Self { context: context.clone(), replicas: replicas.clone(), directories, files, staged });
         context.register(&reporter, Self::serve_deficits);
+        context.register(&reporter, Self::serve_unreadable_segments);
         register_relay::<ListDeficits>(context);
+        register_relay::<ListUnreadableSegments>(context);
     }
 
-    async fn serve_deficits(self: Arc<Self>, request: ListDeficits) -> Result<Vec<Deficit>> {
+    async fn serve_unreadable_segments(self: Arc<Self>, request: ListUnreadableSegments) -> Result<Vec<SegmentId>> {
+        let (files, mut segment_ids) = (self.files.clone(), request.segment_ids);
+        // A read that fails for a transient reason does not mark the file as damaged.
+        let verify_segments = move || {
+            segment_ids
+                .retain(|id| files.read_all_range_slices(FileKey(*id)).is_none() && !files.contains(FileKey(*id)));
+            segment_ids
+        };
+        let segment_ids = self.context.environment().run_blocking(verify_segments).await;
+        self.context.check_in_service().map(|()| segment_ids)
+    }
+
+    async fn serve_deficits(self: Arc<Self>, request: ListDeficits) -> Result<DeficitReport> {
         let find_table =
             || Some(self.replicas.get_table()).filter(|table| table.placement.version >= request.placement_version);
-        let (table, state) = (wait_for(&self.replicas.changes, find_table).await, self.context.catalog.get_state());
-        let mut deficits = Vec::new();
+        let table = wait_for(&self.replicas.changes, find_table).await;
+        let state = self.context.catalog.read_linearizable().await?;
+        let mut report = DeficitReport::default();
         for (key, replica) in &table.replicas {
-            deficits.push((key.dataset_id, key.range, self.find_unobtainable_commits(&state, replica).await?));
+            report.deficits.push((key.dataset_id, key.range, self.find_smallest_deficit(&state, replica).await?));
         }
-        self.context.check_in_service().map(|()| deficits)
+        for (path, key) in self.directories.list_unassigned_stores(&self.context, &state).await? {
+            report.unassigned_stores.push((key.dataset_id, key.range, self.describe_directory(&path)));
+        }
+        self.context.check_in_service().map(|()| report)
     }
 
-    async fn find_unobtainable_commits(&self, state: &CatalogState, replica: &Replica) -> Result<LostCommits> {
+    /// Compares the replica's store, or an empty one, with each of its stale stores.
+    async fn find_smallest_deficit(&self, state: &CatalogState, replica: &Replica) -> Result<Deficit> {
+        let (store, mut stale_stores) = replica.get_all_stores();
+        let mut durable_sequence = replica.may_start_empty(state).then(|| replica.get_start_sequence(state));
+        if let Some(store) = store {
+            let flushed_sequence = store.run_job(&self.context, OpenStore::flush_after_apply).await?;
+            durable_sequence = durable_sequence.max(store.has_history(state).then_some(flushed_sequence));
+            if !store.has_history(state) || flushed_sequence < state.log_floor {
+                // Its task is about to find that out.
+                store.run_job(&self.context, OpenStore::freeze_and_flush).await?;
+                stale_stores.push(store);
+            }
+        }
+        let mut smallest = match durable_sequence.filter(|sequence| *sequence >= state.log_floor) {
+            Some(sequence) => Deficit::new(None, self.list_unobtainable_commits(state, replica, sequence).await?),
+            None => self.find_deficit_without_store(state, replica).await?,
+        };
+        for store in stale_stores.iter().filter(|store| store.applied_sequence() > replica.get_start_sequence(state)) {
+            let deficit = self.find_stale_deficit(state, replica, store).await?;
+            smallest = std::cmp::min_by_key(smallest, deficit, Deficit::get_rank);
+        }
+        Ok(smallest)
+    }
+
+    /// Gives up the commits up to the log floor, and keeps those that the log still has.
+    async fn find_deficit_without_store(&self, state: &CatalogState, replica: &Replica) -> Result<Deficit> {
         let ReplicaKey { dataset_id, range } = replica.key;
-        let mut durable_sequence = replica.get_start_sequence(state);
-        if let Some(store) = replica.get_store() {
-            durable_sequence = durable_sequence.max(store.run_job(&self.context, OpenStore::flush_after_apply).await?);
+        let sequences = self.list_unobtainable_commits(state, replica, state.log_floor).await?;
+        let has_obtainable_events = |(sequence, commit): (Sequence, Commit)| match commit {
+            Commit::Segment(segment) => get_dataset_id(segment) == dataset_id && !segment.holders.is_empty(),
+            Commit::Load(load) => {
+                load.dataset_id == dataset_id
+                    && !sequences.contains(&sequence)
+                    && !state.is_commit_lost(dataset_id, range, sequence)
+            }
+            Commit::Deletion(_) | Commit::Gap(_) => false,
+        };
+        if !state.iter_commits(state.log_floor, state.last_sequence).any(has_obtainable_events) {
+            return Ok(Deficit { losses: vec![LostCommits::All], obstacle: None });
         }
-        if durable_sequence < state.find_replay_floor(dataset_id, range) {
-            return Ok(LostCommits::All);
+        let through = state.log_floor.max(replica.get_start_sequence(state));
+        Ok(Deficit::new(Some(LostInterval { after: Sequence::ZERO, through, source: None }), sequences))
+    }
+
+    async fn find_stale_deficit(&self, state: &CatalogState, replica: &Replica, store: &OpenStore) -> Result<Deficit> {
+        if let Some(through) = find_resume_point(state, replica, store).and_then(|point| point.resume_sequence) {
+            // An earlier command has recorded the interval.
+            return Ok(Deficit::new(None, self.list_unobtainable_commits(state, replica, through).await?));
         }
+        let (after, applied_sequence) = (find_common_sequence(state, replica, store), store.applied_sequence());
+        let through = after.max(state.log_floor).max(replica.get_start_sequence(state));
+        let sequences = self.list_unobtainable_commits(state, replica, through).await?;
+        // The newest snapshot has commits that an override lost, but also those whose files the lost history deleted.
+        let surviving_log_end = state.get_last_override().map_or(Sequence::ZERO, |last| last.sequence);
+        let has_unobtainable_commit =
+            sequences.first().is_some_and(|first| *first <= applied_sequence.min(surviving_log_end));
+        let needs_newest_snapshot =
+            has_unobtainable_commit || store.is_ahead_of_catalog(state) || !store.has_snapshot(after);
+        let sequence = if needs_newest_snapshot { applied_sequence } else { after };
+        let can_follow_log = sequence == after && after == through && can_rewind(state, replica, store, after);
+        let interval = LostInterval { after, through, source: Some((store.history_id(), sequence)) };
+        let problem = if may_lack_deletion(state, replica.key.dataset_id, &interval) {
+            Some("it may hold events that were deleted after its last commit")
+        } else {
+            let has_conflict = find_required_schema(state, store, sequence).is_none();
+            has_conflict.then_some("its properties conflict with those that the dataset has gained since the override")
+        };
+        let obstacle = problem.map(|problem| {
+            let directory = self.describe_directory(store.path());
+            format!("{directory} is the best remaining copy of {}, but {problem}", replica.key)
+        });
+        Ok(Deficit { obstacle, ..Deficit::new((!can_follow_log).then_some(interval), sequences) })
+    }
+
+    /// Returns the commits above `after`, which must not be below the log floor, whose events no node can supply.
+    async fn list_unobtainable_commits(
+        &self,
+        state: &CatalogState,
+        replica: &Replica,
+        after: Sequence,
+    ) -> Result<Vec<Sequence>> {
+        let ReplicaKey { dataset_id, range } = replica.key;
         let mut sequences = Vec::new();
-        for (sequence, commit) in Vec::from_iter(state.iter_commits(durable_sequence, state.last_sequence)) {
+        for (sequence, commit) in Vec::from_iter(state.iter_commits(after, state.last_sequence)) {
             match commit {
                 Commit::Segment(segment) if segment.holders.is_empty() => {
                     let batches = segment.batches.iter().filter(|batch| batch.dataset_id == dataset_id);
                     sequences.extend(batches.filter_map(|batch| batch.sequence));
+                }
+                Commit::Gap(batches) if state.is_unreadable(commit, dataset_id, range) => {
+                    sequences.extend(batches.iter().filter(|(id, _)| *id == dataset_id).map(|(_, sequence)| sequence));
                 }
                 Commit::Load(load)
                     if load.dataset_id == dataset_id && !state.is_commit_lost(dataset_id, range, sequence) =>
@@ -71,6 +179,25 @@ impl DeficitReporter {
                 _ => {}
             }
         }
-        Ok(LostCommits::Only(sequences))
+        Ok(sequences)
     }
+
+    fn describe_directory(&self, path: &str) -> String {
+        format!("{path} on {}", self.context.rpc.address())
+    }
+}
+
+/// Returns whether skipping `interval` could bring deleted events back. The catalog no longer has the deletion's filter.
+fn may_lack_deletion(state: &CatalogState, dataset_id: DatasetId, interval: &LostInterval) -> bool {
+    let &LostInterval { after, through, .. } = interval;
+    let Ok(dataset) = state.get_dataset_by_id(dataset_id) else { return false };
+    if after == through || dataset.deleted_sequence <= after {
+        return false;
+    }
+    let is_list_complete = state.clock <= DELETION_RETENTION
+        || state.deletions.get_min().is_some_and(|(sequence, _)| *sequence <= after.next());
+    let mut deletions = state.deletions.range(after.next()..=through).map(|(_, deletion)| deletion);
+    // The next expiry includes the events of an earlier one.
+    let is_repeated = |kind| matches!(kind, DeletionKind::Expiry(_)) && dataset.expiry.time_to_live.is_some();
+    !is_list_complete || deletions.any(|deletion| deletion.dataset_id == dataset_id && !is_repeated(deletion.kind))
 }

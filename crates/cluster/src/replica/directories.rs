@@ -1,21 +1,23 @@
-//! The directories of the stores: `replicas/<dataset id>-<first hash>-<last hash>-<nonce>`.
+//! The directories of the stores: `replicas/<dataset id>-<first hash>-<last hash>-<nonce>`, followed by
+//! `-<override id>-<loss sequence>` unless the store has the cluster's first history.
 //!
 //! A new store never reuses a directory, so a crash during a split or a copy leaves the old store intact.
 //!
-//! Invariant: a directory is removed only if nothing uses it and either it has no manifest, or every replica that the
-//! placement assigns to this node within its range has a healthy store elsewhere.
+//! Invariant: a directory is removed only if nothing uses it and either it is an incomplete copy, or every replica that
+//! the placement assigns to this node within its range has a healthy store elsewhere. One that predates an override
+//! also waits until every partition is durable in the new history, because the placement may have been lost too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use userseq_catalog::DatasetId;
+use userseq_catalog::{CatalogState, DatasetId, HistoryId, Sequence};
 use userseq_model::HashRange;
 use userseq_storage::{StorageError, Store, WithPath};
 
-use super::Replicas;
 use super::idle::restore_idle_intervals;
 use super::state::{OpenStore, Replica, ReplicaKey};
+use super::{Replicas, Table};
 use crate::context::Context;
 
 const ROOT: &str = "replicas";
@@ -24,22 +26,29 @@ const ROOT: &str = "replicas";
 pub(super) struct Directory {
     pub path: String,
     pub key: ReplicaKey,
+    pub history_id: HistoryId,
 }
 
 #[derive(Default)]
 pub(super) struct Directories {
     in_use: Mutex<BTreeMap<String, Weak<Directory>>>,
+    /// The directories that the file system cannot remove, because their own metadata is damaged.
+    damaged_paths: Mutex<BTreeSet<String>>,
 }
 
 impl Directories {
     /// Returns an unused directory for a new store.
-    pub fn allocate(&self, context: &Context, key: ReplicaKey) -> Arc<Directory> {
+    pub fn allocate(&self, context: &Context, key: ReplicaKey, history_id: HistoryId) -> Arc<Directory> {
         let nonce = context.environment().generate_random();
-        self.acquire(format!("{ROOT}/{}-{}-{nonce:016x}", key.dataset_id, key.range), key)
+        let mut path = format!("{ROOT}/{}-{}-{nonce:016x}", key.dataset_id, key.range);
+        if history_id != HistoryId::default() {
+            path += &format!("-{:016x}-{}", history_id.override_id, history_id.loss_sequence);
+        }
+        self.acquire(path, key)
     }
 
     fn acquire(&self, path: String, key: ReplicaKey) -> Arc<Directory> {
-        let directory = Arc::new(Directory { path: path.clone(), key });
+        let directory = Arc::new(Directory { path: path.clone(), key, history_id: parse_history_id(&path) });
         self.in_use.lock().insert(path, Arc::downgrade(&directory));
         directory
     }
@@ -68,25 +77,61 @@ impl Directories {
         context.run_storage_job(move |context| restore_idle_intervals(context, &stores).map(|()| stores)).await
     }
 
+    /// Returns the stores that predate the last override and that no replica uses.
+    pub async fn list_unassigned_stores(
+        &self,
+        context: &Arc<Context>,
+        state: &CatalogState,
+    ) -> Result<Vec<(String, ReplicaKey)>, StorageError> {
+        let mut directories = context.run_storage_job(list_directories).await?;
+        self.retain_unused(&mut directories);
+        directories.retain(|(path, _)| is_kept_for_override(state, parse_history_id(path)));
+        let has_manifest = |context: &Context, path: &str| Store::exists(&*context.disk, path).unwrap_or(false);
+        let filter_stores = move |context: &Context| {
+            Ok(directories.into_iter().filter(|(path, _)| has_manifest(context, path)).collect())
+        };
+        context.run_storage_job(filter_stores).await
+    }
+
     /// Removes the directories of stores that were moved away, split, replaced or never completed.
     pub async fn remove_unused(&self, replicas: &Replicas) -> Result<(), StorageError> {
         let context = &replicas.context;
         let mut directories = context.run_storage_job(list_directories).await?;
+        let (table, state) = (replicas.get_table(), context.catalog.get_state());
+        for replica in table.replicas.values() {
+            replica.retain_stale_stores(|store| !is_superseded(&table, &state, store.key(), store.history_id()));
+        }
         self.retain_unused(&mut directories);
-        let log_floor = context.catalog.get_state().log_floor;
-        let is_healthy = |replica: &Arc<Replica>| {
-            replica.get_store().is_some_and(|store| store.durable_sequence().max(replica.created_sequence) >= log_floor)
-        };
+        directories.retain(|(path, _)| !self.damaged_paths.lock().contains(path));
         for (path, key) in directories {
-            let is_superseded = replicas.get_table().iter_replicas(key.dataset_id, key.range).all(is_healthy);
+            let (is_superseded, job_path) = (is_superseded(&table, &state, key, parse_history_id(&path)), path.clone());
             let remove_directory = move |context: &Context| {
-                let disk = &*context.disk;
-                if is_superseded || !Store::exists(disk, &path)? { Store::destroy(disk, &path) } else { Ok(()) }
+                let (disk, path) = (&*context.disk, &job_path);
+                if is_superseded || Store::is_incomplete(disk, path)? { Store::destroy(disk, path) } else { Ok(()) }
             };
-            context.run_storage_job(remove_directory).await?;
+            match context.run_storage_job(remove_directory).await {
+                Err(error) if error.is_corruption() => {
+                    tracing::error!("{path} cannot be removed; check the file system: {error}");
+                    self.damaged_paths.lock().insert(path);
+                }
+                outcome => outcome?,
+            }
         }
         Ok(())
     }
+}
+
+/// Returns whether a store of `key` and `history_id` has nothing that the cluster still needs.
+fn is_superseded(table: &Table, state: &CatalogState, key: ReplicaKey, history_id: HistoryId) -> bool {
+    let is_healthy = |replica: &Arc<Replica>| {
+        let store = replica.get_store().filter(|store| store.has_history(state));
+        store.is_some_and(|store| store.durable_sequence().max(replica.created_sequence) >= state.log_floor)
+    };
+    !is_kept_for_override(state, history_id) && table.iter_replicas(key.dataset_id, key.range).all(is_healthy)
+}
+
+fn is_kept_for_override(state: &CatalogState, history_id: HistoryId) -> bool {
+    state.get_last_override().is_some_and(|last| history_id.override_id != last.id && state.log_floor < last.sequence)
 }
 
 /// Opens the store in `directory`, or creates an empty one. Blocks.
@@ -105,8 +150,20 @@ pub(super) fn list_directories(context: &Context) -> Result<Vec<(String, Replica
     Ok(names.into_iter().filter_map(|name| Some((format!("{ROOT}/{name}"), parse_name(&name)?))).collect())
 }
 
+fn parse_history_id(path: &str) -> HistoryId {
+    let [_, _, _, _, override_id, loss_sequence] = path.split('-').collect::<Vec<_>>()[..] else {
+        return HistoryId::default();
+    };
+    // No catalog has the history of a malformed name.
+    let override_id = u64::from_str_radix(override_id, 16).unwrap_or(u64::MAX);
+    HistoryId { override_id, loss_sequence: loss_sequence.parse().map_or(Sequence::MAX, Sequence) }
+}
+
 fn parse_name(name: &str) -> Option<ReplicaKey> {
-    let [dataset_id, first, last, _nonce] = name.split('-').collect::<Vec<_>>()[..] else { return None };
+    let ([dataset_id, first, last, _] | [dataset_id, first, last, _, _, _]) = name.split('-').collect::<Vec<_>>()[..]
+    else {
+        return None;
+    };
     let (first, last) = (u64::from_str_radix(first, 16).ok()?, u64::from_str_radix(last, 16).ok()?);
     let range = (first <= last).then_some(HashRange { first, last })?;
     Some(ReplicaKey { dataset_id: DatasetId(dataset_id.parse().ok()?), range })

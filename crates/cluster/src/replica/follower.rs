@@ -70,7 +70,11 @@ impl Follower {
                 // The dataset was dropped, so the replica is about to be released.
                 return std::future::pending().await;
             };
-            store.check_history(&state)?;
+            match store.check_history(&state) {
+                // The task that skips for idle stores may have moved this one past `state`.
+                Err(_) if !Arc::ptr_eq(&state, &self.context.catalog.get_state()) => continue,
+                outcome => outcome?,
+            }
             match plan_action(&state, &self.context.config, replica, store.applied_sequence())? {
                 Some(Action::Skip { sequence }) => {
                     let epoch_hash = state.epochs.get(&sequence).map(|epoch| epoch.hash);

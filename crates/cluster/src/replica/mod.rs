@@ -8,7 +8,8 @@
 //!
 //! [`placement`] creates and removes replicas. Each then runs as one task of the [`supervisor`], which alternates
 //! between [`recovery`] and following the log ([`follower`], [`preparation`]) with [`maintenance`] beside it.
-//! [`idle`] lets those tasks sleep while their dataset has no commits.
+//! [`idle`] lets those tasks sleep while their dataset has no commits. A store that is intact but cannot follow the log
+//! is kept as [`stale`].
 
 mod deficits;
 mod directories;
@@ -21,6 +22,7 @@ mod preparation;
 mod purge;
 mod recovery;
 mod report;
+mod stale;
 mod state;
 mod supervisor;
 mod swap;
@@ -128,11 +130,11 @@ impl Replicas {
         let supervisor = Supervisor {
             replicas: replicas.clone(),
             recovery: Recovery::start(&replicas, directories.clone(), file_server, throttle),
-            follower: Follower::new(&replicas, LogReader::start(context, files), maintenance.clone()),
+            follower: Follower::new(&replicas, LogReader::start(context, files.clone()), maintenance.clone()),
             preparer,
             maintenance,
         };
-        DeficitReporter::register(&replicas, staged);
+        DeficitReporter::register(&replicas, directories.clone(), files, staged);
         context.environment().spawn(Reconciler::new(&replicas, directories, supervisor).follow_placement());
         context.environment().spawn(idle::dispatch_changes(replicas.clone()));
         context.environment().spawn(idle::record_idle_intervals(replicas.clone()));
@@ -181,10 +183,10 @@ impl Replicas {
         }
         let (state, mut snapshots) = (self.context.catalog.get_state(), Vec::new());
         for replica in table.iter_replicas(dataset_id, range) {
-            if sequence < state.get_lost_sequence(dataset_id, replica.key.range) {
+            if state.is_snapshot_lost(dataset_id, replica.key.range, sequence) {
                 return Err(Refusal::Expired);
             }
-            let store = replica.get_store().ok_or(Refusal::Recovering)?;
+            let store = replica.get_store().filter(|store| store.has_history(&state)).ok_or(Refusal::Recovering)?;
             let snapshot = store.snapshot(sequence).map_err(|error| match error {
                 StorageError::SnapshotUnavailable { applied_sequence, .. } if applied_sequence < sequence => {
                     Refusal::Behind

@@ -50,7 +50,6 @@ impl Reconciler {
         let (mut tasks, mut boot_stores) = (Tasks::new(), self.directories.open_stores(&self.context).await?);
         loop {
             let state = self.context.catalog.get_state();
-            boot_stores.retain(|store| store.check_history(&state).is_ok());
             self.reconcile(&state, &mut tasks, std::mem::take(&mut boot_stores)).await?;
             let reconciled_key = get_key(&state);
             drop(state);
@@ -75,13 +74,26 @@ impl Reconciler {
         let assigned_keys = self.list_assigned_keys(state);
         let mut replicas = self.replicas.get_table().replicas.clone();
         let released: Vec<_> = replicas.extract_if(.., |key, _| !assigned_keys.contains_key(key)).collect();
+        let mut stale_stores = Vec::new();
         for (key, replica) in released {
             tasks.remove(&key);
-            sources.extend(replica.get_store());
+            let (store, replica_stale_stores) = replica.get_all_stores();
+            sources.extend(store);
+            stale_stores.extend(replica_stale_stores);
         }
-        let creations = assigned_keys.iter().filter(|(key, _)| !replicas.contains_key(key)).map(|(&key, &created)| {
-            let creation = self.create_store(state, key, created, &sources);
-            async move { creation.await.map(|store| Arc::new(Replica::new(key, created, store))) }
+        for store in Vec::from_iter(sources.extract_if(.., |store| store.check_history(state).is_err())) {
+            match store.run_job(&self.context, OpenStore::freeze_and_flush).await {
+                Err(error) if error.is_corruption() => tracing::warn!("{} is damaged: {error}", store.path()),
+                outcome => stale_stores.push(outcome.map(|()| store)?),
+            }
+        }
+        let (sources, stale_stores) = (&sources, &stale_stores);
+        let creations = assigned_keys.iter().filter(|(key, _)| !replicas.contains_key(key));
+        let creations = creations.map(|(&key, &created_sequence)| async move {
+            let stale_stores = stale_stores.iter().filter(|store| store.key().covers(key));
+            let replica = Replica::new(key, created_sequence, stale_stores.cloned().collect());
+            self.create_store(state, &replica, sources).await?.inspect(|store| replica.set_store(store.clone()));
+            Ok::<_, StorageError>(Arc::new(replica))
         });
         let new_replicas = try_join_all(creations.collect::<Vec<_>>()).await?;
         replicas.extend(new_replicas.iter().map(|replica| (replica.key, replica.clone())));
@@ -107,18 +119,19 @@ impl Reconciler {
         keys.collect()
     }
 
-    /// Returns a store for `key` if one can be made without a peer: the most advanced source that covers it, a part of
-    /// that source, or an empty store if the log still has all commits of the dataset.
+    /// Returns a store for `replica` if one can be made without a peer: the most advanced source that covers it, a part of
+    /// that source, or an empty store if the log still has all commits of the dataset and no stale store is left.
     async fn create_store(
         &self,
         state: &CatalogState,
-        key: ReplicaKey,
-        created_sequence: Sequence,
+        replica: &Replica,
         sources: &[Arc<OpenStore>],
     ) -> Result<Option<Arc<OpenStore>>, StorageError> {
+        let key = replica.key;
         let covering_sources = sources.iter().filter(|source| source.key().covers(key));
         let source = covering_sources.max_by_key(|source| (source.applied_sequence(), source.key() == key)).cloned();
-        let directory = self.directories.allocate(&self.context, key);
+        let history_id = source.as_ref().map_or_else(|| replica.get_history_id(state), |source| source.history_id());
+        let directory = self.directories.allocate(&self.context, key, history_id);
         let result = match source {
             Some(source) if source.key() == key => return Ok(Some(source)),
             Some(source) => {
@@ -128,7 +141,7 @@ impl Reconciler {
                 };
                 self.context.run_storage_job(derive_store).await
             }
-            None if created_sequence < state.log_floor => return Ok(None),
+            None if !replica.can_replay_log(state) || !replica.get_all_stores().1.is_empty() => return Ok(None),
             None => self.context.run_storage_job(move |context| open_store(context, directory)).await,
         };
         match result {

@@ -1,4 +1,5 @@
-//! Gives a replica a store when it has none: as the target of a move, or after an old, empty or damaged disk.
+//! Gives a replica a store when it has none: as the target of a move, after an old, empty or damaged disk, or after a
+//! quorum override. It prefers a snapshot of a stale store, then a replay of the whole log, then a copy.
 //!
 //! Replicas merge differently, so their files are not interchangeable. A copy takes the whole range from one pinned
 //! manifest of one peer, verifies it and installs it atomically. Meanwhile the replica holds the log floor; if the
@@ -12,13 +13,14 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use userseq_catalog::{DatasetId, Sequence};
+use userseq_catalog::{DatasetId, HistoryId, Sequence};
 use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::Installer;
 
 use super::Replicas;
 use super::directories::{Directories, open_store};
+use super::stale::{ResumePoint, find_resume_point, restore_schema};
 use super::state::{OpenStore, Replica, ReplicaKey};
 use crate::context::{Context, wait_for};
 use crate::download::{Download, FileServer, PinnedFileSet, Throttle};
@@ -27,11 +29,13 @@ use crate::error::ClusterError;
 /// The number of stores that one node copies at a time.
 const CONCURRENT_COPY_COUNT: usize = 4;
 
-/// Pins the files of a store that covers `range`.
+/// Pins the files of a store that covers `range`, has `history_id` and has applied `min_sequence`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct BeginCopy {
     dataset_id: DatasetId,
     range: HashRange,
+    history_id: HistoryId,
+    min_sequence: Sequence,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,17 +101,79 @@ impl Recovery {
 
     async fn obtain_store(&self, replica: &Replica) -> Result<Arc<OpenStore>> {
         let (key, state) = (replica.key, self.context.catalog.get_state());
-        if replica.get_start_sequence(&state) >= state.find_replay_floor(key.dataset_id, key.range) {
-            let directory = self.directories.allocate(&self.context, key);
+        let (history_id, (_, stale_stores)) = (replica.get_history_id(&state), replica.get_all_stores());
+        let candidates =
+            stale_stores.iter().filter_map(|store| Some((store, find_resume_point(&state, replica, store)?)));
+        if let Some((source, point)) =
+            candidates.max_by_key(|(_, point)| point.resume_sequence.unwrap_or(point.sequence))
+        {
+            return self.resume_from_store(replica, history_id, source, point).await;
+        }
+        if replica.can_replay_log(&state) {
+            let directory = self.directories.allocate(&self.context, key, history_id);
             return Ok(self.context.run_storage_job(move |context| open_store(context, directory)).await?);
         }
+        drop(state);
+        self.copy_from_any_peer(key, history_id, Sequence::ZERO).await
+    }
+
+    async fn resume_from_store(
+        &self,
+        replica: &Replica,
+        history_id: HistoryId,
+        source: &Arc<OpenStore>,
+        ResumePoint { sequence, resume_sequence }: ResumePoint,
+    ) -> Result<Arc<OpenStore>> {
+        let key = replica.key;
+        if !restore_schema(&self.context, source, sequence).await? {
+            return Err(ClusterError::MissingData(format!("the schema lacks properties of {}", source.path())).into());
+        }
+        let directory = self.directories.allocate(&self.context, key, history_id);
+        let derive_store = move |source: &OpenStore| {
+            Ok(OpenStore::new(source.derive_at(&directory.path, key.range, sequence, resume_sequence)?, directory))
+        };
+        let outcome = source.run_job(&self.context, derive_store).await;
+        if outcome.as_ref().is_err_and(|error| error.is_corruption()) {
+            replica.retain_stale_stores(|store| store.path() != source.path());
+        }
+        Ok(outcome.inspect(|_| tracing::info!("{key} continues from snapshot {sequence} of {}", source.path()))?)
+    }
+
+    /// Returns once a copy has replaced `store`, which could not apply a commit of the log that survived an override.
+    /// The lost history may have truncated that log, and only the stores of peers then have the commit.
+    pub async fn replace_stalled_store(&self, replica: &Replica, store: &OpenStore) {
+        loop {
+            let sequence = store.applied_sequence();
+            let last_override = self.context.catalog.get_state().get_last_override();
+            if last_override.is_none_or(|last| sequence >= last.sequence) {
+                // The next override interrupts the store.
+                return std::future::pending().await;
+            }
+            tokio::time::sleep(self.context.settings().rpc_timeout).await;
+            if store.applied_sequence() == sequence
+                && let Ok(copy) = self.copy_from_any_peer(replica.key, store.history_id(), sequence.next()).await
+                && copy.applied_sequence() > store.applied_sequence()
+            {
+                return replica.set_store(copy);
+            }
+        }
+    }
+
+    async fn copy_from_any_peer(
+        &self,
+        key: ReplicaKey,
+        history_id: HistoryId,
+        min_sequence: Sequence,
+    ) -> Result<Arc<OpenStore>> {
+        let state = self.context.catalog.get_state();
+        let request = BeginCopy { dataset_id: key.dataset_id, range: key.range, history_id, min_sequence };
         let partition = &state.placement.find_partitions(key.range)[0];
         let sources = self.context.order_peers(&state, partition.iter_nodes().filter(|node_id| state.is_up(*node_id)));
         drop(state);
         let _permit = self.copies.acquire_permit(sources.len(), key).await;
         let mut failure = Error::from(ClusterError::TooFewNodes("no other replica is up".to_owned()));
         for source in sources {
-            match self.copy_store(key, source).await {
+            match self.copy_store(&request, source).await {
                 Ok(store) => return Ok(store),
                 Err(error) => failure = error,
             }
@@ -115,10 +181,9 @@ impl Recovery {
         Err(failure)
     }
 
-    async fn copy_store(&self, key: ReplicaKey, source: NodeId) -> Result<Arc<OpenStore>> {
-        let context = &self.context;
-        let request = BeginCopy { dataset_id: key.dataset_id, range: key.range };
-        let pinned_store = context.call(source, &request, context.settings().bulk_rpc_timeout).await?;
+    async fn copy_store(&self, request: &BeginCopy, source: NodeId) -> Result<Arc<OpenStore>> {
+        let (context, key) = (&self.context, ReplicaKey { dataset_id: request.dataset_id, range: request.range });
+        let pinned_store = context.call(source, request, context.settings().bulk_rpc_timeout).await?;
         let PinnedStore { sequence, manifest, file_names, file_set } = pinned_store;
         let download = Download::new(context, source, file_set);
         if sequence < context.catalog.get_state().find_replay_floor(key.dataset_id, key.range) {
@@ -132,7 +197,7 @@ impl Recovery {
         let _reservation = context.reserve_disk_space(download.count_bytes()).await?;
 
         // Every job carries the directory with the installer, because it may outlive this task.
-        let directory = self.directories.allocate(context, key);
+        let directory = self.directories.allocate(context, key, request.history_id);
         let begin = move |context: &Context| Ok((Installer::begin(context.disk.clone(), &directory.path)?, directory));
         let mut installation = context.run_storage_job(begin).await?;
         for (file_index, file_name) in file_names.into_iter().enumerate().take(download.file_count()) {
@@ -150,7 +215,9 @@ impl Recovery {
         };
         let store = context.run_storage_job_at(JobPriority::Low, finish).await?;
         let epoch_sequence = store.history_tag().map_or(Sequence::ZERO, |(sequence, _)| sequence);
-        let arrival = context.wait_for(|state| (state.closed_sequence >= epoch_sequence).then_some(state));
+        let arrival = context.wait_for(|state| {
+            (state.closed_sequence >= epoch_sequence && state.last_sequence >= sequence).then_some(state)
+        });
         let state = tokio::time::timeout(context.settings().rpc_timeout, arrival).await;
         let state = state.map_err(|_| ClusterError::UnusableCopy {
             node_id: source,
@@ -168,6 +235,9 @@ impl Recovery {
         let table = self.replicas.get_table();
         let replica = table.iter_replicas(key.dataset_id, key.range).find(|replica| replica.key.covers(key));
         let store = replica.and_then(|replica| replica.get_store());
+        let store = store.filter(|store| {
+            store.history_id() == request.history_id && store.applied_sequence() >= request.min_sequence
+        });
         let address = self.context.rpc.address();
         let store = store.ok_or_else(|| ClusterError::MissingData(format!("{address} has no store for {key}")))?;
         let export = store.run_job(&self.context, |store| store.export()).await?;

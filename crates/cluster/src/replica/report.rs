@@ -92,7 +92,7 @@ fn add_replica(
     totals: &mut StoreTotals,
 ) {
     let (mut applied_sequence, mut durable_sequence) = (dataset.created_sequence, dataset.created_sequence);
-    match replica.and_then(Replica::get_store) {
+    match replica.and_then(Replica::get_store).filter(|store| store.has_history(state)) {
         Some(store) => {
             let StoreStatistics { event_count, disk_bytes, memory_bytes, .. } = store.statistics();
             progress.event_count += event_count;

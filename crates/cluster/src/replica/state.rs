@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
-use userseq_catalog::{CatalogState, DatasetId, Epoch, LoadId, Sequence};
+use userseq_catalog::{CatalogState, DatasetId, Epoch, HistoryId, LoadId, Sequence};
 use userseq_model::{AtomicSequence, DuplicateCounts, Error, HashRange, Timestamp};
 use userseq_runtime::JobPriority;
 use userseq_storage::{PreparedLoad, StorageError, Store, sync};
@@ -42,12 +42,14 @@ impl fmt::Display for ReplicaKey {
 pub(super) enum Interruption {
     #[error("it has applied sequence {applied_sequence}, but the log starts after {log_floor}")]
     BelowLogFloor { applied_sequence: Sequence, log_floor: Sequence },
-    #[error("it has applied an epoch at sequence {0} that the catalog does not have")]
+    #[error("its commits up to sequence {0} belong to another history than the catalog's")]
     Diverged(Sequence),
     #[error("the log has no copy of its commits up to sequence {0}")]
     Abandoned(Sequence),
     #[error("a reader found it damaged")]
     Damaged,
+    #[error("a copy has replaced it")]
+    Replaced,
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
@@ -58,11 +60,40 @@ pub(super) struct Replica {
     pub created_sequence: Sequence,
     /// `None` while the replica is recovering.
     store: Mutex<Option<Arc<OpenStore>>>,
+    /// The intact stores that cover `key` and cannot follow the log, until another supersedes them. Locked after `store`.
+    stale_stores: Mutex<Vec<Arc<OpenStore>>>,
 }
 
 impl Replica {
-    pub fn new(key: ReplicaKey, created_sequence: Sequence, store: Option<Arc<OpenStore>>) -> Self {
-        Self { key, created_sequence, store: Mutex::new(store) }
+    pub fn new(key: ReplicaKey, created_sequence: Sequence, stale_stores: Vec<Arc<OpenStore>>) -> Self {
+        Self { key, created_sequence, store: Mutex::default(), stale_stores: Mutex::new(stale_stores) }
+    }
+
+    pub fn get_history_id(&self, state: &CatalogState) -> HistoryId {
+        state.get_history_id(self.key.dataset_id, self.key.range)
+    }
+
+    /// Returns the history and the snapshot from which an operator has let the replica continue, and at which sequence.
+    pub fn find_loss_source(&self, state: &CatalogState) -> Option<(HistoryId, Sequence, Sequence)> {
+        let (loss_sequence, interval) = state.find_lost_interval(self.key.dataset_id, self.key.range)?;
+        let (history_id, sequence) = interval.source.filter(|_| self.get_start_sequence(state) < loss_sequence)?;
+        Some((history_id, sequence, interval.through))
+    }
+
+    /// Returns whether an empty store may take the place of the stale ones, if the log has the replica's commits.
+    pub fn may_start_empty(&self, state: &CatalogState) -> bool {
+        let has_more = |store: &Arc<OpenStore>| {
+            store.applied_sequence() > self.get_start_sequence(state) && store.is_ahead_of_catalog(state)
+        };
+        self.find_loss_source(state).is_none() && !self.stale_stores.lock().iter().any(has_more)
+    }
+
+    /// Returns whether an empty store could apply all of the replica's commits.
+    pub fn can_replay_log(&self, state: &CatalogState) -> bool {
+        let start_sequence = self.get_start_sequence(state);
+        start_sequence >= state.log_floor
+            && start_sequence >= state.find_replay_floor(self.key.dataset_id, self.key.range)
+            && self.may_start_empty(state)
     }
 
     /// Returns the sequence up to which the replica has no events.
@@ -76,6 +107,26 @@ impl Replica {
 
     pub fn set_store(&self, store: Arc<OpenStore>) {
         *self.store.lock() = Some(store);
+    }
+
+    /// Returns the store and the stale stores.
+    pub fn get_all_stores(&self) -> (Option<Arc<OpenStore>>, Vec<Arc<OpenStore>>) {
+        let store = self.store.lock();
+        (store.clone(), self.stale_stores.lock().clone())
+    }
+
+    /// Stops serving from `store`, which must be frozen and flushed, and keeps it as a stale store.
+    pub fn mark_stale(&self, store: &Arc<OpenStore>, reason: &Interruption) {
+        let mut current = self.store.lock();
+        self.stale_stores.lock().extend(current.take_if(|current| Arc::ptr_eq(current, store)));
+        tracing::warn!("the store of {} cannot follow the log: {reason}", self.key);
+    }
+
+    pub fn retain_stale_stores(&self, condition: impl Fn(&OpenStore) -> bool) {
+        // `condition` may read `store`, so it runs without the lock.
+        let (_, mut released_stores) = self.get_all_stores();
+        released_stores.retain(|store| !condition(store));
+        self.stale_stores.lock().retain(|store| !released_stores.iter().any(|released| Arc::ptr_eq(released, store)));
     }
 
     /// Stops serving from `store`, unless it has been replaced already, and makes the replica's task recover.
@@ -178,6 +229,10 @@ impl OpenStore {
         self.directory.key
     }
 
+    pub fn history_id(&self) -> HistoryId {
+        self.directory.history_id
+    }
+
     pub fn path(&self) -> &str {
         &self.directory.path
     }
@@ -262,22 +317,38 @@ impl OpenStore {
         *self.durable_interval.lock() = Some(interval);
     }
 
-    /// Fails if the last epoch that the store completed is not in the catalog's hash chain, which happens only after
-    /// an operator has overridden the quorum. `state` must be at least as new as that epoch.
+    /// Returns whether the store was created after the last override, and after the last lost interval of its range.
+    pub fn has_history(&self, state: &CatalogState) -> bool {
+        self.history_id() == state.get_history_id(self.key().dataset_id, self.key().range)
+    }
+
+    /// Returns whether the catalog has the store's last sequence, and its last epoch unless that is below the log floor.
+    pub fn has_known_commits(&self, state: &CatalogState) -> bool {
+        let is_known = |(sequence, hash)| sequence < state.log_floor || state.find_epoch_hash(sequence) == Some(hash);
+        self.history_tag().is_none_or(is_known) && self.applied_sequence() <= state.last_sequence
+    }
+
+    /// Returns whether the store has commits that the catalog lacks, although no recorded override has given them up.
+    pub fn is_ahead_of_catalog(&self, state: &CatalogState) -> bool {
+        self.has_history(state) && !self.has_known_commits(state)
+    }
+
+    /// Fails if the store may have applied other commits than the catalog's. `state` must be at least as new as those.
     pub fn check_history(&self, state: &CatalogState) -> Result<(), Interruption> {
-        let Some((sequence, hash)) = self.history_tag().filter(|(sequence, _)| *sequence >= state.log_floor) else {
-            return Ok(());
-        };
-        let next_epoch = state.iter_epochs(sequence).next();
-        let expected = next_epoch
-            .map_or((state.closed_sequence, state.closed_hash), |epoch| (epoch.previous_sequence, epoch.previous_hash));
-        if (sequence, hash) == expected { Ok(()) } else { Err(Interruption::Diverged(sequence)) }
+        let is_valid = self.has_history(state) && self.has_known_commits(state);
+        is_valid.then_some(()).ok_or_else(|| Interruption::Diverged(self.applied_sequence()))
     }
 
     /// Waits for the commits that are being applied, flushes, and returns the durable sequence. Blocks.
     pub fn flush_after_apply(&self) -> Result<Sequence, StorageError> {
         drop(self.is_frozen.lock());
         self.flush()
+    }
+
+    /// Makes the store final on disk. Blocks.
+    pub fn freeze_and_flush(&self) -> Result<(), StorageError> {
+        self.freeze();
+        self.flush().map(drop)
     }
 
     /// Fixes the applied sequence for good, even against a job whose task was aborted. Blocks.

@@ -37,7 +37,14 @@ impl Supervisor {
                     tracing::error!("the replica of {} is stalled: {error}", replica.key);
                     tokio::time::sleep(self.replicas.context.settings().rpc_timeout).await;
                 }
-                interruption => replica.report_damage(&store, interruption.to_string()),
+                interruption @ (Interruption::Storage(_) | Interruption::Damaged) => {
+                    replica.report_damage(&store, interruption.to_string())
+                }
+                Interruption::Replaced => {}
+                interruption => match store.run_job(&self.replicas.context, OpenStore::freeze_and_flush).await {
+                    Ok(()) => replica.mark_stale(&store, &interruption),
+                    Err(error) => replica.report_damage(&store, error.to_string()),
+                },
             }
             self.replicas.notify_change();
         }
@@ -50,6 +57,7 @@ impl Supervisor {
             result = self.follower.follow_log(replica, store) => result,
             result = self.preparer.prepare_loads(replica, store) => result,
             result = self.maintenance.maintain_store(store) => result,
+            () = self.recovery.replace_stalled_store(replica, store) => Err(Interruption::Replaced),
         };
         interruption
     }

@@ -3,23 +3,23 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use userseq_catalog::{Loss, LostCommits};
-use userseq_model::{ErrorCode, Event, EventBatch, HashRange, Sequence};
-use userseq_storage::MemoryDisk;
+use userseq_catalog::{Loss, LostCommits, LostInterval};
+use userseq_model::{DeletionFilter, ErrorCode, Event, EventBatch, HashRange, Sequence};
+use userseq_storage::{Disk, MemoryDisk};
 
 use crate::harness::*;
 
 const COUNT_QUERY: &str = r#"{"type": "count"}"#;
 
 /// Starts two replica groups. Returns the nodes of the one with the voters, then those of the other, which writes the log.
-async fn start_two_groups() -> (Cluster, Vec<usize>, Vec<usize>) {
+pub async fn start_two_groups() -> (Cluster, Vec<usize>, Vec<usize>) {
     let cluster = Cluster::start(6, create_config()).await;
     let (voters, others) =
         (0..6).partition(|index| cluster.get_state().voters.contains(cluster.node(*index).catalog().node_id()));
     (cluster, voters, others)
 }
 
-async fn destroy_nodes(cluster: &mut Cluster, indexes: &[usize]) {
+pub async fn destroy_nodes(cluster: &mut Cluster, indexes: &[usize]) {
     for &index in indexes {
         cluster.cut_power(index).await;
     }
@@ -105,9 +105,12 @@ async fn a_segment_that_no_replica_has_read_is_lost_for_the_other_users_too() {
     // Its epoch closes after its holders have died.
     let sequence = cluster.ingest(lost[0], 500..600).await;
     destroy_nodes(&mut cluster, &lost).await;
-    cluster.ingest(kept[0], 550..700).await;
+    let kept_sequence = cluster.ingest(kept[0], 550..700).await;
     let losses = abandon_and_check(&mut cluster, kept[0], &lost).await;
     assert_eq!(get_lost_percentage(&losses, &LostCommits::Only(vec![Sequence(sequence)])), 50, "{losses:?}");
+    let state = cluster.get_state();
+    let is_lost = |loss: &Loss| state.is_commit_lost(state.datasets[DATASET].id, loss.range, Sequence(kept_sequence));
+    assert!(!losses.iter().any(is_lost), "a batch that the log still had is lost: {losses:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -173,4 +176,82 @@ async fn a_single_node_continues_without_its_damaged_partition() {
     wait_until("the scrub finds the damage", is_unavailable).await;
     let losses = abandon_and_check(&mut cluster, 0, &[]).await;
     assert_eq!(get_lost_percentage(&losses, &LostCommits::All), 50);
+}
+
+/// Restores one node of a lost group from a copy of its disk that precedes `commit`, and the log floor.
+async fn restore_older_replica(cluster: &mut Cluster, lost: &[usize], commit: impl AsyncFnOnce(&mut Cluster)) {
+    cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    let old_disk = cluster.disks[lost[0]].fork();
+    commit(cluster).await;
+    wait_until("the log is truncated", async || cluster.get_state().log_floor == cluster.get_state().last_sequence)
+        .await;
+    destroy_nodes(cluster, lost).await;
+    cluster.disks[lost[0]] = old_disk;
+    cluster.start_node(lost[0]).await;
+    wait_until("the node is ready", async || cluster.node(lost[0]).check_ready().is_ok()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_below_the_log_floor_loses_only_the_commits_that_it_lacks() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    restore_older_replica(&mut cluster, &lost, async |cluster| _ = cluster.ingest(0, 400..500).await).await;
+    cluster.ingest(kept[0], 500..600).await;
+    let losses = abandon_and_check(&mut cluster, kept[0], &lost[1..]).await;
+    let [after, through] = [0, 1].map(|index| Sequence(cluster.commits[index].sequence));
+    let interval = LostInterval { after, through, source: Some((Default::default(), after)) };
+    assert_eq!((losses.len(), get_lost_percentage(&losses, &LostCommits::Interval(interval))), (1, 50), "{losses:?}");
+    cluster.cut_power(lost[0]).await;
+    cluster.start_node(lost[0]).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_lacks_an_erasure_is_neither_used_nor_deleted() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    let erase_user = async |cluster: &mut Cluster| {
+        let filter = DeletionFilter::Users(["7".to_owned()].into());
+        cluster.node(0).delete_events(DATASET, filter, None).await.unwrap();
+    };
+    restore_older_replica(&mut cluster, &lost, erase_user).await;
+    let paths = cluster.list_files(lost[0], "replicas/");
+    let error = cluster.node(kept[0]).abandon_data(&[lost[1], lost[2]].map(Cluster::get_address)).await.unwrap_err();
+    assert!(error.code == ErrorCode::Conflict && error.message.contains(&Cluster::get_address(lost[0])), "{error}");
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.list_files(lost[0], "replicas/"), paths);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_single_node_continues_without_its_damaged_segment() {
+    let mut cluster = Cluster::start(1, create_config()).await;
+    cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    let sequence = cluster.ingest(0, 400..500).await;
+    cluster.check_events().await;
+    cluster.cut_power(0).await;
+    for path in cluster.list_files(0, "slices/") {
+        cluster.disks[0].corrupt_byte(&path, 8).unwrap();
+    }
+    cluster.start_node(0).await;
+    cluster.ingest(0, 500..600).await;
+    assert_eq!(cluster.node(0).get_status().await.unwrap().unavailable_partitions, 2);
+    let losses = abandon_and_check(&mut cluster, 0, &[]).await;
+    assert_eq!(get_lost_percentage(&losses, &LostCommits::Only(vec![Sequence(sequence)])), 100, "{losses:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_single_node_keeps_the_runs_of_a_store_without_a_manifest() {
+    let mut cluster = Cluster::start(1, create_config()).await;
+    cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    cluster.cut_power(0).await;
+    let path = cluster.list_files(0, "replicas/").into_iter().find(|path| path.ends_with("manifest")).unwrap();
+    let manifest = cluster.disks[0].read(&path).unwrap();
+    cluster.disks[0].remove_file(&path).unwrap();
+    cluster.start_node(0).await;
+    sleep(Duration::from_secs(10)).await;
+    cluster.cut_power(0).await;
+    cluster.disks[0].write_atomic(&path, &manifest).unwrap();
+    cluster.start_node(0).await;
+    cluster.check_events().await;
 }

@@ -67,7 +67,11 @@ fn list_losses(state: &CatalogState, is_readable: impl Fn(&str) -> bool) -> Vec<
             user_share: loss.range.width() as f64 / HashRange::FULL.width() as f64,
             commits: match &loss.commits {
                 LostCommits::Only(sequences) => Some(sequences.iter().map(|sequence| sequence.0).collect()),
-                LostCommits::All => None,
+                LostCommits::All | LostCommits::Interval(_) => None,
+            },
+            interval: match loss.commits {
+                LostCommits::Interval(interval) => Some([interval.after.0, interval.through.0]),
+                LostCommits::All | LostCommits::Only(_) => None,
             },
         })
     });

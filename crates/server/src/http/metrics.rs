@@ -154,11 +154,15 @@ async fn collect_gauges(api: &Api) -> Registry {
     if api.node.catalog().is_ready() {
         let state = api.node.catalog().get_state();
         let lag_seconds = get_lag_seconds(state.published.watermark, api.environment.get_wall_time());
-        let under_replicated_count = state.count_under_replicated_partitions();
+        let under_replicated_count = api.node.count_under_replicated_partitions().await;
         add("snapshot", "The newest snapshot", api.node.record_returned_snapshot().sequence.0 as f64);
         add("watermark_lag_seconds", "The current time minus the watermark", lag_seconds);
         add("log_segments", "Log segments that some replica has not flushed", state.segments.len() as f64);
-        add("under_replicated_partitions", "Partitions with too few live replicas", under_replicated_count as f64);
+        add(
+            "under_replicated_partitions",
+            "Partitions with too few current replicas or zones",
+            under_replicated_count as f64,
+        );
         add("unavailable_partitions", "Partitions with no live replica", state.count_unavailable_partitions() as f64);
     }
     registry

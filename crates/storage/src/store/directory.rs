@@ -12,6 +12,8 @@ use crate::error::WithPath;
 use crate::{ColumnCache, Disk, DiskFile, Result, Run};
 
 pub(super) const MANIFEST_NAME: &str = "manifest";
+/// An empty file in a directory that is receiving the runs of another store. Opening the new store removes it.
+pub(super) const INCOMPLETE_MARKER_NAME: &str = "incomplete";
 
 pub(super) fn format_run_name(number: u64) -> String {
     format!("{number:010}.run")

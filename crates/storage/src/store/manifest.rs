@@ -1,7 +1,8 @@
 //! The manifest: the one file whose replacement publishes a change to a store.
 //!
-//! It is a container without columns. Its footer is the zstd-compressed postcard form of [`Manifest`]; compression
-//! shrinks the masks, which are mostly all zeros or all ones.
+//! It is a container without columns. Its footer is the zstd-compressed postcard form of [`Manifest`], followed by
+//! its [earlier tags](RetainedSequences::earlier_tags). Compression shrinks the masks, which are mostly all zeros or
+//! all ones.
 
 use std::sync::Arc;
 
@@ -63,7 +64,7 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Bytes {
-        let encoded = postcard::to_vec(self).expect("a manifest has known lengths");
+        let encoded = postcard::to_vec(&(self, &self.sequences.earlier_tags)).expect("a manifest has known lengths");
         let compressed = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL).expect("the compression level is valid");
         ContainerWriter::default().finish(MANIFEST_MAGIC, &compressed)
     }
@@ -71,8 +72,13 @@ impl Manifest {
     pub fn decode(bytes: Bytes, name: &str) -> Result<Self> {
         let (container, compressed) = StoredContainer::open::<Vec<u8>>(bytes, name, MANIFEST_MAGIC)?;
         let encoded = zstd::decode_all(&compressed[..]).map_err(|error| StorageError::corrupt(name, error))?;
-        let manifest: Self =
-            postcard::from_bytes_exact(&encoded).map_err(|error| StorageError::corrupt(name, error))?;
+        let (mut manifest, tags): (Self, _) =
+            postcard::take_from_bytes(&encoded).map_err(|error| StorageError::corrupt(name, error))?;
+        // The manifests of earlier releases end here.
+        if !tags.is_empty() {
+            manifest.sequences.earlier_tags =
+                postcard::from_bytes_exact(tags).map_err(|error| StorageError::corrupt(name, error))?;
+        }
         let is_valid = manifest.sequences.is_valid() && manifest.layers.iter().all(|layer| !layer.sequences.is_empty());
         container.require(is_valid, "its sequences are inconsistent").map(|()| manifest)
     }

@@ -17,6 +17,7 @@ mod layer;
 mod manifest;
 mod merge;
 mod policy;
+mod rewind;
 mod state;
 mod transfer;
 mod warm_up;
@@ -28,8 +29,8 @@ use userseq_model::{AtomicSequence, HashRange, Sequence};
 
 pub use apply::PreparedLoad;
 use deletion::{PreparedDeletion, find_purged_sequence};
-use directory::MANIFEST_NAME;
 pub(crate) use directory::{Directory, RunFile, RunFileWriter};
+use directory::{INCOMPLETE_MARKER_NAME, MANIFEST_NAME};
 use flush::Checkpoint;
 use layer::Layer;
 use manifest::Manifest;
@@ -39,7 +40,7 @@ pub use warm_up::{ColumnId, WarmUpBudget};
 
 use crate::error::WithPath;
 use crate::sync::{Condvar, Mutex};
-use crate::{Disk, Result, Snapshot, StorageError, StoreOptions};
+use crate::{Disk, Result, Snapshot, StoreOptions};
 
 /// The size of a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -64,7 +65,7 @@ pub struct StoreStatistics {
 
 /// The events of one hash range of one dataset, at every retained sequence.
 ///
-/// All methods block and may be called concurrently. After a [`StorageError::Io`], stop using the store. A directory
+/// All methods block and may be called concurrently. After a [`crate::StorageError::Io`], stop using the store. A directory
 /// must have one owner: drop the store and its [`PreparedLoad`]s before opening, replacing or destroying it.
 #[derive(Debug)]
 pub struct Store {
@@ -111,17 +112,24 @@ impl Store {
 
     /// Returns whether `directory` holds a store that was flushed at least once.
     pub fn exists(disk: &dyn Disk, directory: &str) -> Result<bool> {
-        Ok(disk.list(directory).with_path(directory)?.iter().any(|name| name == MANIFEST_NAME))
+        Ok(disk.list(directory).with_read_path(directory)?.iter().any(|name| name == MANIFEST_NAME))
+    }
+
+    /// Returns whether `directory` holds a copy or a split that was not completed. Any other directory without a
+    /// manifest may hold the intact runs of a store that has lost it.
+    pub fn is_incomplete(disk: &dyn Disk, directory: &str) -> Result<bool> {
+        let names = disk.list(directory).with_read_path(directory)?;
+        Ok(names.iter().any(|name| name == INCOMPLETE_MARKER_NAME) && !names.iter().any(|name| name == MANIFEST_NAME))
     }
 
     /// Removes the store in `directory`, if any. After a crash it is either intact or absent. Snapshots stay readable.
     pub fn destroy(disk: &dyn Disk, directory: &str) -> Result<()> {
         if Self::exists(disk, directory)? {
             let path = format!("{directory}/{MANIFEST_NAME}");
-            disk.remove_file(&path).with_path(&path)?;
+            disk.remove_file(&path).with_read_path(&path)?;
             disk.sync_directory(directory).with_path(directory)?;
         }
-        disk.remove_directory(directory).with_path(directory)
+        disk.remove_directory(directory).with_read_path(directory)
     }
 
     /// Returns the hashes of the users that the store holds.
@@ -139,15 +147,28 @@ impl Store {
         self.durable_sequence.load()
     }
 
-    /// Records `tag`, such as a hash of the commit log, for the applied `sequence`. It replaces the previous tag, is
-    /// saved by the next flush and is kept by splits and exports.
+    /// Records `tag`, such as a hash of the commit log, for the applied `sequence`. It is saved by the next flush and
+    /// is kept by splits and exports.
     pub fn set_history_tag(&self, sequence: Sequence, tag: u64) {
-        self.state.lock().sequences.history_tag = Some((sequence, tag));
+        let sequences = &mut self.state.lock().sequences;
+        let previous = sequences.history_tag.replace((sequence, tag));
+        sequences.earlier_tags.extend(previous.filter(|(previous_sequence, _)| *previous_sequence < sequence));
     }
 
     /// Returns the last (sequence, tag) that was recorded. Its sequence may precede the applied one.
     pub fn history_tag(&self) -> Option<(Sequence, u64)> {
         self.state.lock().sequences.history_tag
+    }
+
+    /// Returns the last (sequence, tag) and those of the retained snapshots, oldest first.
+    pub fn list_history_tags(&self) -> Vec<(Sequence, u64)> {
+        let sequences = &self.state.lock().sequences;
+        sequences.earlier_tags.iter().copied().chain(sequences.history_tag).collect()
+    }
+
+    /// Returns whether the snapshot `sequence` is retained.
+    pub fn has_snapshot(&self, sequence: Sequence) -> bool {
+        self.state.lock().sequences.contains(sequence)
     }
 
     /// Returns the sequence of the oldest retained snapshot.
@@ -169,10 +190,7 @@ impl Store {
     /// commits that was applied together. Each call counts as a scan, which makes merges more worthwhile.
     pub fn snapshot(&self, sequence: Sequence) -> Result<Snapshot> {
         let mut state = self.state.lock();
-        if !state.sequences.contains(sequence) {
-            let (floor, applied_sequence) = (state.sequences.floor(), state.sequences.applied());
-            return Err(StorageError::SnapshotUnavailable { sequence, floor, applied_sequence });
-        }
+        state.sequences.check_retained(sequence)?;
         state.uncharged_scan_count += 1;
         let layers: Vec<Layer> = state.layers.iter().filter(|layer| layer.is_visible_at(sequence)).cloned().collect();
         drop(state);

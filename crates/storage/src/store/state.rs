@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{DeletionFilter, Sequence};
 
 use super::layer::Layer;
-use crate::RunView;
+use crate::{Result, RunView, StorageError};
 
 /// The sequences for which a store can produce a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -16,11 +16,14 @@ pub(super) struct RetainedSequences {
     intervals: Vec<(Sequence, Sequence)>,
     /// An applied sequence and the caller's tag for the commits up to it.
     pub history_tag: Option<(Sequence, u64)>,
+    /// The tags that `history_tag` has replaced, from the floor on. The manifest stores them after its fields.
+    #[serde(skip)]
+    pub earlier_tags: Vec<(Sequence, u64)>,
 }
 
 impl Default for RetainedSequences {
     fn default() -> Self {
-        Self { intervals: vec![(Sequence::ZERO, Sequence::ZERO)], history_tag: None }
+        Self { intervals: vec![(Sequence::ZERO, Sequence::ZERO)], history_tag: None, earlier_tags: Vec::new() }
     }
 }
 
@@ -41,6 +44,24 @@ impl RetainedSequences {
         self.intervals.iter().rev().any(|&(first, last)| (first..=last).contains(&sequence))
     }
 
+    pub fn check_retained(&self, sequence: Sequence) -> Result<()> {
+        let (floor, applied_sequence) = (self.floor(), self.applied());
+        self.contains(sequence).then_some(()).ok_or(StorageError::SnapshotUnavailable {
+            sequence,
+            floor,
+            applied_sequence,
+        })
+    }
+
+    /// Forgets the snapshots and tags above `sequence`, which must be retained.
+    pub fn truncate(&mut self, sequence: Sequence) {
+        self.intervals.retain(|&(first, _)| first <= sequence);
+        self.intervals.iter_mut().for_each(|(_, last)| *last = sequence.min(*last));
+        self.earlier_tags.extend(self.history_tag);
+        self.earlier_tags.retain(|&(tagged_sequence, _)| tagged_sequence <= sequence);
+        self.history_tag = self.earlier_tags.pop();
+    }
+
     /// Records that the commits up to `sequence` were applied. If they changed nothing, every sequence on the way is
     /// a snapshot too.
     pub fn advance(&mut self, sequence: Sequence, has_changes: bool) {
@@ -54,6 +75,7 @@ impl RetainedSequences {
         let floor = floor.min(self.applied());
         self.intervals.retain(|&(_, last)| last >= floor);
         self.intervals[0].0 = self.floor().max(floor);
+        self.earlier_tags.retain(|&(sequence, _)| sequence >= floor);
     }
 
     /// Keeps the sequences that `other`, which must have the same applied sequence, also retains.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use userseq_model::{HashRange, Sequence};
 
-use super::directory::{format_run_name, parse_run_name};
+use super::directory::{INCOMPLETE_MARKER_NAME, format_run_name, parse_run_name};
 use super::manifest::Manifest;
 use super::{Directory, Store};
 use crate::error::WithPath;
@@ -65,7 +65,12 @@ impl Store {
     }
 
     /// Flushes, links the files of `hash_range` into `target` under new numbers and returns their manifest.
-    fn link_files(&self, hash_range: HashRange, target: &Directory, file_count: &mut u64) -> Result<Manifest> {
+    pub(super) fn link_files(
+        &self,
+        hash_range: HashRange,
+        target: &Directory,
+        file_count: &mut u64,
+    ) -> Result<Manifest> {
         let checkpoint = self.write_checkpoint()?;
         let mut manifest = Manifest::decode(checkpoint.manifest.clone(), &self.directory.path)?;
         manifest.narrow(hash_range);
@@ -79,13 +84,16 @@ impl Store {
     }
 }
 
-fn create_empty_directory(disk: Arc<dyn Disk>, path: &str) -> Result<Directory> {
+pub(super) fn create_empty_directory(disk: Arc<dyn Disk>, path: &str) -> Result<Directory> {
     Store::destroy(&*disk, path)?;
     // Its runs are only verified. `publish_store` opens them again, with the cache of the store.
-    Directory::create(disk, path, Arc::default())
+    let directory = Directory::create(disk, path, Arc::default())?;
+    let marker_path = directory.get_path(INCOMPLETE_MARKER_NAME);
+    directory.disk.create_file(&marker_path).with_path(&marker_path)?;
+    Ok(directory)
 }
 
-fn publish_store(directory: Directory, manifest: &Manifest, options: StoreOptions) -> Result<Store> {
+pub(super) fn publish_store(directory: Directory, manifest: &Manifest, options: StoreOptions) -> Result<Store> {
     directory.write_manifest(&manifest.encode())?;
     Store::open(directory.disk, &directory.path, manifest.hash_range, options)
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use userseq_model::{HashRange, Sequence};
 use userseq_storage::{Disk, Export, Installer, MemoryDisk, PreparedLoad, Store, WithPath};
@@ -105,6 +106,29 @@ impl History {
         self.replace_store(Store::derive(&[&high, &low], &directory, HashRange::FULL)?, directory)
     }
 
+    /// Continues from a retained snapshot, with other commits than those that followed it.
+    fn rewind(&mut self, step: usize) -> Result<()> {
+        let sequences = self.model.commits.iter().map(|commit| Sequence(commit.sequence));
+        let sequences = Vec::from_iter(sequences.filter(|sequence| self.store.has_snapshot(*sequence)));
+        let Some(&sequence) = sequences.choose(&mut self.rng) else { return Ok(()) };
+        let resume_sequence = Sequence(self.rng.random_range(1..=2 * self.model.last_sequence()));
+        let resumed_store = self.store.derive_at("resumed", HashRange::FULL, sequence, Some(resume_sequence))?;
+        assert_eq!(resumed_store.applied_sequence(), resume_sequence);
+        self.model.check_snapshot(&resumed_store.snapshot(Sequence::ZERO)?, sequence.0)?;
+        resumed_store.compact()?;
+        self.model.check_snapshot(&resumed_store.snapshot(resume_sequence)?, sequence.0)?;
+
+        let directory = format!("stores/rewound-{step}");
+        let store = self.store.derive_at(&directory, HashRange::FULL, sequence, None)?;
+        self.model.check_store(&self.store)?;
+        let mut expected_tags = self.store.list_history_tags();
+        expected_tags.retain(|(tagged_sequence, _)| *tagged_sequence <= sequence);
+        assert_eq!((store.applied_sequence(), store.list_history_tags()), (sequence, expected_tags));
+        self.model.truncate(sequence.0);
+        (self.pending_load, self.store) = (None, store);
+        Ok(Store::destroy(&self.disk, &std::mem::replace(&mut self.directory, directory))?)
+    }
+
     fn replace_store(&mut self, store: Store, directory: String) -> Result<()> {
         assert_eq!(store.applied_sequence(), Sequence(self.model.last_sequence()));
         assert_eq!((store.floor(), store.history_tag()), (self.store.floor(), self.store.history_tag()));
@@ -130,17 +154,31 @@ impl History {
     }
 }
 
-fn run_history(seed: u64) -> Result<()> {
+fn run_history(seed: u64, rewind_interval: usize) -> Result<()> {
     let (disk, directory) = (MemoryDisk::new(), "stores/initial".to_owned());
     let store = open_store(&disk, &directory)?;
     let mut history =
         History { rng: create_rng(seed), disk, directory, store, model: Model::new(), pending_load: None };
-    (0..STEP_COUNT).try_for_each(|step| history.run_step(step).with_context(|| format!("step {step}")))?;
+    for step in 0..STEP_COUNT {
+        history.run_step(step).with_context(|| format!("step {step}"))?;
+        if (step + 1) % rewind_interval == 0 {
+            history.rewind(step).with_context(|| format!("the rewind after step {step}"))?;
+        }
+    }
     history.check_final_compaction()
+}
+
+fn run_histories(rewind_interval: usize) -> Result<()> {
+    let seed_count = std::env::var("USERSEQ_SEED_COUNT").map_or(Ok(25), |text| text.parse())?;
+    (0..seed_count).try_for_each(|seed| run_history(seed, rewind_interval).with_context(|| format!("seed {seed}")))
 }
 
 #[test]
 fn every_retained_snapshot_matches_the_model() -> Result<()> {
-    let seed_count = std::env::var("USERSEQ_SEED_COUNT").map_or(Ok(25), |text| text.parse())?;
-    (0..seed_count).try_for_each(|seed| run_history(seed).with_context(|| format!("seed {seed}")))
+    run_histories(usize::MAX)
+}
+
+#[test]
+fn a_store_continues_from_an_earlier_snapshot_with_other_commits() -> Result<()> {
+    run_histories(12)
 }

@@ -183,6 +183,12 @@ impl Model {
         &self.commits[self.commits.len() - 1]
     }
 
+    /// Forgets the commits after `sequence`.
+    pub fn truncate(&mut self, sequence: u64) {
+        self.commits.retain(|commit| commit.sequence <= sequence);
+        self.snapshots.split_off(&(sequence + 1));
+    }
+
     pub fn commit_random(&mut self, rng: &mut impl Rng, is_bulk: bool) -> &Commit {
         self.commit(self.generate_commit(rng, is_bulk))
     }

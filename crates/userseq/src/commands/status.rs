@@ -41,9 +41,11 @@ fn render_status(cluster: &ClusterStatus) -> String {
 }
 
 fn render_loss(loss: &Loss) -> String {
-    let commits = match &loss.commits {
-        Some(sequences) => format!("the commits {sequences:?}"),
-        None => format!("all commits before {}", loss.sequence),
+    let commits = match (&loss.commits, loss.interval) {
+        (Some(sequences), _) => format!("the commits {sequences:?}"),
+        (None, Some([after, through])) if after < through => format!("the commits {} to {through}", after + 1),
+        (None, Some([after, _])) => format!("some commits after {after}, in a quorum override"),
+        (None, None) => format!("all commits before {}", loss.sequence),
     };
     let (dataset, range) = (escape_text(&loss.dataset), escape_text(&loss.range));
     format!("LOST from {dataset}: {commits}, for {:.2}% of the users (hashes {range})\n", 100.0 * loss.user_share)
