@@ -67,11 +67,10 @@ impl Deficit {
                 && self.find_source_sequence().is_none()
         };
         let obstacle = self.obstacle.clone().or_else(|| {
-            let (_, _, directory) = unassigned_stores.iter().find(may_have_more)?;
-            Some(format!(
-                "{directory} has events of hash range {range} that its replicas lack. To keep them, move it into the \
-                 `replicas` directory of one of these replicas and restart that node"
-            ))
+            let (_, store_range, directory) = unassigned_stores.iter().find(may_have_more)?;
+            let remedy = ". To keep them, move it into the `replicas` directory of one of these and restart that node";
+            let remedy = if store_range.covers(range) { remedy } else { "" };
+            Some(format!("{directory} has events of hash range {range} that its replicas lack{remedy}"))
         });
         obstacle.map_or(Ok(()), |obstacle| {
             let message = format!(

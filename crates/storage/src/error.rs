@@ -107,3 +107,20 @@ impl<T> WithPath<T> for io::Result<T> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_that_the_file_system_reports_is_corruption_and_a_limit_is_not() {
+        let is_corruption =
+            |errno: Errno| Err::<(), _>(errno.into()).with_read_path("run").unwrap_err().is_corruption();
+        assert_eq!(
+            [Errno::IO, Errno::BADMSG, Errno::MFILE, Errno::NOMEM].map(is_corruption),
+            [true, true, false, false]
+        );
+        #[cfg(target_os = "linux")]
+        assert!(is_corruption(Errno::UCLEAN));
+    }
+}

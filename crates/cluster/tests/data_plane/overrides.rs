@@ -172,3 +172,39 @@ async fn a_store_that_was_flushed_within_an_epoch_drops_its_lost_commits() {
     }
     scenario.check_surviving_commits().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_copies_a_peer_if_the_lost_history_has_deleted_the_files_of_the_log() {
+    let mut scenario = Scenario::start().await;
+    scenario.cluster.load(0, 0..400).await;
+    scenario.copy_disk().await;
+    scenario.cluster.wait_until_log_is_truncated().await;
+    sleep(Duration::from_secs(1)).await;
+    scenario.cluster.restart_on_disk(scenario.others[0], MemoryDisk::new()).await;
+    scenario.override_quorum().await;
+    scenario.check_surviving_commits().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stores_that_only_the_lost_placement_assigned_are_not_deleted() {
+    let mut scenario = Scenario::start_with_truncated_log().await;
+    for _ in 0..3 {
+        scenario.cluster.add_node().await;
+    }
+    scenario.cluster.wait_until_healthy().await;
+    // The partitions of the other group move to the new nodes.
+    for index in scenario.others.clone() {
+        let node = scenario.cluster.node(scenario.voters[0]);
+        retry(async || node.remove_node(&Cluster::get_address(index)).await).await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    let list_runs = |cluster: &Cluster| {
+        let paths = (6..9).flat_map(|index| cluster.list_files(index, "replicas/"));
+        Vec::from_iter(paths.filter(|path| path.ends_with(".run")))
+    };
+    let paths = list_runs(&scenario.cluster);
+    scenario.override_quorum().await;
+    sleep(Duration::from_secs(60)).await;
+    let remaining_paths = list_runs(&scenario.cluster);
+    assert!(!paths.is_empty() && paths.iter().all(|path| remaining_paths.contains(path)), "{remaining_paths:?}");
+}
