@@ -33,6 +33,10 @@ pub use self::token::*;
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The response header of an export that names its snapshot.
 pub const SNAPSHOT_HEADER: &str = "userseq-snapshot";
+/// The response header of a flat result that has its watermark.
+pub const WATERMARK_HEADER: &str = "userseq-watermark";
+/// The response header of a flat result that has its `lag_seconds`.
+pub const LAG_HEADER: &str = "userseq-lag-seconds";
 /// The response header of an export that says that its dataset or table has lost rows.
 pub const WARNING_HEADER: &str = "userseq-warning";
 /// The content type of a slice that a loader has already sorted and encoded.

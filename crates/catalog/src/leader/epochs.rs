@@ -59,8 +59,9 @@ impl Leader<'_> {
     }
 
     /// Returns the latest time that the clocks of a majority of the voters have reached, so one wrong clock has no effect.
+    /// A missing clock counts as the newest watermark.
     pub(super) fn read_majority_clock(&self, state: &CatalogState) -> Option<Timestamp> {
-        self.read_median_clock(state, None)
+        self.read_median_clock(state, Some(state.get_newest_watermark()).filter(|watermark| *watermark > 0))
     }
 
     /// Like [`Self::read_majority_clock`], with `estimate` in place of each missing clock.

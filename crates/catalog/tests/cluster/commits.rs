@@ -94,6 +94,22 @@ async fn watermark_ignores_one_wrong_clock_beside_a_dead_voter() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn expiry_ignores_a_slow_clock_beside_a_dead_voter() {
+    let cluster = Cluster::start(3, 5).await;
+    let leader = cluster.find_leader();
+    cluster.commit(leader, "a").await.unwrap();
+    cluster.nodes[(leader + 1) % 3].host.set_clock_offset(-3_600_000_000);
+    cluster.kill((leader + 2) % 3);
+    sleep(from_seconds(10)).await;
+    let (dataset_id, time_to_live) = (cluster.get_state().datasets["events"].id, Some(from_seconds(60)));
+    cluster.nodes[leader].catalog.propose(SetTimeToLive { dataset_id, version: 0, time_to_live }).await.unwrap();
+    sleep(from_seconds(10)).await;
+    let cutoff = cluster.get_state().datasets["events"].expiry.find_upcoming_cutoff(Duration::MAX / 2).unwrap();
+    let age = cluster.nodes[leader].environment.get_wall_time() - cutoff;
+    assert!((55_000_000..65_000_000).contains(&age), "the cutoff is {age} microseconds old");
+}
+
+#[tokio::test(start_paused = true)]
 async fn watermark_ignores_the_fast_clock_of_a_founder_or_of_a_sole_survivor() {
     let config = CatalogConfig { join: (0..3).map(get_address).collect(), ..CatalogConfig::default() };
     let mut cluster = Cluster { network: MemoryNetwork::new(5), nodes: Vec::new(), config, address_offset: 0 };

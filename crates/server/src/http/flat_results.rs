@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
+use userseq_api::{LAG_HEADER, WATERMARK_HEADER};
 use userseq_cluster::{Answer, describe_losses};
 use userseq_formats::{Format, RowWriter};
 use userseq_model::query::Scope;
-use userseq_model::{Error, ErrorCode, FlatLayout, Query, Result, Sequence, Value};
+use userseq_model::{Error, ErrorCode, FlatLayout, Query, Result, Sequence, Value, format_timestamp};
 
 use super::Api;
 use super::download::{PendingOutput, stream_file};
@@ -91,11 +92,13 @@ pub(super) fn send_flat_result(
     let mut columns = layout.columns.clone();
     columns.iter_mut().filter(|_| is_csv).for_each(|column| escape_formula(&mut column.name));
     let writer = Some(RowWriter::new(output.clone(), format, columns)?);
+    let headers =
+        [(WATERMARK_HEADER, format_timestamp(answer.watermark)), (LAG_HEADER, answer.lag_seconds.to_string())];
     let (encoder, environment) =
         (Encoder { answer, layout, is_csv, next_row: 0, writer, output }, api.environment.clone());
     let encode = move |encoder: Encoder| {
         let environment = environment.clone();
         async move { environment.run_blocking(|| encoder.encode_next_chunk()).await }
     };
-    Ok(stream_file(format, snapshot, futures::stream::try_unfold(encoder, encode)))
+    Ok((headers, stream_file(format, snapshot, futures::stream::try_unfold(encoder, encode))).into_response())
 }

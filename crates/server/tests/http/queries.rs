@@ -32,6 +32,18 @@ async fn a_response_has_rows_snapshot_watermark_and_statistics() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_flat_result_has_its_watermark_and_lag_in_headers() {
+    let cluster = TestCluster::start_single_node().await;
+    let sequence = cluster.commit_csv(create_csv([1])).await.sequence;
+    let query = json!({"type": "count", "min_snapshot": sequence});
+    let request = cluster.build_request(0, Method::POST, &format!("{QUERY_PATH}?format=csv"));
+    let response = request.body(query.to_string()).send().await.unwrap();
+    let get_header = |name: &str| response.headers()[name].to_str().unwrap();
+    assert!(get_header("userseq-watermark").ends_with('Z'));
+    assert!(get_header("userseq-lag-seconds").parse::<f64>().unwrap() >= 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn waiting_for_a_snapshot_times_out() {
     let cluster = TestCluster::start_single_node().await;
     let reply = cluster.send(Method::POST, QUERY_PATH, BLOCKED_QUERY.replace("1h", "1s")).await;

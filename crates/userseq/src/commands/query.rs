@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::Args;
 use userseq_client::Client;
-use userseq_model::QueryResponse;
+use userseq_client::wire::TableSummary;
+use userseq_model::{Query, QueryResponse};
 
 use crate::connection::ClientArguments;
 use crate::download::{find_file_format, save_download};
@@ -70,7 +71,14 @@ impl ResultArguments {
 /// Runs a query and renders its response.
 pub async fn render_query(client: &Client, dataset: &str, query_json: &str, is_full: bool) -> Result<String> {
     let response_json = client.query(dataset, query_json).await?;
-    let query = client.get_dataset(dataset).await?.parse_query(query_json, jiff::Timestamp::now().as_microsecond())?;
+    let (mut definition, now) = (client.get_dataset(dataset).await?, jiff::Timestamp::now().as_microsecond());
+    if definition.parse_query(query_json, now).is_err() {
+        // The answer's snapshot has a table that was since replaced or dropped.
+        let snapshot = Query::peek_snapshot(&response_json).map(|sequence| sequence.0);
+        definition.tables =
+            client.list_tables(dataset, snapshot).await?.tables.iter().map(TableSummary::to_definition).collect();
+    }
+    let query = definition.parse_query(query_json, now)?;
     Ok(render_response(&query, &QueryResponse::from_json(query.query_type(), &response_json)?, is_full))
 }
 

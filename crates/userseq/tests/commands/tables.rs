@@ -172,6 +172,8 @@ fn a_table_is_part_of_the_snapshot_and_bad_ones_are_refused() {
     assert_eq!(shell.run("table export ads campaigns -"), "campaign,agency\na,7\n");
     shell.run("table drop ads campaigns --yes");
     assert_eq!(get_groups("advertiser", &first_snapshot), json!(["acme"]));
+    let query = json!({"type": "count", "breakdown": ["campaigns.advertiser"], "snapshot": first_snapshot});
+    assert_contains(&shell.run(&format!("query ads {query} --format table")), &["acme"]);
     assert_contains(
         &shell.run_failing(r#"query ads {"type":"count","breakdown":["campaigns.agency"]}"#),
         &["unknown property"],
