@@ -113,4 +113,5 @@ define_commands![
     AddEventTypes,
     RecordOverride,
     AbandonSegments,
+    RecordLatestTimestamp,
 ];

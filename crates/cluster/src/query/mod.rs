@@ -13,6 +13,7 @@ mod answer;
 mod audiences;
 mod balancer;
 mod calls;
+mod earlier_events;
 mod executor;
 mod health;
 mod helping;
