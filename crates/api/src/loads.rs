@@ -22,7 +22,8 @@ pub struct LoadRequest {
     /// Makes the commit delete the events that this range has now. All rows must lie in it. It needs the role `admin`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replace: Option<TimeRange>,
-    /// Makes the rows those of this table of the dataset, which the commit creates or replaces. It excludes `dataset` and `replace`.
+    /// Makes the rows those of this table of the dataset, which the commit creates or replaces. It excludes the other fields
+    /// but `fingerprint`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table: Option<TableDefinition>,
 }
@@ -65,12 +66,15 @@ pub struct Load {
     /// The snapshot whose events the commit deletes, if the load replaces a time range.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_snapshot: Option<u64>,
+    /// That range.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replace: Option<TimeRange>,
 }
 
 /// How a bulk load is committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CommitOptions {
-    /// The load does not advance the dataset's `complete_until` beyond this time.
+    /// The load advances the dataset's `complete_until` to exactly this time, whatever its rows.
     pub complete_until: Option<Timestamp>,
     /// What happens if many rows conflict.
     pub on_conflict: ConflictPolicy,

@@ -127,6 +127,12 @@ impl Client {
         self.fetch((Method::PUT, &["datasets", dataset]), |request| request.json(definition)).await
     }
 
+    /// Like [`Self::put_dataset`], without the properties that the dataset has in another spelling.
+    pub async fn add_columns(&self, dataset: &str, definition: &DatasetDefinition) -> Result<Dataset> {
+        let customize = |request: RequestBuilder| request.query(&[("add_columns", true)]).json(definition);
+        self.fetch((Method::PUT, &["datasets", dataset]), customize).await
+    }
+
     /// Commits one live batch. Without `idempotency_key`, a random one covers the retries of this call.
     pub async fn send_events(
         &self,
@@ -212,7 +218,8 @@ impl Client {
 
     /// Commits the finished parts of a load atomically.
     pub async fn commit_load(&self, dataset: &str, load_id: u64, options: CommitOptions) -> Result<LoadCommit> {
-        let complete_until = [("complete_until", options.complete_until.map(format_timestamp))];
+        let complete_until =
+            ["complete_until", "min_complete_until"].map(|name| (name, options.complete_until.map(format_timestamp)));
         let segments = ["datasets", dataset, "loads", &load_id.to_string(), "commit"];
         let on_conflict = [("on_conflict", options.on_conflict)];
         self.fetch((Method::POST, &segments), |request| request.query(&complete_until).query(&on_conflict)).await

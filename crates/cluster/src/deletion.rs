@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{
-    Dataset, DatasetId, DeleteEvents, Deletion, DropDataset, IdempotencyKey, Sequence, SetTimeToLive,
+    Dataset, DatasetId, DeleteEvents, Deletion, DropDataset, IdempotencyKey, RequestedChange, Sequence, SetTimeToLive,
 };
 use userseq_model::{DeletionFilter, Error, Result};
 use userseq_runtime::{Peer, Request};
@@ -88,14 +88,25 @@ impl Node {
         self.catalog().check_ready()?;
         let dataset_id = self.context.refresh_state().await?.datasets.get(name).map(|dataset| dataset.id);
         let key = self.create_deletion_key(idempotency_key, &name);
-        Ok(self.catalog().propose(DropDataset { name: name.to_owned(), dataset_id, key }).await?)
+        let command = DropDataset { name: name.to_owned(), dataset_id, key };
+        self.apply_once(Some(key), Ok(RequestedChange::DropDataset(command))).await
     }
 
-    /// Sets the age at which the events of a dataset are deleted. `None` keeps them forever.
-    pub async fn set_time_to_live(&self, dataset_name: &str, time_to_live: Option<Duration>) -> Result<Arc<Dataset>> {
-        let dataset = self.refresh_dataset(dataset_name).await?;
-        let command = SetTimeToLive { dataset_id: dataset.id, version: dataset.expiry.version, time_to_live };
-        Ok(self.catalog().propose(command).await?)
+    /// Sets the age at which the events of a dataset are deleted. `None` keeps them forever. `request_key` is as for
+    /// [`Self::apply_once`].
+    pub async fn set_time_to_live(
+        &self,
+        dataset_name: &str,
+        time_to_live: Option<Duration>,
+        request_key: Option<IdempotencyKey>,
+    ) -> Result<Arc<Dataset>> {
+        let command = self.refresh_dataset(dataset_name).await.map(|dataset| SetTimeToLive {
+            dataset_id: dataset.id,
+            version: dataset.expiry.version,
+            time_to_live,
+        });
+        self.apply_once(request_key, command.map(RequestedChange::SetTimeToLive)).await?;
+        self.get_dataset(dataset_name).await
     }
 
     /// Returns the members that may still have bytes of events deleted up to `sequence`. One that is down counts

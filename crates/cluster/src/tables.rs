@@ -5,10 +5,12 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use userseq_catalog::{BeginLoad, BeginTableLoad, DatasetId, DropTable, IdempotencyKey, LoadPart, Sequence};
+use userseq_catalog::{
+    BeginLoad, BeginTableLoad, DatasetId, DropTable, IdempotencyKey, LoadPart, RequestedChange, Sequence,
+};
 use userseq_model::{
-    ConflictPolicy, DictionaryColumn, EventBatch, Id, MAX_TIMESTAMP, Property, Result, TABLE_ROW_ID,
-    TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table, USER_KEY, UserRow,
+    ConflictPolicy, DictionaryColumn, EventBatch, Id, Property, Result, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP,
+    TABLE_ROW_TYPE, Table, USER_KEY, UserRow,
 };
 use userseq_storage::Slice;
 
@@ -93,25 +95,33 @@ impl Node {
         Ok(LoadHandle::new(&self.catalog().get_state(), &load))
     }
 
-    /// Creates or replaces a table with the stored rows in `batches`, which must fit one slice.
+    /// Creates or replaces a table with the stored rows in `batches`, which must fit one slice. `request_key` is as
+    /// for [`Self::apply_once`], here and below.
     pub async fn put_table(
         &self,
         dataset_name: &str,
         table: TableDefinition,
         batches: Vec<EventBatch>,
+        request_key: Option<IdempotencyKey>,
     ) -> Result<LoadReceipt> {
         let load_id = self.begin_table_load(dataset_name, table, None).await?.load_id;
         let mut part = LoadPart { attempt: 0, slice_count: 0, event_count: 0 };
         let staging = self.stage_rows(load_id, &mut part, batches).await;
-        self.complete_table_load(load_id, staging.map(|()| part)).await
+        self.complete_table_load(load_id, staging.map(|()| part), request_key).await
     }
 
     /// Creates or replaces the audience `name` with all users of `query_json`, a query for users or with a `sample`.
-    pub async fn save_audience(&self, dataset_name: &str, name: &str, query_json: &str) -> Result<LoadReceipt> {
+    pub async fn save_audience(
+        &self,
+        dataset_name: &str,
+        name: &str,
+        query_json: &str,
+        request_key: Option<IdempotencyKey>,
+    ) -> Result<LoadReceipt> {
         let listing = self.coordinator.list_users(dataset_name, query_json).await?;
         let table = TableDefinition { name: name.to_owned(), key: USER_KEY.to_owned(), columns: Vec::new() };
         let load_id = self.begin_derived_load(listing.dataset_id, table, Some(listing.sequence)).await?.load_id;
-        self.complete_table_load(load_id, self.stage_users(load_id, &listing).await).await
+        self.complete_table_load(load_id, self.stage_users(load_id, &listing).await, request_key).await
     }
 
     async fn stage_users(&self, load_id: u64, listing: &UserListing) -> Result<LoadPart> {
@@ -137,14 +147,16 @@ impl Node {
     }
 
     /// Commits a load with its staged `part`, or aborts it after any failure.
-    async fn complete_table_load(&self, load_id: u64, part: Result<LoadPart>) -> Result<LoadReceipt> {
+    async fn complete_table_load(
+        &self,
+        load_id: u64,
+        part: Result<LoadPart>,
+        request_key: Option<IdempotencyKey>,
+    ) -> Result<LoadReceipt> {
         let commit = async {
             self.finish_load_part(load_id, 0, part?).await?;
-            self.commit_load_with(
-                load_id,
-                CommitOptions { complete_until: MAX_TIMESTAMP, on_conflict: ConflictPolicy::Fail, request_key: None },
-            )
-            .await
+            self.commit_load_with(load_id, CommitOptions { request_key, ..CommitOptions::new(ConflictPolicy::Fail) })
+                .await
         };
         let outcome = commit.await;
         if outcome.is_err() {
@@ -184,11 +196,18 @@ impl Node {
     }
 
     /// Removes a table, and returns the sequence of that commit.
-    pub async fn drop_table(&self, dataset_name: &str, name: &str) -> Result<Sequence> {
-        let dataset_id = self.refresh_dataset(dataset_name).await?.id;
-        let state = self.catalog().get_state();
-        let table = Table::find(&state.list_tables(dataset_id, state.last_sequence), name)?.clone();
-        Ok(self.catalog().propose(DropTable { storage_id: DatasetId(table.version.storage_id) }).await?)
+    pub async fn drop_table(
+        &self,
+        dataset_name: &str,
+        name: &str,
+        request_key: Option<IdempotencyKey>,
+    ) -> Result<Sequence> {
+        let change = self.refresh_dataset(dataset_name).await.and_then(|dataset| {
+            let state = self.catalog().get_state();
+            let table = Table::find(&state.list_tables(dataset.id, state.last_sequence), name)?.clone();
+            Ok(RequestedChange::DropTable(DropTable { storage_id: DatasetId(table.version.storage_id) }))
+        });
+        self.apply_once(request_key, change).await
     }
 }
 

@@ -44,11 +44,7 @@ pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)
         add_partition_candidates(input, &layout, &mut candidates);
         let names: Vec<String> = candidates.iter().map(|candidate| candidate.name.clone()).collect();
         for candidate in candidates {
-            // Another file's spelling of a name is the same property, unless this file uses both.
-            let is_respelled =
-                |other: &Candidate| is_same_name(&other.name, &candidate.name) && !names.contains(&other.name);
-            let index = properties.iter().position(|other| other.name == candidate.name);
-            match index.or_else(|| properties.iter().position(is_respelled)) {
+            match find_earlier_name(properties.iter().map(|other| &other.name), &candidate.name, &names) {
                 Some(index) => properties[index].merge(candidate),
                 None => properties.push(candidate),
             }
@@ -73,6 +69,17 @@ pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)
         }
     }
     Ok((schema, notes))
+}
+
+/// Returns the index among `earlier_names` of the property that an input with the columns `input_names` calls `name`.
+/// Another input's spelling of a name is the same property, unless this input uses both.
+pub fn find_earlier_name<'a>(
+    mut earlier_names: impl Iterator<Item = &'a String> + Clone,
+    name: &str,
+    input_names: &[String],
+) -> Option<usize> {
+    let index = earlier_names.clone().position(|other| other == name);
+    index.or_else(|| earlier_names.position(|other| is_same_name(other, name) && !input_names.contains(other)))
 }
 
 /// Adds to `schema` the properties of `inferred` that it lacks under every spelling of their names.

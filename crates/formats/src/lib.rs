@@ -40,7 +40,7 @@ pub use check::{CheckReport, check_inputs, describe_similar_event_types};
 pub use directory::{TABLE_LOGS, describe_table_format, is_hidden_name, open_inputs};
 pub use error::{Error, Result, RowError};
 pub use grouping::{BatchGroup, take_slice_batches};
-pub use infer::{add_new_properties, infer_schema, infer_schema_with_notes};
+pub use infer::{add_new_properties, find_earlier_name, infer_schema, infer_schema_with_notes};
 pub use input::{Input, read_stream};
 pub use options::{DateOrder, DecimalSeparator, FloatLabels, Format, Quoting, ReadOptions};
 pub use rejected::RejectedRows;

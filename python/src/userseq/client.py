@@ -168,8 +168,8 @@ class Client:
         if over 1% of an event type's rows have the identity of an earlier row but other values, unless `on_conflict`
         is `"keep-first"`.
 
-        With `add_columns`, the columns whose exact names an existing dataset lacks become properties. `event_order` is
-        as for `put_dataset`.
+        With `add_columns`, the columns that an existing dataset lacks become properties. `event_order` is as for
+        `put_dataset`.
 
         With `replace_range`, a start and an excluded end, the commit also deletes the events that the dataset has in
         that range, and every row must lie in it. Dates and times without a zone are in UTC.
@@ -207,7 +207,7 @@ class Client:
     def save_audience(self, dataset: str, name: str, query: Query | Mapping[str, Any]) -> int:
         """Create or replace an audience with all users of `Users` or of a query's `sample`. Return their number."""
         path, body = _get_path(dataset, "audiences", name), encode_json(self._convert_query(dataset, query)).encode()
-        commit = self._request("PUT", path, body, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
+        commit = self._request("PUT", path, body, headers=_build_key_header(None), extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
         return self._record_commit(dataset, {**commit, "event_count": commit["row_count"]}).event_count
 
     def list_tables(self, dataset: str) -> list[Table]:
@@ -220,13 +220,14 @@ class Client:
 
     def drop_table(self, dataset: str, name: str) -> int:
         """Remove a table or an audience, and return the sequence of that commit."""
-        commit = self._request("DELETE", _get_path(dataset, "tables", name))
+        commit = self._request("DELETE", _get_path(dataset, "tables", name), headers=_build_key_header(None))
         return self._record_commit(dataset, {**commit, "event_count": 0}).sequence
 
     def save_report(self, dataset: str, name: str, query: Query | Mapping[str, Any]) -> None:
         """Create a report, which everybody who can read the dataset sees, or change its query."""
         fields = query.to_dict() if isinstance(query, Query) else convert_to_fields(query)
-        self._request("PUT", _get_path(dataset, "reports", name), encode_json({"query": fields}).encode())
+        body = encode_json({"query": fields}).encode()
+        self._request("PUT", _get_path(dataset, "reports", name), body, headers=_build_key_header(None))
 
     def list_reports(self, dataset: str) -> list[Report]:
         reports = self._request("GET", _get_path(dataset, "reports"))["reports"]
@@ -240,13 +241,21 @@ class Client:
 
     def create_report_link(self, dataset: str, name: str) -> str:
         """Return a new secret path at which any node serves the report's result as CSV. It revokes the previous one."""
-        return str(self._request("POST", _get_path(dataset, "reports", name, "link"))["path"])
+        path = _get_path(dataset, "reports", name, "link")
+        try:
+            link = self._request("POST", path, headers=_build_key_header(None))
+        except RequestError as error:
+            if error.code != "conflict":
+                raise
+            # The reply with the first token was lost.
+            link = self._request("POST", path, headers=_build_key_header(None))
+        return str(link["path"])
 
     def revoke_report_link(self, dataset: str, name: str) -> None:
-        self._request("DELETE", _get_path(dataset, "reports", name, "link"))
+        self._request("DELETE", _get_path(dataset, "reports", name, "link"), headers=_build_key_header(None))
 
     def delete_report(self, dataset: str, name: str) -> None:
-        self._request("DELETE", _get_path(dataset, "reports", name))
+        self._request("DELETE", _get_path(dataset, "reports", name), headers=_build_key_header(None))
 
     def read_events(
         self,
@@ -297,7 +306,8 @@ class Client:
     def set_time_to_live(self, dataset: str, time_to_live: timedelta | str | None) -> Dataset:
         """Delete events once they reach an age such as `"90d"`, starting now. `None` keeps them forever."""
         body = encode_json({"time_to_live": time_to_live}).encode()
-        return _parse_dataset(self._request("PUT", f"{_get_path(dataset)}/time-to-live", body))
+        path = _get_path(dataset, "time-to-live")
+        return _parse_dataset(self._request("PUT", path, body, headers=_build_key_header(None)))
 
     def drop_dataset(self, dataset: str) -> int:
         """Delete the dataset with all its events, and return the sequence of that commit."""

@@ -110,10 +110,12 @@ async fn propose_commit(
         .catalog
         .propose(RecordLoadReport { load_id, report: Arc::new(LoadReport::new(&counts, replaced_count)) })
         .await?;
+    let wall_time = state.correct_wall_time(context.environment().get_wall_time());
+    let min_timestamp = options.min_complete_until.min(Some(wall_time));
     let command = CommitLoad {
         load_id,
         placement_version: state.placement.version,
-        latest_timestamp: find_latest_timestamp(polls).min(Some(options.complete_until)),
+        latest_timestamp: find_latest_timestamp(polls).max(min_timestamp).min(Some(options.complete_until)),
     };
     let outcome = match options.request_key {
         Some(key) => context.catalog.propose(ApplyOnce { key, change: RequestedChange::CommitLoad(command) }).await,

@@ -49,6 +49,8 @@ pub struct LoadHandle {
     pub committed: Option<LoadReceipt>,
     /// The snapshot whose events the commit deletes, if the load replaces a time range.
     pub replaced_snapshot: Option<Sequence>,
+    /// That range.
+    pub replaced_range: Option<Range<Timestamp>>,
 }
 
 /// The acknowledgement of a bulk load.
@@ -74,10 +76,19 @@ impl LoadReceipt {
 pub struct CommitOptions {
     /// The load does not advance the dataset's `complete_until` beyond this time.
     pub complete_until: Timestamp,
+    /// The load advances it at least to this time, or to the present if that is earlier.
+    pub min_complete_until: Option<Timestamp>,
     /// What happens if many rows conflict. A refused load stays sealed, and can be committed with another policy.
     pub on_conflict: ConflictPolicy,
     /// Of the loads that are committed with this key within an hour, only the first is. The others get its receipt.
     pub request_key: Option<IdempotencyKey>,
+}
+
+impl CommitOptions {
+    /// Returns the options of a load without bounds on `complete_until` or a `request_key`.
+    pub fn new(on_conflict: ConflictPolicy) -> Self {
+        Self { complete_until: MAX_TIMESTAMP, min_complete_until: None, on_conflict, request_key: None }
+    }
 }
 
 impl LoadHandle {
@@ -85,8 +96,9 @@ impl LoadHandle {
         let committed = LoadReceipt::find(state, load);
         let (finished_parts, finished_attempts) =
             load.parts.iter().map(|(number, part)| (*number, part.attempt)).unzip();
-        let replaced_snapshot = state.find_replacement(load.id).map(|replacement| replacement.base_sequence);
-        Self { load_id: load.id.0, finished_parts, finished_attempts, committed, replaced_snapshot }
+        let (replaced_snapshot, replaced_range) =
+            state.find_replacement(load.id).map(|it| (it.base_sequence, it.range.clone())).unzip();
+        Self { load_id: load.id.0, finished_parts, finished_attempts, committed, replaced_snapshot, replaced_range }
     }
 }
 
@@ -187,9 +199,7 @@ impl Node {
 
     /// Like [`Self::commit_load_with`], without a bound on `complete_until` or on conflicts.
     pub async fn commit_load(&self, load_id: u64) -> Result<LoadReceipt> {
-        let options =
-            CommitOptions { complete_until: MAX_TIMESTAMP, on_conflict: ConflictPolicy::KeepFirst, request_key: None };
-        self.commit_load_with(load_id, options).await
+        self.commit_load_with(load_id, CommitOptions::new(ConflictPolicy::KeepFirst)).await
     }
 
     /// Commits the finished parts of a load atomically, once the replicas have sorted them. Safe to repeat.

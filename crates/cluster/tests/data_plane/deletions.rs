@@ -206,9 +206,9 @@ async fn events_expire_only_while_a_time_to_live_is_set() {
     sleep(Duration::from_secs(10)).await;
     assert!(cluster.get_state().deletions.is_empty());
 
-    cluster.node(1).set_time_to_live(DATASET, Some(Duration::from_secs(120))).await.unwrap();
+    cluster.node(1).set_time_to_live(DATASET, Some(Duration::from_secs(120)), None).await.unwrap();
     sleep(Duration::from_secs(20)).await;
-    cluster.node(1).set_time_to_live(DATASET, None).await.unwrap();
+    cluster.node(1).set_time_to_live(DATASET, None, None).await.unwrap();
     sleep(Duration::from_secs(60)).await;
     let mut ages = Vec::new();
     for (&sequence, deletion) in &cluster.get_state().deletions {

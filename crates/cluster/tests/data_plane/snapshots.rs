@@ -65,7 +65,7 @@ async fn an_audience_that_a_widening_overtakes_has_the_same_users() {
     let (cluster, _) = start_cluster().await;
     let node = cluster.node(0);
     let query_json = format!(r#"{{"type": "users", "user_filters": [{{{VERSION_FILTER}, "max_count": 0}}]}}"#);
-    let mut suspended = Box::pin(node.save_audience(DATASET, "small", &query_json));
+    let mut suspended = Box::pin(node.save_audience(DATASET, "small", &query_json, None));
     assert!(futures::poll!(&mut suspended).is_pending());
     widen_version(node).await;
     assert_eq!(suspended.await.unwrap().event_count, 97);
@@ -154,12 +154,12 @@ async fn a_new_property_does_not_hide_the_table_column_of_an_older_snapshot() {
     let (cluster, _) = start_cluster().await;
     let node = cluster.node(0);
     let table = TableDefinition { name: "buyers".to_owned(), key: "user_id".to_owned(), columns: Vec::new() };
-    let snapshot = node.put_table(DATASET, table, Vec::new()).await.unwrap().sequence;
+    let snapshot = node.put_table(DATASET, table, Vec::new(), None).await.unwrap().sequence;
     wait_until_published(node, snapshot).await;
     let column = format!("buyers.{}", userseq_model::MEMBERSHIP_COLUMN);
     let query_json = format!(r#"{{"type": "count", "breakdown": ["{column}"], "snapshot": {snapshot}}}"#);
     let expected = node.query(DATASET, &query_json).await.unwrap();
-    node.drop_table(DATASET, "buyers").await.unwrap();
+    node.drop_table(DATASET, "buyers", None).await.unwrap();
     let properties = Schema::with_properties([(column.as_str(), PropertyType::String)]).unwrap().properties;
     node.put_dataset(DATASET, properties, None).await.unwrap();
     assert_eq!(node.query(DATASET, &query_json).await.unwrap().result, expected.result);

@@ -10,7 +10,8 @@ use userseq_model::{ErrorCode, Property, Result};
 
 use super::access::{Caller, DatasetAccess};
 use super::error::ApiResult;
-use super::extract::JsonBody;
+use super::events::{self, EventParameters};
+use super::extract::{JsonBody, QueryString};
 use super::{Api, ApiState};
 use crate::security::Role;
 
@@ -41,16 +42,21 @@ pub(super) async fn read_dataset(api: &Api, name: &str) -> Result<Arc<userseq_ca
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}",
+    params(EventParameters),
     request_body = DatasetDefinition,
     responses((status = OK, body = Dataset))
 )]
 pub(super) async fn put_dataset(
     State(api): ApiState,
     access: DatasetAccess,
+    QueryString(EventParameters { add_columns }): QueryString<EventParameters>,
     JsonBody(definition): JsonBody<DatasetDefinition>,
 ) -> ApiResult<Json<Dataset>> {
-    let PutDataset { name, properties, event_order } = convert_definition(access.authorize(Role::Write)?, definition);
-    let dataset = api.node.put_dataset(&name, properties, event_order).await?;
+    let definition = convert_definition(access.authorize(Role::Write)?, definition);
+    let dataset = match add_columns {
+        true => events::add_columns(&api, definition, false).await?,
+        false => api.node.put_dataset(&definition.name, definition.properties, definition.event_order).await?,
+    };
     Ok(Json(describe_dataset(&api, &dataset)))
 }
 

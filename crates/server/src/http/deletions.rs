@@ -16,7 +16,7 @@ use super::access::{Caller, DatasetAccess};
 use super::audit::AUDIT_TARGET;
 use super::datasets::describe_dataset;
 use super::error::ApiResult;
-use super::extract::{IdempotencyKey, JsonBody, Path};
+use super::extract::{IdempotencyKey, JsonBody, Path, RequestKey};
 use crate::security::Role;
 
 /// Deletes the events of listed users, or those that a time range and a matcher select, in one commit.
@@ -83,19 +83,22 @@ pub(super) async fn drop_dataset(
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/time-to-live",
+    params(("Idempotency-Key" = Option<String>, Header)),
     request_body = TimeToLive,
     responses((status = OK, body = Dataset))
 )]
 pub(super) async fn set_time_to_live(
     State(api): ApiState,
     access: DatasetAccess,
+    key: RequestKey,
     JsonBody(TimeToLive { time_to_live }): JsonBody<TimeToLive>,
 ) -> ApiResult<Json<Dataset>> {
     let (dataset, caller) = (access.authorize(Role::Admin)?, access.claims.name.as_str());
     let micros = time_to_live.as_deref().map(parse_duration).transpose();
     let micros = micros.map_err(|error| error.with_context("time_to_live"))?;
     let seconds = micros.map(|micros| micros.unsigned_abs().div_ceil(MICROS_PER_SECOND.unsigned_abs()));
-    let updated_dataset = api.node.set_time_to_live(dataset, seconds.map(Duration::from_secs)).await?;
+    let updated_dataset =
+        api.node.set_time_to_live(dataset, seconds.map(Duration::from_secs), key.bind(&seconds)).await?;
     tracing::info!(target: AUDIT_TARGET, caller, dataset, ?time_to_live, "set the time to live");
     Ok(Json(describe_dataset(&api, &updated_dataset)))
 }

@@ -27,9 +27,9 @@ use crate::security::Role;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct EventParameters {
-    /// Adds the columns that the dataset lacks to it, with their inferred types.
+    /// Adds the columns that the dataset lacks in every spelling of their names.
     #[serde(default)]
-    add_columns: bool,
+    pub add_columns: bool,
 }
 
 /// Commits one live batch of CSV, NDJSON, Arrow or Parquet atomically.

@@ -49,6 +49,8 @@ pub(super) struct BeginParameters {
 pub(super) struct CommitParameters {
     /// An RFC 3339 instant beyond which the load does not advance the dataset's `complete_until`.
     complete_until: Option<String>,
+    /// An instant to which the load advances it at least, or to the present if that is earlier.
+    min_complete_until: Option<String>,
     /// `fail` commits nothing if over 1% of an event type's rows conflict. `keep-first` drops any number of them.
     #[serde(default)]
     #[param(value_type = Option<String>)]
@@ -119,7 +121,7 @@ pub(super) async fn begin_load(
             api.node.begin_table_load_of_input(name, convert_table(&table), key.as_deref(), fingerprint).await?
         }
         LoadRequest { table: Some(_), .. } => {
-            return Err(Error::invalid_request("table excludes dataset and replace").into());
+            return Err(Error::invalid_request("table excludes the other fields but fingerprint").into());
         }
         LoadRequest { table: None, dataset, fingerprint, replace } => {
             let replaced_range = replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
@@ -137,6 +139,7 @@ pub(super) async fn begin_load(
         finished_attempts: load.finished_attempts,
         committed,
         replaced_snapshot: load.replaced_snapshot.map(|sequence| sequence.0),
+        replace: load.replaced_range.as_ref().map(Into::into),
     }))
 }
 
@@ -198,7 +201,7 @@ pub(super) async fn commit_load(
     State(api): ApiState,
     access: DatasetAccess,
     Path(LoadPath { load_id }): Path<LoadPath>,
-    QueryString(CommitParameters { complete_until, on_conflict }): QueryString<CommitParameters>,
+    QueryString(CommitParameters { complete_until, min_complete_until, on_conflict }): QueryString<CommitParameters>,
 ) -> ApiResult<Json<LoadCommit>> {
     let dataset = authorize_load(&api, &access, load_id).await?;
     let replacement = api.node.catalog().get_state().find_replacement(LoadId(load_id)).cloned();
@@ -206,8 +209,9 @@ pub(super) async fn commit_load(
         access.authorize(Role::Admin)?;
     }
     let complete_until = complete_until.as_deref().map_or(Ok(MAX_TIMESTAMP), parse_timestamp)?;
-    let receipt =
-        api.node.commit_load_with(load_id, CommitOptions { complete_until, on_conflict, request_key: None }).await?;
+    let min_complete_until = min_complete_until.as_deref().map(parse_timestamp).transpose()?;
+    let options = CommitOptions { complete_until, min_complete_until, ..CommitOptions::new(on_conflict) };
+    let receipt = api.node.commit_load_with(load_id, options).await?;
     if let Some(Replacement { range, .. }) = replacement {
         let (caller, dataset, sequence) = (access.claims.name.as_str(), dataset.name.as_str(), receipt.sequence);
         tracing::info!(target: AUDIT_TARGET, caller, dataset, %sequence, "replaced the events {}", describe_range(&range));

@@ -20,7 +20,7 @@ use super::download::{FileWriter, PendingOutput, parse_file_format, stream_expor
 use super::error::ApiResult;
 use super::events::get_content_type;
 use super::export::start_export;
-use super::extract::{Path, QueryString};
+use super::extract::{Path, QueryString, RequestKey};
 use super::loads::convert_receipt;
 use super::queries::audit_query;
 use super::{Api, ApiState};
@@ -98,7 +98,7 @@ pub(super) async fn list_tables(
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/tables/{table}",
-    params(KeyParameter),
+    params(KeyParameter, ("Idempotency-Key" = Option<String>, Header)),
     request_body(content_type = "*/*"),
     responses((status = OK, body = TableCommit))
 )]
@@ -107,6 +107,7 @@ pub(super) async fn put_table(
     access: DatasetAccess,
     Path(TablePath { table: name }): Path<TablePath>,
     QueryString(KeyParameter { key }): QueryString<KeyParameter>,
+    request_key: RequestKey,
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult<Json<TableCommit>> {
@@ -116,17 +117,19 @@ pub(super) async fn put_table(
     let (slot, key_column) = (Arc::clone(&api.parser_slots).acquire_owned().await, key.clone());
     let parse = move || {
         let _slot = slot;
-        read_table_body(bytes, format, &key_column, None)
+        (request_key.bind(&bytes), read_table_body(bytes, format, &key_column, None))
     };
-    let (schema, body) = api.environment.run_blocking(parse).await.map_err(Error::from)?;
+    let (request_key, outcome) = api.environment.run_blocking(parse).await;
+    let (schema, body) = outcome.map_err(Error::from)?;
     let table = userseq_cluster::TableDefinition { name, key, columns: schema.properties };
-    Ok(Json(convert_receipt(api.node.put_table(dataset, table, body.batches).await?).into()))
+    Ok(Json(convert_receipt(api.node.put_table(dataset, table, body.batches, request_key).await?).into()))
 }
 
 /// Creates or replaces an audience with all users of a query of the type `users`, or of the `sample` of any query.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/audiences/{table}",
+    params(("Idempotency-Key" = Option<String>, Header)),
     request_body = Query,
     responses((status = OK, body = TableCommit))
 )]
@@ -134,6 +137,7 @@ pub(super) async fn save_audience(
     State(api): ApiState,
     access: DatasetAccess,
     Path(TablePath { table }): Path<TablePath>,
+    key: RequestKey,
     body: Body,
 ) -> ApiResult<Json<TableCommit>> {
     let (dataset, query_json) = (access.authorize(Role::Write)?, read_text(body).await?);
@@ -142,7 +146,8 @@ pub(super) async fn save_audience(
         TableDefinition::from(&**table).check_audience()?;
     }
     audit_query(&access.claims.name, dataset, None, &query_json);
-    let commit = convert_receipt(api.node.save_audience(dataset, &table, &query_json).await?).into();
+    let commit =
+        convert_receipt(api.node.save_audience(dataset, &table, &query_json, key.bind(&query_json)).await?).into();
     let state = api.node.catalog().get_state();
     let warning =
         state.get_dataset(dataset).ok().and_then(|dataset| userseq_cluster::describe_losses(&state, dataset.id));
@@ -169,11 +174,18 @@ pub(super) async fn export_table(
 }
 
 /// Removes a table or an audience, in one commit.
-#[utoipa::path(delete, path = "/v1/datasets/{dataset}/tables/{table}", responses((status = OK, body = DeletionCommit)))]
+#[utoipa::path(
+    delete,
+    path = "/v1/datasets/{dataset}/tables/{table}",
+    params(("Idempotency-Key" = Option<String>, Header)),
+    responses((status = OK, body = DeletionCommit))
+)]
 pub(super) async fn drop_table(
     State(api): ApiState,
     access: DatasetAccess,
     Path(TablePath { table }): Path<TablePath>,
+    key: RequestKey,
 ) -> ApiResult<Json<DeletionCommit>> {
-    Ok(Json(DeletionCommit { sequence: api.node.drop_table(access.authorize(Role::Write)?, &table).await?.0 }))
+    let sequence = api.node.drop_table(access.authorize(Role::Write)?, &table, key.bind(&())).await?;
+    Ok(Json(DeletionCommit { sequence: sequence.0 }))
 }

@@ -121,6 +121,7 @@ async fn a_load_adds_no_property_that_the_dataset_has_in_another_spelling() {
     let cluster = TestCluster::start_single_node().await;
     let body = json!({"dataset": {"properties": {"Campaign": "string", "Ad Group": "string"}}}).to_string();
     cluster.send(Method::POST, &format!("/v1/datasets/{DATASET}/loads"), body).await.expect_json();
-    let properties = cluster.client.get_dataset(DATASET).await.unwrap().properties;
+    let definition = serde_json::from_value(json!({"properties": {"adGroup": "string"}})).unwrap();
+    let properties = cluster.client.add_columns(DATASET, &definition).await.unwrap().properties;
     assert_eq!(Vec::from_iter(properties.keys()), ["campaign", "revenue", "Ad Group"]);
 }

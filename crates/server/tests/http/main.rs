@@ -8,5 +8,6 @@ mod loads;
 mod offsets;
 mod openapi;
 mod queries;
+mod repeats;
 mod requests;
 mod security;

@@ -68,7 +68,7 @@ impl IngestArguments {
         }
         let (files, progress) = open_files(&self.file, &options, &schema)?;
         if self.add_columns {
-            client.put_dataset(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
+            client.add_columns(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
         }
         let batches = start_reader(files, progress.clone());
         let mut summary = Summary::default();

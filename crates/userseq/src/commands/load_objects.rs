@@ -10,6 +10,7 @@ use userseq_client::Client;
 use userseq_client::wire::{
     DatasetDefinition, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings, TimeRange,
 };
+use userseq_formats::find_earlier_name;
 use userseq_loader::Loader;
 use userseq_model::{ConflictPolicy, PropertyType};
 use userseq_s3::S3Url;
@@ -85,7 +86,7 @@ impl ObjectLoad<'_> {
         .await
     }
 
-    /// Returns the properties of all `inputs`. One whose types conflict is a `string`.
+    /// Returns the properties of all `inputs`.
     async fn infer_definition(
         &self,
         client: &Client,
@@ -94,15 +95,7 @@ impl ObjectLoad<'_> {
     ) -> Result<DatasetDefinition> {
         let infer =
             async |client: &Client, _, input: &ObjectInput| Ok(client.infer_definition(self.dataset, input).await?);
-        let mut joined = DatasetDefinition::default();
-        for definition in self.distribute_objects("Inferring column types", client, inputs, arguments, infer).await? {
-            joined.event_order = joined.event_order.or(definition.event_order);
-            for (name, property_type) in definition.properties {
-                let joined_type = joined.properties.entry(name).or_insert(property_type);
-                *joined_type = joined_type.join(property_type).unwrap_or(PropertyType::String);
-            }
-        }
-        Ok(joined)
+        Ok(join_definitions(self.distribute_objects("Inferring column types", client, inputs, arguments, infer).await?))
     }
 
     /// Gives each node the next object whenever it has finished one. A node that fails passes its object to another.
@@ -134,5 +127,36 @@ impl ObjectLoad<'_> {
         let outcome = try_join_all((0..worker_count.min(inputs.len())).map(run_worker)).await;
         progress.finish_and_clear();
         Ok(BTreeMap::from_iter(outcome?.into_iter().flatten()).into_values().collect())
+    }
+}
+
+/// Returns the properties of all `definitions`, each in its first spelling. One whose types conflict is a `string`.
+fn join_definitions(definitions: Vec<DatasetDefinition>) -> DatasetDefinition {
+    let mut joined = DatasetDefinition::default();
+    for DatasetDefinition { properties, event_order } in definitions {
+        joined.event_order = joined.event_order.or(event_order);
+        let names = Vec::from_iter(properties.keys().cloned());
+        for (name, property_type) in properties {
+            let joined_type = match find_earlier_name(joined.properties.keys(), &name, &names) {
+                Some(index) => &mut joined.properties[index],
+                None => joined.properties.entry(name).or_insert(property_type),
+            };
+            *joined_type = joined_type.join(property_type).unwrap_or(PropertyType::String);
+        }
+    }
+    joined
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn objects_that_spell_a_column_differently_give_one_property() {
+        let parse_definition = |properties| serde_json::from_value(json!({"properties": properties})).unwrap();
+        let definitions = [json!({"Unit Price": "integer"}), json!({"unit_price": "decimal"})].map(parse_definition);
+        assert_eq!(join_definitions(definitions.into()), parse_definition(json!({"Unit Price": "decimal"})));
     }
 }

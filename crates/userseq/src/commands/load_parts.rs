@@ -7,9 +7,9 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
-use userseq_client::wire::{DatasetDefinition, Empty, Load, LoadRequest, ReadReport};
+use userseq_client::wire::{DatasetDefinition, Empty, Load, LoadRequest, ReadReport, parse_range};
 use userseq_client::{Client, ClientError, generate_idempotency_key};
-use userseq_formats::open_inputs;
+use userseq_formats::{ReadOptions, open_inputs};
 use userseq_loader::{Loader, get_fingerprint};
 use userseq_model::ErrorCode;
 
@@ -101,9 +101,10 @@ pub struct AddArguments {
 impl AddArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let client = arguments.create_writer()?;
-        let options = self.input.create_read_options()?;
-        let inputs = open_inputs(&self.source.files, &options)?;
         let (loader, load) = self.name.open_load(&client).await?;
+        let replaced_range = load.replace.as_ref().map(|range| parse_range(Some(&range.from), Some(&range.to)));
+        let options = ReadOptions { replaced_range: replaced_range.transpose()?, ..self.input.create_read_options()? };
+        let inputs = open_inputs(&self.source.files, &options)?;
         let fingerprint = fingerprint_inputs(&inputs, &self.input)?;
         if self.is_part_finished(&load, fingerprint)? {
             return print_json(&json!({"part": self.part, "already_finished": true}));

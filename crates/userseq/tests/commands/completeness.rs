@@ -35,6 +35,7 @@ fn complete_until_follows_the_commits_and_ignores_their_future_events() {
     assert_eq!(query_count("ads", "min_snapshot", &late_batch)["complete_until"], "2024-03-03T10:00:00Z");
     assert_eq!(query_count("ads", "snapshot", &loaded["snapshot"])["complete_until"], "2024-03-01T10:00:00Z");
 
+    shell.run("erase ads --from 2024-03-03 --to 2024-03-04 --yes");
     shell.run("backup ads backup");
     let restore = shell.run_json("restore copy backup")["sequence"].take();
     assert_eq!(query_count("copy", "min_snapshot", &restore)["complete_until"], "2024-03-03T10:00:00Z");

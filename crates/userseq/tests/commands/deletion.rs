@@ -106,7 +106,10 @@ fn a_load_replaces_the_events_that_its_range_had_when_it_began() {
     shell.write_file("late.csv", format_clicks(&[("02T05", "f")]));
     shell.run("ingest ads late.csv");
     shell.run("dataset compact ads");
-    assert_contains(&shell.run_failing("load-add ads --load day --part 0 old.csv"), &["the load replaces the events"]);
+    assert_contains(
+        &shell.run_failing("load-add ads --load day --part 0 old.csv"),
+        &["old.csv", "row 2", "outside the range"],
+    );
     shell.run("load-commit ads --load day --parts 0");
     assert_eq!(list_pages(&shell), "adf");
 }
