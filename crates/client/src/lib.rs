@@ -7,6 +7,7 @@ mod client;
 mod connection;
 mod deletions;
 mod error;
+mod event_lookup;
 mod export;
 mod reports;
 mod revocations;

@@ -20,6 +20,7 @@ mod context;
 mod deletion;
 mod download;
 mod error;
+mod event_lookup;
 mod export;
 mod load;
 mod log;

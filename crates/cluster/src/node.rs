@@ -14,6 +14,7 @@ use userseq_storage::{CacheStatistics, Disk, StoreStatistics};
 use crate::context::Context;
 use crate::download::{FileServer, Throttle};
 use crate::error::ClusterError;
+use crate::event_lookup::EventLookupService;
 use crate::export::ExportService;
 use crate::load::StagedLoads;
 use crate::log::{AppendBatch, IngestTicket, Log};
@@ -69,6 +70,8 @@ impl Node {
         let file_server = FileServer::start(&context);
         let throttle = Arc::new(Throttle::new(context.settings().repair_bytes_per_second));
         let replicas = Replicas::start(&context, files.clone(), staged.clone(), file_server.clone(), throttle.clone());
+        EventLookupService { context: context.clone(), replicas: replicas.clone(), file_server: file_server.clone() }
+            .register();
         ExportService { context: context.clone(), replicas: replicas.clone(), file_server }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
         crate::pins::register_services(&context, &replicas);

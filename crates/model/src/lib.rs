@@ -10,6 +10,7 @@ mod dictionary_builder;
 mod duplicates;
 mod error;
 mod event;
+mod event_key;
 mod flat_result;
 mod hash_range;
 mod id;
@@ -40,6 +41,7 @@ pub use duplicates::{
 };
 pub use error::{Error, ErrorCode, Result};
 pub use event::Event;
+pub use event_key::EventKey;
 pub use flat_result::FlatLayout;
 pub use hash_range::HashRange;
 pub use id::{Id, IdColumn, OwnedId};

@@ -10,6 +10,7 @@ mod duplicates;
 mod error;
 mod format;
 mod identity;
+mod key_selection;
 mod latest_timestamp;
 mod mask;
 mod options;

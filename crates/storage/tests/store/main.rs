@@ -7,6 +7,7 @@ mod corruption;
 mod crashes;
 mod deletions;
 mod histories;
+mod key_selection;
 mod large_users;
 mod late_events;
 mod maintenance;
