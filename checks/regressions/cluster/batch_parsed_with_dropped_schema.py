@@ -1,0 +1,51 @@
+"""A batch that is uploaded while its dataset is re-created is parsed with the types of the dropped one.
+
+Steps, without a fault: `zip` has the type integer by mistake. While a live batch with the zip code `02134` is being
+uploaded, drop the dataset and create it with an untyped `zip`. With --control the upload starts after that.
+
+Got: the batch gets 200. The new dataset stores 2134, and its `zip` has the type integer for good.
+Expected: the text `02134`, as for any other batch of the new dataset. A refusal is accepted too.
+
+Cause: `commit_events` (crates/server/src/http/events.rs) reads the schema before the body, and `ingest_with_offsets`
+(crates/cluster/src/node.rs) looks the dataset up by name again without comparing ids. A node whose catalog state is
+behind has the same window.
+"""
+
+import http.client
+import json
+import time
+
+from harness import IS_CONTROL, Cluster, check, run_case
+
+PATH = "/v1/datasets/ads"
+BODY = b"user_id,timestamp,event_type,zip\n1,2026-11-01T10:00:00Z,click,02134\n"
+
+
+def recreate_dataset(cluster):
+    assert cluster.request("DELETE", PATH)[0] == 200
+    assert cluster.request("PUT", PATH, {"properties": {"zip": "unknown"}})[0] == 200
+
+
+def case():
+    with Cluster() as cluster:
+        assert cluster.request("PUT", PATH, {"properties": {"zip": "integer"}})[0] == 200
+        if IS_CONTROL:
+            recreate_dataset(cluster)
+        connection = http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=30)
+        connection.putrequest("POST", f"{PATH}/events")
+        connection.putheader("Content-Type", "text/csv")
+        connection.putheader("Content-Length", len(BODY))
+        connection.endheaders(BODY[:10])
+        time.sleep(0.5)
+        if not IS_CONTROL:
+            recreate_dataset(cluster)
+        connection.send(BODY[10:])
+        response = connection.getresponse()
+        if response.status != 200 and not IS_CONTROL:
+            return
+        query = {"type": "count", "breakdown": ["zip"], "min_snapshot": json.load(response)["sequence"]}
+        groups = [row["group"] for row in cluster.query("ads", query)[1]["rows"]]
+        check(groups == [["02134"]], f"the new dataset has the zip codes {groups}, expected [['02134']]")
+
+
+run_case(case)
