@@ -59,7 +59,7 @@ pub struct SnapshotPlan {
     #[serde(default)]
     pub reports: Vec<Report>,
     /// The events and the columns. A backup has all of them.
-    #[serde(skip)]
+    #[serde(skip, default = "ExportFilter::with_occurrences")]
     pub(crate) filter: ExportFilter,
 }
 
@@ -113,7 +113,7 @@ impl SnapshotPlan {
             PlanScope::Export(filter) => (filter, Vec::new(), Vec::new()),
             PlanScope::Backup => {
                 let tables = client.list_tables(dataset, Some(snapshot)).await?.tables;
-                (ExportFilter::default(), tables, client.list_reports(dataset).await?)
+                (ExportFilter::with_occurrences(), tables, client.list_reports(dataset).await?)
             }
         };
         let plan_table = |table: TableSummary| TablePlan { part_count: options.count_parts(table.row_count), table };

@@ -41,6 +41,9 @@ pub(super) struct ExportParameters {
     events: Option<String>,
     /// Only these properties, separated by commas. The four reserved columns are always written.
     columns: Option<String>,
+    /// Adds the column `_occurrence`, the number of an event without an id among its identical copies.
+    #[serde(default)]
+    occurrences: bool,
 }
 
 /// Downloads a snapshot. The header `Userseq-Snapshot` names it.
@@ -51,7 +54,8 @@ pub(super) async fn export_dataset(
     QueryString(parameters): QueryString<ExportParameters>,
 ) -> ApiResult<Response> {
     let dataset = access.authorize(Role::Read)?;
-    let ExportParameters { snapshot, format, part, part_count, property_count, from, to, events, columns } = parameters;
+    let ExportParameters { snapshot, format, part, part_count, property_count, from, to, events, columns, occurrences } =
+        parameters;
     let (format, mut selection) = (parse_file_format(format.as_deref())?, None);
     if from.is_some() || to.is_some() || events.is_some() {
         let (range, schema) =
@@ -65,7 +69,8 @@ pub(super) async fn export_dataset(
         schema = select_columns(&schema, &columns).map_err(|error| error.with_context("columns"))?;
     }
     let output = PendingOutput::default();
-    let writer = EventWriter::new(output.clone(), format, &schema, WriteOptions::default()).map_err(Error::from)?;
+    let writer = EventWriter::new(output.clone(), format, &schema, WriteOptions { occurrence_column: occurrences })
+        .map_err(Error::from)?;
     Ok(stream_export(&api, export, format, FileWriter::Events(writer), output))
 }
 

@@ -163,3 +163,19 @@ fn an_imported_audience_does_not_replace_a_table() {
     shell.run("table put ads crm crm.csv --key user_id");
     assert_contains(&shell.run_failing("audience import ads crm crm.csv"), &["is a table, not an audience"]);
 }
+
+#[test]
+fn identical_events_keep_their_numbers() {
+    let shell = Shell::start_cluster(1);
+    shell.run("dataset put ads");
+    let send_clicks = |dataset: &str, occurrences: &[u32]| {
+        let rows = String::from_iter(occurrences.iter().map(|number| format!("ana,2026-11-02,click,{number}\n")));
+        let body = format!("user_id,timestamp,event_type,_occurrence\n{rows}");
+        count_events_after(&shell, dataset, &post_request(&shell, &format!("{dataset}/events"), "Accept: */*", &body))
+    };
+    assert_eq!(send_clicks("ads", &[4, 1]), 2);
+    shell.run("backup ads backup");
+    shell.run("restore copy backup");
+    assert_eq!(send_clicks("copy", &[1, 4]), 2);
+    assert_eq!(send_clicks("copy", &[0, 2]), 4);
+}
