@@ -52,6 +52,8 @@ struct Endpoint {
 struct State {
     endpoints: BTreeMap<String, Arc<Endpoint>>,
     blocked_links: BTreeSet<(String, String)>,
+    /// The callers and recipients between which calls fail, although responses may travel that way.
+    blocked_connections: BTreeSet<(String, String)>,
     conditions: Conditions,
     message_cost: MessageCost,
     /// By the prefix of the service name and, if it applies to one only, the caller.
@@ -104,6 +106,13 @@ impl Network {
         );
     }
 
+    /// Drops the calls from machine `source` to machine `destination` until [`Self::heal`], as a firewall does. Calls in the
+    /// other direction still get their responses.
+    pub fn block_connections(&self, source: usize, destination: usize) {
+        let link = (Cluster::format_address(source), Cluster::format_address(destination));
+        self.update(|state| state.blocked_connections.insert(link));
+    }
+
     /// Replaces the random faults.
     pub fn set_conditions(&self, conditions: Conditions) {
         self.update(|state| state.conditions = conditions);
@@ -134,6 +143,7 @@ impl Network {
     pub fn heal(&self) {
         self.update(|state| {
             state.blocked_links.clear();
+            state.blocked_connections.clear();
             state.interferences.clear();
             state.conditions = Conditions::default();
         });
@@ -208,7 +218,9 @@ impl Network {
             })
         };
         self.wait_while(|state| has_interference(state, Interference::HoldRequests)).await;
-        if !self.transmit(&call.source, &call.destination, call.service, request.len()).await {
+        let is_blocked =
+            self.state.lock().blocked_connections.contains(&(call.source.clone(), call.destination.clone()));
+        if is_blocked || !self.transmit(&call.source, &call.destination, call.service, request.len()).await {
             return self.lose_call(reply).await;
         }
         let Some(endpoint) = self.state.lock().endpoints.get(&call.destination).cloned() else { return };

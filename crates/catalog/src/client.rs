@@ -155,10 +155,12 @@ async fn submit_to_voters(
                 continue;
             }
             new_leader = find_other_leader(context, &peer), if !is_relayed => {
+                context.addresses.record_outcome(&peer, false);
                 candidates.push(new_leader);
                 continue;
             }
         };
+        context.addresses.record_outcome(&peer, response.is_ok());
         let reason = match response {
             Ok(Ok(outcome)) => return Ok(outcome),
             Ok(Err(refusal)) => {

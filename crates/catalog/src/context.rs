@@ -1,6 +1,7 @@
 //! What the catalog's tasks on one node share.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -16,17 +17,35 @@ use crate::tree::Tree;
 use crate::{BootId, CatalogConfig, CatalogError, Voters};
 
 /// The addresses at which voters answered during this boot. They override the Raft membership, which cannot be
-/// corrected until voters that restarted at new addresses have found each other.
+/// corrected until voters that restarted at new addresses have found each other. Either address may be outdated, so
+/// calls that fail alternate between the two.
 #[derive(Clone, Default)]
-pub(crate) struct AddressBook(Arc<Mutex<BTreeMap<NodeId, String>>>);
+pub(crate) struct AddressBook(Arc<Mutex<BTreeMap<NodeId, AddressEntry>>>);
+
+struct AddressEntry {
+    address: String,
+    has_failed: bool,
+}
 
 impl AddressBook {
     pub fn insert(&self, peer: Peer) {
-        self.0.lock().insert(peer.id, peer.address);
+        self.0.lock().insert(peer.id, AddressEntry { address: peer.address, has_failed: false });
     }
 
     pub fn resolve(&self, peer: &Peer) -> Peer {
-        Peer { id: peer.id, address: self.0.lock().get(&peer.id).unwrap_or(&peer.address).clone() }
+        let entries = self.0.lock();
+        let entry = entries.get(&peer.id).filter(|entry| !entry.has_failed);
+        Peer { id: peer.id, address: entry.map_or(&peer.address, |entry| &entry.address).clone() }
+    }
+
+    /// Records the outcome of a call to `peer`, which [`Self::resolve`] returned.
+    pub fn record_outcome(&self, peer: &Peer, has_answered: bool) {
+        let mut entries = self.0.lock();
+        let Some(entry) = entries.get_mut(&peer.id) else { return };
+        if has_answered {
+            entry.address.clone_from(&peer.address);
+        }
+        entry.has_failed = !has_answered && entry.address == peer.address;
     }
 }
 
@@ -37,6 +56,8 @@ pub(crate) struct Context {
     pub node_id: NodeId,
     pub boot_id: BootId,
     pub identity: IdentityFile,
+    /// Whether [`crate::address_file`] has the current address.
+    pub is_address_saved: AtomicBool,
     pub addresses: AddressBook,
     pub feed: Arc<Feed>,
     pub tree: Tree,

@@ -8,7 +8,10 @@ use userseq_runtime::{ClusterId, NodeId, Rpc};
 
 use crate::context::{AddressBook, Context};
 use crate::identity::IdentityFile;
-use crate::{BootId, CatalogConfig, CatalogError, CatalogState, Progress, Proposal, client, join, leader, raft, tree};
+use crate::{
+    BootId, CatalogConfig, CatalogError, CatalogState, Progress, Proposal, address_file, client, join, leader, raft,
+    tree,
+};
 
 /// The catalog as seen from one node. Cheap to clone. It runs until the node's environment shuts down.
 #[derive(Clone)]
@@ -28,6 +31,7 @@ impl Catalog {
             disk,
             config,
             identity,
+            is_address_saved: Default::default(),
             addresses: AddressBook::default(),
             feed: Arc::default(),
             tree: tree::Tree::default(),
@@ -37,6 +41,7 @@ impl Catalog {
             out_of_service_reason: OnceLock::new(),
         });
         context.addresses.insert(context.get_peer());
+        address_file::open(&context).await?;
         raft::start(&context).await?;
         leader::register_services(&context);
         client::start(&context);
@@ -61,7 +66,7 @@ impl Catalog {
     }
 
     /// Founds a cluster. Partitions are placed once `node_count` nodes have joined. Returns `false`, and changes
-    /// nothing, if this node or one on its join list already belongs to a cluster.
+    /// nothing, if this node or one on its join list already belongs to a cluster. Fails if one on the list does not answer.
     pub async fn init(&self, node_count: usize) -> Result<bool, CatalogError> {
         self.0.run_to_completion(join::found_cluster(self.0.clone(), node_count.max(1))).await
     }

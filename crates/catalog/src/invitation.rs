@@ -56,7 +56,7 @@ pub(crate) fn register_services(context: &Arc<Context>) {
     });
 }
 
-async fn save_voters(context: &Context, voters: &Arc<Voters>) {
+pub(crate) async fn save_voters(context: &Context, voters: &Arc<Voters>) {
     if context.out_of_service_reason.get().is_none()
         && let Err(error) = context.identity.update(|identity| identity.adopt_voters(voters)).await
     {

@@ -1,6 +1,7 @@
 //! Founding a cluster, finding it, and keeping this node's member record current.
 //!
-//! Invariant: only [`found_cluster`] creates a cluster id, so a node with an empty disk never starts a second cluster.
+//! Invariant: only [`found_cluster`] creates a cluster id, and only if every node of the join list answers that it has
+//! none. So a node with an empty disk never starts a second cluster.
 
 use std::future::ready;
 use std::sync::Arc;
@@ -14,7 +15,8 @@ use userseq_runtime::{ClusterId, Request};
 
 use crate::context::Context;
 use crate::{
-    CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Rejection, Voters, client, invitation, raft,
+    CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Rejection, Voters, address_file, client,
+    invitation, raft,
 };
 
 /// The number of seeds that a joining node asks per round.
@@ -46,6 +48,9 @@ pub(crate) fn start(context: &Arc<Context>) {
         };
         context.rpc.set_identity(cluster_id, context.node_id);
         register_boot(&context).await;
+        if let Err(error) = address_file::save_address(&context).await {
+            context.take_out_of_service(&format!("catalog storage failed: {error}"));
+        }
         tokio::join!(biased; wait_for_placement(&context), maintain_member_record(&context));
     });
 }
@@ -57,7 +62,14 @@ pub(crate) async fn found_cluster(context: Arc<Context>, node_count: usize) -> R
     }
     match (discover(&context, context.iter_seeds().cloned().collect()).await, context.config.cluster_id) {
         (Ok((_, discovery)), _) => return Ok(adopt_cluster(&context, discovery).await.map(|()| false)?),
-        (Err(DiscoveryError::NotFound(_)), None) => {}
+        (Err(DiscoveryError::NotFound(failures)), None) if failures.is_empty() => {}
+        (Err(DiscoveryError::NotFound(failures)), None) => {
+            return Err(CatalogError::NoQuorum(format!(
+                "this node founds no cluster while a node of --join does not answer, since that node may belong to one; \
+                 start it, or remove it from --join ({})",
+                failures.join("; ")
+            )));
+        }
         (Err(DiscoveryError::NotFound(_)), Some(cluster_id)) => {
             return Err(reject_request(format!("this node founds no cluster, since it has --cluster-id {cluster_id}")));
         }
@@ -85,7 +97,7 @@ enum DiscoveryError {
 async fn discover(context: &Context, seeds: Vec<String>) -> Result<(String, Discovery), DiscoveryError> {
     let ask = |seed: String| async move {
         let discovery = context.rpc.call_address(&seed, &Discover, context.config.failure_timeout).await;
-        match discovery.map_err(|error| error.to_string())? {
+        match discovery.map_err(|error| format!("{seed}: {error}"))? {
             Some((id, _)) if !context.config.admits_cluster(id) => Err(format!("{seed} is in another cluster, {id}")),
             discovery => Ok(discovery.map(|discovery| (seed, discovery))),
         }

@@ -111,6 +111,11 @@ pub trait Disk: Debug + Send + Sync {
     }
 }
 
+/// Returns whether `error` is `EIO`, which a read gives for a bad sector or a checksum mismatch in the file system.
+pub fn is_device_error(error: &io::Error) -> bool {
+    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+}
+
 /// Splits `path` into its parent directory and its name.
 fn split_path(path: &str) -> (&str, &str) {
     path.rsplit_once('/').unwrap_or(("", path))

@@ -6,6 +6,7 @@ mod overload;
 mod query_races;
 mod seeds;
 mod support;
+mod voter_faults;
 mod write_races;
 
 #[global_allocator]

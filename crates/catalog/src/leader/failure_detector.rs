@@ -3,11 +3,15 @@
 //! The leader probes a few suspects itself. It divides more among its children, which do the same. A node that
 //! fails alone may only be overloaded, so it gets a last, long probe. One that refuses connections fails that at once.
 //!
+//! A node that answers also fails if no parent accepts its reports, since the cluster would wait for them forever. That
+//! counts only while the leader is known to be reachable, or an unreachable one would evict the healthy nodes.
+//!
 //! A wrong verdict costs time only: the node registers again when it sees it.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::StreamExt;
 use futures::future::{join_all, select_all};
@@ -16,6 +20,7 @@ use tokio::time::sleep;
 use userseq_runtime::{NodeId, Peer, Request, Task};
 
 use super::Leader;
+use super::reachability::REPORT_TIMEOUT_FACTOR;
 use crate::context::Context;
 use crate::{BootId, Lifecycle, MarkDown, Member, invitation, tree};
 
@@ -33,17 +38,19 @@ const INVITATIONS_PER_ROUND: usize = 16;
 /// Each tells whether its node answered and is in service.
 type LastProbes = BTreeMap<(NodeId, BootId), Task<bool>>;
 
-#[derive(Serialize, Deserialize)]
-struct CheckLiveness;
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct CheckLiveness {
+    is_leader_reachable: bool,
+}
 
 impl Request for CheckLiveness {
     const SERVICE: &'static str = "catalog.probe";
-    /// Whether the node is in service.
+    /// Whether the node is in service and, if `is_leader_reachable`, delivers its reports.
     type Response = bool;
 }
 
 #[derive(Serialize, Deserialize)]
-struct ProbeSuspects(Vec<Peer>);
+struct ProbeSuspects(Vec<Peer>, CheckLiveness);
 
 impl Request for ProbeSuspects {
     const SERVICE: &'static str = "catalog.probe_suspects";
@@ -52,8 +59,13 @@ impl Request for ProbeSuspects {
 }
 
 pub(crate) fn register_services(context: &Arc<Context>) {
-    context.serve(|context, ProbeSuspects(suspects)| async move { find_failed_nodes(&context, suspects).await });
-    context.serve(|context, _: CheckLiveness| async move { context.out_of_service_reason.get().is_none() });
+    context.serve(|context, ProbeSuspects(suspects, check)| async move {
+        find_failed_nodes(&context, suspects, check).await
+    });
+    context.serve(|context, CheckLiveness { is_leader_reachable }| async move {
+        let is_delivering = context.tree.reports.is_delivering(context.config.failure_timeout * REPORT_TIMEOUT_FACTOR);
+        context.out_of_service_reason.get().is_none() && (is_delivering || !is_leader_reachable)
+    });
 }
 
 impl Leader<'_> {
@@ -80,7 +92,8 @@ impl Leader<'_> {
         let (state, sender) = (self.get_state(), &self.context.tree.reports.suspects);
         let suspects = sender.send_replace(BTreeSet::new()).into_iter().filter(|node_id| state.is_up(*node_id));
         let suspects = suspects.map(|node_id| state.members[&node_id].peer.clone()).collect();
-        let failed_ids = find_failed_nodes(self.context, suspects).await;
+        let check = CheckLiveness { is_leader_reachable: self.is_reachable.load(Ordering::Relaxed) };
+        let failed_ids = find_failed_nodes(self.context, suspects, check).await;
         let is_isolated = failed_ids.len() <= 1 + state.members.len() / MEMBERS_PER_LAST_PROBE;
         let mut boots = Vec::new();
         for member in failed_ids.iter().map(|node_id| &state.members[node_id]) {
@@ -91,7 +104,7 @@ impl Leader<'_> {
             } else if let Entry::Vacant(entry) = last_probes.entry(boot) {
                 let (context, peer) = (self.context.clone(), member.peer.clone());
                 let timeout = context.config.failure_timeout * LAST_PROBE_TIMEOUT_FACTOR;
-                let probe = async move { context.rpc.call(&peer, &CheckLiveness, timeout).await == Ok(true) };
+                let probe = async move { context.rpc.call(&peer, &check, timeout).await == Ok(true) };
                 entry.insert(self.context.environment().spawn(probe).abort_on_drop());
                 self.suspect_children(&[boot]);
             }
@@ -146,28 +159,28 @@ async fn wait_for_failed_probe(probes: &mut LastProbes) -> (NodeId, BootId) {
 
 /// Returns the `suspects` that fail their probes. Those given to a child that does not answer are left out; their
 /// parents report them again.
-async fn find_failed_nodes(context: &Context, suspects: Vec<Peer>) -> Vec<NodeId> {
+async fn find_failed_nodes(context: &Context, suspects: Vec<Peer>, check: CheckLiveness) -> Vec<NodeId> {
     let (state, failure_timeout) = (context.feed.get_state(), context.config.failure_timeout);
     let children = context.tree.reports.list_live_children(failure_timeout * 3 / 4);
     let children: Vec<&Peer> = children.into_iter().filter_map(|node_id| state.get_peer(node_id)).collect();
     if suspects.len() <= MAX_OWN_SUSPECT_COUNT || children.len() < 2 {
         let probes = futures::stream::iter(suspects)
-            .map(|peer| async move { (!probe_node(context, &peer).await).then_some(peer.id) });
+            .map(|peer| async move { (!probe_node(context, &peer, check).await).then_some(peer.id) });
         return probes.buffer_unordered(MAX_CONCURRENT_PROBES).filter_map(std::future::ready).collect().await;
     }
     let mut calls = Vec::new();
     for (share, child) in suspects.chunks(suspects.len().div_ceil(children.len())).zip(children) {
-        let request = ProbeSuspects(share.to_vec());
+        let request = ProbeSuspects(share.to_vec(), check);
         calls.push(async move { context.rpc.call(child, &request, 2 * failure_timeout).await.unwrap_or_default() });
     }
     join_all(calls).await.concat()
 }
 
-/// Returns whether `peer` answers and is in service.
-async fn probe_node(context: &Context, peer: &Peer) -> bool {
+/// Returns whether `peer` answers and passes `check`.
+async fn probe_node(context: &Context, peer: &Peer, check: CheckLiveness) -> bool {
     let config = &context.config;
     for _ in 0..PROBE_COUNT {
-        if context.rpc.call(peer, &CheckLiveness, config.failure_timeout / PROBE_COUNT).await == Ok(true) {
+        if context.rpc.call(peer, &check, config.failure_timeout / PROBE_COUNT).await == Ok(true) {
             return true;
         }
         sleep(config.heartbeat_interval).await;

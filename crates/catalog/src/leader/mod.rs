@@ -7,11 +7,13 @@ mod epochs;
 mod failure_detector;
 mod placement;
 mod progress;
+mod reachability;
 mod retirement;
 mod voters;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::future::join;
@@ -36,13 +38,16 @@ struct Leader<'a> {
     voter: &'a RunningVoter,
     /// Held while a change of the voters or of the placement is planned and committed, since each depends on the other.
     reconfiguration: tokio::sync::Mutex<()>,
+    /// Whether most voters have reached this leader for so long that a node whose reports fail is itself at fault.
+    is_reachable: AtomicBool,
 }
 
 /// Performs the duties whenever `voter` leads. Returns the error with which Raft stops.
 pub(crate) async fn lead_when_elected(context: &Arc<Context>, voter: &RunningVoter) -> io::Error {
     let mut leading_term = None;
     loop {
-        let leader = Leader { context, voter, reconfiguration: Default::default() };
+        let leader =
+            Leader { context, voter, reconfiguration: Default::default(), is_reachable: AtomicBool::new(false) };
         tokio::select! {
             biased;
             result = wait_for_role_change(voter, leading_term) => match result {
@@ -79,6 +84,7 @@ impl Leader<'_> {
             self.close_epochs(),
             self.publish_snapshots(),
             self.probe_suspects(),
+            self.monitor_reachability(),
             self.invite_emptied_nodes(),
             self.maintain_voters(),
             self.maintain_placement(),

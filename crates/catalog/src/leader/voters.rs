@@ -153,7 +153,7 @@ impl Leader<'_> {
         )
     }
 
-    fn is_caught_up(&self, id: u64) -> bool {
+    pub(super) fn is_caught_up(&self, id: u64) -> bool {
         let metrics = self.voter.raft.metrics();
         let metrics = metrics.borrow_watched();
         let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(&id)?);

@@ -17,9 +17,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 use userseq_disk::Disk;
 use userseq_runtime::frame::{self, FrameError};
 
-use super::DIRECTORY;
 use super::keys::{Generation, KeyTable};
 use super::machine::{CheckpointMeta, to_io_error};
+use super::{DIRECTORY, read_file};
 use crate::CatalogState;
 
 const PATH: &str = "catalog/raft/checkpoint";
@@ -55,13 +55,13 @@ impl Content {
 
     /// Returns the checkpoint on `disk`, if there is one. Blocks.
     pub fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        let (mut content, sealing_times) = match disk.read(PATH) {
+        let (mut content, sealing_times) = match read_file(disk, PATH) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             bytes => Self::decode_frame(&bytes?)?,
         };
         for sealed_at in sealing_times {
             let path = format!("{DIRECTORY}/{}", format_key_file_name(sealed_at));
-            let bytes = disk.read(&path).map_err(|error| io::Error::new(error.kind(), format!("{path}: {error}")))?;
+            let bytes = read_file(disk, &path)?;
             let generation: Generation = frame::decode(&bytes).map_err(|error| to_io_error(&path, error))?;
             content.keys.sealed.push_back(Arc::new(generation));
         }

@@ -21,7 +21,7 @@ use super::log_store::LogStore;
 use super::machine::StateMachine;
 use super::recovery::{self, VoterStatuses};
 use super::restart_record::{KnownLineages, Lineage, RestartRecord};
-use super::{DIRECTORY, Entry, LogId, Membership, RaftNode, RunningVoter, Vote, network, quorum_override};
+use super::{DIRECTORY, Entry, LogId, Membership, RaftNode, RunningVoter, Vote, network, quorum_override, sole_voter};
 use crate::context::Context;
 use crate::identity::VoterRole;
 use crate::{CatalogError, Position, VoterId, Voters, leader};
@@ -36,13 +36,17 @@ pub(crate) struct VoterSlot {
     pub(super) override_id: Mutex<Option<u64>>,
     /// It includes that of the own log, once that is new or confirmed.
     pub(super) lineages: KnownLineages,
+    /// The membership in which this voter last started alone without a restart record; see `sole_voter`.
+    pub(super) unverified_position: Mutex<Option<Position>>,
+    /// The addresses of the removed members, which a sole voter does not await.
+    pub(super) removed_addresses: Mutex<BTreeSet<String>>,
 }
 
 struct LocalVoter {
     id: VoterId,
     environment: Environment,
     log: LogStore,
-    awaited_addresses: Vec<String>,
+    wait_reason: Option<String>,
     running: Option<Arc<RunningVoter>>,
 }
 
@@ -64,10 +68,7 @@ impl VoterSlot {
 
     /// Names the nodes that the recovery of this voter waits for.
     pub fn describe_wait(&self) -> Option<String> {
-        let addresses = self.current.lock().as_ref()?.awaited_addresses.join(", ");
-        (!addresses.is_empty()).then(|| {
-            format!("this voter restarted and waits for {addresses}; if they are lost for good, run `cluster override-quorum`")
-        })
+        self.current.lock().as_ref()?.wait_reason.clone()
     }
 
     pub(super) fn get_log(&self) -> Option<(VoterId, LogStore)> {
@@ -166,6 +167,7 @@ async fn follow_membership(context: &Arc<Context>) -> io::Result<Infallible> {
         let voters = context.get_known_voters();
         position = voters.position;
         context.identity.update(|identity| identity.adopt_voters(&voters)).await?;
+        sole_voter::stop_if_diverged(context).await;
         let role = context.identity.get().voter;
         if role.is_some_and(|role| position > role.since && !voters.nodes.contains_key(&role.id)) {
             delete_log(context).await?;
@@ -213,19 +215,23 @@ pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) 
     let environment = context.environment().create_child();
     let machine = StateMachine::open(environment.clone(), context.disk.clone(), context.feed.clone()).await?;
     let log = LogStore::open(&environment, context.disk.clone()).await?;
+    if machine.get_last_applied() < log.get_last_purged() {
+        let message = format!("the checkpoint in {DIRECTORY} is missing, or older than the first entry of the log");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    let (disk, last_log_id) = (context.disk.clone(), log.get_last_log_id().max(machine.get_last_applied()));
+    let read =
+        move || log_file::check_end(&*disk, last_log_id).and_then(|()| sole_voter::read_unverified_position(&*disk));
+    *context.voter.unverified_position.lock() = environment.run_blocking(read).await?;
+    log.track_voters(id, machine.get_voters());
     // A crash may come between the installation of a checkpoint and the purge of the entries that it replaces.
     let outdated_log = machine.get_last_applied().filter(|applied| log.get_last_log_id() < Some(*applied));
     if let Some(applied) = outdated_log {
         log.write(vec![Operation::Truncate(0), Operation::Purge(applied)]).await?;
     }
-    let voter = LocalVoter {
-        id,
-        environment: environment.clone(),
-        log: log.clone(),
-        awaited_addresses: Vec::new(),
-        running: None,
-    };
+    let voter = LocalVoter { id, environment: environment.clone(), log: log.clone(), wait_reason: None, running: None };
     *context.voter.current.lock() = Some(voter);
+    sole_voter::check_history(context)?;
     let context = context.clone();
     environment.clone().spawn(async move {
         let Err(error) = run_voter(&context, &environment, id, (log, machine), origin).await;
@@ -249,10 +255,16 @@ async fn run_voter(
         let lineage = *new_lineage.insert(Lineage(environment.generate_random()));
         context.voter.lineages.insert((id, lineage));
     }
-    if origin == Origin::ThisBoot {
+    if origin == Origin::ThisBoot || is_resumed {
         environment.spawn(exchange_lineages(context.clone()));
-    } else if !is_resumed {
+    } else {
+        if context.get_known_voters().nodes.len() == 1 {
+            sole_voter::prepare_recovery(context, log.clone(), machine.clone()).await?;
+        }
         let statuses = collect_all_statuses(context, id).await;
+        if statuses.is_sole_voter(context) {
+            sole_voter::save_unverified_position(context, log.get_voters_position()).await?;
+        }
         log.write(statuses.get_highest_vote().map(Operation::SaveVote).into_iter().collect()).await?;
         min_log_id = statuses.get_highest_log_id();
     }
@@ -271,7 +283,8 @@ async fn resume_lineage(context: &Context, id: VoterId, log: &LogStore) -> io::R
     let Some(lineage) = context.environment().run_blocking(move || job_record.find_lineage(position)).await else {
         return Ok(false);
     };
-    let is_confirmed = |statuses: &VoterStatuses| statuses.is_lineage_confirmed(id, lineage);
+    let is_confirmed =
+        |statuses: &VoterStatuses| statuses.is_sole_voter(context) || statuses.is_lineage_confirmed(id, lineage);
     if !is_confirmed(&collect_statuses(context, id, is_confirmed).await) {
         return Ok(false);
     }
@@ -279,10 +292,14 @@ async fn resume_lineage(context: &Context, id: VoterId, log: &LogStore) -> io::R
     log.start_recording(record, lineage).await.map(|()| true)
 }
 
-/// Lets a new voter and the others learn each other's lineages, once it is no longer a learner.
+/// Lets a new or resumed voter and the others learn each other's lineages, once it is no longer a learner.
 async fn exchange_lineages(context: Arc<Context>) {
     context.identity.wait_until(|identity| identity.voters.contains(context.node_id)).await;
-    while !VoterStatuses::collect(&context).await.list_awaited_addresses(&context).is_empty() {
+    loop {
+        let statuses = VoterStatuses::collect(&context).await;
+        if statuses.is_sole_voter(&context) || statuses.list_awaited_addresses(&context).is_empty() {
+            return;
+        }
         sleep(context.config.failure_timeout).await;
     }
 }
@@ -304,9 +321,12 @@ async fn collect_statuses(
         let statuses = VoterStatuses::collect(context).await;
         let awaited_addresses =
             if is_sufficient(&statuses) { Vec::new() } else { statuses.list_awaited_addresses(context) };
-        let is_complete =
-            awaited_addresses.is_empty() && !statuses.has_fenced_voter() && statuses.voters.nodes.contains_key(&id);
-        context.voter.update(|voter| voter.awaited_addresses = awaited_addresses);
+        let is_current = statuses.voters.position >= context.get_known_voters().position;
+        let is_complete = is_current
+            && awaited_addresses.is_empty()
+            && !statuses.has_fenced_voter()
+            && statuses.voters.nodes.contains_key(&id);
+        context.voter.update(|voter| voter.wait_reason = statuses.describe_wait(context, &awaited_addresses));
         if is_complete {
             return statuses;
         }
@@ -339,7 +359,7 @@ async fn enable_elections(
         () = catch_up => {}
         () = refresh_bound => {}
     }
-    context.voter.update(|local| local.awaited_addresses.clear());
+    context.voter.update(|local| local.wait_reason = None);
     voter.lower_min_candidate_log_id(None);
     voter.raft.runtime_config().elect(true);
     if voter.raft.voter_ids().eq([voter.id.0]) {

@@ -6,19 +6,24 @@
 //!
 //! Invariants: a file starts with a complete record, because it is published by a rename. Only the last record can
 //! be torn, so a bad record in any other position is corruption.
+//!
+//! Damage to the end of the file can look like a torn record. Other voters restore what it hides, but a sole voter has
+//! none. So it also appends the id of its last entry to `catalog/raft/log-end` before it confirms a write. That file has
+//! records of the same form, and is a lower bound: damage to it loses nothing.
 
 use std::collections::BTreeMap;
 use std::io;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use userseq_disk::{Disk, DiskFile};
 use userseq_runtime::frame::{self, FrameError};
 
 use super::restart_record::LogPosition;
-use super::{DIRECTORY, Entry, LogId, Vote};
+use super::{DIRECTORY, Entry, LogId, Vote, read_file};
 
 const PATH: &str = "catalog/raft/log";
-const TEMPORARY_PATH: &str = "catalog/raft/log.tmp";
+const END_PATH: &str = "catalog/raft/log-end";
 const HEADER_SIZE: usize = 8;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -76,49 +81,87 @@ impl LogContent {
 
 /// Reads the file, ignoring a torn last record.
 pub(super) fn read(disk: &dyn Disk) -> io::Result<LogContent> {
-    let bytes = disk.read(PATH)?;
+    let bytes = read_file(disk, PATH)?;
     let mut content = LogContent::default();
     let mut offset = 0;
     loop {
-        match parse_record(&bytes[offset..]) {
+        match parse_record::<Vec<Operation>>(&bytes[offset..]) {
             Ok((operations, size)) => {
                 operations.into_iter().for_each(|operation| content.apply(operation));
                 offset += size;
             }
-            Err(FrameError::Checksum) if offset > 0 && !contains_record(&bytes[offset..]) => return Ok(content),
+            Err(FrameError::Checksum) if offset > 0 && is_last_record(&bytes[offset..]) => return Ok(content),
             Err(error) => return Err(super::machine::to_io_error(&format!("{PATH} at offset {offset}"), error)),
         }
     }
 }
 
+/// Fails if `last_log_id` precedes an entry that was confirmed while the voter was the only one.
+pub(super) fn check_end(disk: &dyn Disk, last_log_id: Option<LogId>) -> io::Result<()> {
+    let bytes = match read_file(disk, END_PATH) {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => return Ok(()),
+        bytes => bytes?,
+    };
+    let (mut offset, mut confirmed_log_id) = (0, None);
+    while let Ok((log_id, size)) = parse_record::<Option<LogId>>(&bytes[offset..]) {
+        (offset, confirmed_log_id) = (offset + size, log_id);
+    }
+    let Some(confirmed_log_id) = confirmed_log_id.filter(|log_id| last_log_id < Some(*log_id)) else { return Ok(()) };
+    let (index, entry_count) = (confirmed_log_id.index, last_log_id.map_or(0, |log_id| log_id.index + 1));
+    let message =
+        format!("{PATH} is damaged: it ends before entry {entry_count}, but {END_PATH} confirms entry {index}");
+    Err(io::Error::new(io::ErrorKind::InvalidData, message))
+}
+
+/// Durably records `last_log_id` for [`check_end`], in `open_file` or else in a new file. Returns that file.
+pub(super) fn write_end(
+    disk: &dyn Disk,
+    open_file: Option<Box<dyn DiskFile>>,
+    last_log_id: Option<LogId>,
+) -> io::Result<Box<dyn DiskFile>> {
+    match open_file {
+        Some(mut file) => append(&mut *file, &last_log_id).map(|()| file),
+        None => replace_file(disk, END_PATH, &last_log_id),
+    }
+}
+
 /// Atomically replaces the file by one that holds `operations`, and returns it open for appending.
 pub(super) fn replace(disk: &dyn Disk, operations: &[Operation]) -> io::Result<Box<dyn DiskFile>> {
-    let mut file = disk.create_file(TEMPORARY_PATH)?;
-    append(&mut *file, operations)?;
-    disk.rename(TEMPORARY_PATH, PATH)?;
+    replace_file(disk, PATH, operations)
+}
+
+fn replace_file<T: Serialize + ?Sized>(disk: &dyn Disk, path: &str, content: &T) -> io::Result<Box<dyn DiskFile>> {
+    let temporary_path = format!("{path}.tmp");
+    let mut file = disk.create_file(&temporary_path)?;
+    append(&mut *file, content)?;
+    disk.rename(&temporary_path, path)?;
     disk.sync_directory(DIRECTORY)?;
     Ok(file)
 }
 
 /// Durably appends one record.
-pub(super) fn append(file: &mut dyn DiskFile, operations: &[Operation]) -> io::Result<()> {
-    let frame = frame::encode(operations);
+pub(super) fn append<T: Serialize + ?Sized>(file: &mut dyn DiskFile, content: &T) -> io::Result<()> {
+    let frame = frame::encode(content);
     let length = u32::try_from(frame.len()).map_err(io::Error::other)?.to_le_bytes();
     file.append(&[&length[..], &crc32c::crc32c(&length).to_le_bytes(), &frame].concat())?;
     file.sync()
 }
 
-/// Returns the operations and the size of the record at the start of `bytes`.
-fn parse_record(bytes: &[u8]) -> Result<(Vec<Operation>, usize), FrameError> {
-    let find_frame = || {
-        let (length, rest) = bytes.split_first_chunk::<4>()?;
-        let (checksum, rest) = rest.split_first_chunk::<4>()?;
-        rest.get(..u32::from_le_bytes(*length) as usize).filter(|_| crc32c::crc32c(length).to_le_bytes() == *checksum)
-    };
-    let frame = find_frame().ok_or(FrameError::Checksum)?;
+/// Returns the size of the record at the start of `bytes`, if its header is intact.
+fn parse_record_size(bytes: &[u8]) -> Option<usize> {
+    let (length, rest) = bytes.split_first_chunk::<4>()?;
+    let is_intact = crc32c::crc32c(length).to_le_bytes() == *rest.first_chunk::<4>()?;
+    is_intact.then(|| HEADER_SIZE + u32::from_le_bytes(*length) as usize)
+}
+
+/// Returns the content and the size of the record at the start of `bytes`.
+fn parse_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, usize), FrameError> {
+    let frame = parse_record_size(bytes).and_then(|size| bytes.get(HEADER_SIZE..size)).ok_or(FrameError::Checksum)?;
     Ok((frame::decode(frame)?, HEADER_SIZE + frame.len()))
 }
 
-fn contains_record(bytes: &[u8]) -> bool {
-    (0..bytes.len()).any(|offset| parse_record(&bytes[offset..]).is_ok())
+/// Returns whether the bad record at the start of `bytes` may be the last that was written.
+fn is_last_record(bytes: &[u8]) -> bool {
+    parse_record_size(bytes).is_none_or(|size| size >= bytes.len())
+        && (0..bytes.len()).all(|offset| parse_record::<Vec<Operation>>(&bytes[offset..]).is_err())
 }

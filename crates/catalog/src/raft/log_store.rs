@@ -18,7 +18,7 @@ use userseq_runtime::Environment;
 use super::log_file::{self, LogContent, Operation};
 use super::restart_record::{Lineage, LogPosition, RestartRecord};
 use super::{Entry, LogId, Types, Vote, to_voters};
-use crate::Voters;
+use crate::{Position, VoterId, Voters};
 
 type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -34,6 +34,16 @@ struct State {
     unwritten: Vec<Operation>,
     callbacks: Vec<Callback>,
     record: Option<(RestartRecord, Lineage)>,
+    /// The owner of the log, once [`LogStore::track_voters`] has named it.
+    voter_id: Option<VoterId>,
+    /// The last membership that the log or its checkpoint had when it was opened, or that was appended since.
+    voters: Voters,
+}
+
+struct OpenFiles {
+    log: Box<dyn DiskFile>,
+    /// The file of [`log_file::write_end`].
+    end: Option<Box<dyn DiskFile>>,
 }
 
 /// One write of the file.
@@ -42,6 +52,7 @@ struct Work {
     callbacks: Vec<Callback>,
     /// That of the log after `operations`.
     position: LogPosition,
+    is_sole_voter: bool,
     record: Option<(RestartRecord, Lineage)>,
 }
 
@@ -63,6 +74,10 @@ impl LogStore {
         self.state.lock().content.get_last_log_id()
     }
 
+    pub fn get_last_purged(&self) -> Option<LogId> {
+        self.state.lock().content.last_purged
+    }
+
     pub fn get_position(&self) -> LogPosition {
         self.state.lock().content.get_position()
     }
@@ -75,10 +90,19 @@ impl LogStore {
 
     /// Returns the newest membership among the entries that are not purged. It may be uncommitted.
     pub fn find_last_voters(&self) -> Option<Voters> {
-        self.state.lock().content.entries.values().rev().find_map(|entry| match &entry.payload {
-            EntryPayload::Membership(membership) => Some(to_voters(&entry.log_id, membership)),
-            _ => None,
-        })
+        find_last_membership(self.state.lock().content.entries.values())
+    }
+
+    /// Starts to follow the membership of voter `id`. `checkpoint_voters` applies if the log has no later one.
+    pub fn track_voters(&self, id: VoterId, checkpoint_voters: &Voters) {
+        let voters = self.find_last_voters().filter(|voters| voters.position > checkpoint_voters.position);
+        let mut state = self.state.lock();
+        (state.voter_id, state.voters) = (Some(id), voters.unwrap_or_else(|| checkpoint_voters.clone()));
+    }
+
+    /// Returns the position of the last membership that this log has held, even if that entry is purged.
+    pub fn get_voters_position(&self) -> Position {
+        self.state.lock().voters.position
     }
 
     /// Applies `operations` and waits until they are durable, all or none.
@@ -91,6 +115,11 @@ impl LogStore {
     fn submit(&self, operations: Vec<Operation>, callback: Callback) {
         let mut state = self.state.lock();
         for operation in operations {
+            if let Operation::Append(entries) = &operation
+                && let Some(voters) = find_last_membership(entries.iter())
+            {
+                state.voters = voters;
+            }
             state.content.apply(operation.clone());
             state.unwritten.push(operation);
         }
@@ -99,41 +128,56 @@ impl LogStore {
     }
 
     async fn run_writer(self, environment: Environment, disk: Arc<dyn Disk>) {
-        let mut open_file: io::Result<Option<Box<dyn DiskFile>>> = Ok(None);
+        let mut open_files: io::Result<Option<OpenFiles>> = Ok(None);
         loop {
             self.has_work.notified().await;
-            let Work { operations, callbacks, position, record } = self.take_work(&mut open_file);
+            let Work { operations, callbacks, position, is_sole_voter, record } = self.take_work(&mut open_files);
             if callbacks.is_empty() {
                 continue;
             }
             let disk = disk.clone();
             let write = move || {
-                let file = match open_file? {
-                    Some(mut file) => log_file::append(&mut *file, &operations).map(|()| file)?,
-                    None => log_file::replace(&*disk, &operations)?,
+                let mut files = match open_files? {
+                    Some(mut files) => log_file::append(&mut *files.log, &operations).map(|()| files)?,
+                    None => OpenFiles { log: log_file::replace(&*disk, &operations)?, end: None },
                 };
-                record.map_or(Ok(()), |(record, lineage)| record.write(lineage, position)).map(|()| Some(file))
+                if is_sole_voter {
+                    files.end = Some(log_file::write_end(&*disk, files.end, position.last_log_id)?);
+                }
+                record.map_or(Ok(()), |(record, lineage)| record.write(lineage, position)).map(|()| Some(files))
             };
-            open_file = environment.run_blocking(write).await;
+            open_files = environment.run_blocking(write).await;
             for callback in callbacks {
-                callback(open_file.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())));
+                callback(
+                    open_files.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())),
+                );
             }
         }
     }
 
     /// Returns what to write next. If the file must be rewritten, closes it and returns the whole content.
-    fn take_work(&self, open_file: &mut io::Result<Option<Box<dyn DiskFile>>>) -> Work {
+    fn take_work(&self, open_files: &mut io::Result<Option<OpenFiles>>) -> Work {
         let mut state = self.state.lock();
         let mut operations = std::mem::take(&mut state.unwritten);
-        if let Ok(file) = open_file
+        if let Ok(file) = open_files
             && (file.is_none() || operations.iter().any(|operation| matches!(operation, Operation::Purge(_))))
         {
             *file = None;
             operations = state.content.to_operations();
         }
         let (callbacks, position) = (std::mem::take(&mut state.callbacks), state.content.get_position());
-        Work { operations, callbacks, position, record: state.record.clone() }
+        let is_sole_voter = state.voter_id.is_some_and(|id| {
+            state.voters.nodes.iter().filter(|(_, voter)| !voter.is_learner).map(|(other_id, _)| *other_id).eq([id])
+        });
+        Work { operations, callbacks, position, is_sole_voter, record: state.record.clone() }
     }
+}
+
+fn find_last_membership<'a>(entries: impl DoubleEndedIterator<Item = &'a Entry>) -> Option<Voters> {
+    entries.rev().find_map(|entry| match &entry.payload {
+        EntryPayload::Membership(membership) => Some(to_voters(&entry.log_id, membership)),
+        _ => None,
+    })
 }
 
 impl RaftLogReader<Types> for LogStore {

@@ -17,7 +17,7 @@ use userseq_runtime::{Environment, JobPriority};
 use super::checkpoint_file::Content;
 use super::{Entry, LogId, Outcome, Types, to_position, to_voters};
 use crate::feed::{Change, Effect, EncodedChange, Feed};
-use crate::{Command, Sequence};
+use crate::{CatalogState, Command, Sequence, Voters};
 
 pub(super) type CheckpointMeta = SnapshotMetaOf<Types>;
 pub(super) type Checkpoint = SnapshotOf<Types, Content>;
@@ -48,6 +48,20 @@ impl StateMachine {
 
     pub(super) fn get_last_applied(&self) -> Option<LogId> {
         self.content.meta.last_log_id
+    }
+
+    pub(super) fn get_voters(&self) -> &Voters {
+        &self.content.state.voters
+    }
+
+    /// Returns the state that `entries` lead to, without changing or publishing the state of this machine. Blocks.
+    pub(super) fn compute_state(mut self, entries: Vec<Entry>) -> CatalogState {
+        self.feed = Arc::default();
+        let last_applied = self.get_last_applied();
+        for entry in entries.into_iter().filter(|entry| Some(entry.log_id) > last_applied) {
+            self.apply_entry(entry);
+        }
+        self.content.state
     }
 
     fn apply_entry(&mut self, entry: Entry) -> Outcome {

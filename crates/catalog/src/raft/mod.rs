@@ -15,13 +15,17 @@ mod recovery;
 mod redaction;
 mod restart_record;
 mod runtime;
+mod sole_voter;
 #[cfg(test)]
 mod tests;
 mod voter;
 
+use std::io;
+
 use bytes::Bytes;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
+use userseq_disk::{Disk, is_device_error};
 use userseq_runtime::{NodeId, Peer};
 
 pub(crate) use lifecycle::{VoterSlot, found_cluster, start};
@@ -71,6 +75,14 @@ impl Outcome {
     pub fn from_position(position: Position) -> Self {
         Self { position, reply: Ok(Bytes::new()) }
     }
+}
+
+/// Reads `path`. An unreadable sector is `InvalidData`, like any other corruption. Blocks.
+fn read_file(disk: &dyn Disk, path: &str) -> io::Result<Bytes> {
+    disk.read(path).map_err(|error| {
+        let kind = if is_device_error(&error) { io::ErrorKind::InvalidData } else { error.kind() };
+        io::Error::new(kind, format!("{path}: {error}"))
+    })
 }
 
 /// Raft's first entry has index 0; positions start at 1, so that the default position precedes every entry.

@@ -1,4 +1,4 @@
-//! Raft's messages over [`Rpc`]. Every response also carries the responder's wall clock.
+//! Raft's messages over [`userseq_runtime::Rpc`]. Every response also carries the responder's wall clock.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,13 +16,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_model::Timestamp;
-use userseq_runtime::{Peer, Request, Rpc};
+use userseq_runtime::{Peer, Request};
 
 use super::checkpoint_file::Content;
 use super::machine::Checkpoint;
-use super::{RaftNode, RunningVoter, Types, Vote};
-use crate::VoterId;
-use crate::context::{AddressBook, Context};
+use super::{RaftNode, RunningVoter, Types, Vote, sole_voter};
+use crate::context::Context;
+use crate::{VoterId, Voters};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -57,6 +57,8 @@ trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
 #[derive(Serialize, Deserialize)]
 struct Envelope<M> {
     recipient: VoterId,
+    /// The newest committed membership that the sender knows.
+    voters: Arc<Voters>,
     message: M,
 }
 
@@ -136,6 +138,7 @@ pub(super) fn register_services(context: &Arc<Context>) {
 }
 
 async fn receive<M: Message>(context: Arc<Context>, envelope: Envelope<M>) -> Result<(M::Reply, Timestamp), Refusal> {
+    sole_voter::learn_voters(&context, &envelope.voters).await;
     if context.identity.get().voter.map(|role| role.id) != Some(envelope.recipient) {
         return Err(Refusal::LogMissing);
     }
@@ -149,8 +152,7 @@ async fn receive<M: Message>(context: Arc<Context>, envelope: Envelope<M>) -> Re
 
 #[derive(Clone)]
 pub(super) struct Network {
-    pub rpc: Rpc,
-    pub addresses: AddressBook,
+    pub context: Arc<Context>,
     pub observations: Observations,
     pub timeout: Duration,
 }
@@ -171,8 +173,11 @@ pub(super) struct Connection {
 
 impl Connection {
     async fn send<M: Message>(&self, message: M, timeout: Duration) -> Result<M::Reply, Unreachable<Types>> {
-        let envelope = Envelope { recipient: self.recipient, message };
-        let response = self.network.rpc.call(&self.network.addresses.resolve(&self.peer), &envelope, timeout).await;
+        let context = &self.network.context;
+        let envelope = Envelope { recipient: self.recipient, voters: context.get_known_voters(), message };
+        let peer = context.addresses.resolve(&self.peer);
+        let response = context.rpc.call(&peer, &envelope, timeout).await;
+        context.addresses.record_outcome(&peer, response.is_ok());
         let observe = |observation| self.network.observations.lock().insert(self.recipient, observation);
         match response.map_err(|error| Unreachable::new(&error))? {
             Ok((reply, wall_time)) => {
@@ -223,7 +228,7 @@ impl RaftNetworkV2<Types> for Connection {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let bytes = self.network.rpc.environment().run_blocking(move || checkpoint.snapshot.encode()).await;
+        let bytes = self.network.context.environment().run_blocking(move || checkpoint.snapshot.encode()).await;
         // At least 1 MB/s is expected. A fixed, long timeout would delay the retry of a small, lost checkpoint.
         let timeout = (self.network.timeout + Duration::from_micros(bytes.len() as u64)).min(CHECKPOINT_TIMEOUT);
         let message = InstallCheckpoint { vote, bytes };

@@ -4,17 +4,21 @@
 //! voter, so it asks **every** other voter, adopts the highest vote, and supports no candidate (itself included) whose
 //! log is behind the most advanced one. A dead voter stops being awaited once the leader has replaced it.
 //!
+//! An answer counts for the voter whose node id it has. The one exception is a disk that has replaced the voter's at its
+//! address, since the voter's own will never answer. That is then the one lost disk, so no other is an old copy.
+//!
 //! A voter whose [`super::restart_record`] shows that it has forgotten nothing needs only a majority to confirm that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use userseq_runtime::{Peer, Request, RpcError};
 
 use super::restart_record::Lineage;
-use super::{LogId, Vote};
+use super::{LogId, Vote, sole_voter};
 use crate::context::Context;
 use crate::{VoterId, Voters};
 
@@ -24,6 +28,8 @@ const MAX_SEED_COUNT: usize = 16;
 #[derive(Serialize, Deserialize)]
 struct GetVoterStatus {
     sender: Peer,
+    /// The newest committed membership that the sender knows.
+    voters: Arc<Voters>,
     /// That of the sender, unless it is inherited and not confirmed yet.
     lineage: Option<(VoterId, Lineage)>,
 }
@@ -36,6 +42,8 @@ impl Request for GetVoterStatus {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct VoterStatus {
     responder: Peer,
+    /// Whether the responder's data directory joined or last registered at its current address.
+    is_address_saved: bool,
     /// The newest membership that the node knows, committed or not.
     pub voters: Arc<Voters>,
     /// `None` if the node holds no log, which counts like an empty one.
@@ -61,7 +69,8 @@ pub(super) struct VoterStatuses {
 }
 
 pub(super) fn register_services(context: &Arc<Context>) {
-    context.serve(|context, GetVoterStatus { sender, lineage }| async move {
+    context.serve(|context, GetVoterStatus { sender, voters, lineage }| async move {
+        sole_voter::learn_voters(&context, &voters).await;
         learn_lineage(&context, lineage);
         context.addresses.insert(sender);
         get_local_status(&context)
@@ -79,7 +88,8 @@ fn get_local_status(context: &Context) -> VoterStatus {
     // Read first, because a fence ends only after the membership that results from it is known.
     let override_id = *context.voter.override_id.lock();
     let (voters, lineages) = (context.get_known_voters(), context.voter.lineages.list_newest());
-    let mut status = VoterStatus { responder: context.get_peer(), voters, log: None, override_id, lineages };
+    let (responder, is_address_saved) = (context.get_peer(), context.is_address_saved.load(Ordering::Relaxed));
+    let mut status = VoterStatus { responder, is_address_saved, voters, log: None, override_id, lineages };
     if let Some((voter_id, log)) = context.voter.get_log() {
         if let Some(voters) = log.find_last_voters().filter(|voters| voters.position > status.voters.position) {
             status.voters = Arc::new(voters);
@@ -87,6 +97,10 @@ fn get_local_status(context: &Context) -> VoterStatus {
         status.log = Some(LogStatus { voter_id, vote: log.get_vote(), last_log_id: log.get_last_log_id() });
     }
     status
+}
+
+fn iter_asked_seeds(context: &Context) -> impl Iterator<Item = &String> {
+    context.iter_seeds().take(MAX_SEED_COUNT)
 }
 
 impl VoterStatus {
@@ -101,13 +115,24 @@ impl VoterStatuses {
     /// voter is silent, since it may have a new address, or if there is no other voter, since the cluster may have grown.
     pub async fn collect(context: &Context) -> Self {
         let status = get_local_status(context);
-        let request = GetVoterStatus { sender: context.get_peer(), lineage: status.get_own_lineage() };
+        let request = GetVoterStatus {
+            sender: context.get_peer(),
+            voters: context.get_known_voters(),
+            lineage: status.get_own_lineage(),
+        };
         let mut statuses = Self { voters: status.voters.clone(), responses: BTreeMap::new() };
         statuses.responses.insert(context.rpc.address().to_owned(), Ok(status));
         loop {
-            let mut addresses = statuses.list_voter_addresses(context);
-            if statuses.is_sole_voter(context) || statuses.responses.values().any(Result::is_err) {
-                addresses.extend(context.iter_seeds().take(MAX_SEED_COUNT).cloned());
+            let mut addresses = BTreeSet::new();
+            for peer in statuses.iter_missing_peers(context) {
+                let address = context.addresses.resolve(peer).address;
+                if statuses.responses.contains_key(&address) {
+                    addresses.extend(iter_asked_seeds(context).chain([&peer.address]).cloned());
+                }
+                addresses.insert(address);
+            }
+            if statuses.is_sole_voter(context) {
+                addresses.extend(iter_asked_seeds(context).cloned());
             }
             addresses.retain(|address| !statuses.responses.contains_key(address));
             if addresses.is_empty() {
@@ -128,16 +153,28 @@ impl VoterStatuses {
 
     /// Returns the addresses whose answers are still needed. If there are none, the voter may start.
     pub fn list_awaited_addresses(&self, context: &Context) -> Vec<String> {
-        if !self.is_sole_voter(context) {
-            let has_answered = |address: &String| self.responses.get(address).is_some_and(Result::is_ok);
-            return self.list_voter_addresses(context).into_iter().filter(|address| !has_answered(address)).collect();
+        let mut addresses: BTreeSet<String> =
+            self.iter_missing_peers(context).map(|peer| context.addresses.resolve(peer).address).collect();
+        // A sole voter cannot tell its own disk from a copy that predates the growth of the cluster.
+        if self.is_sole_voter(context) {
+            let removed_addresses = context.voter.removed_addresses.lock();
+            let seeds = iter_asked_seeds(context).filter(|seed| !removed_addresses.contains(*seed));
+            let (answering_seeds, silent_seeds): (Vec<&String>, Vec<&String>) =
+                seeds.partition(|seed| matches!(self.responses[*seed], Ok(_) | Err(RpcError::Refused(_))));
+            if silent_seeds.len() >= answering_seeds.len() {
+                addresses.extend(silent_seeds.into_iter().cloned());
+            }
         }
-        // A founder that expected more nodes cannot tell a crash before they joined from an old copy of its disk.
-        let is_forming = context.identity.get().initial_node_count.is_some_and(|node_count| node_count > 1);
-        let mut addresses: Vec<String> = context.iter_seeds().take(MAX_SEED_COUNT).cloned().collect();
-        let seed_count = addresses.len();
-        addresses.retain(|address| !matches!(self.responses[address], Ok(_) | Err(RpcError::Refused(_))));
-        if is_forming && 2 * addresses.len() >= seed_count { addresses } else { Vec::new() }
+        addresses.into_iter().collect()
+    }
+
+    /// Tells the operator how to end the wait for `addresses`, unless there are none.
+    pub fn describe_wait(&self, context: &Context, addresses: &[String]) -> Option<String> {
+        let (addresses, is_sole_voter) = (addresses.join(", "), self.is_sole_voter(context));
+        let remedy = if is_sole_voter { "remove them from --join or run" } else { "run" };
+        (!addresses.is_empty()).then(|| {
+            format!("this voter restarted and waits for {addresses}; if they are lost for good, {remedy} `cluster override-quorum`")
+        })
     }
 
     /// Returns whether `voter_id`, and other voters who know of no later `lineage` of it, are a majority.
@@ -186,7 +223,19 @@ impl VoterStatuses {
         self.iter_logs().filter(|(_, log)| has_vote(log)).filter_map(|(_, log)| log.last_log_id).max()
     }
 
-    fn list_voter_addresses(&self, context: &Context) -> BTreeSet<String> {
-        self.voters.iter_peers().map(|peer| context.addresses.resolve(peer).address).collect()
+    /// Returns the voters that have not answered. For a sole voter those are the learners, which may have been promoted.
+    fn iter_missing_peers(&self, context: &Context) -> impl Iterator<Item = &Peer> {
+        let is_sole_voter = self.is_sole_voter(context);
+        let voters = self.voters.nodes.values().filter(move |voter| is_sole_voter || !voter.is_learner);
+        voters.map(|voter| &voter.peer).filter(|peer| !self.has_answered(&context.addresses.resolve(peer)))
+    }
+
+    fn has_answered(&self, peer: &Peer) -> bool {
+        let is_replacement = |status: &VoterStatus| {
+            status.is_address_saved
+                && status.responder.address == peer.address
+                && !self.voters.contains(status.responder.id)
+        };
+        self.responses.values().flatten().any(|status| status.responder.id == peer.id || is_replacement(status))
     }
 }

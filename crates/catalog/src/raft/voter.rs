@@ -39,7 +39,7 @@ pub(crate) struct RunningVoter {
 impl RunningVoter {
     /// Starts Raft with elections disabled.
     pub(super) async fn start(
-        context: &Context,
+        context: &Arc<Context>,
         environment: &Environment,
         id: VoterId,
         (log, machine): (LogStore, StateMachine),
@@ -47,8 +47,7 @@ impl RunningVoter {
     ) -> io::Result<Self> {
         let observations = Observations::default();
         let network = Network {
-            rpc: context.rpc.clone(),
-            addresses: context.addresses.clone(),
+            context: context.clone(),
             observations: observations.clone(),
             timeout: context.config.failure_timeout,
         };

@@ -89,6 +89,8 @@ pub(crate) struct Reports {
     outbox: Mutex<Findings>,
     send_request: Notify,
     last_contacts: Mutex<BTreeMap<NodeId, Contact>>,
+    /// When a parent, or this node as the leader, last accepted this node's findings, or else when the node started.
+    last_delivery_time: Mutex<Option<Instant>>,
     /// What has reached this node as the leader of its current term.
     pub table: watch::Sender<ReportTable>,
     /// The nodes that this node, as the leader, has yet to probe.
@@ -133,6 +135,15 @@ impl Reports {
         self.last_contacts.lock().iter().filter(|(_, contact)| is_live(contact)).map(|(child, _)| *child).collect()
     }
 
+    /// Returns whether this node's findings have been accepted within `max_age`.
+    pub fn is_delivering(&self, max_age: Duration) -> bool {
+        self.last_delivery_time.lock().is_some_and(|time| time.elapsed() < max_age)
+    }
+
+    fn record_delivery(&self) {
+        *self.last_delivery_time.lock() = Some(Instant::now());
+    }
+
     /// Hands `findings` to this node's leader tasks.
     fn deliver(&self, state: &CatalogState, findings: Findings) {
         if !findings.reports.0.is_empty() {
@@ -160,6 +171,7 @@ pub(super) fn start(context: &Arc<Context>) {
         reports.last_contacts.lock().entry(heartbeat.sender).and_modify(|previous| *previous = contact);
         reports.enqueue(heartbeat.findings);
     });
+    context.tree.reports.record_delivery();
     context.environment().spawn(send_heartbeats(context.clone()));
 }
 
@@ -203,16 +215,18 @@ async fn send_heartbeats(context: Arc<Context>) {
 async fn send_findings(context: &Context, state: &CatalogState, findings: Findings) {
     let reports = &context.tree.reports;
     if state.leader == Some(context.node_id) {
+        reports.record_delivery();
         return reports.deliver(state, findings);
     }
-    // A voter has no fallback: two voters would otherwise pass findings to each other forever.
+    // A voter has no fallback: two voters would otherwise pass findings to each other forever. If it cannot reach
+    // the leader, the failure detector declares it down, which moves its children.
     let is_voter = state.voters.contains(context.node_id);
     let leader = state.leader.and_then(|leader| state.get_peer(leader)).map(|peer| peer.address.clone());
     let parent = if is_voter { leader } else { choose_parent(context, state, &BTreeSet::new()) };
     let heartbeat = Heartbeat { sender: context.node_id, findings };
     if let Some(parent) = parent {
         if context.rpc.call_address(&parent, &heartbeat, context.config.failure_timeout / 2).await.is_ok() {
-            return;
+            return reports.record_delivery();
         }
         avoid_parent(context, parent);
     }

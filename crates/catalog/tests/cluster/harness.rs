@@ -56,7 +56,6 @@ impl Cluster {
     pub async fn start_with(node_count: usize, seed: u64, config: CatalogConfig) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         drop(tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init());
-        let config = CatalogConfig { join: (0..3).map(get_address).collect(), ..config };
         let mut cluster = Self { network: MemoryNetwork::new(seed), nodes: Vec::new(), config, address_offset: 0 };
         cluster.add_nodes(node_count).await;
         assert_eq!(cluster.nodes[0].catalog.init(node_count).await, Ok(true));
@@ -65,6 +64,7 @@ impl Cluster {
     }
 
     pub async fn add_nodes(&mut self, node_count: usize) {
+        self.config.join = (0..self.nodes.len() + node_count).take(3).map(get_address).collect();
         for _ in 0..node_count {
             let node = self.boot(self.nodes.len(), MemoryDisk::new()).await;
             self.nodes.push(node);
@@ -72,12 +72,17 @@ impl Cluster {
     }
 
     async fn boot(&self, index: usize, disk: MemoryDisk) -> Node {
+        self.try_boot(index, disk).await.unwrap()
+    }
+
+    /// Starts a node at the address of `index`, without adding it to `nodes`.
+    pub async fn try_boot(&self, index: usize, disk: MemoryDisk) -> Result<Node, CatalogError> {
         let (rpc, host) = self.network.add_node(&get_address(self.address_offset + index));
         let environment = rpc.environment().clone();
         let config = CatalogConfig { zone: format!("zone{}", index % 3), ..self.config.clone() };
-        let catalog = Catalog::start(rpc, Arc::new(disk.clone()), config).await.unwrap();
+        let catalog = Catalog::start(rpc, Arc::new(disk.clone()), config).await?;
         environment.spawn(simulate_replicas(catalog.clone()));
-        Node { catalog, environment, host, disk }
+        Ok(Node { catalog, environment, host, disk })
     }
 
     /// Stops node `index` at once. [`Self::restart`] then drops its unsynced writes.

@@ -7,4 +7,5 @@ mod format;
 mod harness;
 mod joining;
 mod placement;
+mod recovery;
 mod voters;

@@ -1,0 +1,157 @@
+//! Voters whose address, disk or files say nothing reliable about their history.
+
+use std::sync::Arc;
+
+use tokio::time::sleep;
+use userseq_catalog::*;
+use userseq_disk::{Disk, MemoryDisk};
+
+use crate::harness::{Cluster, from_seconds, get_address};
+
+const LOG_PATH: &str = "catalog/raft/log";
+
+fn get_unready_reason(cluster: &Cluster, index: usize) -> String {
+    cluster.nodes[index].catalog.check_ready().unwrap_err().to_string()
+}
+
+/// Returns a cluster that has grown from one node to three and then committed sequence 1, and the first node's earlier disk.
+async fn start_grown_cluster() -> (Cluster, MemoryDisk) {
+    let mut cluster = Cluster::start(1, 40).await;
+    let old_disk = cluster.nodes[0].disk.fork();
+    cluster.add_nodes(2).await;
+    cluster.wait_until_settled().await;
+    assert_eq!(cluster.commit(0, "a").await, Ok(1));
+    (cluster, old_disk)
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_member_at_the_address_of_a_voter_does_not_answer_for_it() {
+    for is_impostor_a_voter in [true, false] {
+        let mut cluster = Cluster::start(4, 41).await;
+        let [reverted, current, lagging] = cluster.list_voters()[..] else { panic!("expected three voters") };
+        let non_voter = 6 - reverted - current - lagging;
+        let old_disk = cluster.nodes[reverted].disk.fork();
+        [lagging, non_voter].into_iter().for_each(|index| cluster.kill(index));
+        assert_eq!(cluster.commit(current, "a").await, Ok(1));
+        [reverted, current].into_iter().for_each(|index| cluster.kill(index));
+
+        let (impostor, other) = if is_impostor_a_voter { (lagging, non_voter) } else { (non_voter, lagging) };
+        let current_disk = cluster.nodes[current].disk.fork();
+        cluster.restart_with_disk(current, cluster.nodes[impostor].disk.fork()).await;
+        cluster.restart_with_disk(reverted, old_disk).await;
+        cluster.restart(other).await;
+        sleep(from_seconds(20)).await;
+        let reason = get_unready_reason(&cluster, reverted);
+        assert!(reason.contains(&format!("waits for {}", get_address(current))), "{reason}");
+
+        cluster.restart_with_disk(impostor, current_disk).await;
+        cluster.wait_until_settled().await;
+        assert_eq!(cluster.commit(reverted, "b").await, Ok(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_sole_voter_without_a_join_list_rejoins_a_running_cluster() {
+    let (mut cluster, old_disk) = start_grown_cluster().await;
+    cluster.config.join.clear();
+    cluster.restart_with_disk(0, old_disk).await;
+    cluster.wait_until_settled().await;
+    assert_eq!((cluster.commit(0, "b").await, cluster.list_voters().len()), (Ok(2), 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_sole_voter_that_ran_alone_stops_at_its_first_contact_with_the_cluster() {
+    let (mut cluster, old_disk) = start_grown_cluster().await;
+    (0..3).for_each(|index| cluster.kill(index));
+    let join = std::mem::take(&mut cluster.config.join);
+    cluster.restart_with_disk(0, old_disk).await;
+    cluster.nodes[0].catalog.wait_until_ready().await;
+    assert_eq!(cluster.commit(0, "diverged").await, Ok(1));
+
+    cluster.config.join = join;
+    for index in [1, 2] {
+        cluster.restart(index).await;
+    }
+    sleep(from_seconds(10)).await;
+    assert!(cluster.nodes[0].environment.is_shut_down());
+    let error = cluster.try_boot(0, cluster.nodes[0].disk.fork()).await.err().unwrap();
+    assert!(error.to_string().contains("is an old copy"), "{error}");
+
+    cluster.restart_with_disk(0, MemoryDisk::new()).await;
+    cluster.wait_until_settled().await;
+    assert_eq!((cluster.commit(0, "b").await, cluster.commit(0, "a").await), (Ok(2), Ok(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sole_voter_with_a_silent_join_list_needs_its_restart_record_or_an_override() {
+    let config = CatalogConfig { volatile_disk: Some(Arc::new(MemoryDisk::new())), ..CatalogConfig::default() };
+    let mut cluster = Cluster::start_with(1, 42, config).await;
+    cluster.config.join = vec![get_address(1)];
+    cluster.restart(0).await;
+    cluster.wait_until_settled().await;
+
+    cluster.config.volatile_disk = None;
+    cluster.restart(0).await;
+    sleep(from_seconds(20)).await;
+    assert!(get_unready_reason(&cluster, 0).contains("remove them from --join"));
+    cluster.nodes[0].catalog.override_quorum().await.unwrap();
+    cluster.wait_until_settled().await;
+    assert_eq!(cluster.commit(0, "a").await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sole_voter_does_not_start_with_a_log_whose_end_is_damaged() {
+    let cluster = Cluster::start_with(1, 43, CatalogConfig::default()).await;
+    assert_eq!(cluster.commit(0, "a").await, Ok(1));
+    cluster.kill(0);
+    let bytes = cluster.nodes[0].disk.read(LOG_PATH).unwrap();
+    let boot_with_log = async |content: &[u8]| {
+        let disk = cluster.nodes[0].disk.fork();
+        disk.write_atomic(LOG_PATH, content).unwrap();
+        let outcome = cluster.try_boot(0, disk.clone()).await.map(|node| node.environment.shut_down());
+        assert!(outcome.is_ok() || disk.read(LOG_PATH).unwrap() == content, "the damaged log was rewritten");
+        outcome
+    };
+    for byte_count in 1..200 {
+        let intact_bytes = &bytes[..bytes.len() - byte_count];
+        for content in [intact_bytes.to_vec(), [intact_bytes, &vec![0; byte_count]].concat()] {
+            assert!(content == bytes || boot_with_log(&content).await.is_err(), "{byte_count} damaged bytes");
+        }
+    }
+    assert_eq!(boot_with_log(&[&bytes[..], &[0; 512]].concat()).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_checkpoint_is_replaced() {
+    let mut cluster = Cluster::start(3, 44).await;
+    assert_eq!(cluster.commit(0, "a").await, Ok(1));
+    sleep(from_seconds(100)).await;
+    cluster.kill(0);
+    let disk = cluster.nodes[0].disk.fork();
+    disk.remove_file("catalog/raft/checkpoint").unwrap();
+    cluster.restart_with_disk(0, disk).await;
+    cluster.wait_until_settled().await;
+    assert_eq!((cluster.commit(0, "b").await, cluster.list_voters().len()), (Ok(2), 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_reaches_a_leader_that_has_moved_since_it_last_called() {
+    let mut cluster = Cluster::start(4, 45).await;
+    let voters = cluster.list_voters();
+    let non_voter = 6 - voters.iter().sum::<usize>();
+    // Each voter asks its seeds while another is silent, and so leaves its address with the fourth node.
+    cluster.config.join = (0..4).map(get_address).collect();
+    voters.iter().for_each(|index| cluster.kill(*index));
+    for &index in &voters {
+        cluster.restart(index).await;
+        sleep(from_seconds(1)).await;
+    }
+    cluster.wait_until_settled().await;
+    cluster.address_offset = 100;
+    for &index in &voters {
+        cluster.restart(index).await;
+        sleep(from_seconds(20)).await;
+    }
+    assert_eq!(cluster.list_voters(), voters);
+    assert_eq!(cluster.commit(non_voter, "a").await, Ok(1));
+}
