@@ -9,6 +9,9 @@ The rule was meant for an emptied disk, whose former node id never answers again
 **Fix.** An answer counts for the node id that it carries. Another id stands in for a voter only if it is no voter itself
 and its directory joined or last registered at that address, which the new file `catalog/address` records.
 
+**Failed attempt.** The first version also excluded the voter's own successor. A random seed of the simulation stopped the
+replacement of an emptied voter halfway, in a joint membership that listed both, and a restarted voter then waited for good.
+
 **Rejected on paper.** Refusing only the answers of other voters: a member without a vote has the same effect, and the
 membership does not list it. Accepting no other id: a power loss that empties one disk would need an operator.
 

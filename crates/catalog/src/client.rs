@@ -145,7 +145,10 @@ async fn submit_to_voters(
             return Err(CatalogError::NoQuorum("this node has not joined a cluster".to_owned()));
         };
         let peer = context.addresses.resolve(&peer);
-        let timeout = (context.config.proposal_timeout / 3).min(deadline - Instant::now());
+        // A call to this node as the sole voter cannot be lost, and a retry would only queue behind it on a slow disk.
+        let is_sole_voter = context.get_known_voters().iter_peers().all(|voter| voter.id == context.node_id);
+        let attempt_count = if is_sole_voter { 1 } else { 3 };
+        let timeout = (context.config.proposal_timeout / attempt_count).min(deadline - Instant::now());
         let has_other_leader = |state: &CatalogState| state.leader != leader && state.leader != Some(peer.id);
         let response = tokio::select! {
             biased;

@@ -17,6 +17,7 @@ use crate::{Disk, DiskFile, DiskReader, split_path};
 struct FileContent {
     bytes: Arc<Vec<u8>>,
     synced_length: usize,
+    is_unreadable: bool,
 }
 
 impl FileContent {
@@ -193,6 +194,14 @@ impl MemoryDisk {
         Ok(())
     }
 
+    /// Makes every read of the file fail with `EIO`, as a bad sector does. A new file at `path` is readable.
+    pub fn make_unreadable(&self, path: &str) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let inode = state.find_inode(path)?;
+        state.files.entry(inode).and_modify(|file| file.is_unreadable = true);
+        Ok(())
+    }
+
     fn begin_read(&self) -> io::Result<MutexGuard<'_, State>> {
         let state = self.state.lock();
         if state.boot == self.boot { Ok(state) } else { Err(io::Error::other("the disk handle predates a restart")) }
@@ -250,6 +259,9 @@ impl DiskReader for MemoryReader {
     fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
         let hook = self.disk.state.lock().read_hook;
         hook.inspect(|hook| hook());
+        if self.disk.state.lock().files.get(&self.inode).is_some_and(|file| file.is_unreadable) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let current_bytes = self.disk.state.lock().files.get(&self.inode).map(FileContent::share_bytes);
         current_bytes.as_ref().unwrap_or(&self.opened_bytes).read_exact_at(buffer, offset)
     }

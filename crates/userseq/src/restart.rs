@@ -12,14 +12,20 @@ const MAX_DELAY: Duration = Duration::from_mins(5);
 
 /// Doubles the delay with each restart of a node whose disk keeps failing.
 pub struct RestartBackoff {
+    /// Whether the node has restarted itself, so that nobody may be there to start it again.
+    pub is_restart: bool,
     restart_count: u32,
     start_time: Instant,
 }
 
 impl RestartBackoff {
     pub fn read_from_environment() -> Self {
-        let restart_count = env::var(COUNT_VARIABLE).ok().and_then(|text| text.parse().ok()).unwrap_or(0);
-        Self { restart_count, start_time: Instant::now() }
+        let restart_count = env::var(COUNT_VARIABLE).ok().and_then(|text| text.parse().ok());
+        Self {
+            is_restart: restart_count.is_some(),
+            restart_count: restart_count.unwrap_or(0),
+            start_time: Instant::now(),
+        }
     }
 
     pub fn get_delay(&self) -> Duration {

@@ -38,7 +38,7 @@ pub(crate) struct VoterSlot {
     pub(super) lineages: KnownLineages,
     /// The membership in which this voter last started alone without a restart record; see `sole_voter`.
     pub(super) unverified_position: Mutex<Option<Position>>,
-    /// The addresses of the removed members, which a sole voter does not await.
+    /// The addresses of the removed and draining members, which a sole voter does not await.
     pub(super) removed_addresses: Mutex<BTreeSet<String>>,
 }
 
@@ -223,7 +223,7 @@ pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) 
     let read =
         move || log_file::check_end(&*disk, last_log_id).and_then(|()| sole_voter::read_unverified_position(&*disk));
     *context.voter.unverified_position.lock() = environment.run_blocking(read).await?;
-    log.track_voters(id, machine.get_voters());
+    log.track_voters(id, machine.get_membership());
     // A crash may come between the installation of a checkpoint and the purge of the entries that it replaces.
     let outdated_log = machine.get_last_applied().filter(|applied| log.get_last_log_id() < Some(*applied));
     if let Some(applied) = outdated_log {
@@ -258,7 +258,7 @@ async fn run_voter(
     if origin == Origin::ThisBoot || is_resumed {
         environment.spawn(exchange_lineages(context.clone()));
     } else {
-        if context.get_known_voters().nodes.len() == 1 {
+        if log.is_sole_voter() {
             sole_voter::prepare_recovery(context, log.clone(), machine.clone()).await?;
         }
         let statuses = collect_all_statuses(context, id).await;

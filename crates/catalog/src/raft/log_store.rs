@@ -3,6 +3,7 @@
 //! Invariants: changes become durable in the order in which they were made. After a failed write nothing is written
 //! or confirmed again. The file is rewritten at the first write of a boot and at every purge, which bounds its size.
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
@@ -17,7 +18,7 @@ use userseq_runtime::Environment;
 
 use super::log_file::{self, LogContent, Operation};
 use super::restart_record::{Lineage, LogPosition, RestartRecord};
-use super::{Entry, LogId, Types, Vote, to_voters};
+use super::{Entry, LogId, Membership, Types, Vote, to_position, to_voters};
 use crate::{Position, VoterId, Voters};
 
 type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
@@ -37,7 +38,14 @@ struct State {
     /// The owner of the log, once [`LogStore::track_voters`] has named it.
     voter_id: Option<VoterId>,
     /// The last membership that the log or its checkpoint had when it was opened, or that was appended since.
-    voters: Voters,
+    membership: Option<(LogId, Membership)>,
+}
+
+impl State {
+    fn is_sole_voter(&self) -> bool {
+        let membership = self.membership.as_ref().zip(self.voter_id);
+        membership.is_some_and(|((_, membership), voter_id)| membership.voter_ids().eq([voter_id.0]))
+    }
 }
 
 struct OpenFiles {
@@ -90,19 +98,34 @@ impl LogStore {
 
     /// Returns the newest membership among the entries that are not purged. It may be uncommitted.
     pub fn find_last_voters(&self) -> Option<Voters> {
-        find_last_membership(self.state.lock().content.entries.values())
+        let (log_id, membership) = find_last_membership(self.state.lock().content.entries.values())?;
+        Some(to_voters(&log_id, &membership))
     }
 
-    /// Starts to follow the membership of voter `id`. `checkpoint_voters` applies if the log has no later one.
-    pub fn track_voters(&self, id: VoterId, checkpoint_voters: &Voters) {
-        let voters = self.find_last_voters().filter(|voters| voters.position > checkpoint_voters.position);
+    /// Starts to follow the membership of voter `id`. `checkpoint_membership` applies if the log has no later one.
+    pub fn track_voters(&self, id: VoterId, checkpoint_membership: Option<(LogId, Membership)>) {
         let mut state = self.state.lock();
-        (state.voter_id, state.voters) = (Some(id), voters.unwrap_or_else(|| checkpoint_voters.clone()));
+        let memberships = find_last_membership(state.content.entries.values()).into_iter().chain(checkpoint_membership);
+        (state.voter_id, state.membership) = (Some(id), memberships.max_by_key(|(log_id, _)| *log_id));
+    }
+
+    /// Returns the learners that the last membership of this log promotes, if it is joint.
+    pub fn list_promoted_voters(&self) -> BTreeSet<VoterId> {
+        let state = self.state.lock();
+        match state.membership.as_ref().map(|(_, membership)| membership.get_joint_config().as_slice()) {
+            Some([old_ids, new_ids]) => new_ids.difference(old_ids).copied().map(VoterId).collect(),
+            _ => BTreeSet::new(),
+        }
+    }
+
+    /// Returns whether the last membership of this log has no other voter. It may have learners.
+    pub fn is_sole_voter(&self) -> bool {
+        self.state.lock().is_sole_voter()
     }
 
     /// Returns the position of the last membership that this log has held, even if that entry is purged.
     pub fn get_voters_position(&self) -> Position {
-        self.state.lock().voters.position
+        self.state.lock().membership.as_ref().map(|(log_id, _)| to_position(log_id)).unwrap_or_default()
     }
 
     /// Applies `operations` and waits until they are durable, all or none.
@@ -116,9 +139,9 @@ impl LogStore {
         let mut state = self.state.lock();
         for operation in operations {
             if let Operation::Append(entries) = &operation
-                && let Some(voters) = find_last_membership(entries.iter())
+                && let Some(membership) = find_last_membership(entries.iter())
             {
-                state.voters = voters;
+                state.membership = Some(membership);
             }
             state.content.apply(operation.clone());
             state.unwritten.push(operation);
@@ -166,16 +189,13 @@ impl LogStore {
             operations = state.content.to_operations();
         }
         let (callbacks, position) = (std::mem::take(&mut state.callbacks), state.content.get_position());
-        let is_sole_voter = state.voter_id.is_some_and(|id| {
-            state.voters.nodes.iter().filter(|(_, voter)| !voter.is_learner).map(|(other_id, _)| *other_id).eq([id])
-        });
-        Work { operations, callbacks, position, is_sole_voter, record: state.record.clone() }
+        Work { operations, callbacks, position, is_sole_voter: state.is_sole_voter(), record: state.record.clone() }
     }
 }
 
-fn find_last_membership<'a>(entries: impl DoubleEndedIterator<Item = &'a Entry>) -> Option<Voters> {
+fn find_last_membership<'a>(entries: impl DoubleEndedIterator<Item = &'a Entry>) -> Option<(LogId, Membership)> {
     entries.rev().find_map(|entry| match &entry.payload {
-        EntryPayload::Membership(membership) => Some(to_voters(&entry.log_id, membership)),
+        EntryPayload::Membership(membership) => Some((entry.log_id, membership.clone())),
         _ => None,
     })
 }

@@ -15,9 +15,9 @@ use userseq_runtime::frame::{self, FrameError};
 use userseq_runtime::{Environment, JobPriority};
 
 use super::checkpoint_file::Content;
-use super::{Entry, LogId, Outcome, Types, to_position, to_voters};
+use super::{Entry, LogId, Membership, Outcome, Types, to_position, to_voters};
 use crate::feed::{Change, Effect, EncodedChange, Feed};
-use crate::{CatalogState, Command, Sequence, Voters};
+use crate::{CatalogState, Command, Sequence};
 
 pub(super) type CheckpointMeta = SnapshotMetaOf<Types>;
 pub(super) type Checkpoint = SnapshotOf<Types, Content>;
@@ -50,8 +50,9 @@ impl StateMachine {
         self.content.meta.last_log_id
     }
 
-    pub(super) fn get_voters(&self) -> &Voters {
-        &self.content.state.voters
+    pub(super) fn get_membership(&self) -> Option<(LogId, Membership)> {
+        let membership = &self.content.meta.last_membership;
+        Some(((*membership.log_id())?, membership.membership().clone()))
     }
 
     /// Returns the state that `entries` lead to, without changing or publishing the state of this machine. Blocks.

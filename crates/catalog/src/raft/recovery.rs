@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use userseq_runtime::{Peer, Request, RpcError};
+use userseq_runtime::{NodeId, Peer, Request, RpcError};
 
 use super::restart_record::Lineage;
 use super::{LogId, Vote, sole_voter};
@@ -46,6 +46,8 @@ pub(super) struct VoterStatus {
     is_address_saved: bool,
     /// The newest membership that the node knows, committed or not.
     pub voters: Arc<Voters>,
+    /// The learners that `voters` promotes, if it is joint and the node's log has it.
+    promoted_ids: BTreeSet<VoterId>,
     /// `None` if the node holds no log, which counts like an empty one.
     pub log: Option<LogStatus>,
     /// The quorum override for which the node is fenced.
@@ -89,10 +91,21 @@ fn get_local_status(context: &Context) -> VoterStatus {
     let override_id = *context.voter.override_id.lock();
     let (voters, lineages) = (context.get_known_voters(), context.voter.lineages.list_newest());
     let (responder, is_address_saved) = (context.get_peer(), context.is_address_saved.load(Ordering::Relaxed));
-    let mut status = VoterStatus { responder, is_address_saved, voters, log: None, override_id, lineages };
+    let mut status = VoterStatus {
+        responder,
+        is_address_saved,
+        voters,
+        promoted_ids: BTreeSet::new(),
+        log: None,
+        override_id,
+        lineages,
+    };
     if let Some((voter_id, log)) = context.voter.get_log() {
         if let Some(voters) = log.find_last_voters().filter(|voters| voters.position > status.voters.position) {
             status.voters = Arc::new(voters);
+        }
+        if log.get_voters_position() == status.voters.position {
+            status.promoted_ids = log.list_promoted_voters();
         }
         status.log = Some(LogStatus { voter_id, vote: log.get_vote(), last_log_id: log.get_last_log_id() });
     }
@@ -230,11 +243,20 @@ impl VoterStatuses {
         voters.map(|voter| &voter.peer).filter(|peer| !self.has_answered(&context.addresses.resolve(peer)))
     }
 
+    /// Returns whether `node_id` votes, and not just as the successor of another voter in an unfinished change.
+    fn is_established_voter(&self, node_id: NodeId) -> bool {
+        let is_promoted = |id: &VoterId| {
+            let mut statuses = self.responses.values().flatten();
+            statuses.any(|status| status.voters.position == self.voters.position && status.promoted_ids.contains(id))
+        };
+        self.voters.nodes.iter().any(|(id, voter)| voter.peer.id == node_id && !voter.is_learner && !is_promoted(id))
+    }
+
     fn has_answered(&self, peer: &Peer) -> bool {
         let is_replacement = |status: &VoterStatus| {
             status.is_address_saved
                 && status.responder.address == peer.address
-                && !self.voters.contains(status.responder.id)
+                && !self.is_established_voter(status.responder.id)
         };
         self.responses.values().flatten().any(|status| status.responder.id == peer.id || is_replacement(status))
     }

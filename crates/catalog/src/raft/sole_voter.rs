@@ -33,7 +33,10 @@ pub(super) async fn prepare_recovery(context: &Context, mut log: LogStore, machi
     if context.iter_seeds().next().is_some() {
         let entries = log.try_get_log_entries(..).await?;
         let state = context.environment().run_blocking(move || machine.compute_state(entries)).await;
-        let removed_members = state.members.values().filter(|member| member.lifecycle == Lifecycle::Removed);
+        let removed_members = state
+            .members
+            .values()
+            .filter(|member| matches!(member.lifecycle, Lifecycle::Draining | Lifecycle::Removed));
         *context.voter.removed_addresses.lock() = removed_members.map(|member| member.peer.address.clone()).collect();
     }
     if context.iter_seeds().all(|seed| context.voter.removed_addresses.lock().contains(seed)) {

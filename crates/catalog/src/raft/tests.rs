@@ -97,6 +97,19 @@ async fn corruption_before_the_last_record_is_an_error_and_a_purge_shrinks_the_f
     assert!(disk.read(LOG_PATH).unwrap().len() < size / 2);
 }
 
+#[test]
+fn damage_that_spans_the_last_two_records_is_not_a_torn_write() {
+    let disk = create_disk();
+    let mut file = log_file::replace(&disk, &create_append(0)).unwrap();
+    log_file::append(&mut *file, &create_append(1)).unwrap();
+    let damage_offset = disk.read(LOG_PATH).unwrap().len() - 4;
+    log_file::append(&mut *file, &create_append(2)).unwrap();
+    let mut bytes = disk.read(LOG_PATH).unwrap().to_vec();
+    bytes[damage_offset..].fill(0);
+    disk.write_atomic(LOG_PATH, &bytes).unwrap();
+    assert_eq!(log_file::read(&disk).unwrap_err().kind(), ErrorKind::InvalidData);
+}
+
 /// Returns a command with one batch for each of the `numbers`, whose key is that number.
 fn create_commit(numbers: std::ops::Range<u64>) -> CommitSegments {
     let create_batch =

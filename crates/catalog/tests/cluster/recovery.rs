@@ -51,6 +51,19 @@ async fn another_member_at_the_address_of_a_voter_does_not_answer_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn successor_of_an_emptied_voter_answers_for_it_in_a_joint_membership() {
+    let mut cluster = Cluster::start(3, 48).await;
+    let [emptied, restarted] = [1, 2].map(|offset| (cluster.find_leader() + offset) % 3);
+    cluster.restart_with_disk(emptied, MemoryDisk::new()).await;
+    cluster.nodes[restarted].catalog.wait_until(|state| state.voters.nodes.len() == 4).await;
+    cluster.kill(restarted);
+    sleep(from_seconds(5)).await;
+    cluster.restart(restarted).await;
+    cluster.wait_until_settled().await;
+    assert_eq!((cluster.commit(restarted, "a").await, cluster.list_voters().len()), (Ok(1), 3));
+}
+
+#[tokio::test(start_paused = true)]
 async fn copy_of_a_sole_voter_without_a_join_list_rejoins_a_running_cluster() {
     let (mut cluster, old_disk) = start_grown_cluster().await;
     cluster.config.join.clear();
@@ -132,6 +145,20 @@ async fn missing_checkpoint_is_replaced() {
     cluster.restart_with_disk(0, disk).await;
     cluster.wait_until_settled().await;
     assert_eq!((cluster.commit(0, "b").await, cluster.list_voters().len()), (Ok(2), 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_raft_files_are_replaced() {
+    let mut cluster = Cluster::start(3, 46).await;
+    for (sequence, path) in [(1, LOG_PATH), (2, "catalog/raft/checkpoint")] {
+        assert_eq!(cluster.commit(0, path).await, Ok(sequence));
+        sleep(from_seconds(100)).await;
+        cluster.kill(0);
+        cluster.nodes[0].disk.make_unreadable(path).unwrap();
+        cluster.restart(0).await;
+        cluster.wait_until_settled().await;
+        assert_eq!(cluster.list_voters().len(), 3);
+    }
 }
 
 #[tokio::test(start_paused = true)]

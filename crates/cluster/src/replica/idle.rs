@@ -122,9 +122,13 @@ pub(super) fn restore_idle_intervals(context: &Context, stores: &[Arc<OpenStore>
     for path in PATHS {
         let bytes = match context.disk.read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
-            bytes => bytes.with_path(path)?,
+            bytes => bytes.with_read_path(path),
         };
-        let intervals = frame::decode::<IdleIntervals>(&bytes);
+        let intervals = match bytes {
+            Err(error @ StorageError::Io { .. }) => return Err(error),
+            Err(error) => Err(error.to_string()),
+            Ok(bytes) => frame::decode::<IdleIntervals>(&bytes).map_err(|error| error.to_string()),
+        };
         let intervals = intervals.inspect_err(|error| tracing::warn!("{path} is ignored: {error}")).unwrap_or_default();
         for store in stores {
             let is_usable =

@@ -51,13 +51,16 @@ async fn the_log_floor_passes_idle_stores_without_rewriting_their_manifests() {
 
 #[tokio::test(start_paused = true)]
 async fn a_sole_node_reopens_idle_stores_below_the_log_floor_even_if_one_record_is_damaged() {
-    for damaged_path in ["idle-stores.0", "idle-stores.1"] {
+    for (damaged_path, is_unreadable) in [("idle-stores.0", false), ("idle-stores.1", false), ("idle-stores.0", true)] {
         let mut cluster = start_with_idle_dataset(1).await;
         advance_log_floor(&mut cluster).await;
         // This commit is not flushed, so the store still depends on its recorded interval.
         let receipt = cluster.node(0).ingest(IDLE_DATASET, vec![create_batch(40..70, 1)], None).await.unwrap();
         cluster.cut_power(0).await;
         cluster.disks[0].write_atomic(damaged_path, b"damaged").unwrap();
+        if is_unreadable {
+            cluster.disks[0].make_unreadable(damaged_path).unwrap();
+        }
         cluster.start_node(0).await;
         cluster.node(0).catalog().wait_until(|state| state.published.sequence >= receipt.sequence).await;
         assert_eq!(count_idle_events(&cluster, 0).await, 70);

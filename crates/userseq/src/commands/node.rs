@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use userseq_s3::S3Url;
-use userseq_server::{ClusterId, NodeConfig, NodeExit, run_node};
+use userseq_server::{ClusterId, NodeConfig, NodeExit, ServerError, run_node};
 
 use crate::allocator::{adapt_to_memory_limit, release_free_memory};
 use crate::connection::parse_duration;
@@ -109,8 +109,15 @@ impl NodeArguments {
         config.memory_limit.inspect(|limit_bytes| adapt_to_memory_limit(*limit_bytes));
         let mut signals = TerminationSignals::install()?;
         let backoff = RestartBackoff::read_from_environment();
-        let shutdown = async move { signals.wait().await };
-        match run_node(config, backoff.get_delay(), shutdown).await? {
+        let exit = match run_node(config, backoff.get_delay(), signals.wait()).await {
+            Err(error @ (ServerError::DataDirectory { .. } | ServerError::Node(_))) if backoff.is_restart => {
+                let (error, delay) = (anyhow::Error::from(error), backoff.get_delay());
+                tracing::error!("the node did not start, and tries again in {delay:?}: {error:#}");
+                tokio::time::timeout(delay, signals.wait()).await.map_or(NodeExit::RestartIsDue, |()| NodeExit::Stopped)
+            }
+            outcome => outcome?,
+        };
+        match exit {
             NodeExit::Stopped => Ok(()),
             NodeExit::RestartIsDue => Err(backoff.restart_process()).context("cannot restart the node"),
         }

@@ -1,7 +1,7 @@
 //! Faults of the disk under running nodes.
 
 use std::fs::{self, OpenOptions};
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -10,7 +10,7 @@ use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use serde_json::json;
 use userseq_testkit::cluster::wait_until;
 
-use crate::shell::{Shell, format_purchases};
+use crate::shell::{Background, Shell, format_purchases};
 
 fn list_run_files(data_directory: &Path) -> Vec<PathBuf> {
     let list_entries = |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
@@ -85,4 +85,18 @@ fn a_node_that_ran_out_of_descriptors_resumes_unaided() {
     shell.write_file("third.csv", format_purchases(&[(3, "2")]));
     shell.run("ingest ads third.csv --retry-timeout 120s");
     assert_eq!(shell.count_events("ads"), 3);
+}
+
+#[test]
+fn a_node_whose_own_restart_fails_tries_again() {
+    let mut shell = Shell::create_offline();
+    let address = format!("127.0.0.1:{}", shell.reserve_ports(1));
+    fs::create_dir(shell.get_path("data")).unwrap();
+    shell.write_file("data/catalog", "a file in place of the directory");
+    shell.variables.push(("USERSEQ_RESTART_COUNT", "0".to_owned()));
+    let mut node = Background(shell.spawn(&format!("node --data-dir data --listen {address} --threads 2")));
+    let mut log_lines = BufReader::new(node.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(log_lines.any(|line| line.contains("the node did not start")));
+    fs::remove_file(shell.get_path("data/catalog")).unwrap();
+    assert!(log_lines.any(|line| line.contains("the node started")));
 }
