@@ -137,7 +137,7 @@ impl Cluster {
     pub async fn start_node(&mut self, index: usize) {
         let mut config = self.config.clone();
         config.catalog.zone = format!("zone{}", index % 3);
-        config.catalog.join = (0..3).map(Self::get_address).collect();
+        config.catalog.join = (0..self.nodes.len().min(3)).map(Self::get_address).collect();
         let (rpc, host) = self.network.add_node(&Self::get_address(index));
         self.hosts.insert(index, host);
         self.nodes[index] = Some(Node::start(config, rpc, Arc::new(self.disks[index].clone())).await.unwrap());
