@@ -48,3 +48,13 @@ def test_a_load_replaces_its_range_and_an_erasure_takes_a_matcher(client: Client
     assert list_hours() == [-1, 7, 8, 24]
     client.erase_events(dataset, Event(where=[Property("hour").ne(8)]), start=day[0], end=day[1])
     assert list_hours() == [-1, 8, 24]
+
+    class SlowFrame:
+        """Commits a live event while it is converted."""
+
+        def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+            client.ingest(dataset, create_frame(9))
+            return create_frame(10).__arrow_c_stream__(requested_schema)
+
+    client.load(dataset, SlowFrame(), replace_range=day)
+    assert list_hours() == [-1, 9, 10, 24]

@@ -22,6 +22,10 @@ pub struct LoadRequest {
     /// Makes the commit delete the events that this range has now. All rows must lie in it. It needs the role `admin`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replace: Option<TimeRange>,
+    /// An open load with the same `replace`, which this one discards. The commit deletes the events that the range had
+    /// when that load began.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_load_id: Option<u64>,
     /// Makes the rows those of this table of the dataset, which the commit creates or replaces. It excludes the other fields
     /// but `fingerprint`.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -20,7 +20,7 @@ use crate::render::escape_text;
 use crate::render::format_count;
 use crate::signals::TerminationSignals;
 
-const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
+pub const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// More threads only take more memory, unless the cluster is far larger than the loader (`journal/load-pipeline.md`).
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 

@@ -6,7 +6,7 @@ import re
 import secrets
 import uuid
 import warnings
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, fields
 from datetime import timedelta
 from http import HTTPStatus
@@ -174,18 +174,17 @@ class Client:
         With `replace_range`, a start and an excluded end, the commit also deletes the events that the dataset has in
         that range, and every row must lie in it. Dates and times without a zone are in UTC.
         """
-        table = _frames.convert_to_table(frame)
-        recorded_order, table = _frames.read_event_order(table), self._convert_index(dataset, table)
-        fingerprint = _frames.fingerprint_table(table) if idempotency_key else None
-        definition = self._define_additions(dataset, table, add_columns)
-        if event_order is None and recorded_order and self._find_dataset(dataset) is None:
-            event_order = recorded_order
-        if event_order is not None:
-            definition["event_order"] = event_order
-        request: dict[str, Any] = {"dataset": definition or None, "fingerprint": fingerprint}
-        if replace_range is not None:
-            request["replace"] = {"from": replace_range[0], "to": replace_range[1]}
-        return self._run_load(dataset, request, table, idempotency_key, on_conflict)
+        with self._retain_replaced_events(dataset, replace_range) as replacement:
+            table = _frames.convert_to_table(frame)
+            recorded_order, table = _frames.read_event_order(table), self._convert_index(dataset, table)
+            fingerprint = _frames.fingerprint_table(table) if idempotency_key else None
+            definition = self._define_additions(dataset, table, add_columns)
+            if event_order is None and recorded_order and self._find_dataset(dataset) is None:
+                event_order = recorded_order
+            if event_order is not None:
+                definition["event_order"] = event_order
+            request = {"dataset": definition or None, "fingerprint": fingerprint, **replacement}
+            return self._run_load(dataset, request, table, idempotency_key, on_conflict)
 
     def put_table(
         self,
@@ -207,7 +206,9 @@ class Client:
     def save_audience(self, dataset: str, name: str, query: Query | Mapping[str, Any]) -> int:
         """Create or replace an audience with all users of `Users` or of a query's `sample`. Return their number."""
         path, body = _get_path(dataset, "audiences", name), encode_json(self._convert_query(dataset, query)).encode()
-        commit = self._request("PUT", path, body, headers=_build_key_header(None), extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
+        commit = self._request(
+            "PUT", path, body, headers=_build_key_header(None), extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS
+        )
         return self._record_commit(dataset, {**commit, "event_count": commit["row_count"]}).event_count
 
     def list_tables(self, dataset: str) -> list[Table]:
@@ -325,6 +326,24 @@ class Client:
 
     def _download_table(self, path: str) -> pa.Table:
         return pa.ipc.open_stream(self._transport.request_bytes("GET", path, timeout=self._request_timeout)).read_all()
+
+    @contextlib.contextmanager
+    def _retain_replaced_events(
+        self, dataset: str, replace_range: tuple[Instant, Instant] | None
+    ) -> Iterator[dict[str, Any]]:
+        """Yield the fields of a load that replaces what the range has now, however long its frame takes to convert."""
+        fields = {} if replace_range is None else {"replace": {"from": replace_range[0], "to": replace_range[1]}}
+        if not fields or self._find_dataset(dataset) is None:
+            yield fields
+            return
+        path, body = _get_path(dataset, "loads"), encode_json(fields).encode()
+        load_id = self._request("POST", path, body, headers=_build_key_header(None))["load_id"]
+        try:
+            yield {**fields, "base_load_id": load_id}
+        except BaseException:
+            with contextlib.suppress(UserseqError):
+                self._request("DELETE", f"{path}/{load_id}")
+            raise
 
     def _run_load(
         self, dataset: str, request: Mapping[str, Any], table: pa.Table, idempotency_key: str | None, on_conflict: str

@@ -114,4 +114,5 @@ define_commands![
     RecordOverride,
     AbandonSegments,
     RecordLatestTimestamp,
+    InheritReplacement,
 ];

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, Timestamp, describe_range};
 
-use super::{BeginLoad, CatalogState, DatasetId, Load, LoadId, Proposal, Sequence};
+use super::{BeginLoad, CatalogState, DatasetId, Load, LoadId, LoadStatus, Proposal, Sequence};
 use crate::Rejection;
 
 /// What a bulk load deletes.
@@ -68,6 +68,39 @@ impl Proposal for BeginReplacement {
                 "the idempotency key was used for load {load_id}, which does not replace the events {range}; use a new key"
             );
             return Err(Error::new(ErrorCode::Conflict, message).into());
+        }
+        Ok(load)
+    }
+}
+
+/// A [`BeginReplacement`] that takes over the base of another load, and discards that one. A loader can thus fix the base
+/// before it has read the input, from which its key and its properties follow.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct InheritReplacement {
+    /// The load. If its key exists, it keeps its own base.
+    pub replacement: BeginReplacement,
+    /// An open load that replaces the same range of the same dataset.
+    pub base_load_id: LoadId,
+}
+
+impl Proposal for InheritReplacement {
+    type Reply = Arc<Load>;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Arc<Load>, Rejection> {
+        let (last_id, base_load_id) = (state.last_id, self.base_load_id);
+        let load = self.replacement.apply(state)?;
+        let is_open = state.loads.get(&base_load_id).is_some_and(|other| {
+            other.id != load.id && other.dataset_id == load.dataset_id && other.status == LoadStatus::Open
+        });
+        let base = state.find_replacement(base_load_id).filter(|base| is_open && base.range == self.replacement.range);
+        let (base, is_new) = (base.cloned(), load.id.0 > last_id);
+        if let Some(base) = base {
+            state.loads.remove(&base_load_id);
+            state.replacements.extend(is_new.then_some((load.id, base)));
+        } else if is_new {
+            let range = describe_range(&self.replacement.range);
+            let message = format!("base_load_id {base_load_id} is no open load that replaces the events {range}");
+            return Err(Error::new(ErrorCode::NotFound, message).into());
         }
         Ok(load)
     }

@@ -201,3 +201,22 @@ fn assess_partition(state: &CatalogState, partition: &Partition, polls: &Polls) 
     };
     Err(error.with_context(format!("hash range {} cannot prepare the load", partition.range)))
 }
+
+#[cfg(test)]
+mod tests {
+    use userseq_model::HashRange;
+    use userseq_runtime::NodeId;
+
+    use super::*;
+    use crate::replica::PreparationSummary;
+
+    #[test]
+    fn the_counts_of_a_range_are_those_of_its_most_advanced_store() {
+        let polls = [(1, 5, 5000), (2, 9, 7), (3, 2, 0)].map(|(node_id, sequence, replaced_count)| {
+            let (counted_sequence, counts) = (Sequence(sequence), Arc::default());
+            let summary = PreparationSummary { latest_timestamp: None, replaced_count, counted_sequence, counts };
+            (NodeId(node_id), Ok(vec![(HashRange::FULL, Ok(summary))]))
+        });
+        assert_eq!(sum_counts(&polls.into()).1, 7);
+    }
+}

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{
-    AbortLoad, BeginLoad, BeginReplacement, CatalogState, FinishPart, IdempotencyKey, Load, LoadId, LoadPart,
-    LoadStatus, Sequence, TouchLoad,
+    AbortLoad, BeginLoad, BeginReplacement, CatalogState, FinishPart, IdempotencyKey, InheritReplacement, Load, LoadId,
+    LoadPart, LoadStatus, Sequence, TouchLoad,
 };
 use userseq_model::{ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, Result, Timestamp};
 
@@ -124,6 +124,19 @@ impl Node {
         fingerprint: Option<u32>,
         replaced_range: Option<Range<Timestamp>>,
     ) -> Result<LoadHandle> {
+        self.begin_load_with_base(dataset_name, idempotency_key, fingerprint, replaced_range, None).await
+    }
+
+    /// Like [`Self::begin_load_of_input`], but the commit deletes the events that `replaced_range` had when the open load
+    /// `base_load_id` began. That load must replace the same range, and is discarded.
+    pub async fn begin_load_with_base(
+        &self,
+        dataset_name: &str,
+        idempotency_key: Option<&str>,
+        fingerprint: Option<u32>,
+        replaced_range: Option<Range<Timestamp>>,
+        base_load_id: Option<u64>,
+    ) -> Result<LoadHandle> {
         self.catalog().check_ready()?;
         let state = self.catalog().read_linearizable().await?;
         let dataset_id = state.get_dataset(dataset_name)?.id;
@@ -137,9 +150,14 @@ impl Node {
         // `BeginLoad` would discard the open load of a table.
         state.find_load(key).map_or(Ok(()), |load| check_dataset(load))?;
         let (command, is_replacement) = (BeginLoad { dataset_id, key }, replaced_range.is_some());
-        let load = match replaced_range {
-            Some(range) => self.catalog().propose(BeginReplacement { load: command, range }).await?,
-            None => self.catalog().propose(command).await?,
+        let load = match (replaced_range, base_load_id.map(LoadId)) {
+            (Some(range), Some(base_load_id)) => {
+                let replacement = BeginReplacement { load: command, range };
+                self.catalog().propose(InheritReplacement { replacement, base_load_id }).await?
+            }
+            (Some(range), None) => self.catalog().propose(BeginReplacement { load: command, range }).await?,
+            (None, Some(_)) => return Err(Error::invalid_request("base_load_id requires replace")),
+            (None, None) => self.catalog().propose(command).await?,
         };
         check_dataset(&load)?;
         if load.key != key {

@@ -117,19 +117,19 @@ pub(super) async fn begin_load(
                 key.ok_or_else(|| Error::invalid_request("resume requires an Idempotency-Key and an empty body"))?;
             api.node.resume_load(name, &key).await?
         }
-        LoadRequest { table: Some(table), dataset: None, fingerprint, replace: None } => {
+        LoadRequest { table: Some(table), dataset: None, fingerprint, replace: None, base_load_id: None } => {
             api.node.begin_table_load_of_input(name, convert_table(&table), key.as_deref(), fingerprint).await?
         }
         LoadRequest { table: Some(_), .. } => {
             return Err(Error::invalid_request("table excludes the other fields but fingerprint").into());
         }
-        LoadRequest { table: None, dataset, fingerprint, replace } => {
+        LoadRequest { table: None, dataset, fingerprint, replace, base_load_id } => {
             let replaced_range = replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
             let replaced_range = replaced_range.map_err(|error| error.with_context("replace"))?;
             if let Some(definition) = dataset {
                 add_columns(&api, convert_definition(name, definition), true).await?;
             }
-            api.node.begin_load_of_input(name, key.as_deref(), fingerprint, replaced_range).await?
+            api.node.begin_load_with_base(name, key.as_deref(), fingerprint, replaced_range, base_load_id).await?
         }
     };
     let committed = load.committed.map(convert_receipt);

@@ -11,7 +11,7 @@ use userseq_loader::Loader;
 use userseq_model::{EventSelection, Schema, Timestamp};
 
 use super::load_objects::{ObjectLoad, find_object_urls};
-use super::replacement::ReplacementArguments;
+use super::replacement::{LoadOpener, ReplacementArguments};
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::fingerprint::fingerprint_inputs;
 use crate::inputs::{InputArguments, extend_schema, infer_schema};
@@ -60,9 +60,10 @@ impl LoadArguments {
         }
         let replaced_range = self.replacement.confirm_range(&self.input, &self.dataset)?;
         let client = arguments.create_writer()?;
+        ensure!(object_urls.is_none() || !self.input.has_rejected_rows(), "--rejected-rows requires local files");
+        let opener = LoadOpener::start(&client, &self.dataset, replaced_range.as_ref().map(Into::into)).await?;
         let commit = match object_urls {
             Some(urls) => {
-                ensure!(!self.input.has_rejected_rows(), "--rejected-rows requires local files");
                 let load = ObjectLoad {
                     dataset: &self.dataset,
                     urls: &urls,
@@ -70,14 +71,16 @@ impl LoadArguments {
                     idempotency_key: self.idempotency_key.as_deref(),
                     on_conflict: self.conflicts.on_conflict,
                     objects_per_node: self.source.threads.map(usize::from),
-                    replace: replaced_range.as_ref().map(Into::into),
+                    opener: &opener,
                     adds_columns: self.add_columns,
                     event_order: self.event_order.clone(),
                 };
-                load.run(&client, arguments).await?
+                load.run(&client, arguments).await
             }
-            None => self.load_files(&client, replaced_range).await?,
+            None => self.load_files(&client, &opener, replaced_range).await,
         };
+        opener.close().await;
+        let commit = commit?;
         wait_until_visible(&client, commit.outcome.sequence).await;
         print_json(&commit)
     }
@@ -96,9 +99,9 @@ impl LoadArguments {
     async fn load_files(
         &self,
         client: &Client,
+        opener: &LoadOpener<'_>,
         replaced_range: Option<Range<Timestamp>>,
     ) -> Result<ReadReport<LoadCommit>> {
-        let replace = replaced_range.as_ref().map(Into::into);
         let options = ReadOptions { replaced_range, ..self.input.create_read_options()? };
         let inputs = open_inputs(&self.source.files, &options)?;
         let existing_schema = find_schema(client, &self.dataset).await?;
@@ -110,8 +113,8 @@ impl LoadArguments {
         let definition =
             DatasetDefinition { event_order: self.event_order.clone().or(definition.event_order), ..definition };
         let dataset = (existing_schema.as_ref() != Some(&schema)).then_some(definition);
-        let request = LoadRequest { dataset, fingerprint, replace, table: None };
-        let load = client.begin_load_with(&self.dataset, self.idempotency_key.as_deref(), &request).await?;
+        let request = LoadRequest { dataset, fingerprint, ..LoadRequest::default() };
+        let load = opener.begin_load(self.idempotency_key.as_deref(), request).await?;
         if let Some(commit) = load.committed {
             return Ok(ReadReport { outcome: commit, rounded_value_count: 0 });
         }

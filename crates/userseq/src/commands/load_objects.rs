@@ -7,14 +7,13 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use userseq_client::Client;
-use userseq_client::wire::{
-    DatasetDefinition, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings, TimeRange,
-};
+use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings};
 use userseq_formats::find_earlier_name;
 use userseq_loader::Loader;
 use userseq_model::{ConflictPolicy, PropertyType};
 use userseq_s3::S3Url;
 
+use super::replacement::LoadOpener;
 use crate::connection::{ClientArguments, find_schema};
 use crate::fingerprint::fingerprint_value;
 use crate::progress::start_bar;
@@ -39,7 +38,7 @@ pub struct ObjectLoad<'a> {
     pub idempotency_key: Option<&'a str>,
     pub on_conflict: ConflictPolicy,
     pub objects_per_node: Option<usize>,
-    pub replace: Option<TimeRange>,
+    pub opener: &'a LoadOpener<'a>,
     pub adds_columns: bool,
     pub event_order: Option<Vec<String>>,
 }
@@ -66,9 +65,8 @@ impl ObjectLoad<'_> {
         definition.event_order = self.event_order.clone().or(definition.event_order);
         // The fingerprint discards the parts of an earlier run if its listing, which numbered them, was another.
         let fingerprint = Some(fingerprint_value(&inputs)?);
-        let request =
-            LoadRequest { dataset: Some(definition), fingerprint, replace: self.replace.clone(), table: None };
-        let load = client.begin_load_with(self.dataset, self.idempotency_key, &request).await?;
+        let request = LoadRequest { dataset: Some(definition), fingerprint, ..LoadRequest::default() };
+        let load = self.opener.begin_load(self.idempotency_key, request).await?;
         if let Some(commit) = load.committed {
             return Ok(ReadReport { outcome: commit, rounded_value_count: 0 });
         }

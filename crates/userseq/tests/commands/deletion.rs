@@ -1,11 +1,12 @@
 //! Erasure, expiry and dropping a dataset, on real disks.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 
-use crate::shell::{Shell, assert_contains};
+use crate::shell::{Shell, assert_contains, wait_for_success};
 
 const EVENTS: &str = "user_id,timestamp,event_type,event_id,page
 secret-user,2020-01-01,secret-type,secret-id,secret-page
@@ -127,4 +128,21 @@ fn an_erasure_takes_a_range_and_a_matcher() {
     assert_contains(&shell.run_failing("erase ads --from 2026-11-03 --to 2026-11-03 --yes"), &["is empty"]);
     shell.run(&format!("{command} --yes"));
     assert_eq!(list_pages(&shell), "acd");
+}
+
+#[test]
+fn a_replacement_keeps_the_events_that_commit_while_it_reads_its_input() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("old.csv", format_clicks(&[("02T00", "a")]));
+    shell.write_file("late.csv", format_clicks(&[("02T05", "b")]));
+    shell.run("load ads old.csv");
+    let mut loader = shell.spawn("load ads - --replace-from 2026-11-02 --replace-to 2026-11-03 --yes");
+    let mut input = loader.stdin.take().unwrap();
+    // The blank lines exceed the buffer of the pipe, so the write returns only once the command is reading.
+    input.write_all((format_clicks(&[("02T12", "c")]) + &"\n".repeat(2 << 20)).as_bytes()).unwrap();
+    shell.run("ingest ads late.csv");
+    shell.run("dataset compact ads");
+    drop(input);
+    wait_for_success(loader);
+    assert_eq!(list_pages(&shell), "bc");
 }
