@@ -139,7 +139,7 @@ async fn restart_beside_a_dead_voter_names_it_and_waits_for_the_override() {
     assert_eq!((cluster.commit(1, "a").await, cluster.commit(2, "b").await), (Ok(1), Ok(3)));
     cluster.restart(0).await;
     cluster.wait_until_settled().await;
-    assert_eq!((cluster.commit(0, "c").await, cluster.list_voters().len()), (Ok(3), 3));
+    assert_eq!((cluster.commit(0, "c").await, cluster.list_voters().len()), (Ok(4), 3));
 }
 
 #[tokio::test(start_paused = true)]
