@@ -10,6 +10,7 @@ with 32-bit offsets. Pages were sized by rows too, and could not divide a user.
 **Fix.** A page takes about 1/128 of the memory limit, and at most 64 MiB. A batch takes as much once every row has its own
 copy of every string and null. A page may end within a user: its position is a hash and an event key, which is valid on
 every replica whatever runs that has. A replica encodes only as many pages at a time as fit an eighth of its limit.
+A panic in the writer now fails only the download, and the chunks of a query result's file are bounded by their text too.
 
 **Cost.** Under a small limit a block spans several pages, each of which reads it again.
 

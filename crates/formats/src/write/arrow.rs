@@ -179,3 +179,33 @@ fn encode_property(column: &PropertyColumn) -> ArrayRef {
         )),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use userseq_model::{Event, OwnedId};
+
+    use super::*;
+
+    #[test]
+    fn a_row_group_leaves_memory_at_its_byte_limit() -> Result<()> {
+        let create_event = |id: u64| Event {
+            user_id: OwnedId::Integer(id),
+            timestamp: id as i64,
+            event_type: "click".into(),
+            event_id: OwnedId::Integer(id),
+            properties: Default::default(),
+        };
+        let (schema, events) = (Schema::default(), Vec::from_iter((0..100).map(create_event)));
+        let encoder = RecordBatchEncoder::new(&schema, WriteOptions::default());
+        let batch = encoder.encode(&EventBatch::from_events(&schema, &events))?;
+        for (max_bytes, expected_row_count) in [(1 << 20, 100), (100, 0)] {
+            let mut writer = BinaryWriter::new(Vec::new(), Format::Parquet, encoder.arrow_schema())?;
+            writer.limit_row_group_bytes(max_bytes);
+            writer.write(&batch)?;
+            assert!(
+                matches!(writer, BinaryWriter::Parquet(writer, _) if writer.in_progress_rows() == expected_row_count)
+            );
+        }
+        Ok(())
+    }
+}

@@ -3,20 +3,27 @@
 //! An error after the response has begun aborts the connection, so a client never mistakes a part for the whole.
 
 use std::io::{self, Write};
+use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, TryStreamExt};
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use userseq_api::{SNAPSHOT_HEADER, WARNING_HEADER};
 use userseq_cluster::Export;
 use userseq_formats::{EventWriter, Format, RowWriter};
-use userseq_model::{Error, EventBatch, Result, Sequence};
+use userseq_model::{Error, ErrorCode, EventBatch, Result, Sequence, catch_panic};
 use userseq_runtime::Environment;
 
 use super::Api;
+use super::export_budget::ExportPermit;
+
+/// An export whose client reads nothing for this long is aborted if another export waits for its memory.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Parses the parameter `format`, whose default is Parquet.
 pub(super) fn parse_file_format(name: Option<&str>) -> Result<Format> {
@@ -49,6 +56,13 @@ pub(super) enum FileWriter {
 }
 
 impl FileWriter {
+    fn limit_row_group_bytes(&mut self, byte_count: usize) {
+        match self {
+            Self::Events(writer) => writer.limit_row_group_bytes(byte_count),
+            Self::Table(writer) => writer.limit_row_group_bytes(byte_count),
+        }
+    }
+
     /// Writes `batch` or, without one, completes the file and returns no writer.
     fn write_batch(mut self, batch: Option<EventBatch>) -> userseq_formats::Result<Option<Self>> {
         let Some(batch) = batch else {
@@ -65,35 +79,77 @@ impl FileWriter {
     }
 }
 
+/// An export, and the memory that is reserved for it.
+pub(super) struct AdmittedExport {
+    pub export: Export,
+    pub permit: ExportPermit,
+}
+
+impl Deref for AdmittedExport {
+    type Target = Export;
+
+    fn deref(&self) -> &Export {
+        &self.export
+    }
+}
+
+/// The next bytes of a file, or `None` once it is complete.
+type Chunk = Result<Option<Vec<u8>>>;
+
 struct Download {
     environment: Environment,
     export: Export,
+    permit: ExportPermit,
     /// `None` once the file is complete.
     writer: Option<FileWriter>,
     output: PendingOutput,
 }
 
 impl Download {
-    async fn encode_next_chunk(mut self) -> Result<Option<(Vec<u8>, Self)>> {
+    async fn encode_next_chunk(&mut self) -> Chunk {
         let Some(writer) = self.writer.take() else { return Ok(None) };
         let batch = self.export.read_batch().await?;
-        self.writer = self.environment.run_blocking(move || writer.write_batch(batch)).await?;
-        let chunk = self.output.take_bytes();
-        Ok(Some((chunk, self)))
+        self.writer = self.environment.run_blocking(move || catch_panic(|| writer.write_batch(batch))).await??;
+        Ok(Some(self.output.take_bytes()))
+    }
+
+    /// Sends the chunks of the file until it ends, fails or stalls for [`STALL_TIMEOUT`] at the cost of another export.
+    async fn send_chunks(mut self, sender: mpsc::Sender<Chunk>) {
+        loop {
+            let slot = match tokio::time::timeout(STALL_TIMEOUT, sender.reserve()).await {
+                Ok(Ok(slot)) => slot,
+                Err(_) if !self.permit.is_contended() => continue,
+                _ => return,
+            };
+            let chunk = self.encode_next_chunk().await;
+            let is_last = !matches!(chunk, Ok(Some(_)));
+            slot.send(chunk);
+            if is_last {
+                return;
+            }
+        }
     }
 }
 
 /// Returns the response whose body is what `writer` writes to `output` for the rows of `export`.
 pub(super) fn stream_export(
     api: &Api,
-    export: Export,
+    AdmittedExport { export, permit }: AdmittedExport,
     format: Format,
-    writer: FileWriter,
+    mut writer: FileWriter,
     output: PendingOutput,
 ) -> Response {
     let (snapshot, warning) = (export.snapshot(), export.describe_losses());
-    let download = Download { environment: api.environment.clone(), export, writer: Some(writer), output };
-    let response = stream_file(format, snapshot, futures::stream::try_unfold(download, Download::encode_next_chunk));
+    writer.limit_row_group_bytes(permit.max_row_group_bytes);
+    let download = Download { environment: api.environment.clone(), export, permit, writer: Some(writer), output };
+    let (sender, receiver) = mpsc::channel(1);
+    let task = api.environment.spawn(download.send_chunks(sender)).abort_on_drop();
+    let receive_chunk = |(mut receiver, task): (mpsc::Receiver<Chunk>, _)| async move {
+        let create_error =
+            || Error::new(ErrorCode::Overloaded, "the export stalled while another one waited, or the node stopped");
+        Ok(receiver.recv().await.ok_or_else(create_error)??.map(|chunk| (chunk, (receiver, task))))
+    };
+    let response = stream_file(format, snapshot, futures::stream::try_unfold((receiver, task), receive_chunk));
     (warning.map(|warning| [(WARNING_HEADER, warning)]), response).into_response()
 }
 

@@ -7,13 +7,12 @@ use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
 use userseq_api::{Pin, PinRenewal, PinRequest, parse_range};
-use userseq_cluster::Export;
 use userseq_formats::{EventWriter, WriteOptions};
 use userseq_model::{Error, EventSelection, HashRange, RESERVED_COLUMNS, Result, Schema, Sequence};
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
-use super::download::{FileWriter, PendingOutput, parse_file_format, stream_export};
+use super::download::{AdmittedExport, FileWriter, PendingOutput, parse_file_format, stream_export};
 use super::error::ApiResult;
 use super::extract::{JsonBody, Path, QueryString};
 use super::{Api, ApiState};
@@ -82,15 +81,17 @@ fn select_columns(schema: &Schema, columns: &str) -> Result<Schema> {
     Ok(selected)
 }
 
-/// Starts to read `snapshot` of `dataset`, or one `part` of it.
+/// Starts to read `snapshot` of `dataset`, or one `part` of it, once the node has the memory.
 pub(super) async fn start_export(
     api: &Api,
     dataset: &str,
     snapshot: Option<u64>,
     (part, part_count): (Option<u32>, Option<u32>),
     selection: Option<EventSelection>,
-) -> Result<Export> {
-    match (snapshot.map(Sequence), part, part_count) {
+) -> Result<AdmittedExport> {
+    let column_count = RESERVED_COLUMNS.len() + api.node.get_dataset(dataset).await?.schema.properties.len();
+    let permit = api.exports.admit_export(column_count).await?;
+    let export = match (snapshot.map(Sequence), part, part_count) {
         (snapshot, None, None) => api.node.export_selection(dataset, snapshot, selection).await,
         (Some(snapshot), Some(part), Some(part_count)) if part < part_count => {
             api.node
@@ -98,7 +99,8 @@ pub(super) async fn start_export(
                 .await
         }
         _ => Err(Error::invalid_request("part requires snapshot and a greater part_count")),
-    }
+    };
+    Ok(AdmittedExport { export: export?, permit })
 }
 
 #[derive(Deserialize)]

@@ -14,6 +14,8 @@ use super::Api;
 use super::download::{PendingOutput, stream_file};
 
 const CHUNK_RECORD_COUNT: usize = 16 << 10;
+/// A chunk ends early once it has this much text. Each record has its own copy of its group's strings.
+const CHUNK_TEXT_BYTES: usize = 8 << 20;
 
 /// The limits that a query sets itself.
 #[derive(Deserialize)]
@@ -35,9 +37,13 @@ struct Encoder {
 impl Encoder {
     fn encode_next_chunk(mut self) -> Result<Option<(Vec<u8>, Self)>> {
         let (Some(writer), mut records) = (self.writer.take(), Vec::new()) else { return Ok(None) };
+        let mut text_bytes = 0;
         while records.len() < CHUNK_RECORD_COUNT
+            && text_bytes < CHUNK_TEXT_BYTES
             && let Some(row_records) = self.layout.expand_row(&self.answer, self.next_row)
         {
+            let count_bytes = |value: &Value| if let Value::String(text) = value { text.len() } else { 0 };
+            text_bytes += row_records.iter().flatten().map(count_bytes).sum::<usize>();
             records.extend(row_records);
             self.next_row += 1;
         }

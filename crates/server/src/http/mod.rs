@@ -12,6 +12,7 @@ mod download;
 mod error;
 mod events;
 mod export;
+mod export_budget;
 mod extract;
 mod flat_results;
 mod loads;
@@ -37,6 +38,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::body::UploadBudget;
+use self::export_budget::ExportBudget;
 use self::metrics::Metrics;
 use self::queries::RunningQueries;
 use crate::objects::ObjectReader;
@@ -54,6 +56,7 @@ pub(crate) struct Api {
     secret: Option<ClusterSecret>,
     advertised_host: String,
     uploads: UploadBudget,
+    exports: Arc<ExportBudget>,
     /// Bounds the bodies that are parsed at one time, and with them the threads and the memory for decompression.
     parser_slots: Arc<Semaphore>,
     objects: ObjectReader,
@@ -83,6 +86,7 @@ impl Api {
             secret,
             advertised_host: advertised_host.to_owned(),
             uploads: UploadBudget::new(config.memory_limit.map_or(DEFAULT_UPLOAD_BYTES, |limit| limit / 16) as usize),
+            exports: ExportBudget::new(config),
             // A live batch need not wait for the slices of a bulk load, even on one core.
             parser_slots: Arc::new(Semaphore::new(config.thread_count + 2)),
             objects,
