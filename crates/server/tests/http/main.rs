@@ -4,6 +4,7 @@ mod cluster;
 mod deletions;
 mod events;
 mod harness;
+mod links;
 mod loads;
 mod offsets;
 mod openapi;

@@ -1,0 +1,37 @@
+//! The link of a report works on every node at once, and reveals nothing else.
+
+use reqwest::Method;
+
+use crate::harness::{Reply, TestCluster};
+
+const REPORT_PATH: &str = "/v1/datasets/ads/reports/weekly";
+
+async fn create_link(cluster: &TestCluster) -> String {
+    let link = cluster.send(Method::POST, &format!("{REPORT_PATH}/link"), "").await.expect_json();
+    link["path"].as_str().unwrap().to_owned()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_error_of_a_link_names_nothing_of_the_dataset() {
+    let cluster = TestCluster::start_single_node().await;
+    let definition = r#"{"query": {"type": "count", "sum": "dropped.cost"}, "is_unchecked": true}"#;
+    cluster.send(Method::PUT, REPORT_PATH, definition).await.expect_json();
+    cluster.send(Method::GET, &format!("{REPORT_PATH}/result"), "").await.expect_error(
+        400,
+        "invalid_request",
+        "revenue",
+    );
+    let reply = cluster.send(Method::GET, &create_link(&cluster).await, "").await;
+    reply.expect_error(400, "invalid_request", "the report failed");
+    assert!(!reply.text.contains("revenue"), "{}", reply.text);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_link_works_on_another_node() {
+    let cluster = TestCluster::start(5, false).await;
+    cluster.send(Method::PUT, REPORT_PATH, r#"{"query": {"type": "count"}}"#).await.expect_json();
+    for index in (1..5).cycle().take(40) {
+        let reply = Reply::receive(cluster.build_request(index, Method::GET, &create_link(&cluster).await)).await;
+        assert_ne!(reply.status, 401, "{}", reply.text);
+    }
+}
