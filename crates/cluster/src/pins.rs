@@ -118,7 +118,7 @@ impl Node {
             }
             Error::new(
                 ErrorCode::SnapshotExpired,
-                format!("pin {pin_id} has expired, precedes an old erasure, or its nodes have restarted"),
+                format!("pin {pin_id} has expired, blocks the purge of an old deletion, or its nodes have restarted"),
             )
         })
     }

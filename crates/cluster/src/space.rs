@@ -63,12 +63,18 @@ impl Context {
     }
 
     /// Reserves room to rewrite a store of `statistics` without its hidden rows, or fails with `overloaded`.
-    pub async fn reserve_rewrite_space(self: &Arc<Self>, statistics: StoreStatistics) -> Result<Reservation> {
+    pub async fn reserve_rewrite_space(
+        self: &Arc<Self>,
+        statistics: StoreStatistics,
+        is_purge: bool,
+    ) -> Result<Reservation> {
         let StoreStatistics { disk_bytes, visible_bytes, .. } = statistics;
         // Dictionaries shrink less than the rows do.
         let output_bytes = visible_bytes + visible_bytes / 4;
         if output_bytes >= disk_bytes {
-            return self.reserve_disk_space(disk_bytes).await;
+            // A small deletion must be purged after writes have stopped, but is not worth stopping the replicas for.
+            let margin_bytes = self.get_flush_bytes() * if is_purge { 1 } else { 2 };
+            return self.reserve_with_margin(disk_bytes, margin_bytes).await;
         }
         let unflushed_bytes = self.space.unflushed.load(Ordering::Relaxed);
         self.reserve_with_margin(output_bytes, unflushed_bytes + self.settings().reserved_disk_bytes / 8).await

@@ -43,6 +43,7 @@ pub use grouping::{BatchGroup, take_slice_batches};
 pub use infer::{add_new_properties, find_earlier_name, infer_schema, infer_schema_with_notes};
 pub use input::{Input, read_stream};
 pub use options::{DateOrder, DecimalSeparator, FloatLabels, Format, Quoting, ReadOptions};
+pub use parse::is_float_spelling;
 pub use rejected::RejectedRows;
 pub use respellings::{ReloadCheck, list_reload_checks};
 pub use unit::{Batches, Unit, Units};

@@ -12,16 +12,13 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{DeletionFilter, Error, Timestamp, USER_KEY};
 
 use super::{
-    CatalogState, Dataset, DatasetId, IdempotencyKey, LoadId, LoadStatus, LogRecord, Proposal, Replacement, Sequence,
-    remove_where,
+    CatalogState, Dataset, DatasetId, IdempotencyKey, LoadId, LoadStatus, LogRecord, MAX_PURGE_BLOCKING_TIME, Proposal,
+    Replacement, Sequence, remove_where,
 };
 use crate::Rejection;
 
 /// How long a deletion is listed, and answers retries with its idempotency key.
 pub const DELETION_RETENTION: Duration = Duration::from_secs(24 * 3600);
-/// How long after an erasure the snapshots that precede it can be pinned. It is below [`DELETION_RETENTION`] by more
-/// than a pin lasts, so that no renewal misses the erasure.
-const MAX_PIN_TIME_AFTER_ERASURE: Duration = Duration::from_secs(12 * 3600);
 const MIN_TIME_TO_LIVE: Duration = Duration::from_secs(60);
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// The number of expiry commits in one time to live. Each makes the replicas rewrite the dataset.
@@ -167,6 +164,7 @@ impl CatalogState {
     }
 
     fn record_deletion(&mut self, sequence: Sequence, mut dataset: Dataset, deletion: Deletion) {
+        self.record_purge(sequence, &dataset, deletion.kind);
         (dataset.deleted_sequence, dataset.is_provisional) = (sequence, false);
         self.datasets.insert(dataset.name.clone(), Arc::new(dataset));
         self.deletions.insert(sequence, deletion);
@@ -177,7 +175,6 @@ impl CatalogState {
         for storage in self.list_storages(dataset.id, |_| true) {
             self.drop_dataset(storage, None);
         }
-        self.tables.remove(&dataset.id);
         self.reports.remove(&dataset.id);
         remove_where(&mut self.loads, |load| {
             load.dataset_id == dataset.id && !matches!(load.status, LoadStatus::Committed(_))
@@ -185,29 +182,27 @@ impl CatalogState {
         self.offsets.remove(&dataset.id);
         self.losses.remove(&dataset.id);
         self.remove_latest_timestamps(dataset.id);
-        let name = dataset.name.clone();
+        let (id, name) = (dataset.id, dataset.name.clone());
         let sequence = self.commit_deletion(dataset, None, key);
+        self.tables.remove(&id);
         self.datasets.remove(&name);
         sequence
     }
 
-    /// Returns whether a pin may go on keeping `snapshot` of a dataset, and with it the users that were erased since.
+    /// Returns whether a pin may go on keeping `snapshot` of a dataset, and with it the events that were deleted since.
     pub fn is_pin_allowed(&self, dataset_id: DatasetId, snapshot: Sequence) -> bool {
         !self.deletions.range(snapshot.next()..).any(|(_, deletion)| {
-            deletion.dataset_id == dataset_id
-                && matches!(deletion.kind, DeletionKind::Erasure(_))
-                && self.clock > deletion.committed_at + MAX_PIN_TIME_AFTER_ERASURE
+            deletion.dataset_id == dataset_id && self.clock > deletion.committed_at + MAX_PURGE_BLOCKING_TIME
         })
     }
 
-    /// Forgets the filter of the deletion `sequence`, which the log floor has passed.
+    /// Forgets the filter of the commit `sequence` and the rows that loads quote, if it is a deletion. The log floor has
+    /// passed it.
     pub(super) fn redact_deletion(&mut self, sequence: Sequence) {
-        let deletion = &mut self.deletions[&sequence];
+        let Some(deletion) = self.deletions.get_mut(&sequence) else { return };
         deletion.filter = None;
-        if !matches!(deletion.kind, DeletionKind::Expiry(_)) {
-            self.redacted_index = self.position.index;
-        }
-        self.redact_load_reports(self.deletions[&sequence].dataset_id);
+        self.redact_entries(sequence);
+        self.redact_load_reports(self.deletions[&sequence].dataset_id, sequence);
     }
 
     /// Forgets the deletions at or below the log floor that are older than [`DELETION_RETENTION`].
@@ -217,6 +212,7 @@ impl CatalogState {
             && self.clock > committed_at + DELETION_RETENTION
         {
             self.deletions.remove(&sequence);
+            self.remove_purge_record(sequence);
         }
     }
 }
@@ -238,6 +234,10 @@ impl Proposal for DeleteEvents {
 
     fn apply(&self, state: &mut CatalogState) -> Result<Sequence, Rejection> {
         if let Some(sequence) = state.find_deletion(self.key) {
+            // This entry has the filter too.
+            if sequence <= state.log_floor {
+                state.redact_entries(sequence);
+            }
             return Ok(sequence);
         }
         let dataset = Dataset::clone(state.get_dataset_by_id(self.dataset_id)?);

@@ -189,7 +189,8 @@ impl Proposal for AdvanceLogFloor {
             match record {
                 LogRecord::Segment(id) => drop(state.segments.remove(&id)),
                 LogRecord::Deletion(sequence) => state.redact_deletion(sequence),
-                LogRecord::Load(_) | LogRecord::Gap(_) => {}
+                LogRecord::Load(id) => state.redact_replacement(id),
+                LogRecord::Gap(_) => {}
             }
         }
         Ok(())

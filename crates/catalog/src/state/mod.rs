@@ -26,6 +26,7 @@ mod offsets;
 mod overrides;
 mod placement;
 mod properties;
+mod purges;
 mod replacements;
 mod reports;
 mod requests;
@@ -61,6 +62,7 @@ pub use overrides::*;
 pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
 pub use properties::*;
+pub use purges::*;
 pub use replacements::*;
 pub use reports::*;
 pub use requests::*;
@@ -166,6 +168,9 @@ pub struct CatalogState {
     /// The quorum overrides, oldest first. Read them with [`Self::get_history_id`].
     #[serde(default)]
     overrides: Arc<Vec<QuorumOverride>>,
+    /// What the purge of each deletion covers. Read it with [`Self::get_purge_scope`].
+    #[serde(default)]
+    purges: Option<Purges>,
 }
 
 impl CatalogState {

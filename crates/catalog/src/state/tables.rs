@@ -71,6 +71,11 @@ impl CatalogState {
         tables
     }
 
+    /// Returns a content that was dropped or replaced up to `sequence`, and that older snapshots still have.
+    pub(super) fn find_ended_table(&self, sequence: Sequence) -> Option<&StoredTable> {
+        self.tables.values().find(|table| table.sequences.as_ref().is_some_and(|sequences| sequences.end <= sequence))
+    }
+
     fn iter_tables(&self, owner_id: DatasetId) -> impl Iterator<Item = (DatasetId, &StoredTable)> {
         self.tables.iter().filter(move |(_, table)| table.owner_id == owner_id).map(|(id, table)| (*id, table))
     }

@@ -17,7 +17,7 @@ use userseq_storage::{StorageError, StoreStatistics};
 
 use super::Replicas;
 use super::expiry::ExpiryPreparer;
-use super::purge::{get_deleted_sequence, purge_store};
+use super::purge::{abort_overdue_loads, get_deleted_sequence, purge_store, reserve_rewrite_space};
 use super::state::{Interruption, OpenStore, Replica};
 use super::swap::Rewriter;
 use crate::context::{Context, wait_for};
@@ -82,6 +82,7 @@ impl Maintenance {
         });
         context.register(&maintenance, Self::serve_compaction);
         register_relay::<CompactDataset>(context);
+        context.environment().spawn(abort_overdue_loads(replicas.clone()));
         maintenance
     }
 
@@ -206,7 +207,7 @@ impl Maintenance {
 
     async fn compact_store(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<HashRange> {
         let _permit = self.rewriter.acquire_rewrite_permits(store).await;
-        let _reservation = self.context.reserve_rewrite_space(store.statistics()).await?;
+        let _reservation = reserve_rewrite_space(&self.context, store).await?;
         let compact_and_purge = async {
             store.run_job_at(&self.context, JobPriority::Background, |store| store.compact()).await?;
             purge_store(&self.replicas, store).await

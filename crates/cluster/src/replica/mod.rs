@@ -230,7 +230,7 @@ impl Replicas {
     ) -> Option<Sequence> {
         let mut pins = self.pins.lock();
         let sequence = sequence.or_else(|| Some(pins.get(&(dataset_id, pin_id))?.0))?;
-        if !self.context.catalog.get_state().is_pin_allowed(dataset_id, sequence) {
+        if !purge::is_retention_allowed(self, dataset_id, sequence) {
             pins.remove(&(dataset_id, pin_id));
             return None;
         }

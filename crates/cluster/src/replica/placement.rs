@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use tokio::time::Instant;
 use userseq_catalog::{CatalogState, Sequence};
 use userseq_runtime::Task;
 use userseq_storage::{StorageError, Store};
@@ -48,6 +49,7 @@ impl Reconciler {
             (state.placement.version, state.datasets.len(), state.datasets.values().map(|dataset| dataset.id).max())
         };
         let (mut tasks, mut boot_stores) = (Tasks::new(), self.directories.open_stores(&self.context).await?);
+        let mut removal_time = Instant::now();
         loop {
             let state = self.context.catalog.get_state();
             self.reconcile(&state, &mut tasks, std::mem::take(&mut boot_stores)).await?;
@@ -56,10 +58,13 @@ impl Reconciler {
             loop {
                 let change = self.context.wait_for(|state| (get_key(&state) != reconciled_key).then_some(()));
                 let interval_count = 2 + (tasks.len() / LISTED_DIRECTORIES_PER_INTERVAL) as u32;
-                match tokio::time::timeout(interval_count * self.context.settings().retry_interval, change).await {
-                    Ok(()) => break,
-                    Err(_) => self.directories.remove_unused(&self.replicas).await?,
+                // A change does not restart the interval, or frequent ones would keep unused directories forever.
+                let deadline = removal_time + interval_count * self.context.settings().retry_interval;
+                if Instant::now() < deadline && tokio::time::timeout_at(deadline, change).await.is_ok() {
+                    break;
                 }
+                self.directories.remove_unused(&self.replicas).await?;
+                removal_time = Instant::now();
             }
         }
     }

@@ -6,10 +6,11 @@
 //! Invariant: whether a store needs a purge follows from its manifest and the dataset's last deletion alone, so an old
 //! disk, a copy and a split are all purged like any other store.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use userseq_catalog::{CatalogState, DELETION_RETENTION, Sequence};
+use userseq_catalog::{AbortLoad, CatalogState, DELETION_RETENTION, DatasetId, Load, LoadStatus, Sequence};
 use userseq_model::HashRange;
 use userseq_runtime::JobPriority;
 use userseq_storage::StorageError;
@@ -17,6 +18,8 @@ use userseq_storage::StorageError;
 use super::Replicas;
 use super::directories::list_directories;
 use super::state::OpenStore;
+use crate::context::Context;
+use crate::space::Reservation;
 
 /// Rewrites the layers of `store` that predate the last deletion of its dataset, if there are any.
 pub(super) async fn purge_store(replicas: &Replicas, store: &Arc<OpenStore>) -> Result<(), StorageError> {
@@ -37,8 +40,63 @@ pub(super) fn is_purge_due(replicas: &Replicas, state: &CatalogState, store: &Op
     let oldest =
         deletions.find(|(sequence, deletion)| deletion.dataset_id == dataset_id && store.needs_purge(**sequence));
     oldest.is_none_or(|(sequence, deletion)| {
-        *sequence <= store.applied_sequence() && state.clock >= deletion.committed_at + get_purge_delay(replicas, store)
+        *sequence <= store.applied_sequence()
+            && state.clock >= deletion.committed_at + get_purge_delay(replicas, store)
+            && !is_purge_blocked(replicas, state, store, *sequence)
     })
+}
+
+/// Returns whether only a pin or a replacement retains a snapshot before the deletion `sequence`. A rewrite would then
+/// remove no byte, and add a copy of the store.
+pub(super) fn is_purge_blocked(
+    replicas: &Replicas,
+    state: &CatalogState,
+    store: &OpenStore,
+    sequence: Sequence,
+) -> bool {
+    replicas.get_snapshot_floor(state, store.key().dataset_id) < state.get_snapshot_floor().min(sequence)
+}
+
+/// Returns whether a pin or a replacement may go on retaining `snapshot`. Even one that follows a deletion retains its
+/// bytes, if it precedes their rewrite.
+pub(super) fn is_retention_allowed(replicas: &Replicas, dataset_id: DatasetId, snapshot: Sequence) -> bool {
+    let (table, state) = (replicas.get_table(), replicas.context.catalog.get_state());
+    let sequence = state.get_dataset_by_id(dataset_id).map_or(Sequence::ZERO, |it| state.find_overdue_deletion(it));
+    let mut stores = table.iter_replicas(dataset_id, HashRange::FULL).filter_map(|replica| replica.get_store());
+    state.is_pin_allowed(dataset_id, snapshot) && stores.all(|store| store.find_purging_floor(sequence) <= snapshot)
+}
+
+/// Aborts the uncommitted loads that have blocked a purge for too long.
+pub(super) async fn abort_overdue_loads(replicas: Arc<Replicas>) {
+    let context = &replicas.context;
+    loop {
+        tokio::time::sleep(context.settings().flush_interval).await;
+        let state = context.catalog.get_state();
+        let has_overdue_base = |load: &Load| {
+            let replacement = state.find_replacement(load.id);
+            !matches!(load.status, LoadStatus::Committed(_))
+                && replacement.is_some_and(|it| !is_retention_allowed(&replicas, load.dataset_id, it.base_sequence))
+        };
+        let mut load_ids = BTreeSet::from_iter(state.loads.values().filter(|it| has_overdue_base(it)).map(|it| it.id));
+        // Every node would find the same.
+        if state.leader == Some(context.node_id()) {
+            load_ids.extend(state.list_overdue_loads());
+        }
+        for load_id in load_ids {
+            tracing::warn!("load {load_id} is aborted, because it blocks the purge of an old deletion");
+            // After a failure the next round tries again.
+            let _ = context.catalog.propose(AbortLoad { load_id }).await;
+        }
+    }
+}
+
+/// Reserves the disk space to rewrite `store`, or fails with `overloaded`.
+pub(super) async fn reserve_rewrite_space(
+    context: &Arc<Context>,
+    store: &OpenStore,
+) -> userseq_model::Result<Reservation> {
+    let is_purge = store.needs_purge(get_deleted_sequence(&context.catalog.get_state(), store));
+    context.reserve_rewrite_space(store.statistics(), is_purge).await
 }
 
 pub(super) fn get_purge_delay(replicas: &Replicas, store: &OpenStore) -> Duration {

@@ -17,7 +17,9 @@ use userseq_runtime::{JobPriority, Request};
 use userseq_storage::StorageError;
 
 use super::Replicas;
-use super::purge::{get_purge_delay, is_purge_due, purge_store};
+use super::purge::{
+    get_deleted_sequence, get_purge_delay, is_purge_blocked, is_purge_due, purge_store, reserve_rewrite_space,
+};
 use super::state::{OpenStore, ReplicaKey};
 use crate::context::Context;
 
@@ -58,7 +60,7 @@ impl Rewriter {
         loop {
             self.wait_until_rewrite_is_due(store).await;
             let permit = self.acquire_rewrite_permits(store).await;
-            if let Ok(_reservation) = self.context.reserve_rewrite_space(store.statistics()).await {
+            if let Ok(_reservation) = reserve_rewrite_space(&self.context, store).await {
                 self.swap_base(store).await?;
                 purge_store(&self.replicas, store).await?;
             }
@@ -82,7 +84,8 @@ impl Rewriter {
                 let max_delay = get_purge_delay(&self.replicas, store);
                 now >= (*due_time + max_delay).min(*quiet_time + max_delay / QUIET_TIME_DIVISOR)
             });
-            if is_swap_ready || is_purge_due(&self.replicas, &state, store) {
+            let is_blocked = || is_purge_blocked(&self.replicas, &state, store, get_deleted_sequence(&state, store));
+            if (is_swap_ready && !is_blocked()) || is_purge_due(&self.replicas, &state, store) {
                 return;
             }
             drop(state);

@@ -12,10 +12,10 @@ use userseq_storage::Disk;
 
 use crate::harness::*;
 
-const ERASED_USER: &str = "secret-user";
+pub const ERASED_USER: &str = "secret-user";
 
 /// Returns events of `user_id` in which every string contains it.
-fn create_user_batch(user_id: &str, timestamps: impl Iterator<Item = i64>) -> EventBatch {
+pub fn create_user_batch(user_id: &str, timestamps: impl Iterator<Item = i64>) -> EventBatch {
     let create_event = |timestamp| Event {
         user_id: OwnedId::parse(user_id),
         timestamp,
@@ -31,14 +31,14 @@ fn create_page_schema() -> Schema {
 }
 
 impl Cluster {
-    async fn ingest_batches(&mut self, batches: Vec<EventBatch>) {
+    pub async fn ingest_batches(&mut self, batches: Vec<EventBatch>) {
         let key = format!("commit {}", self.commits.len());
         let receipt = retry(async || self.node(0).ingest(DATASET, batches.clone(), Some(&key)).await).await;
         self.commits.push(Commit { sequence: receipt.sequence.0, kind: CommitKind::Live, batches });
     }
 
     /// Starts a cluster that has the erased user in runs and, most recently, in the log and in staged slices.
-    async fn start_with_secrets(node_count: usize) -> Self {
+    pub async fn start_with_secrets(node_count: usize) -> Self {
         let mut cluster = Self::start(node_count, create_config()).await;
         retry(async || cluster.node(0).put_dataset(DATASET, create_page_schema().properties, None).await).await;
         for round in 0..2 {
@@ -53,7 +53,7 @@ impl Cluster {
         cluster
     }
 
-    async fn erase_user(&mut self, key: &str) -> u64 {
+    pub async fn erase_user(&mut self, key: &str) -> u64 {
         let filter = DeletionFilter::Users([ERASED_USER.to_owned(), "5".to_owned()].into());
         let sequence = retry(async || self.node(0).delete_events(DATASET, filter.clone(), Some(key)).await).await;
         if self.commits.iter().all(|commit| commit.sequence != sequence.0) {
@@ -63,13 +63,13 @@ impl Cluster {
     }
 
     /// Returns the paths of the files, on any disk, that contain `text`.
-    fn search_files(&self, text: &str) -> Vec<String> {
+    pub fn search_files(&self, text: &str) -> Vec<String> {
         let files = self.disks.iter().flat_map(|disk| disk.list_all_files().into_iter().map(move |path| (disk, path)));
         let contains_text = |bytes: &[u8]| bytes.windows(text.len()).any(|window| window == text.as_bytes());
         files.filter(|(disk, path)| contains_text(&disk.read(path).unwrap())).map(|(_, path)| path).collect()
     }
 
-    async fn wait_until_purged(&self, sequence: u64) {
+    pub async fn wait_until_purged(&self, sequence: u64) {
         let is_purged =
             async || self.node(0).list_unpurged_nodes(Sequence(sequence)).await.is_ok_and(|nodes| nodes.is_empty());
         wait_until("every node confirms the purge", is_purged).await;
@@ -111,9 +111,9 @@ async fn open_load_does_not_retain_the_staged_slices_of_a_concurrent_load() {
     cluster.commit_load(0, (load_id, batches)).await;
 
     let sequence = cluster.erase_user("key").await;
-    cluster.wait_until_purged(sequence).await;
-    assert_eq!(cluster.search_files("secret"), [""; 0]);
+    wait_until("no file has the user", async || cluster.search_files("secret").is_empty()).await;
     cluster.commit_load(0, (open_load_id, open_batches.into())).await;
+    cluster.wait_until_purged(sequence).await;
     cluster.check_events().await;
 }
 
@@ -293,6 +293,18 @@ async fn a_deletion_frees_space_on_a_disk_that_is_below_its_reserve() {
     let sequence = retry(async || cluster.node(0).delete_events(DATASET, filter.clone(), Some("key")).await).await;
     wait_until("the space comes back", async || count_run_bytes() < initial_bytes / 4).await;
     cluster.commits.push(Commit { sequence: sequence.0, kind: CommitKind::Deletion(filter), batches: Vec::new() });
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_deletion_is_purged_on_a_disk_that_is_below_its_reserve() {
+    let reserved_bytes = create_config().settings.reserved_disk_bytes;
+    let mut cluster = Cluster::start(1, create_config()).await;
+    cluster.load(0, 0..1000).await;
+    wait_until("the staged slices are deleted", async || cluster.list_files(0, "slices/").is_empty()).await;
+    cluster.disks[0].set_capacity(Some(cluster.disks[0].used_bytes() + reserved_bytes * 15 / 16));
+    let sequence = cluster.erase_user("key").await;
+    cluster.wait_until_purged(sequence).await;
     cluster.check_events().await;
 }
 

@@ -13,6 +13,7 @@ mod ingest;
 mod loads;
 mod overrides;
 mod panics;
+mod purges;
 mod queries;
 mod repair;
 mod scale;

@@ -13,5 +13,6 @@ pub(crate) use conventions::Conventions;
 pub(crate) use date::DateReadings;
 pub(crate) use number::{Number, NumberReadings};
 pub(crate) use problem::Problem;
+pub use respell::is_float_spelling;
 pub(crate) use respell::{LabelEvidence, MAX_NUMBER_LENGTH, is_null_key, parse_plain_date};
 pub(crate) use timestamp::check_timestamp;

@@ -169,7 +169,7 @@ fn strip_zero_fraction(text: &str) -> Option<&str> {
 
 /// Returns whether `text` is a whole float such as `101.0`, or one in Java's notation such as `1.2345678E7`.
 #[inline]
-fn is_float_spelling(text: &str) -> bool {
+pub fn is_float_spelling(text: &str) -> bool {
     let is_scientific = || matches!(text.as_bytes(), [b'1'..=b'9', b'.', ..]) && text.contains(['E', 'e']);
     strip_zero_fraction(text).is_some() || (is_scientific() && is_plain_number(text) && !is_spreadsheet_exponent(text))
 }

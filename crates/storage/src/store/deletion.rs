@@ -78,6 +78,14 @@ impl Store {
         self.rewrite_layers(Some(sequence), |layer| layer.predates(sequence))
     }
 
+    /// Returns the lowest floor that releases every rewritten layer that predates the deletion `sequence`. It exceeds
+    /// `sequence` if the rewrite included later commits.
+    pub fn find_purging_floor(&self, sequence: Sequence) -> Sequence {
+        let state = self.state.lock();
+        let layers = state.layers.iter().filter(|layer| layer.predates(sequence));
+        layers.filter_map(|layer| layer.retired_at).fold(Sequence::ZERO, Sequence::max)
+    }
+
     /// Returns a sequence such that no file in the manifest has a byte of the events deleted up to it.
     pub fn purged_sequence(&self) -> Sequence {
         self.purged_sequence.load()

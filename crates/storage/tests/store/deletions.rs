@@ -55,6 +55,23 @@ fn purge_removes_the_bytes_once_older_snapshots_expire() -> Result<()> {
 }
 
 #[test]
+fn a_snapshot_between_a_deletion_and_its_rewrite_is_below_the_purging_floor() -> Result<()> {
+    let disk = MemoryDisk::new();
+    let (store, schema) = (open_store(&disk, DIRECTORY)?, create_schema(1));
+    store.apply_load(Sequence(1), store.prepare_load(&schema, &[create_slice(0)])?)?;
+    erase_user(&store, 2)?;
+    store.apply_deletion(Sequence(3), &Arc::new(DeletionFilter::Users(["7".to_owned()].into())))?;
+    assert_eq!(store.find_purging_floor(Sequence(2)), Sequence::ZERO);
+    store.purge(Sequence(2))?;
+    for (floor, expected) in [(2, (Sequence(3), true)), (3, (Sequence::ZERO, false))] {
+        store.set_floor(Sequence(floor));
+        store.flush()?;
+        assert_eq!((store.find_purging_floor(Sequence(2)), contains_secret(&disk)), expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn purge_removes_the_bytes_of_a_user_outside_the_range_of_the_store() -> Result<()> {
     let disk = MemoryDisk::new();
     let parent = open_store(&disk, "parent")?;

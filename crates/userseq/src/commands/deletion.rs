@@ -10,6 +10,7 @@ use clap::{ArgGroup, Args};
 use serde_json::json;
 use userseq_client::Client;
 use userseq_client::wire::DeletionCommit;
+use userseq_formats::is_float_spelling;
 use userseq_model::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES, Timestamp, parse_timestamp};
 
 use crate::connection::{ClientArguments, wait_until_visible};
@@ -99,8 +100,8 @@ impl EraseArguments {
     }
 }
 
-/// Reads one id from each line. An id that the dataset lacks is no error, so a line that is padded, quoted or has
-/// several fields would silently erase nobody, and is refused.
+/// Reads one id from each line. An id that the dataset lacks is no error, so a line that is padded, quoted, has
+/// several fields or is a float that a load reads as an integer would silently erase nobody, and is refused.
 fn read_user_ids(path: &Path) -> Result<BTreeSet<String>> {
     let mut user_ids = BTreeSet::new();
     for (line, line_number) in read_text_file(path)?.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty()) {
@@ -108,6 +109,17 @@ fn read_user_ids(path: &Path) -> Result<BTreeSet<String>> {
             line == line.trim() && !line.starts_with(['"', '\'']) && !line.contains([',', ';', '\t', '\r']),
             "{}: line {line_number} is {line:?}, expected one id without padding, quotes or separators; \
              pass an id that has them as an argument",
+            path.display()
+        );
+        ensure!(
+            !line.contains('\u{feff}'),
+            "{}: line {line_number} is {line:?}, which has a byte order mark; remove it, or pass the id as an argument",
+            path.display()
+        );
+        ensure!(
+            !is_float_spelling(line),
+            "{}: line {line_number} is {line:?}, which a load reads as an integer; write that integer, or pass an id \
+             that is stored as this text as an argument",
             path.display()
         );
         user_ids.insert(line.to_owned());
@@ -174,7 +186,7 @@ impl TimeToLiveArguments {
 
 #[derive(Args)]
 pub struct PurgeStatusArguments {
-    /// The sequence that `erase` or `dataset drop` printed
+    /// The sequence of a commit that deleted or replaced data, as `erase` or `dataset drop` print it
     sequence: u64,
     /// Wait until every node has confirmed
     #[arg(long)]

@@ -35,7 +35,7 @@ fn nothing_is_deleted_without_confirmation_or_beyond_the_request() {
     }
     shell.write_file("users.txt", "\n");
     assert_contains(&shell.run_failing("erase ads --users-file users.txt --yes"), &["lists no user"]);
-    for line in ["07 ", "\"07\"", "07,2026-11-01", "07\r8"] {
+    for line in ["07 ", "\"07\"", "07,2026-11-01", "07\r8", "\u{feff}07", "101.0", "1.01E2"] {
         shell.write_file("users.txt", format!("7\n{line}\n"));
         assert_contains(&shell.run_failing("erase ads --users-file users.txt --yes"), &["users.txt: line 2"]);
     }

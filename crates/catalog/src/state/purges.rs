@@ -1,0 +1,289 @@
+//! What must leave the disks before the purge of the deletions up to a sequence is complete.
+//!
+//! Invariants:
+//! - The scope of a sequence has nothing that was created after its deletions, so later writes do not extend it.
+//! - No command reads the records. They may be missing for the deletions of an earlier release.
+
+use std::time::Duration;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use userseq_model::USER_KEY;
+
+use super::{CatalogState, Dataset, Deletion, DeletionKind, Load, LoadId, LoadStatus, Sequence};
+
+/// How long after a deletion an older snapshot can be pinned, and an older load can stay uncommitted. It is below
+/// [`super::DELETION_RETENTION`] by more than a pin lasts, so that no renewal misses the deletion.
+pub const MAX_PURGE_BLOCKING_TIME: Duration = Duration::from_secs(12 * 3600);
+
+/// The upper bounds of what may have the bytes of some deletions.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeScope {
+    /// The log floor must reach this sequence.
+    pub last_sequence: Sequence,
+    /// Datasets and loads with a higher id were created after the deletions.
+    pub last_id: u64,
+    /// Voters must discard the Raft entries up to this index. It is known once the log floor is at `last_sequence`.
+    pub redacted_index: u64,
+}
+
+impl PurgeScope {
+    fn merge(self, other: Self) -> Self {
+        Self {
+            last_sequence: self.last_sequence.max(other.last_sequence),
+            last_id: self.last_id.max(other.last_id),
+            redacted_index: self.redacted_index.max(other.redacted_index),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct PurgeRecord {
+    /// The first snapshot without the deleted rows. That of a table precedes the drop of its storage dataset.
+    hidden_sequence: Sequence,
+    /// The deletion before this one in the same dataset, or 0.
+    previous_sequence: Sequence,
+    scope: PurgeScope,
+}
+
+/// The scopes of all deletions.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Purges {
+    /// By the keys of [`CatalogState::deletions`].
+    records: OrdMap<Sequence, PurgeRecord>,
+    /// Covers the deletions without a record.
+    earlier_scope: PurgeScope,
+}
+
+impl CatalogState {
+    /// Returns the scope of the deletions up to `sequence`.
+    pub fn get_purge_scope(&self, sequence: Sequence) -> PurgeScope {
+        let earlier_scope = PurgeScope { last_sequence: sequence, ..self.get_earlier_scope() };
+        let records = self.purges.iter().flat_map(|purges| purges.records.values());
+        let scopes = records.filter(|record| record.hidden_sequence <= sequence).map(|record| record.scope);
+        scopes.fold(earlier_scope, PurgeScope::merge)
+    }
+
+    /// Describes what the catalog retains for now that may have rows deleted up to `sequence`, if anything.
+    pub fn find_purge_blocker(&self, sequence: Sequence) -> Option<String> {
+        if let Some(table) = self.find_ended_table(sequence) {
+            return Some(format!("older snapshots still have the earlier rows of table {:?}", table.name));
+        }
+        let is_blocking = |load: &Load| self.find_later_deletion(load).is_some_and(|(first, _)| first <= sequence);
+        if let Some(load) = self.loads.values().find(|load| is_blocking(load)) {
+            let dataset_name = &self.get_dataset_by_id(self.get_owner_id(load.dataset_id)).ok()?.name;
+            return Some(format!(
+                "load {} of dataset {dataset_name:?} began before the deletion and may have its rows; commit or abort it",
+                load.id
+            ));
+        }
+        (self.log_floor < self.get_purge_scope(sequence).last_sequence)
+            .then(|| format!("the log is truncated only through sequence {}", self.log_floor))
+    }
+
+    /// Returns the last deletion of `dataset` up to `sequence`, or 0. If that is not recorded, it returns `sequence`.
+    pub fn find_deleted_sequence(&self, dataset: &Dataset, sequence: Sequence) -> Sequence {
+        let mut deleted_sequence = dataset.deleted_sequence;
+        while deleted_sequence > sequence {
+            let record = self.find_purge_record(deleted_sequence);
+            deleted_sequence = record.map_or(sequence, |record| record.previous_sequence);
+        }
+        deleted_sequence
+    }
+
+    /// Returns the last deletion of `dataset` that is older than [`super::DELETION_RETENTION`], or 0 if none is known.
+    pub fn find_overdue_deletion(&self, dataset: &Dataset) -> Sequence {
+        let mut sequence = dataset.deleted_sequence;
+        while self.deletions.contains_key(&sequence) {
+            sequence = self.find_purge_record(sequence).map_or(Sequence::ZERO, |record| record.previous_sequence);
+        }
+        sequence
+    }
+
+    /// Returns the uncommitted loads that have blocked a purge for [`MAX_PURGE_BLOCKING_TIME`].
+    pub fn list_overdue_loads(&self) -> Vec<LoadId> {
+        let is_overdue = |load: &Load| {
+            self.find_later_deletion(load)
+                .is_some_and(|(_, deletion)| self.clock > deletion.committed_at + MAX_PURGE_BLOCKING_TIME)
+        };
+        self.loads.values().filter(|load| is_overdue(load)).map(|load| load.id).collect()
+    }
+
+    /// Returns the first deletion since `load` began that may match its rows or its base, unless `load` is committed.
+    fn find_later_deletion(&self, load: &Load) -> Option<(Sequence, &Deletion)> {
+        if matches!(load.status, LoadStatus::Committed(_)) {
+            return None;
+        }
+        let user_table = self.find_stored_table(load.dataset_id).filter(|table| table.key == USER_KEY);
+        let is_related = |deletion: &Deletion| match user_table {
+            Some(table) => deletion.dataset_id == table.owner_id && matches!(deletion.kind, DeletionKind::Erasure(_)),
+            None => deletion.dataset_id == load.dataset_id,
+        };
+        let is_later = |sequence: Sequence| match self.find_purge_record(sequence) {
+            Some(record) => load.id.0 <= record.scope.last_id,
+            None => self.find_replacement(load.id).is_some_and(|replacement| replacement.base_sequence < sequence),
+        };
+        let mut deletions = self.deletions.iter().map(|(sequence, deletion)| (*sequence, deletion));
+        deletions.find(|(sequence, deletion)| is_related(deletion) && is_later(*sequence))
+    }
+
+    fn find_purge_record(&self, sequence: Sequence) -> Option<&PurgeRecord> {
+        self.purges.as_ref()?.records.get(&sequence)
+    }
+
+    fn get_earlier_scope(&self) -> PurgeScope {
+        let current_scope =
+            PurgeScope { last_sequence: Sequence::ZERO, last_id: self.last_id, redacted_index: self.redacted_index };
+        self.purges.as_ref().map_or(current_scope, |purges| purges.earlier_scope)
+    }
+
+    fn get_purges_mut(&mut self) -> &mut Purges {
+        let earlier_scope = self.get_earlier_scope();
+        self.purges.get_or_insert_with(|| Purges { records: OrdMap::new(), earlier_scope })
+    }
+
+    /// Records the scope of the deletion `sequence` in `dataset`, which does not show that deletion yet.
+    pub(super) fn record_purge(&mut self, sequence: Sequence, dataset: &Dataset, kind: DeletionKind) {
+        let table = self.find_stored_table(dataset.id).filter(|_| kind == DeletionKind::Drop);
+        let record = PurgeRecord {
+            hidden_sequence: table
+                .and_then(|table| table.sequences.as_ref())
+                .map_or(sequence, |it| it.end.min(sequence)),
+            previous_sequence: dataset.deleted_sequence,
+            scope: PurgeScope { last_sequence: sequence, last_id: self.last_id, redacted_index: 0 },
+        };
+        self.get_purges_mut().records.insert(sequence, record);
+    }
+
+    /// Makes the voters discard the Raft entries up to the current one, as part of the purge of the deletion `sequence`.
+    pub(super) fn redact_entries(&mut self, sequence: Sequence) {
+        let index = self.position.index;
+        let Purges { records, earlier_scope } = self.get_purges_mut();
+        records.get_mut(&sequence).map_or(earlier_scope, |record| &mut record.scope).redacted_index = index;
+        self.redacted_index = index;
+    }
+
+    /// Redacts the deletion that is part of the commit of the load `load_id`, if any. The log floor has passed it.
+    pub(super) fn redact_replacement(&mut self, load_id: LoadId) {
+        if let Some(LoadStatus::Committed(sequence)) = self.loads.get(&load_id).map(|load| load.status) {
+            self.redact_deletion(sequence);
+        }
+    }
+
+    /// Moves the scope of the deletion `sequence` into that of all earlier ones.
+    pub(super) fn remove_purge_record(&mut self, sequence: Sequence) {
+        let Purges { records, earlier_scope } = self.get_purges_mut();
+        *earlier_scope = earlier_scope.merge(records.remove(&sequence).map(|record| record.scope).unwrap_or_default());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use userseq_model::DeletionFilter;
+
+    use super::super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    fn create_dataset(state: &mut CatalogState, name: &str) -> DatasetId {
+        state.apply(&PutDataset { name: name.into(), properties: Vec::new(), event_order: None }).unwrap().id
+    }
+
+    fn create_begin(state: &CatalogState, dataset_id: DatasetId) -> BeginLoad {
+        BeginLoad { dataset_id, key: IdempotencyKey::hash_request(&state.last_id) }
+    }
+
+    fn begin_load(state: &mut CatalogState, dataset_id: DatasetId) -> LoadId {
+        state.apply(&create_begin(state, dataset_id)).unwrap().id
+    }
+
+    fn begin_table_load(state: &mut CatalogState, dataset_id: DatasetId, key: &str) -> LoadId {
+        let (load, name, key) = (create_begin(state, dataset_id), format!("by_{key}"), key.to_owned());
+        state.apply(&BeginTableLoad { load, name, key, columns: Vec::new(), source_sequence: None }).unwrap().id
+    }
+
+    fn delete_events(state: &mut CatalogState, dataset_id: DatasetId, filter: DeletionFilter) -> Sequence {
+        let key = IdempotencyKey::hash_request(&(dataset_id, &filter));
+        state.position.index += 1;
+        state.apply(&DeleteEvents { dataset_id, filter: Arc::new(filter), key }).unwrap()
+    }
+
+    fn erase_user(state: &mut CatalogState, dataset_id: DatasetId, user_id: &str) -> Sequence {
+        delete_events(state, dataset_id, DeletionFilter::Users([user_id.to_owned()].into()))
+    }
+
+    /// Advances the clock by `elapsed`, and the log floor to the last commit.
+    fn truncate_log(state: &mut CatalogState, elapsed: Duration) {
+        state.position.index += 1;
+        state.apply(&CloseEpoch { watermark: 1, elapsed, snapshot_retention: Duration::ZERO }).unwrap();
+        let (sequence, member_version) = (state.last_sequence, state.member_version);
+        state.apply(&PublishSnapshot { sequence }).unwrap();
+        state.apply(&AdvanceLogFloor { sequence, placement_version: 0, member_version }).unwrap();
+    }
+
+    #[test]
+    fn only_earlier_loads_that_may_have_deleted_rows_block_a_purge_and_become_overdue() {
+        let state = &mut CatalogState::default();
+        let (dataset_id, other_id) = (create_dataset(state, "ads"), create_dataset(state, "other"));
+        let blocking_ids = [begin_load(state, dataset_id), begin_table_load(state, dataset_id, "user_id")];
+        begin_load(state, other_id);
+        begin_table_load(state, dataset_id, "event_type");
+        let sequence = erase_user(state, dataset_id, "ana");
+        begin_load(state, dataset_id);
+        truncate_log(state, Duration::ZERO);
+        truncate_log(state, 12 * HOUR);
+        assert_eq!((state.list_overdue_loads(), state.find_purge_blocker(Sequence::ZERO)), (Vec::new(), None));
+        truncate_log(state, HOUR);
+        assert_eq!(state.list_overdue_loads(), blocking_ids);
+        for load_id in blocking_ids {
+            assert!(state.find_purge_blocker(sequence).unwrap().starts_with(&format!("load {load_id} ")));
+            state.apply(&AbortLoad { load_id }).unwrap();
+        }
+        assert_eq!(state.find_purge_blocker(sequence), None);
+    }
+
+    #[test]
+    fn a_deletion_by_time_limits_pins_and_replacements() {
+        let state = &mut CatalogState::default();
+        let dataset_id = create_dataset(state, "ads");
+        let load_id = state.apply(&BeginReplacement { load: create_begin(state, dataset_id), range: 0..1 }).unwrap().id;
+        let sequence = delete_events(state, dataset_id, DeletionFilter::Before(5));
+        truncate_log(state, 12 * HOUR);
+        assert!(state.is_pin_allowed(dataset_id, Sequence::ZERO));
+        truncate_log(state, HOUR);
+        assert!(!state.is_pin_allowed(dataset_id, Sequence::ZERO) && state.is_pin_allowed(dataset_id, sequence));
+        assert_eq!(state.list_overdue_loads(), [load_id]);
+
+        erase_user(state, dataset_id, "ana");
+        assert_eq!(state.find_overdue_deletion(&state.datasets["ads"]), Sequence::ZERO);
+        truncate_log(state, 12 * HOUR);
+        assert_eq!(state.find_overdue_deletion(&state.datasets["ads"]), sequence);
+        state.purges = None;
+        truncate_log(state, HOUR);
+        assert_eq!(state.list_overdue_loads(), [load_id], "a deletion of an earlier release has no record");
+    }
+
+    #[test]
+    fn only_a_repeated_erasure_extends_the_scope_of_a_deletion() {
+        let state = &mut CatalogState::default();
+        let (dataset_id, other_id) = (create_dataset(state, "ads"), create_dataset(state, "other"));
+        let sequence = erase_user(state, dataset_id, "ana");
+        truncate_log(state, Duration::ZERO);
+        assert_eq!(erase_user(state, dataset_id, "ana"), sequence);
+        let scope = state.get_purge_scope(sequence);
+        assert_eq!([scope.redacted_index, state.redacted_index], [state.position.index; 2]);
+
+        for (name, elapsed) in [("first", 20 * HOUR), ("second", 5 * HOUR)] {
+            truncate_log(state, elapsed);
+            for id in [dataset_id, other_id, create_dataset(state, name)] {
+                erase_user(state, id, name);
+            }
+            truncate_log(state, Duration::ZERO);
+            assert_eq!(state.get_purge_scope(sequence), scope);
+            let sequences = ["ads", "other"].map(|name| state.find_deleted_sequence(&state.datasets[name], sequence));
+            assert_eq!(sequences, [sequence, Sequence::ZERO]);
+        }
+    }
+}

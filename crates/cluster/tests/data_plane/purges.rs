@@ -1,0 +1,84 @@
+//! The copies of deleted rows outside the dataset's runs and log, and what delays their purge.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use userseq_model::{DeletionFilter, EventBatch, Sequence};
+
+use crate::deletions::{ERASED_USER, create_user_batch};
+use crate::harness::*;
+
+impl Cluster {
+    async fn check_purge(&self, sequence: Sequence) {
+        self.wait_until_purged(sequence.0).await;
+        assert_eq!(self.search_files("secret"), [""; 0]);
+    }
+
+    fn count_run_bytes(&self) -> u64 {
+        self.node(0).list_store_statistics().iter().map(|store| store.disk_bytes).sum()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn quoted_rows_leave_the_catalog_after_an_expiry_or_a_replacement() {
+    for is_replacement in [false, true] {
+        let mut cluster = Cluster::start_with_secrets(3).await;
+        let batch = create_user_batch(ERASED_USER, 40..41);
+        let conflicting_batch =
+            EventBatch { properties: create_user_batch("other", 40..41).properties, ..batch.clone() };
+        let (node, batches) = (cluster.node(0).clone(), vec![batch, conflicting_batch]);
+        let load_id = node.begin_load(DATASET, None).await.unwrap().load_id;
+        cluster.stage_part(0, load_id, 0, 1, &batches).await;
+        cluster.commit_load(0, (load_id, batches)).await;
+        assert!(cluster.search_files("secret").iter().any(|path| path.starts_with("catalog/")));
+        let sequence = if is_replacement {
+            let load_id = node.begin_load_of_input(DATASET, None, None, Some(0..100)).await.unwrap().load_id;
+            cluster.stage_part(0, load_id, 0, 1, &[create_user_batch("other", 0..1)]).await;
+            node.commit_load(load_id).await.unwrap().sequence
+        } else {
+            node.delete_events(DATASET, DeletionFilter::Before(100), None).await.unwrap()
+        };
+        cluster.check_purge(sequence).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_erasure_leaves_the_raft_log() {
+    let mut cluster = Cluster::start_with_secrets(3).await;
+    for _ in 0..2 {
+        let sequence = cluster.erase_user("key").await;
+        cluster.check_purge(Sequence(sequence)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_files_are_removed_while_datasets_keep_changing() {
+    let cluster = Cluster::start(1, create_config()).await;
+    let node = cluster.node(0);
+    let dataset_id = node.put_dataset("dropped", create_schema().properties, None).await.unwrap().id;
+    node.ingest("dropped", vec![create_batch(0..10, 0)], None).await.unwrap();
+    let list_files = || cluster.list_files(0, &format!("replicas/{dataset_id}-"));
+    wait_until("the dataset has files", async || !list_files().is_empty()).await;
+    node.drop_dataset("dropped", None).await.unwrap();
+    for index in 0..20 {
+        node.put_dataset(&format!("dataset-{index}"), Vec::new(), None).await.unwrap();
+        sleep(Duration::from_millis(300)).await;
+    }
+    assert_eq!(list_files(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasures_during_an_open_replacement_do_not_multiply_the_runs() {
+    let mut cluster = Cluster::start(1, create_config()).await;
+    cluster.load(0, 0..1000).await;
+    cluster.wait_until_log_is_truncated().await;
+    let (node, initial_bytes) = (cluster.node(0), cluster.count_run_bytes());
+    let load_id = node.begin_load_of_input(DATASET, None, None, Some(0..100)).await.unwrap().load_id;
+    for user_id in 0..8 {
+        node.delete_events(DATASET, DeletionFilter::Users([user_id.to_string()].into()), None).await.unwrap();
+        sleep(Duration::from_secs(15)).await;
+    }
+    assert!(cluster.count_run_bytes() < 3 * initial_bytes, "{} of {initial_bytes}", cluster.count_run_bytes());
+    node.abort_load(load_id).await.unwrap();
+    cluster.wait_until_purged(cluster.get_state().last_sequence.0).await;
+}
