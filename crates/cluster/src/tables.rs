@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use userseq_catalog::{
-    BeginLoad, BeginTableLoad, DatasetId, DropTable, IdempotencyKey, LoadPart, RequestedChange, Sequence,
+    AbortLoad, BeginLoad, BeginTableLoad, DatasetId, DropTable, IdempotencyKey, LoadId, LoadPart, RequestedChange,
+    Sequence,
 };
 use userseq_model::{
-    ConflictPolicy, DictionaryColumn, EventBatch, Id, Property, Result, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP,
-    TABLE_ROW_TYPE, Table, USER_KEY, UserRow,
+    DictionaryColumn, EventBatch, Id, Property, Result, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table,
+    USER_KEY, UserRow,
 };
 use userseq_storage::Slice;
 
+use crate::context::Context;
 use crate::error::ClusterError;
 use crate::load::create_key_conflict;
 use crate::query::UserListing;
@@ -36,6 +38,22 @@ pub struct TableDefinition {
 impl TableDefinition {
     fn into_command(self, load: BeginLoad, source_sequence: Option<Sequence>) -> BeginTableLoad {
         BeginTableLoad { load, name: self.name, key: self.key, columns: self.columns, source_sequence }
+    }
+}
+
+/// Aborts the load `load_id`, if that is set, when it is dropped. The catalog refuses to abort a committed load.
+struct AbortGuard<'a> {
+    context: &'a Context,
+    load_id: Option<LoadId>,
+}
+
+impl Drop for AbortGuard<'_> {
+    fn drop(&mut self) {
+        let environment = self.context.environment();
+        if let Some(load_id) = self.load_id.filter(|_| !environment.is_shut_down()) {
+            let catalog = self.context.catalog.clone();
+            environment.spawn(async move { catalog.propose(AbortLoad { load_id }).await });
+        }
     }
 }
 
@@ -95,19 +113,18 @@ impl Node {
         Ok(LoadHandle::new(&self.catalog().get_state(), &load))
     }
 
-    /// Creates or replaces a table with the stored rows in `batches`, which must fit one slice. `request_key` is as
-    /// for [`Self::apply_once`], here and below.
+    /// Creates or replaces a table with the stored rows in `batches`, which must fit one slice.
     pub async fn put_table(
         &self,
         dataset_name: &str,
         table: TableDefinition,
         batches: Vec<EventBatch>,
-        request_key: Option<IdempotencyKey>,
+        options: CommitOptions,
     ) -> Result<LoadReceipt> {
         let load_id = self.begin_table_load(dataset_name, table, None).await?.load_id;
         let mut part = LoadPart { attempt: 0, slice_count: 0, event_count: 0 };
-        let staging = self.stage_rows(load_id, &mut part, batches).await;
-        self.complete_table_load(load_id, staging.map(|()| part), request_key).await
+        let staging = async move { self.stage_rows(load_id, &mut part, batches).await.map(|()| part) };
+        self.complete_table_load(load_id, staging, options).await
     }
 
     /// Creates or replaces the audience `name` with all users of `query_json`, a query for users or with a `sample`.
@@ -116,12 +133,12 @@ impl Node {
         dataset_name: &str,
         name: &str,
         query_json: &str,
-        request_key: Option<IdempotencyKey>,
+        options: CommitOptions,
     ) -> Result<LoadReceipt> {
         let listing = self.coordinator.list_users(dataset_name, query_json).await?;
         let table = TableDefinition { name: name.to_owned(), key: USER_KEY.to_owned(), columns: Vec::new() };
         let load_id = self.begin_derived_load(listing.dataset_id, table, Some(listing.sequence)).await?.load_id;
-        self.complete_table_load(load_id, self.stage_users(load_id, &listing).await, request_key).await
+        self.complete_table_load(load_id, self.stage_users(load_id, &listing), options).await
     }
 
     async fn stage_users(&self, load_id: u64, listing: &UserListing) -> Result<LoadPart> {
@@ -146,23 +163,24 @@ impl Node {
         Ok(())
     }
 
-    /// Commits a load with its staged `part`, or aborts it after any failure.
+    /// Commits a load with the part that `staging` stages. Aborts it after any failure, and if the future is dropped.
     async fn complete_table_load(
         &self,
         load_id: u64,
-        part: Result<LoadPart>,
-        request_key: Option<IdempotencyKey>,
+        staging: impl Future<Output = Result<LoadPart>>,
+        options: CommitOptions,
     ) -> Result<LoadReceipt> {
+        let mut guard = AbortGuard { context: &self.context, load_id: Some(LoadId(load_id)) };
         let commit = async {
-            self.finish_load_part(load_id, 0, part?).await?;
-            self.commit_load_with(load_id, CommitOptions { request_key, ..CommitOptions::new(ConflictPolicy::Fail) })
-                .await
+            self.finish_load_part(load_id, 0, staging.await?).await?;
+            self.commit_load_with(load_id, options).await
         };
         let outcome = commit.await;
         if outcome.is_err() {
             // The catalog also aborts a load that stays idle.
             let _ = self.abort_load(load_id).await;
         }
+        guard.load_id = None;
         outcome
     }
 
@@ -195,7 +213,7 @@ impl Node {
         Ok((state.list_tables(dataset.id, sequence), sequence))
     }
 
-    /// Removes a table, and returns the sequence of that commit.
+    /// Removes a table, and returns the sequence of that commit. `request_key` is as for [`Self::apply_once`].
     pub async fn drop_table(
         &self,
         dataset_name: &str,

@@ -39,6 +39,11 @@ pub fn read_table_body(
     key: &str,
     schema: Option<&Schema>,
 ) -> Result<(Schema, Body)> {
+    let bytes = decompress_body(bytes)?;
+    // No rows and no columns would replace the table.
+    if schema.is_none() && bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii().is_empty() {
+        return Err(Error::from_input(BODY_NAME, format!("the file is empty, but a table needs the column {key}")));
+    }
     let input = open_body(bytes, format, &ReadOptions { table_key: Some(key.to_owned()), ..ReadOptions::default() })?;
     let schema = schema.cloned().map_or_else(|| infer_schema(std::slice::from_ref(&input)), Ok)?;
     read_input(&input, &schema).map(|body| (schema, body))

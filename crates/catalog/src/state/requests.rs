@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode};
 
 use super::{
-    CatalogState, ChangeReport, CommitLoad, DropDataset, DropTable, IdempotencyKey, Proposal, Sequence, SetTimeToLive,
-    remove_where,
+    CatalogState, ChangeReport, CommitLoad, DatasetId, DropDataset, DropTable, IdempotencyKey, Proposal, Sequence,
+    SetTimeToLive, remove_where,
 };
 use crate::Rejection;
 
@@ -48,6 +48,8 @@ pub enum RequestedChange {
     DropTable(DropTable),
     /// See [`ChangeReport`].
     ChangeReport(ChangeReport),
+    /// Like [`Self::CommitLoad`], but a load that would replace a table is a `conflict`.
+    CommitNewTable(CommitLoad),
 }
 
 impl RequestedChange {
@@ -59,7 +61,24 @@ impl RequestedChange {
             Self::CommitLoad(command) => state.apply(command),
             Self::DropTable(command) => state.apply(command),
             Self::ChangeReport(command) => state.apply(command).map(|()| state.last_sequence),
+            Self::CommitNewTable(command) => {
+                state.check_table_is_new(state.get_load(command.load_id)?.dataset_id)?;
+                state.apply(command)
+            }
         }
+    }
+}
+
+impl CatalogState {
+    /// Fails if the uncommitted table in `storage_id` has the name of a current one.
+    fn check_table_is_new(&self, storage_id: DatasetId) -> Result<(), Error> {
+        let Some(table) = self.find_stored_table(storage_id).filter(|table| table.sequences.is_none()) else {
+            return Ok(());
+        };
+        if self.list_tables(table.owner_id, self.last_sequence).iter().any(|other| other.name == table.name) {
+            return Err(Error::new(ErrorCode::Conflict, format!("table {:?} already exists", table.name)));
+        }
+        Ok(())
     }
 }
 

@@ -118,6 +118,10 @@ async fn propose_commit(
         latest_timestamp: find_latest_timestamp(polls).max(min_timestamp).min(Some(options.complete_until)),
     };
     let outcome = match options.request_key {
+        key if options.is_create_only => {
+            let key = key.unwrap_or_else(|| context.generate_idempotency_key(load.dataset_id));
+            context.catalog.propose(ApplyOnce { key, change: RequestedChange::CommitNewTable(command) }).await
+        }
         Some(key) => context.catalog.propose(ApplyOnce { key, change: RequestedChange::CommitLoad(command) }).await,
         None => context.catalog.propose(command).await.map(Ok),
     };

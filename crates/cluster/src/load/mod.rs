@@ -82,12 +82,20 @@ pub struct CommitOptions {
     pub on_conflict: ConflictPolicy,
     /// Of the loads that are committed with this key within an hour, only the first is. The others get its receipt.
     pub request_key: Option<IdempotencyKey>,
+    /// Whether a load that would replace a table is a `conflict`.
+    pub is_create_only: bool,
 }
 
 impl CommitOptions {
     /// Returns the options of a load without bounds on `complete_until` or a `request_key`.
     pub fn new(on_conflict: ConflictPolicy) -> Self {
-        Self { complete_until: MAX_TIMESTAMP, min_complete_until: None, on_conflict, request_key: None }
+        Self {
+            complete_until: MAX_TIMESTAMP,
+            min_complete_until: None,
+            on_conflict,
+            request_key: None,
+            is_create_only: false,
+        }
     }
 }
 

@@ -218,7 +218,14 @@ async fn the_table_list_of_an_expired_snapshot_is_an_error_and_not_incomplete() 
     let cluster = start_cluster(3).await;
     let node = cluster.node(0);
     let table = TableDefinition { name: "buyers".to_owned(), key: "user_id".to_owned(), columns: Vec::new() };
-    node.put_table(DATASET, table, Vec::new(), None).await.unwrap();
+    node.put_table(
+        DATASET,
+        table,
+        Vec::new(),
+        userseq_cluster::CommitOptions::new(userseq_model::ConflictPolicy::Fail),
+    )
+    .await
+    .unwrap();
     let (_, snapshot) = node.list_tables(DATASET, None).await.unwrap();
     node.drop_table(DATASET, "buyers", None).await.unwrap();
     assert_eq!(node.list_tables(DATASET, Some(snapshot)).await.unwrap().0.len(), 1);

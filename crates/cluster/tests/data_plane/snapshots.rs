@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
-use userseq_cluster::{Node, TableDefinition};
+use userseq_cluster::{CommitOptions, Node, TableDefinition};
 use userseq_model::{
-    ErrorCode, Event, EventBatch, HashRange, MICROS_PER_DAY, PropertyType, QueryResult, Schema, Sequence, Value,
+    ConflictPolicy, ErrorCode, Event, EventBatch, HashRange, MICROS_PER_DAY, PropertyType, QueryResult, Schema,
+    Sequence, Value,
 };
 
 use crate::harness::{Cluster, DATASET, create_batch, create_config, create_schema, read_events, wait_until};
@@ -65,7 +66,8 @@ async fn an_audience_that_a_widening_overtakes_has_the_same_users() {
     let (cluster, _) = start_cluster().await;
     let node = cluster.node(0);
     let query_json = format!(r#"{{"type": "users", "user_filters": [{{{VERSION_FILTER}, "max_count": 0}}]}}"#);
-    let mut suspended = Box::pin(node.save_audience(DATASET, "small", &query_json, None));
+    let mut suspended =
+        Box::pin(node.save_audience(DATASET, "small", &query_json, CommitOptions::new(ConflictPolicy::Fail)));
     assert!(futures::poll!(&mut suspended).is_pending());
     widen_version(node).await;
     assert_eq!(suspended.await.unwrap().event_count, 97);
@@ -154,7 +156,8 @@ async fn a_new_property_does_not_hide_the_table_column_of_an_older_snapshot() {
     let (cluster, _) = start_cluster().await;
     let node = cluster.node(0);
     let table = TableDefinition { name: "buyers".to_owned(), key: "user_id".to_owned(), columns: Vec::new() };
-    let snapshot = node.put_table(DATASET, table, Vec::new(), None).await.unwrap().sequence;
+    let snapshot =
+        node.put_table(DATASET, table, Vec::new(), CommitOptions::new(ConflictPolicy::Fail)).await.unwrap().sequence;
     wait_until_published(node, snapshot).await;
     let column = format!("buyers.{}", userseq_model::MEMBERSHIP_COLUMN);
     let query_json = format!(r#"{{"type": "count", "breakdown": ["{column}"], "snapshot": {snapshot}}}"#);

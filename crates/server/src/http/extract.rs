@@ -1,6 +1,7 @@
 //! Extractors whose rejections are JSON errors that name the offending field.
 
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::header::IF_NONE_MATCH;
 use axum::http::request::Parts;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -85,5 +86,21 @@ impl<S: Send + Sync> FromRequestParts<S> for RequestKey {
         let IdempotencyKey(key) = IdempotencyKey::from_request_parts(parts, state).await?;
         let target = parts.uri.path_and_query().map(ToString::to_string).unwrap_or_default();
         Ok(Self(key.map(|key| [key, parts.method.to_string(), target])))
+    }
+}
+
+/// Whether the request has `If-None-Match: *`, and so must not replace anything.
+pub(super) struct CreateOnly(pub bool);
+
+impl<S: Send + Sync> FromRequestParts<S> for CreateOnly {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        match parts.headers.get(IF_NONE_MATCH) {
+            Some(value) if value != "*" => {
+                Err(Error::invalid_request(format!("If-None-Match must be *, not {value:?}")).into())
+            }
+            value => Ok(Self(value.is_some())),
+        }
     }
 }

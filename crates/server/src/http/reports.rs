@@ -24,7 +24,7 @@ use utoipa::IntoParams;
 use super::access::DatasetAccess;
 use super::datasets::{describe_dataset, read_dataset};
 use super::error::ApiResult;
-use super::extract::{JsonBody, Path, QueryString, RequestKey};
+use super::extract::{CreateOnly, JsonBody, Path, QueryString, RequestKey};
 use super::queries::{FormatParameter, answer_query, parse_result_format};
 use super::{Api, ApiState};
 use crate::security::{Revocations, Role};
@@ -49,7 +49,13 @@ pub(super) struct LinkParameters {
     format: Option<String>,
 }
 
-fn describe_report(name: &str, report: &Report) -> userseq_api::Report {
+/// Returns whether `link` has neither expired nor lost its creator.
+fn is_link_active(api: &Api, revocations: &Revocations, link: &ReportLink) -> bool {
+    let now = api.node.catalog().get_state().correct_wall_time(api.environment.get_wall_time());
+    link.expires_at.is_none_or(|expires_at| now < expires_at) && !revocations.is_revoked(&link.creator)
+}
+
+fn describe_report(api: &Api, revocations: &Revocations, name: &str, report: &Report) -> userseq_api::Report {
     let convert_json = |json: &String| RawValue::from_string(json.clone()).expect("a report holds valid JSON");
     userseq_api::Report {
         name: name.to_owned(),
@@ -57,7 +63,7 @@ fn describe_report(name: &str, report: &Report) -> userseq_api::Report {
         query: convert_json(&report.query_json),
         view: report.view_json.as_ref().map(convert_json),
         saved_at: format_timestamp(report.saved_at),
-        has_link: report.link.is_some(),
+        has_link: report.link.as_ref().is_some_and(|link| is_link_active(api, revocations, link)),
     }
 }
 
@@ -82,14 +88,20 @@ fn create_change(api: &Api, dataset_id: DatasetId, name: &str, report: Report, e
 }
 
 /// Sets or removes the link of the report `name`, unless an earlier copy of the request did. Returns the dataset's id.
+/// A previous link that satisfies `is_protected` is a `conflict`.
 async fn store_link(
     api: &Api,
     access: &DatasetAccess,
     key: &RequestKey,
     name: &str,
     link: Option<ReportLink>,
+    is_protected: impl Fn(&ReportLink) -> bool,
 ) -> Result<DatasetId> {
     let (dataset_id, report) = open_report(api, access, name).await?;
+    // The change names the version that is checked here.
+    if report.as_ref().is_ok_and(|report| report.link.as_ref().is_some_and(&is_protected)) {
+        return Err(Error::new(ErrorCode::Conflict, format!("a link of report {name:?} already exists")));
+    }
     let report = report.map(|report| Report { link, ..Arc::unwrap_or_clone(report) });
     let change = report.map(|report| create_change(api, dataset_id, name, report, true));
     api.node.apply_once(key.bind(&()), change).await.map(|_| dataset_id)
@@ -119,34 +131,43 @@ fn check_query_kind(query_json: &str) -> Result<()> {
 
 /// Returns the reports of a dataset.
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/reports", responses((status = OK, body = ReportList)))]
-pub(super) async fn list_reports(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<ReportList>> {
+pub(super) async fn list_reports(
+    State(api): ApiState,
+    Extension(revocations): Extension<Arc<Revocations>>,
+    access: DatasetAccess,
+) -> ApiResult<Json<ReportList>> {
     let dataset_id = read_dataset(&api, access.authorize(Role::Read)?).await?.id;
     let state = api.node.catalog().get_state();
-    let reports = state.iter_reports(dataset_id).map(|(name, report)| describe_report(name, report));
+    let reports =
+        state.iter_reports(dataset_id).map(|(name, report)| describe_report(&api, &revocations, name, report));
     Ok(Json(ReportList { reports: reports.collect() }))
 }
 
-/// Creates a report that the caller owns, or changes its query.
+/// Creates a report that the caller owns, or changes its query. With `If-None-Match: *`, a change is a `conflict`.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/reports/{report}",
-    params(("Idempotency-Key" = Option<String>, Header)),
+    params(("Idempotency-Key" = Option<String>, Header), ("If-None-Match" = Option<String>, Header)),
     request_body = ReportDefinition,
     responses((status = OK, body = userseq_api::Report))
 )]
 pub(super) async fn put_report(
     State(api): ApiState,
+    Extension(revocations): Extension<Arc<Revocations>>,
+    CreateOnly(is_create_only): CreateOnly,
     access: DatasetAccess,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
     key: RequestKey,
     JsonBody(ReportDefinition { query, view, owner, is_unchecked }): JsonBody<ReportDefinition>,
 ) -> ApiResult<Json<userseq_api::Report>> {
-    let key = key.bind(&(query.get(), view.as_deref().map(RawValue::get), &owner));
+    let key = key.bind(&(query.get(), view.as_deref().map(RawValue::get), &owner, is_create_only));
     let (dataset_id, previous) = open_report(&api, &access, &name).await?;
     if owner.as_ref().is_some_and(|owner| *owner != access.claims.name) {
         access.authorize(Role::Admin)?;
     }
-    let (query_json, previous, now) = (query.get().to_owned(), previous.ok(), api.environment.get_wall_time());
+    // The catalog refuses to create a report that exists.
+    let previous = previous.ok().filter(|_| !is_create_only);
+    let (query_json, now) = (query.get().to_owned(), api.environment.get_wall_time());
     check_query_kind(&query_json)?;
     if !is_unchecked {
         let dataset = describe_dataset(&api, &*api.node.get_dataset(&dataset).await?);
@@ -163,8 +184,12 @@ pub(super) async fn put_report(
         link: previous.as_ref().and_then(|report| report.link.clone()),
         version: previous.as_ref().map_or(0, |report| report.version),
     };
-    api.node.apply_once(key, Ok(create_change(&api, dataset_id, &name, report.clone(), previous.is_some()))).await?;
-    Ok(Json(describe_report(&name, &report)))
+    let change = create_change(&api, dataset_id, &name, report.clone(), previous.is_some());
+    api.node.apply_once(key, Ok(change)).await.map_err(|error| match error.code {
+        ErrorCode::Conflict if is_create_only => Error::new(error.code, format!("report {name:?} already exists")),
+        _ => error,
+    })?;
+    Ok(Json(describe_report(&api, &revocations, &name, &report)))
 }
 
 /// Deletes a report, with its link.
@@ -206,14 +231,17 @@ fn compute_digest(token: &str) -> [u8; 32] {
 }
 
 /// Creates the link of a report, which revokes its previous one. No token is stored, so a repeated key is a `conflict`.
+/// With `If-None-Match: *`, so is an active link.
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/reports/{report}/link",
-    params(("Idempotency-Key" = Option<String>, Header)),
+    params(("Idempotency-Key" = Option<String>, Header), ("If-None-Match" = Option<String>, Header)),
     responses((status = OK, body = userseq_api::ReportLink))
 )]
 pub(super) async fn create_link(
     State(api): ApiState,
+    Extension(revocations): Extension<Arc<Revocations>>,
+    CreateOnly(is_create_only): CreateOnly,
     access: DatasetAccess,
     key: RequestKey,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
@@ -223,7 +251,8 @@ pub(super) async fn create_link(
         .map_err(|_| Error::new(ErrorCode::Internal, "cannot draw a random token"))?;
     let (token, expires_at) = (URL_SAFE_NO_PAD.encode(random_bytes), access.claims.expires_at);
     let link = ReportLink { token_digest: compute_digest(&token), creator: access.claims.name.clone(), expires_at };
-    let dataset_id = store_link(&api, &access, &key, &name, Some(link.clone())).await?;
+    let is_protected = |previous: &ReportLink| is_create_only && is_link_active(&api, &revocations, previous);
+    let dataset_id = store_link(&api, &access, &key, &name, Some(link.clone()), is_protected).await?;
     if api.node.catalog().get_state().get_report(dataset_id, &name)?.link != Some(link) {
         let message = "another request, or an earlier copy of this one, has set the link; use a new Idempotency-Key";
         return Err(Error::new(ErrorCode::Conflict, message).into());
@@ -246,7 +275,7 @@ pub(super) async fn revoke_link(
     key: RequestKey,
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
 ) -> ApiResult<Json<Empty>> {
-    store_link(&api, &access, &key, &name, None).await?;
+    store_link(&api, &access, &key, &name, None, |_| false).await?;
     Ok(Json(Empty {}))
 }
 
@@ -260,12 +289,8 @@ pub(super) async fn follow_link(
 ) -> ApiResult<Response> {
     api.node.catalog().check_ready()?;
     let find_query = |state: &CatalogState| {
-        let now = state.correct_wall_time(api.environment.get_wall_time());
-        let is_valid = |link: &ReportLink| {
-            link.token_digest == compute_digest(&token)
-                && link.expires_at.is_none_or(|expires_at| now < expires_at)
-                && !revocations.is_revoked(&link.creator)
-        };
+        let is_valid =
+            |link: &ReportLink| link.token_digest == compute_digest(&token) && is_link_active(&api, &revocations, link);
         let report = state.get_dataset(&dataset).and_then(|dataset| state.get_report(dataset.id, &name)).ok()?;
         report.link.as_ref().is_some_and(is_valid).then(|| report.query_json.clone())
     };

@@ -9,9 +9,10 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use serde::Deserialize;
 use userseq_api::{DeletionCommit, TableCommit, TableDefinition, TableList, TableSummary};
-use userseq_catalog::{DatasetId, format_storage_name};
+use userseq_catalog::{DatasetId, IdempotencyKey, format_storage_name};
+use userseq_cluster::CommitOptions;
 use userseq_formats::{Format, RowWriter, read_table_body};
-use userseq_model::{Error, Property, PropertyType, Query, Result, Sequence, Table};
+use userseq_model::{ConflictPolicy, Error, Property, PropertyType, Query, Result, Sequence, Table};
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
@@ -20,7 +21,7 @@ use super::download::{FileWriter, PendingOutput, parse_file_format, stream_expor
 use super::error::ApiResult;
 use super::events::get_content_type;
 use super::export::start_export;
-use super::extract::{Path, QueryString, RequestKey};
+use super::extract::{CreateOnly, Path, QueryString, RequestKey};
 use super::loads::convert_receipt;
 use super::queries::audit_query;
 use super::{Api, ApiState};
@@ -66,6 +67,10 @@ pub(super) fn convert_table(definition: &TableDefinition) -> userseq_cluster::Ta
     userseq_cluster::TableDefinition { name, key, columns }
 }
 
+fn create_commit_options(request_key: Option<IdempotencyKey>, is_create_only: bool) -> CommitOptions {
+    CommitOptions { request_key, is_create_only, ..CommitOptions::new(ConflictPolicy::Fail) }
+}
+
 fn get_storage_name(table: &Table) -> String {
     format_storage_name(DatasetId(table.version.storage_id))
 }
@@ -98,7 +103,7 @@ pub(super) async fn list_tables(
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/tables/{table}",
-    params(KeyParameter, ("Idempotency-Key" = Option<String>, Header)),
+    params(KeyParameter, ("Idempotency-Key" = Option<String>, Header), ("If-None-Match" = Option<String>, Header)),
     request_body(content_type = "*/*"),
     responses((status = OK, body = TableCommit))
 )]
@@ -107,7 +112,7 @@ pub(super) async fn put_table(
     access: DatasetAccess,
     Path(TablePath { table: name }): Path<TablePath>,
     QueryString(KeyParameter { key }): QueryString<KeyParameter>,
-    request_key: RequestKey,
+    (request_key, CreateOnly(is_create_only)): (RequestKey, CreateOnly),
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult<Json<TableCommit>> {
@@ -117,19 +122,20 @@ pub(super) async fn put_table(
     let (slot, key_column) = (Arc::clone(&api.parser_slots).acquire_owned().await, key.clone());
     let parse = move || {
         let _slot = slot;
-        (request_key.bind(&bytes), read_table_body(bytes, format, &key_column, None))
+        (request_key.bind(&(&bytes, is_create_only)), read_table_body(bytes, format, &key_column, None))
     };
     let (request_key, outcome) = api.environment.run_blocking(parse).await;
     let (schema, body) = outcome.map_err(Error::from)?;
     let table = userseq_cluster::TableDefinition { name, key, columns: schema.properties };
-    Ok(Json(convert_receipt(api.node.put_table(dataset, table, body.batches, request_key).await?).into()))
+    let options = create_commit_options(request_key, is_create_only);
+    Ok(Json(convert_receipt(api.node.put_table(dataset, table, body.batches, options).await?).into()))
 }
 
 /// Creates or replaces an audience with all users of a query of the type `users`, or of the `sample` of any query.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/audiences/{table}",
-    params(("Idempotency-Key" = Option<String>, Header)),
+    params(("Idempotency-Key" = Option<String>, Header), ("If-None-Match" = Option<String>, Header)),
     request_body = Query,
     responses((status = OK, body = TableCommit))
 )]
@@ -138,6 +144,7 @@ pub(super) async fn save_audience(
     access: DatasetAccess,
     Path(TablePath { table }): Path<TablePath>,
     key: RequestKey,
+    CreateOnly(is_create_only): CreateOnly,
     body: Body,
 ) -> ApiResult<Json<TableCommit>> {
     let (dataset, query_json) = (access.authorize(Role::Write)?, read_text(body).await?);
@@ -146,8 +153,8 @@ pub(super) async fn save_audience(
         TableDefinition::from(&**table).check_audience()?;
     }
     audit_query(&access.claims.name, dataset, None, &query_json);
-    let commit =
-        convert_receipt(api.node.save_audience(dataset, &table, &query_json, key.bind(&query_json)).await?).into();
+    let options = create_commit_options(key.bind(&(&query_json, is_create_only)), is_create_only);
+    let commit = convert_receipt(api.node.save_audience(dataset, &table, &query_json, options).await?).into();
     let state = api.node.catalog().get_state();
     let warning =
         state.get_dataset(dataset).ok().and_then(|dataset| userseq_cluster::describe_losses(&state, dataset.id));
