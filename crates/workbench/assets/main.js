@@ -74,10 +74,19 @@ function describeMissingDataset(name) {
   ];
 }
 
+/** Removes the previous page at once, since the navigation already names the next. */
+function showLoadingState() {
+  hideTooltip();
+  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+  const placeholder = html.div({ class: "page-body", "aria-busy": "true" }, createEmptyState("Loading…"));
+  document.querySelector("nav + main")?.replaceChildren(placeholder);
+}
+
 async function openRoute() {
   const [signal, route] = [pageSlot.start(), readRoute()];
   const page = PAGES.has(route.page) ? route.page : DEFAULT_PAGE;
   const { title, create, needsDataset } = PAGES.get(page);
+  showLoadingState();
   let [datasets, datasetName, content] = [[], route.parameters.dataset, null];
   try {
     ({ datasets } = await callApi("datasets", { signal }));
@@ -93,8 +102,6 @@ async function openRoute() {
     content = html.div({ class: "page-body" }, createErrorNotice({ code: error.code, message }, openRoute));
   }
   if (signal.aborted) return;
-  hideTooltip();
-  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
   document.title = `${title} · userseq`;
   // A toast may confirm the action that changed the route.
   const toasts = [...document.querySelectorAll("body > .toast")];

@@ -46,3 +46,11 @@ def page(browser: Browser) -> Iterator[Page]:
 @pytest.fixture
 def workbench(page: Page, node_url: str) -> Workbench:
     return Workbench(page, node_url)
+
+
+@pytest.fixture
+def dataset(workbench: Workbench, request: pytest.FixtureRequest) -> str:
+    """The name of a copy of the dataset that the test may change."""
+    name = request.node.originalname
+    workbench.commit_events(name, PROPERTIES, create_events())
+    return name

@@ -50,9 +50,9 @@ class Workbench:
     page: Page
     url: str
 
-    def open_page(self, name: str, dataset: str = "ads", **parameters: str) -> None:
+    def open_page(self, page_name: str, dataset: str = "ads", **parameters: str) -> None:
         self.page.goto("about:blank")
-        self.page.goto(f"{self.url}/#/{name}?{urlencode({'dataset': dataset, **parameters})}")
+        self.page.goto(f"{self.url}/#/{page_name}?{urlencode({'dataset': dataset, **parameters})}")
 
     def open_query(self, query: dict[str, Any], dataset: str = "ads", **parameters: str) -> None:
         self.open_page(query["type"], dataset, query=json.dumps(query), **parameters)
@@ -64,6 +64,19 @@ class Workbench:
 
     def read_query(self) -> dict[str, Any]:
         return json.loads(parse_qs(self.page.evaluate("location.hash").partition("?")[2])["query"][0])
+
+    def paste_query(self, query: dict[str, Any]) -> None:
+        """Types `query` into the JSON tab, without applying it."""
+        self.find_button("JSON").click()
+        self.page.get_by_label("Query JSON").fill(json.dumps(query))
+
+    def save_as(self, name: str) -> None:
+        """Submits the open dialog."""
+        self.page.get_by_label("Name", exact=True).fill(name)
+        self.page.keyboard.press("Enter")
+
+    def expect_first_tile(self, expected: object) -> None:
+        expect(self.page.locator(".results:not([aria-busy]) .tile strong").first).to_have_text(str(expected))
 
     def find_button(self, name: str) -> Locator:
         return self.page.get_by_role("button", name=name, exact=True)
@@ -91,11 +104,15 @@ class Workbench:
         expect(self.page.locator(".drawer")).to_have_count(0)
         return user_ids
 
-    def download_csv(self) -> list[list[str]]:
+    def download_csv(self, button: str = "CSV") -> list[list[str]]:
         with self.page.expect_download() as download:
-            self.find_button("CSV").click()
+            self.find_button(button).click()
         with download.value.path().open(encoding="utf-8-sig", newline="") as file:
             return list(csv.reader(file))
+
+    def download_records(self, button: str = "CSV") -> list[dict[str, str]]:
+        header, *rows = self.download_csv(button)
+        return [dict(zip(header, row, strict=True)) for row in rows]
 
     def commit_events(self, dataset: str, properties: dict[str, str], events: list[dict[str, Any]]) -> None:
         """Creates the dataset if needed, and returns once the events are visible."""

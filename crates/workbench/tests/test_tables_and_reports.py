@@ -3,24 +3,11 @@
 import json
 from pathlib import Path
 
-import pytest
 from playwright.sync_api import expect
 
-from events import PROPERTIES, create_events
 from harness import Workbench
 
 CLICKS = {"type": "count", "events": {"event": "click"}}
-
-
-@pytest.fixture
-def dataset(workbench: Workbench, request: pytest.FixtureRequest) -> str:
-    name = request.node.originalname
-    workbench.commit_events(name, PROPERTIES, create_events())
-    return name
-
-
-def expect_first_tile(workbench: Workbench, expected: str) -> None:
-    expect(workbench.page.locator(".tile strong").first).to_have_text(expected)
 
 
 def test_an_uploaded_table_gives_properties(workbench: Workbench, dataset: str, tmp_path: Path) -> None:
@@ -63,9 +50,9 @@ def test_a_number_becomes_an_audience_that_filters(workbench: Workbench, dataset
     workbench.find_button("Add user filter").click()
     for option, expected in [("In buyers", "4"), ("Not in buyers", "8"), ("Everybody", "12")]:
         workbench.select_option("Audience", option)
-        expect_first_tile(workbench, expected)
+        workbench.expect_first_tile(expected)
     workbench.fill_field("Since", "2025-06-02")
-    expect_first_tile(workbench, "4")
+    workbench.expect_first_tile("4")
     assert workbench.read_query()["user_filters"] == [{"from": "2025-06-02"}]
 
 
@@ -76,7 +63,7 @@ def test_the_builder_edits_alternatives_and_computed_properties(workbench: Workb
     for index, event_type in [(1, "click"), (2, "purchase")]:
         page.locator(".picker-button.event").nth(index).click()
         workbench.pick_choice(event_type)
-    expect_first_tile(workbench, "16")
+    workbench.expect_first_tile("16")
 
     page.get_by_text("Computed properties").click()
     for name in ["campaign", "revenue"]:
@@ -102,7 +89,7 @@ def test_a_range_moves_with_today(workbench: Workbench) -> None:
     workbench.page.get_by_label("Move with today").click()
     assert workbench.read_query()["from"].startswith("today-")
     workbench.wait_for_result()
-    expect_first_tile(workbench, "12")
+    workbench.expect_first_tile("12")
     workbench.page.get_by_label("Move with today").click()
     assert workbench.read_query() == query
 

@@ -3,7 +3,7 @@
 import { createColumnChart } from "../charts/columns.js";
 import { MAX_SERIES, getColor } from "../charts/frame.js";
 import { createNumberColumn, createTable, createTextColumn } from "../charts/table.js";
-import { createCard, createSelect, createTiles } from "../controls/widgets.js";
+import { createCard, createSelect } from "../controls/widgets.js";
 import {
   describeMatcher,
   findMax,
@@ -14,6 +14,7 @@ import {
   formatPercentage,
   sumBy,
 } from "../lib/format.js";
+import { sumExactly } from "../lib/json.js";
 import { listModels } from "./attribution_builder.js";
 
 export { createBuilder } from "./attribution_builder.js";
@@ -33,9 +34,12 @@ export function createQuery(dataset, eventTypes) {
 }
 
 /** The engine ranks the groups by the measure on screen, so that no limit hides a large one. */
-export function extendQuery(query, view) {
-  return { rank_by: query.value ? (view.metric ?? query.rank_by ?? "value") : "conversions" };
+export function completeQuery(query) {
+  query.rank_by ??= query.value ? "value" : "conversions";
 }
+
+/** Links and reports of version 0.3 have the ranking in their view. */
+export const viewFields = { metric: "rank_by" };
 
 /** Markov credit is not a sum over users, so it has no sample. */
 function createCreditAction(report, { model, group, period, conversions }) {
@@ -51,7 +55,7 @@ function createCreditAction(report, { model, group, period, conversions }) {
 /** Returns each group with `credits`, a map from a model to the group's credit in all periods, largest `metric` first. */
 function pivotGroups(report, metric) {
   const addRows = (rows) => {
-    const [conversions, value] = ["conversions", "value"].map((name) => sumBy(rows, (row) => row[name]));
+    const [conversions, value] = ["conversions", "value"].map((name) => sumExactly(rows.map((row) => row[name] ?? 0)));
     return { ...rows[0], ...(rows.length > 1 && { conversions, value }), period: undefined };
   };
   const groups = report.listGroups().map((group) => {
@@ -66,7 +70,7 @@ function createSummary(report) {
   const { total, unattributed } = response;
   const createLink = (title, name) =>
     report.createSampleLink({ title, count: response[name].conversions, cell: `/${name}/conversions` });
-  return createTiles([
+  return report.createTotalTiles([
     { label: "Conversions", value: createLink("Converted", "total"), detail: describeMatcher(query.conversion) },
     query.value && { label: "Value", value: formatAmount(total.value), detail: query.value },
     {
@@ -140,7 +144,7 @@ function createModelTable(report, groups, metric) {
 export function createResult(report) {
   const { query } = report;
   const metrics = Object.entries({ conversions: "Conversions", ...(query.value && { value: "Value" }) });
-  const [metric, actions] = report.createChoice("metric", metrics, { defaultValue: query.rank_by });
+  const [metric, actions] = report.createQueryChoice("rank_by", metrics);
   const groups = pivotGroups(report, metric);
   return [
     createSummary(report),

@@ -7,6 +7,7 @@ import { html } from "../lib/dom.js";
 import { formatIdentifier, toList } from "../lib/format.js";
 
 const MODELS = ["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"];
+const MODEL_PARAMETERS = { time_decay: "half_life", position_based: "position_weights" };
 
 export function listModels(query) {
   return toList(query.models ?? "last_touch");
@@ -15,12 +16,15 @@ export function listModels(query) {
 function createModelSection(form, query) {
   const models = listModels(query);
   const createToggle = (model) => {
-    const onclick = () =>
+    const onclick = () => {
+      // The control of a model's parameter goes with the model.
+      if (models.includes(model)) delete query[MODEL_PARAMETERS[model]];
       form.setList(
         query,
         "models",
         MODELS.filter((other) => models.includes(other) !== (other === model)),
       );
+    };
     return html.button(
       { type: "button", class: "toggle", "aria-pressed": String(models.includes(model)), onclick },
       formatIdentifier(model),
@@ -28,27 +32,33 @@ function createModelSection(form, query) {
   };
   const createWeightInput = (name) =>
     form.createNumberInput(`Weight of the ${name} touch`, (query.position_weights ??= {}), name, "0.4");
+  const hasParameter = (model) => models.includes(model) || query[MODEL_PARAMETERS[model]] != null;
   return createSection(
     "Models",
     "models",
     html.div({ class: "chips" }, MODELS.map(createToggle)),
-    models.includes("time_decay") && form.createDurationRow("Half-life", query, "half_life", "7d"),
-    models.includes("position_based") &&
+    hasParameter("time_decay") && form.createDurationRow("Half-life", query, "half_life", "7d"),
+    hasParameter("position_based") &&
       createRow("First, last weight", "position_weights", ["first", "last"].map(createWeightInput)),
   );
 }
 
 export function createBuilder(form, query) {
+  const setValue = (property) => {
+    // The default ranking depends on whether there is a value.
+    if (!property || !query.value) delete query.rank_by;
+    form.setField(query, "value", property);
+  };
   const createRows = (touch) => [
     form.createDurationRow("Lookback", touch, "lookback", "30d"),
-    query.touches.length > 1 && form.createNumberRow("Priority", touch, "priority", "0"),
+    (query.touches.length > 1 || touch.priority != null) && form.createNumberRow("Priority", touch, "priority", "0"),
   ];
   return [
     createSection(
       "Conversion",
       "conversion",
       createMatcherField(form, query, "conversion"),
-      form.createPropertyRow("Value", query, "value", { types: NUMERIC_TYPES }),
+      createRow("Value", "value", form.createPropertyPicker(query.value, { types: NUMERIC_TYPES }, setValue)),
     ),
     createSection(
       "Touches",

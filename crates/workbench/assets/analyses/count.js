@@ -4,8 +4,8 @@ import { createNumberColumn, createTable } from "../charts/table.js";
 import { createRow, createSection } from "../controls/form.js";
 import { createMatcherField } from "../controls/matcher.js";
 import { NUMERIC_TYPES, createBreakdownSection, createIntervalRow } from "../controls/sections.js";
-import { loadInto } from "../controls/status.js";
-import { createCard, createTiles } from "../controls/widgets.js";
+import { createSnapshotWarning, loadInto } from "../controls/status.js";
+import { createCard } from "../controls/widgets.js";
 import { runQueryAt } from "../lib/api.js";
 import { html } from "../lib/dom.js";
 import { describeMatcher, formatAmount, formatCompact, formatIdentifier, formatNumber, toList } from "../lib/format.js";
@@ -59,13 +59,12 @@ export function createBuilder(form, query) {
   ];
 }
 
-/** Returns the rows, with zeros for the periods in which a group has no event, unless those are too many. */
+/** Returns the rows, with zeros for the periods in which a group has no event, or undefined if those are too many. */
 function listFilledRows(report) {
   if (!report.query.interval) return report.rows;
   const groups = report.listGroups();
-  const maxPeriodCount = MAX_FILLED_ROW_COUNT / groups.length;
-  const periods = report.listAllPeriods(maxPeriodCount);
-  if (periods.length >= maxPeriodCount) return report.rows;
+  if (report.estimatePeriodCount() * groups.length > MAX_FILLED_ROW_COUNT) return undefined;
+  const periods = report.listAllPeriods(Infinity);
   return groups.flatMap(({ group, rows }) => {
     const rowsByPeriod = new Map(rows.map((row) => [row.period, row]));
     return periods.map((marks) => rowsByPeriod.get(marks.period) ?? { group, ...marks, events: 0, users: 0, sum: 0 });
@@ -73,13 +72,14 @@ function listFilledRows(report) {
 }
 
 /** Users do not add up over rows and the limit removes some, so the totals take a query of their own. */
-async function fetchTotalRow({ dataset, query, response, signal }) {
-  const totalQuery = { ...query, breakdown: undefined, interval: undefined };
-  return (await runQueryAt(dataset, totalQuery, response.snapshot, signal)).rows[0];
+function fetchTotals({ dataset, resolvedQuery, response, signal }) {
+  const totalQuery = { ...resolvedQuery, breakdown: undefined, interval: undefined };
+  return runQueryAt(dataset, totalQuery, response.snapshot, signal);
 }
 
 export function createResult(report) {
-  const [{ query }, rows] = [report, listFilledRows(report)];
+  const [{ query }, filledRows] = [report, listFilledRows(report)];
+  const rows = filledRows ?? report.rows;
   const metrics = Object.entries({
     events: "Events",
     users: "Users",
@@ -98,21 +98,25 @@ export function createResult(report) {
   const createTotals = (row) => {
     const createValue = (name) =>
       name === "sum" ? getFormat(name)(row.sum) : report.createSampleLink({ ...describeTarget({}), count: row[name] });
-    return createTiles([
+    return report.createTotalTiles([
       ...metrics.map(([name, label]) => ({ label, value: createValue(name) })),
       ...statistics.map(({ label, getValue }) => ({ label, value: formatStatistic(getValue(row)) })),
     ]);
   };
   if (!query.interval && report.breakdown.length === 0) return createTotals(rows[0]);
   const totals = html.div({ class: "totals" });
-  loadInto(totals, report.signal, () => fetchTotalRow(report).then(createTotals));
+  loadInto(totals, report.signal, async () => {
+    const response = await fetchTotals(report);
+    return [createSnapshotWarning(report.response.snapshot, response, "the totals"), createTotals(response.rows[0])];
+  });
   const columns = metrics.map(([name, label]) =>
     createNumberColumn(label, (row) => row[name], { format: getFormat(name), getAction, barRows: rows }),
   );
   columns.push(
     ...statistics.map(({ label, getValue }) => createNumberColumn(label, getValue, { format: formatStatistic })),
   );
-  const table = createCard({ note: report.describeMarks() }, createTable([report.createKeyColumns(), columns], rows));
+  const note = [...report.describeMarks(undefined, rows), !filledRows && "Periods without an event are not listed."];
+  const table = createCard({ note }, createTable([report.createKeyColumns(), columns], rows));
   if (!query.interval) return [totals, table];
   const [metric, actions] = report.createChoice("metric", metrics);
   const label = `${describeMatcher(query.events)} by ${query.interval}`;

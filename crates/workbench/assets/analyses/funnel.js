@@ -13,6 +13,7 @@ import {
   formatPercentage,
   formatSeconds,
 } from "../lib/format.js";
+import { markPeriod } from "./report.js";
 
 export { createBuilder } from "./funnel_builder.js";
 export { loadWarnings } from "./funnel_rules.js";
@@ -143,7 +144,7 @@ function createDurationChart(report) {
 
 function createSummary(report, row) {
   const createTile = (label, index) => ({
-    label,
+    label: markPeriod(label, { open: row.open && index > 0 }),
     value: report.createSampleLink(describeReached(report.query, row, index)),
     detail: describeStep(report.query, index),
   });
@@ -174,7 +175,7 @@ function createStepTable(report, row) {
     });
   const columns = [
     createTextColumn("Step", (index) => describeStep(query, index)),
-    createCountColumn("Users", describeReached, 0),
+    createCountColumn(markPeriod("Users", row), describeReached, 0),
     createRateColumn("Of the first step", () => row.users[0]),
     createRateColumn("Of the previous step", (index) => row.users[index - 1]),
     createCountColumn("Dropped off", describeDropped, 1),
@@ -189,7 +190,11 @@ function createGroupTable(report) {
       getAction: (row) => report.createSampleAction(describeReached(query, row, index)),
     }),
   );
-  const rateColumn = createNumberColumn("Conversion", getConversionRate, { format: formatPercentage, barRows: rows });
+  const rateColumn = createNumberColumn(
+    markPeriod("Conversion", { open: report.response.open && !query.interval }),
+    getConversionRate,
+    { format: formatPercentage, barRows: rows },
+  );
   const timeColumn =
     query.time_to_convert &&
     createNumberColumn("Mean time", (row) => row.time_to_convert.mean_seconds, { format: formatSeconds });

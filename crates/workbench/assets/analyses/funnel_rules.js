@@ -1,7 +1,7 @@
 // Keeps the rules of a funnel, which name steps by number, attached to their steps.
 
 import { createWarning } from "../controls/status.js";
-import { runQuery } from "../lib/api.js";
+import { runQueryAt } from "../lib/api.js";
 import { describeMatcher, toList } from "../lib/format.js";
 
 function listHeldSteps({ hold_constant: hold, steps }) {
@@ -10,7 +10,7 @@ function listHeldSteps({ hold_constant: hold, steps }) {
 
 /**
  * Replaces the steps of `query` by `steps`, which holds the same objects in any order, less or plus some. Returns the
- * names of the rules that it removed because they have no step left.
+ * names of the rules that it removed because their steps are gone or no longer consecutive.
  */
 export function replaceSteps(query, steps) {
   const renumber = (number) => steps.indexOf(query.steps[number - 1]) + 1;
@@ -24,7 +24,10 @@ export function replaceSteps(query, steps) {
     .map(renumber)
     .filter(Boolean)
     .sort((left, right) => left - right);
-  if (heldSteps.length > 0) query.hold_constant.steps = heldSteps;
+  // One step that remains of several has nothing to share its value with.
+  const hasEnoughSteps = heldSteps.length >= Math.min(listHeldSteps(query).length, 2);
+  const isConsecutive = heldSteps.at(-1) - heldSteps[0] === heldSteps.length - 1;
+  if (hasEnoughSteps && isConsecutive) query.hold_constant.steps = heldSteps;
   else if (query.hold_constant) removeRule(query, "hold_constant", `the same value of ${query.hold_constant.property}`);
 
   const exclusions = toList(query.exclude).filter((exclusion) => {
@@ -36,8 +39,12 @@ export function replaceSteps(query, steps) {
   if (exclusions.length > 0) query.exclude = exclusions;
   else delete query.exclude;
 
-  if (query.breakdown_step) query.breakdown_step = renumber(query.breakdown_step);
-  if (query.breakdown_step === 0) removeRule(query, "breakdown_step", "the step of the breakdown");
+  // In any order, every step gives the group.
+  if (toList(query.breakdown).length > 0 && query.order !== "any") {
+    query.breakdown_step = renumber(query.breakdown_step ?? 1);
+    if (query.breakdown_step === 0) removeRule(query, "breakdown_step", "the step of the breakdown");
+    if (query.breakdown_step === 1) delete query.breakdown_step;
+  }
   if (steps[0].within) removeRule(steps[0], "within", `the time limit of ${describeMatcher(steps[0])}`);
   query.steps = steps;
   return removedRules;
@@ -46,9 +53,14 @@ export function replaceSteps(query, steps) {
 /** Resolves to a warning for each held step whose events never have the property, so that nobody can reach it. */
 export async function loadWarnings({ dataset, query, response, rows, signal }) {
   const checkStep = async (number) => {
-    const [{ event, where }, { property }] = [query.steps[number - 1], query.hold_constant];
-    const events = { event, where: [...toList(where), { property, op: "is_not_null" }] };
-    const count = await runQuery(dataset, { type: "count", events, snapshot: response.snapshot }, signal);
+    const [{ event, where, any }, { property }] = [query.steps[number - 1], query.hold_constant];
+    const events = { event, any, where: [...toList(where), { property, op: "is_not_null" }] };
+    const count = await runQueryAt(
+      dataset,
+      { type: "count", events, computed: query.computed },
+      response.snapshot,
+      signal,
+    );
     const message = `No event of step ${number} has ${property}, so “Same value of” lets nobody reach that step.`;
     return count.rows[0].events === 0 && createWarning(message);
   };

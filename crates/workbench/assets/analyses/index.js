@@ -4,7 +4,8 @@
 // - `createQuery(dataset, eventTypes)`, a first query that suits the data;
 // - `createBuilder(form, query)`, the controls of its own fields;
 // - `createResult(report)` and `buildCsv(report)`, for a response that has rows;
-// - optionally `extendQuery(query, view)`, the fields that the display choices add to the request;
+// - optionally `completeQuery(query)`, which sets the absent fields that the page needs;
+// - optionally `viewFields`, the fields of the query by their former names in a view;
 // - optionally `loadWarnings(report)`, for what only further queries reveal.
 
 import * as attribution from "./attribution.js";

@@ -10,6 +10,7 @@ import { html } from "../lib/dom.js";
 import { describeMatcher, findMax, formatCount, formatPercentage, sumBy } from "../lib/format.js";
 
 const DEFAULT_DEPTH = 4;
+const DEFAULT_LIMIT = 100;
 const OPEN_NOTE = "The data ends before the window of the last paths does, so those can still grow longer.";
 const LABEL_COUNT_OPTIONS = [5, 10, 20].map((count) => [count, `Top ${count}`]);
 const DIRECTION_OPTIONS = [
@@ -24,9 +25,14 @@ export function createQuery(_, eventTypes) {
   return { type: "paths", anchor: { event: eventTypes[1] ?? eventTypes[0] }, events: {}, depth: 3 };
 }
 
-export function extendQuery(query, view) {
-  return { flows: view.labels ?? query.flows ?? LABEL_COUNT_OPTIONS[0][0] };
+/** A report has a flat result only if the limit that cuts it is its own. */
+export function completeQuery(query) {
+  query.flows ??= LABEL_COUNT_OPTIONS[0][0];
+  query.limit ??= DEFAULT_LIMIT;
 }
+
+/** Links and reports of version 0.3 have the number of labels in their view. */
+export const viewFields = { labels: "flows" };
 
 export function createBuilder(form, query) {
   return [
@@ -59,7 +65,7 @@ export function createResult(report) {
   const isBackward = query.direction === "backward";
   const getAction = (selector, title) =>
     report.createSampleAction({ title, count: 1, rows: [selector], cell: "/users" });
-  const [, actions] = report.createChoice("labels", LABEL_COUNT_OPTIONS, { defaultValue: query.flows });
+  const [, actions] = report.createQueryChoice("flows", LABEL_COUNT_OPTIONS);
   const sankey = createSankey(buildFlows(response.flows), {
     isBackward,
     getAction: (steps, title) => getAction({ steps }, title),
@@ -96,7 +102,12 @@ export function createResult(report) {
 export function buildCsv(report) {
   const length = findMax(report.rows.map((row) => row.path.length));
   const headers = Array.from({ length }, (_, index) => (index === 0 ? "anchor" : `step_${index}`));
-  return report.buildCsv(["users", "share", ...headers], (row) => [
-    [row.users, row.users / report.response.total_users, ...headers.map((_, index) => row.path[index])],
+  return report.buildCsv(["users", "share", ...headers, "direction"], (row) => [
+    [
+      row.users,
+      row.users / report.response.total_users,
+      ...headers.map((_, index) => row.path[index]),
+      report.query.direction ?? "forward",
+    ],
   ]);
 }

@@ -3,19 +3,12 @@
 import { MAX_SERIES } from "../charts/frame.js";
 import { createLineChart } from "../charts/lines.js";
 import { createNumberLink, createTextColumn } from "../charts/table.js";
-import { createSegments } from "../controls/widgets.js";
-import {
-  addPeriods,
-  formatPeriod,
-  getLocalTime,
-  getPeriodStart,
-  isAbsolute,
-  isDate,
-  listHours,
-  listPeriods,
-} from "../lib/dates.js";
+import { createSegments, createTiles } from "../controls/widgets.js";
+import { findPeriod, formatPeriod, parseInstant, resolveBound, shiftPeriod } from "../lib/dates.js";
+import { html } from "../lib/dom.js";
 import {
   formatCompact,
+  formatCount,
   formatGroup,
   formatIdentifier,
   formatNumber,
@@ -28,6 +21,9 @@ import { openSample } from "../users/sample.js";
 const MAX_CHARTED_PERIODS = 1000;
 /** The most row selectors that a query's `sample` takes. */
 const MAX_SAMPLED_ROWS = 256;
+/** The mean length of each kind of period. */
+const PERIOD_MILLISECONDS = { hour: 3_600_000, day: 86_400_000, week: 604_800_000, month: 2_629_746_000 };
+const OPEN_TOTAL_NOTE = "* The data ends before the date range does, so the totals can still grow.";
 const PARTIAL_NOTE = "~ The date range covers only part of the period.";
 
 /** Returns at most `count` of `items`, evenly spaced. */
@@ -41,24 +37,61 @@ export function markPeriod(name, { open, partial }) {
   return name + (open ? "*" : "") + (partial ? "~" : "");
 }
 
+/** Returns `query` with the bounds that its relative times had when the node received it. */
+function resolveQuery(query, { watermark, lag_seconds, stats }) {
+  const now = Date.parse(watermark) + (lag_seconds - stats.elapsed_seconds) * 1000;
+  const resolveRange = (object) => ({
+    ...object,
+    from: resolveBound(object.from, query.timezone, now),
+    to: resolveBound(object.to, query.timezone, now),
+  });
+  return { ...resolveRange(query), user_filters: query.user_filters?.map(resolveRange) };
+}
+
 export class Report {
-  /** `view` holds the display choices, and `onViewChange` follows each change to it. `signal` ends with the report. */
-  constructor({ dataset, query, response, view, onViewChange, signal }) {
-    // Rows without a period have the mark of the whole response.
-    const rows =
-      response.open && !query.interval ? response.rows.map((row) => ({ ...row, open: true })) : response.rows;
-    Object.assign(this, { dataset, query, response, rows, view, onViewChange, signal });
+  /**
+   * `view` holds the display choices, and `onViewChange` follows each change to it. `onQueryChange(name, value)` sets a
+   * field of the query. `signal` ends with the report.
+   */
+  constructor({ dataset, query, response, view, onViewChange, onQueryChange, signal }) {
+    Object.assign(this, { dataset, query, response, view, onViewChange, onQueryChange, signal });
     this.breakdown = toList(query.breakdown);
+    /** Further queries about this result use it, so that their range does not move with the clock. */
+    this.resolvedQuery = resolveQuery(query, response);
+    const { from, to } = this.resolvedQuery;
+    /** In milliseconds, like `completeUntil`. */
+    this.range = {
+      start: from ? parseInstant(from, query.timezone) : -Infinity,
+      end: to ? parseInstant(to, query.timezone) : Infinity,
+    };
+    this.completeUntil = response.complete_until ? Date.parse(response.complete_until) : -Infinity;
+    this.isRangeOpen = this.range.end > this.completeUntil;
+    // Rows without a period have the mark of the whole response.
+    const isOpen = response.open || (["count", "attribution"].includes(query.type) && this.isRangeOpen);
+    this.rows = isOpen && !query.interval ? response.rows.map((row) => ({ ...row, open: true })) : response.rows;
   }
 
   /** Returns the chosen value among `options`, which are `[value, label]` pairs, and a control that changes it. */
-  createChoice(name, options, { createControl = createSegments, defaultValue } = {}) {
-    const [value] = options.find(([option]) => option === (this.view[name] ?? defaultValue)) ?? options[0];
+  createChoice(name, options, { createControl = createSegments } = {}) {
+    const [value] = options.find(([option]) => option === this.view[name]) ?? options[0];
     const onChange = (option) => {
       this.view[name] = option;
       this.onViewChange();
     };
     return [value, options.length > 1 && createControl(options, value, onChange)];
+  }
+
+  /** Like `createChoice`, for the field `name` of the query. */
+  createQueryChoice(name, options) {
+    const onChange = (option) => this.onQueryChange(name, option);
+    return [this.query[name], options.length > 1 && createSegments(options, this.query[name], onChange)];
+  }
+
+  /** Like `createTiles`, for numbers that cover the whole range. */
+  createTotalTiles(tiles) {
+    const markTile = (tile) => tile && { ...tile, label: markPeriod(tile.label, { open: this.isRangeOpen }) };
+    const note = this.isRangeOpen && html.small({}, OPEN_TOTAL_NOTE);
+    return html.div({ class: "stack" }, createTiles(tiles.map(markTile)), note);
   }
 
   /**
@@ -126,38 +159,52 @@ export class Report {
     );
   }
 
-  /** Returns the notes that explain the marks of the rows. */
-  describeMarks(openNote = "The data ends before the period does, so it can still grow.") {
-    return [this.rows.some((row) => row.open) && `* ${openNote}`, this.rows.some((row) => row.partial) && PARTIAL_NOTE];
+  /** Returns the notes that explain the marks of `rows`. */
+  describeMarks(openNote = "The data ends before the period does, so it can still grow.", rows = this.rows) {
+    return [rows.some((row) => row.open) && `* ${openNote}`, rows.some((row) => row.partial) && PARTIAL_NOTE];
+  }
+
+  /** Returns the first and the last instant of the range, up to the end of the data, or of `rows` where those reach further. */
+  #findSpan(rows) {
+    // Two hours can share a local time, but only an hour apart.
+    const periods = [...new Set(rows.map((row) => row.period))].sort();
+    const instants = [...periods.slice(0, 2), ...periods.slice(-2)].map((name) =>
+      parseInstant(name, this.query.timezone),
+    );
+    const { start, end } = this.range;
+    const [first, last] = [Math.min(...instants), Math.max(...instants)];
+    if (this.query.interval === "hour" && !this.query.from && !this.query.to) return [first, last];
+    return [Number.isFinite(start) ? start : first, Math.max(last, Math.min(end - 1, this.completeUntil))];
+  }
+
+  /** Returns about how many periods `listAllPeriods` has without a limit. */
+  estimatePeriodCount() {
+    const [first, last] = this.#findSpan(this.rows);
+    return (last - first) / PERIOD_MILLISECONDS[this.query.interval];
   }
 
   /**
    * Returns `{period, open, partial}` for the last `limit` periods from the start of the range to its end or that of the
-   * data, those without rows included. Hours run from the first row to the last.
+   * data, those without rows included. Without a range, hours run from the first row to the last.
    */
   listAllPeriods(limit, rows = this.rows) {
-    const { from, to, interval, timezone } = this.query;
-    const rowsByPeriod = new Map(rows.map((row) => [row.period, row]));
-    if (interval === "hour") {
-      const hours = listHours([...rowsByPeriod.keys()], timezone, limit);
-      return hours.map((period) => ({
-        period,
-        open: rowsByPeriod.get(period)?.open,
-        partial: rowsByPeriod.get(period)?.partial,
-      }));
+    const { interval, timezone } = this.query;
+    // The name of an hour has several spellings, and does not sort as text.
+    const getKey = (period) => Date.parse(period);
+    const findKey = (instant) => (Number.isFinite(instant) ? getKey(findPeriod(instant, interval, timezone)) : instant);
+    const rowsByKey = new Map(rows.map((row) => [getKey(row.period), row]));
+    const cuttingBounds = Object.values(this.range).filter((bound) => findKey(bound - 1) === findKey(bound));
+    const partialKeys = cuttingBounds.map(findKey);
+    const firstOpenKey = this.isRangeOpen ? findKey(this.completeUntil) : Infinity;
+    const [first, last] = this.#findSpan(rows);
+    const [firstKey, periods] = [findKey(first), []];
+    let period = findPeriod(last, interval, timezone);
+    for (let key = getKey(period); key >= firstKey && periods.length < limit; key = getKey(period)) {
+      const row = rowsByKey.get(key) ?? { period, open: key >= firstOpenKey, partial: partialKeys.includes(key) };
+      periods.push({ period: row.period, open: row.open, partial: row.partial });
+      period = shiftPeriod(period, -1, interval, timezone);
     }
-    const lastDataDate = this.response.complete_until && getLocalTime(this.response.complete_until, timezone).date;
-    const lastDate = isDate(to) && lastDataDate ? [addPeriods(to, -1), lastDataDate].sort()[0] : lastDataDate;
-    const bounds = [from, (!to || isDate(to)) && lastDate].filter(
-      (date) => isDate(date) && !(isAbsolute(from) && date < from),
-    );
-    const dates = [...rowsByPeriod.keys(), ...bounds.map((date) => getPeriodStart(date, interval))];
-    let open = false;
-    return listPeriods(dates, interval, limit).map((period) => {
-      const row = rowsByPeriod.get(period);
-      open = row ? row.open : open || !(addPeriods(period, 1, interval) <= lastDataDate);
-      return { period, open, partial: row?.partial };
-    });
+    return periods.reverse();
   }
 
   createGroupColumns() {
@@ -177,9 +224,13 @@ export class Report {
   createTrendChart({ label, rows = this.rows, getValue, getAction, emptyValue = 0, formatValue, formatTick }) {
     const groups = this.listGroups(rows).slice(0, MAX_SERIES);
     // An event in a far future would push all others out of the chart.
-    const horizon = addPeriods(new Date(), MAX_CHARTED_PERIODS / 2);
-    const nearRows = this.rows.filter((row) => row.period < horizon);
-    const periods = this.listAllPeriods(MAX_CHARTED_PERIODS, nearRows.length > 0 ? nearRows : this.rows);
+    const horizon =
+      Date.now() + (MAX_CHARTED_PERIODS / 2) * PERIOD_MILLISECONDS[this.query.interval === "hour" ? "hour" : "day"];
+    const nearRows = this.rows.filter((row) => Date.parse(row.period) < horizon);
+    const chartedRows = nearRows.length > 0 ? nearRows : this.rows;
+    const listedPeriods = this.listAllPeriods(MAX_CHARTED_PERIODS + 1, chartedRows);
+    const periods = listedPeriods.slice(-MAX_CHARTED_PERIODS);
+    const isCut = periods.length < listedPeriods.length || chartedRows.length < this.rows.length;
     const series = groups.map((group) => {
       const rowsByPeriod = new Map(group.rows.map((row) => [row.period, row]));
       const points = periods.map(({ period }) => rowsByPeriod.get(period));
@@ -188,7 +239,13 @@ export class Report {
     });
     const labels = periods.map(({ period }) => formatPeriod(period, this.query.interval));
     const caveats = periods.map(({ open, partial }) => (open ? "incomplete" : partial && "cut by the date range"));
-    return createLineChart({ label, labels, series, formatValue, formatTick, caveats });
+    const note =
+      isCut &&
+      `The chart shows only the ${formatCount(periods.length, "period")} from ${periods[0].period} to ${periods.at(-1).period}. The CSV has all.`;
+    return [
+      createLineChart({ label, labels, series, formatValue, formatTick, caveats }),
+      note && html.p({ class: "note" }, note),
+    ];
   }
 
   /**
@@ -198,9 +255,13 @@ export class Report {
   buildCsv(headers, listCells, rows = this.rows) {
     const hasPeriod = rows[0]?.period !== undefined;
     const keyColumns = Object.entries(hasPeriod ? { period: (row) => row.period } : {});
+    const { type, from, to } = this.query;
+    const hasCompleteness =
+      hasPeriod || (["count", "attribution"].includes(type) ? Boolean(from || to) : type !== "frequency");
     const markColumns = Object.entries({
-      ...((hasPeriod || this.query.type === "funnel") && { is_complete: (row) => !row.open }),
-      ...((hasPeriod || this.query.type === "retention") && { is_partial: (row) => Boolean(row.partial) }),
+      ...(hasCompleteness && { is_complete: (row) => !row.open && !row.hasOpenPeriod }),
+      ...((hasPeriod || type === "retention") && { is_partial: (row) => Boolean(row.partial) }),
+      ...((this.query.limit != null || this.response.truncated) && { is_truncated: () => this.response.truncated }),
     });
     const listNames = (columns) => columns.map(([name]) => name);
     const listValues = (columns, row) => columns.map(([, getValue]) => getValue(row));

@@ -88,10 +88,14 @@ function createCurves(report, groups) {
   return createCard({ title: "Average retention", note }, chart);
 }
 
+function isFuturePeriod(row, period) {
+  return period > row.complete_periods && row.users[period] === 0;
+}
+
 function createHeatColumn(report, header, period, maxRate, unit) {
   const createCell = (row) => {
     const [count, isComplete] = [row.users[period], period < row.complete_periods && !row.open];
-    if (period > row.complete_periods && count === 0) return html.td({ class: "future" });
+    if (isFuturePeriod(row, period)) return html.td({ class: "future" });
     const rate = count / row.cohort_size;
     const heat = Math.min(rate / maxRate, 1);
     const text = (unit === "rate" ? formatPercentage(rate) : formatNumber(count)) + (isComplete ? "" : "*");
@@ -138,8 +142,11 @@ export function createResult(report) {
 export function buildCsv(report) {
   const names = listPeriodNames(report);
   const headers = ["cohort", "cohort_size", "complete_periods", ...names, ...names.map((name) => `${name} rate`)];
-  const listRates = (row) => row.users.map((count) => count / row.cohort_size);
-  return report.buildCsv(headers, (row) => [
-    [row.cohort, row.cohort_size, row.open ? 0 : row.complete_periods, ...row.users, ...listRates(row)],
-  ]);
+  const listCells = (row) => {
+    const counts = row.users.map((count, period) => (isFuturePeriod(row, period) ? null : count));
+    const rates = counts.map((count) => (count === null ? null : count / row.cohort_size));
+    return [[row.cohort, row.cohort_size, row.open ? 0 : row.complete_periods, ...counts, ...rates]];
+  };
+  const rows = report.rows.map((row) => ({ ...row, hasOpenPeriod: row.complete_periods < names.length }));
+  return report.buildCsv(headers, listCells, rows);
 }

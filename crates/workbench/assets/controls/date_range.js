@@ -2,6 +2,7 @@
 
 import { addPeriods, getLocalTime, isDate } from "../lib/dates.js";
 import { html, setChildren } from "../lib/dom.js";
+import { bindField } from "./fields.js";
 import { createRow, createSection } from "./form.js";
 import { createPickerButton } from "./picker.js";
 import { createSegments } from "./widgets.js";
@@ -9,6 +10,8 @@ import { createSegments } from "./widgets.js";
 const PRESET_DAY_COUNTS = [7, 30, 90];
 const DAY_OFFSET = /^today(?:([+-]\d+)d)?$/;
 const DAY_MILLISECONDS = 86_400_000;
+/** The bound of a date input whose text is no date. Browsers do not reveal that text, and the server refuses this. */
+const INVALID_DATE = "an incomplete or impossible date";
 /** Browsers list these cities under their former names. */
 const CURRENT_CITY_NAMES = {
   Asmera: "Asmara",
@@ -21,13 +24,65 @@ const CURRENT_CITY_NAMES = {
   Saigon: "Ho_Chi_Minh",
 };
 
-/** `to` is exclusive, but people name the last day, so that control shows the date shifted by `dayOffset`. */
+function shiftDate(text, dayCount) {
+  return isDate(text) ? addPeriods(text, dayCount) : text;
+}
+
+/** Returns whether a date input can show `bound`. */
+function fitsDateInput(bound) {
+  return bound == null || bound === INVALID_DATE || isDate(bound);
+}
+
+/** `onChange` receives the date, undefined for an empty input, or a bound that the server refuses. */
+export function createDateInput(label, date, onChange) {
+  // Editing one invalid text into another, or into none, fires no `change`.
+  const readInput = ({ target }) => {
+    const newDate = target.validity.badInput ? INVALID_DATE : target.value || undefined;
+    if (newDate !== date) onChange((date = newDate));
+  };
+  const value = isDate(date) && date;
+  return html.input({ type: "date", "aria-label": label, value, onchange: readInput, onblur: readInput });
+}
+
+/** `to` is exclusive, but people name the last day, so its date input shows the date shifted by `dayOffset`. */
 function createDateRow(form, query, name, label, dayOffset) {
-  const hasDate = query[name] == null || isDate(query[name]);
-  const shiftDate = (text, dayCount) => (isDate(text) ? addPeriods(text, dayCount) : text);
-  const onchange = ({ target }) => form.setField(query, name, shiftDate(target.value, -dayOffset) || undefined, false);
-  const attributes = { type: hasDate ? "date" : "text", "aria-label": label, onchange };
-  return createRow(label, name, html.input({ ...attributes, value: shiftDate(query[name], dayOffset) }));
+  const setBound = (bound) => form.setField(query, name, bound, false);
+  const onchange = ({ target }) => setBound(target.value.trim() || undefined);
+  const input = fitsDateInput(query[name])
+    ? createDateInput(label, shiftDate(query[name] ?? undefined, dayOffset), (date) =>
+        setBound(shiftDate(date, -dayOffset)),
+      )
+    : html.input({ type: "text", "aria-label": label, value: query[name], onchange });
+  return createRow(label, name, input);
+}
+
+/**
+ * The bounds of a user filter, which has the range of `query` only while it has neither. Typing the first therefore
+ * fills in the other from `query`. Until includes its date, and reads Before for any other kind of bound.
+ */
+export function createFilterRangeRows(form, query, filter) {
+  const hasOwnRange = () => filter.from != null || filter.to != null;
+  const createBoundRow = (name, otherName) => {
+    const onchange = () => {
+      const bound = shiftDate(input.value.trim(), input.ariaLabel === "Until" ? 1 : 0) || undefined;
+      if (bound && !hasOwnRange() && query[otherName] != null) filter[otherName] = query[otherName];
+      form.setField(filter, name, bound, false);
+      rows.forEach(({ update }) => update());
+    };
+    const input = html.input({ onchange });
+    const row = createRow("", null, input);
+    const update = () => {
+      const label = name === "from" ? "Since" : fitsDateInput(filter.to) ? "Until" : "Before";
+      row.firstChild.textContent = input.ariaLabel = label;
+      input.value = shiftDate(filter[name] ?? "", label === "Until" ? -1 : 0);
+      input.placeholder = hasOwnRange() ? "no limit" : "as the query";
+      bindField(row, filter, name, label);
+    };
+    update();
+    return { row, update };
+  };
+  const rows = [createBoundRow("from", "to"), createBoundRow("to", "from")];
+  return rows.map(({ row }) => row);
 }
 
 /** A preset sets fixed dates, so a link to the query means the same range on any later day, unless the range is rolling. */
@@ -90,7 +145,7 @@ export function createDateRangeSection(form, query) {
     null,
     presets,
     createDateRow(form, query, "from", "From", 0),
-    createDateRow(form, query, "to", query.to == null || isDate(query.to) ? "Through" : "Before", -1),
+    createDateRow(form, query, "to", fitsDateInput(query.to) ? "Through" : "Before", -1),
     createRow("Time zone", "timezone", createTimeZonePicker(form, query)),
   );
   section.addEventListener("change", () => setChildren(presets, createPresets(form, query)));

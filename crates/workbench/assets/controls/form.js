@@ -1,6 +1,6 @@
 // Controls that edit the fields of a query in place. Each takes the object that holds the field, and the field's name.
 
-import { splitDuration } from "../lib/dates.js";
+import { splitDuration, splitTypedDuration } from "../lib/dates.js";
 import { html } from "../lib/dom.js";
 import { parseNumber } from "../lib/json.js";
 import { addComputedProperties } from "../lib/properties.js";
@@ -34,6 +34,9 @@ function createFieldRow(label, object, name, ...controls) {
 }
 
 export class Form {
+  /** By field name, the list that a checkbox stood for when it was unchecked. Checking it restores the list. */
+  #uncheckedLists = new Map();
+
   /** `onChange(needsRebuild)` follows every edit. Typing needs no rebuild, which would swallow the next click. */
   constructor(dataset, onChange, getComputed = () => []) {
     Object.assign(this, { baseDataset: dataset, onChange, getComputed });
@@ -42,6 +45,11 @@ export class Form {
   /** The dataset, with the computed properties that `getComputed()` returns. */
   get dataset() {
     return addComputedProperties(this.baseDataset, this.getComputed());
+  }
+
+  /** Forgets the values of the previous query. */
+  reset() {
+    this.#uncheckedLists.clear();
   }
 
   /** Sets a field, or removes it if `value` is undefined. */
@@ -68,8 +76,11 @@ export class Form {
   }
 
   createCheckboxRow(label, object, name, defaultValue = false) {
-    const onchange = ({ target }) =>
-      this.setField(object, name, target.checked === defaultValue ? undefined : target.checked);
+    const onchange = ({ target }) => {
+      if (Array.isArray(object[name])) this.#uncheckedLists.set(name, object[name]);
+      const value = target.checked && (this.#uncheckedLists.get(name) ?? true);
+      this.setField(object, name, value === defaultValue ? undefined : value);
+    };
     const checkbox = html.input({ type: "checkbox", checked: Boolean(object[name] ?? defaultValue), onchange });
     return bindField(html.label({ class: "form-checkbox" }, checkbox, label), object, name, label);
   }
@@ -88,9 +99,13 @@ export class Form {
 
   /** `parse` turns the text into the field's value. */
   createTextRow(label, object, name, { placeholder, parse = (text) => text || undefined } = {}) {
-    const onchange = ({ target }) => this.setField(object, name, parse(target.value), false);
-    const value = Array.isArray(object[name]) ? object[name].join(" ") : object[name];
-    return createFieldRow(label, object, name, html.input({ "aria-label": label, placeholder, value, onchange }));
+    const formatText = () => (Array.isArray(object[name]) ? object[name].join(", ") : (object[name] ?? ""));
+    const onchange = ({ target }) => {
+      this.setField(object, name, parse(target.value), false);
+      target.value = formatText();
+    };
+    const input = html.input({ "aria-label": label, placeholder, value: formatText(), onchange });
+    return createFieldRow(label, object, name, input);
   }
 
   /** Without `defaultDuration`, an empty field means no limit. */
@@ -99,11 +114,12 @@ export class Form {
     let [amount, unit] = object[name] == null ? ["", defaultUnit] : splitDuration(object[name]);
     const setDuration = (newAmount, newUnit) => {
       [amount, unit] = [newAmount, newUnit];
-      const text = (amount || defaultAmount) + unit;
+      // The space keeps the end of an invalid amount from becoming part of the unit.
+      const text = (amount || defaultAmount) + (/\D$/.test(amount) ? " " : "") + unit;
       this.setField(object, name, text === unit || text === defaultDuration ? undefined : text, false);
     };
     const readInput = () => {
-      const [typedAmount, typedUnit] = splitDuration(input.value.trim().toLowerCase());
+      const [typedAmount, typedUnit] = splitTypedDuration(input.value.trim().toLowerCase());
       setDuration(String(parseNumber(typedAmount) ?? typedAmount), typedUnit || unit);
       input.value = amount;
       if (typedUnit) select.replaceWith((select = createUnitSelect()));

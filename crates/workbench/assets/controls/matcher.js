@@ -2,7 +2,7 @@
 
 import { html } from "../lib/dom.js";
 import { OPERATOR_LABELS, describeEvents, formatCompact, formatValue, toList } from "../lib/format.js";
-import { parseNumber } from "../lib/json.js";
+import { cloneJson, parseNumber } from "../lib/json.js";
 import { getPropertyType, suggestValues } from "../lib/suggestions.js";
 import { bindField } from "./fields.js";
 import { createPickerButton, openPicker } from "./picker.js";
@@ -102,11 +102,34 @@ function createCondition(form, matcher, condition, index) {
   return bindField(element, condition, undefined, `The condition on ${condition.property}`);
 }
 
+/** Returns whether `matcher` has event types or conditions, which hold in addition to one of its alternatives. */
+function isRestricted(matcher) {
+  return matcher.event != null || toList(matcher.where).length > 0;
+}
+
+/** The event types and conditions of a matcher without alternatives become its first one. */
+function addAlternative(form, matcher) {
+  if (!matcher.any) {
+    matcher.any = [cloneJson({ event: matcher.event, where: matcher.where })];
+    delete matcher.event;
+    delete matcher.where;
+  }
+  form.setList(matcher, "any", [...matcher.any, {}]);
+}
+
+function createAlternatives(form, matcher) {
+  const firstBadge = isRestricted(matcher) ? (matcher.any?.length > 1 ? "and either" : "and") : "either";
+  const setMatchers = (alternatives) => {
+    if (alternatives.length !== 1 || isRestricted(matcher)) return form.setList(matcher, "any", alternatives);
+    Object.assign(matcher, alternatives[0]);
+    form.setField(matcher, "any", alternatives[0].any);
+  };
+  return createMatcherList(form, matcher, "any", { badge: "or", firstBadge, setMatchers });
+}
+
 /** `badge` precedes the event types, `actions` follow them, and `rows` come after the conditions. */
 function createMatcherEditor(form, matcher, { badge, actions, rows } = {}) {
   const addButton = createIconButton("filter", "Add condition", () => addCondition(form, matcher, addButton));
-  // One alternative alone would only be a further condition.
-  const addAlternative = () => form.setList(matcher, "any", matcher.any ? [...matcher.any, {}] : [{}, {}]);
   const element = html.div(
     { class: "matcher" },
     html.div(
@@ -114,11 +137,11 @@ function createMatcherEditor(form, matcher, { badge, actions, rows } = {}) {
       badge && html.span({ class: "badge" }, badge),
       createEventPicker(form, matcher),
       addButton,
-      createIconButton("any", "Add alternative", addAlternative),
+      createIconButton("any", "Add alternative", () => addAlternative(form, matcher)),
       actions,
     ),
     toList(matcher.where).map((condition, index) => createCondition(form, matcher, condition, index)),
-    createMatcherList(form, matcher, "any", { badge: "or" }),
+    createAlternatives(form, matcher),
     rows,
   );
   return bindField(element, matcher, undefined, describeEvents(matcher));
@@ -139,13 +162,14 @@ export function createOptionalMatcher(form, query, name, addLabel) {
 
 /**
  * Edits the list of matchers `query[name]`. `createRows(matcher)` returns further controls for each, and `badge` marks
- * those of an unordered list. `setMatchers(matchers)` applies a move or a removal.
+ * those of an unordered list, the first with `firstBadge`. `setMatchers(matchers)` applies a move or a removal.
  */
 export function createMatcherList(form, query, name, options) {
   const {
     minLength = 0,
     isOrdered = false,
     badge,
+    firstBadge = badge,
     createRows,
     setMatchers = (items) => form.setList(query, name, items),
   } = options;
@@ -158,7 +182,7 @@ export function createMatcherList(form, query, name, options) {
       matchers.length > minLength && createIconButton("remove", "Remove", () => setMatchers(others)),
     ];
     return createMatcherEditor(form, matcher, {
-      badge: isOrdered ? String(index + 1) : badge,
+      badge: isOrdered ? String(index + 1) : index === 0 ? firstBadge : badge,
       actions,
       rows: createRows?.(matcher),
     });

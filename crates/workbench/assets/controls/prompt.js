@@ -1,5 +1,6 @@
 // A dialog whose form sends one request.
 
+import { isAlreadyExistsError } from "../lib/api.js";
 import { html, setChildren } from "../lib/dom.js";
 import { createErrorNotice } from "./status.js";
 import { createButton, openDialog } from "./widgets.js";
@@ -9,20 +10,28 @@ export function createNameInput(value) {
 }
 
 /**
- * Opens a dialog with `controls`. Once `submit(signal)` resolves, it closes and passes the result to `onSuccess`.
- * `isReplacement()` tells whether submitting would overwrite something.
+ * Opens a dialog with `controls`, among them `nameInput`. Once `submit({name, isCreateOnly, signal})` resolves, it closes
+ * and passes the result to `onSuccess`. Only a button that reads Replace may overwrite an item. It does so for
+ * `knownNames`, and for a name that the server has refused because it exists.
  */
-export function openPrompt({ title, note, controls, isReplacement, submit, onSuccess }) {
+export function openPrompt({ title, note, nameInput, controls = nameInput, knownNames, submit, onSuccess }) {
   const [submitButton, notice] = [html.button({ class: "button primary" }), html.div({})];
-  const updateLabel = () => setChildren(submitButton, isReplacement() ? "Replace" : "Save");
+  const [usedNames, getName] = [new Set(knownNames), () => nameInput.value.trim()];
+  const updateLabel = () => setChildren(submitButton, usedNames.has(getName()) ? "Replace" : "Save");
   const onsubmit = async (event) => {
     event.preventDefault();
+    const name = getName();
     submitButton.disabled = true;
     try {
-      const result = await submit(signal);
+      const result = await submit({ name, isCreateOnly: !usedNames.has(name), signal });
       dialog.close();
       onSuccess(result);
     } catch (error) {
+      if (isAlreadyExistsError(error)) {
+        usedNames.add(name);
+        error.remedy = "Choose another name, or press Replace.";
+      }
+      updateLabel();
       setChildren(notice, createErrorNotice(error));
       submitButton.disabled = false;
     }
@@ -32,6 +41,8 @@ export function openPrompt({ title, note, controls, isReplacement, submit, onSuc
     createButton("Cancel", () => dialog.close()),
     submitButton,
   );
+  // After a refusal, the second click of a double click on Save would land on Replace.
+  submitButton.addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
   const form = html.form(
     { class: "prompt", onsubmit, oninput: updateLabel },
     html.h2({}, title),

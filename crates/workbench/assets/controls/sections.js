@@ -4,7 +4,7 @@ import { html } from "../lib/dom.js";
 import { toList } from "../lib/format.js";
 import { parseNumber } from "../lib/json.js";
 import { USER_KEY } from "../lib/properties.js";
-import { createDateRangeSection } from "./date_range.js";
+import { createDateRangeSection, createFilterRangeRows } from "./date_range.js";
 import { bindField } from "./fields.js";
 import { createCollapsibleSection, createRow, createSection } from "./form.js";
 import { createMatcherList } from "./matcher.js";
@@ -80,13 +80,21 @@ function createAudienceRow(form, filter) {
   );
 }
 
+/** Commas separate bounds, except in a list with spaces, or where the parts would not be increasing numbers. */
+function parseBounds(text) {
+  const words = text.split(/,?\s+/).filter(Boolean);
+  return words.flatMap((word) => {
+    const [number, parts] = [parseNumber(word), word.split(",").filter(Boolean)];
+    const isIncreasing = parts.every(
+      (part, index) => index === 0 || (part[0] !== "0" && Number(part) > parts[index - 1]),
+    );
+    const isOneNumber = number !== undefined && (words.length > 1 || !isIncreasing);
+    return isOneNumber ? [number] : parts.map((part) => parseNumber(part) ?? part);
+  });
+}
+
 function createComputedSection(form, query) {
   const entries = query.computed ?? [];
-  const parseBounds = (text) =>
-    text
-      .split(/,?\s+/)
-      .filter(Boolean)
-      .map((bound) => parseNumber(bound) ?? bound);
   const createEntry = (entry, index) => {
     const removeEntry = () => form.setList(query, "computed", entries.toSpliced(index, 1));
     const element = html.div(
@@ -127,8 +135,7 @@ function createUserFilterSection(form, query) {
       "to",
       form.createNumberInput("At most", filter, "max_count", "max"),
     ),
-    form.createTextRow("Since", filter, "from", { placeholder: "as the query" }),
-    form.createTextRow("Until", filter, "to", { placeholder: "as the query" }),
+    createFilterRangeRows(form, query, filter),
     createAudienceRow(form, filter),
   ];
   return createSection(

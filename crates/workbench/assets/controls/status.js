@@ -8,7 +8,6 @@ const REMEDIES = {
   invalid_request: "Correct what the message names.",
   unauthorized: "Sign out, then sign in with a valid token.",
   forbidden: "Ask for a token that has this role and dataset.",
-  too_large: "Use fewer breakdown properties, a shorter date range or more filters.",
   timeout: "Use a shorter date range or more filters, or raise the timeout under Limits.",
   snapshot_expired: "Remove the field snapshot in the JSON tab to read the newest data.",
   overloaded: "The cluster is busy. Run the query again in a few seconds.",
@@ -18,20 +17,26 @@ const REMEDIES = {
 };
 
 /** With `onRetry`, the notice has a button that calls it. */
-export function createErrorNotice({ code, message }, onRetry) {
+export function createErrorNotice({ code, message, remedy = REMEDIES[code] }, onRetry) {
   // The message of a node whose cluster was never founded has its own remedy.
-  const remedy = !message.includes("cluster init") && REMEDIES[code];
+  const hasOwnRemedy = message.includes("cluster init");
   const retryButton = onRetry && code && code !== "invalid_request" && createButton("Retry", () => onRetry());
   return html.div(
     { class: "notice error", role: "alert" },
     html.strong({}, message),
-    html.span({}, remedy),
+    html.span({}, !hasOwnRemedy && remedy),
     retryButton,
   );
 }
 
 export function createWarning(message) {
   return html.div({ class: "notice warning" }, message);
+}
+
+/** Returns a warning if `response` is not from `expectedSnapshot`. `subject` names its content, such as "these users". */
+export function createSnapshotWarning(expectedSnapshot, { snapshot }, subject) {
+  const message = `Snapshot ${expectedSnapshot} has expired, so ${subject} are from snapshot ${snapshot}.`;
+  return snapshot !== (expectedSnapshot ?? snapshot) && createWarning(message);
 }
 
 export function createStatusLine({ snapshot, watermark, complete_until, lag_seconds, stats }, hint) {

@@ -13,14 +13,17 @@ export function createButton(label, onclick, { icon, variant, disabled } = {}) {
   );
 }
 
-/** Without `onclick`, the button is disabled. */
+/**
+ * Without `onclick`, the button is disabled. It ignores the second click of a double click, since the first may have
+ * moved it under the pointer.
+ */
 export function createIconButton(icon, label, onclick) {
   const attributes = {
     type: "button",
     class: "icon-button",
     title: label,
     "aria-label": label,
-    onclick,
+    onclick: onclick && ((event) => event.detail < 2 && onclick(event)),
     disabled: !onclick,
   };
   return html.button(attributes, createIcon(icon));

@@ -9,12 +9,13 @@ const RESPONSE_TIMEOUT_SECONDS = 10;
 const DEFAULT_QUERY_TIMEOUT_SECONDS = 60;
 /** The `extraSeconds` of a request that moves a whole table or result. */
 export const TRANSFER_TIMEOUT_SECONDS = 3600;
+const QUERY_REMEDIES = { too_large: "Use fewer breakdown properties, a shorter date range or more filters." };
 
 /** An error response, or with the code `unreachable` the lack of a response. */
 class ApiError extends Error {
-  constructor(code, message) {
+  constructor(code, message, remedy) {
     super(message);
-    this.code = code;
+    Object.assign(this, { code, remedy });
   }
 }
 
@@ -30,12 +31,17 @@ export function setToken(token) {
 
 /**
  * Aborting `signal` closes the request, which stops a query on every node. A `body` that is no Blob is sent as JSON.
- * With `isFile`, the result is a Blob.
+ * With `isFile`, the result is a Blob. With `isCreateOnly`, the server refuses to replace an item. `remedies` has the
+ * advice for this request by error code.
  */
-export async function callApi(path, { method = "GET", body, signal, extraSeconds = 0, isFile = false } = {}) {
+export async function callApi(
+  path,
+  { method = "GET", body, signal, extraSeconds = 0, isFile = false, isCreateOnly = false, remedies } = {},
+) {
   const timeoutSeconds = RESPONSE_TIMEOUT_SECONDS + Math.ceil(extraSeconds);
   const timeout = AbortSignal.timeout(timeoutSeconds * 1000);
   const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
+  if (isCreateOnly) headers["If-None-Match"] = "*";
   let response, content;
   try {
     response = await fetch(`v1/${path}`, {
@@ -52,8 +58,14 @@ export async function callApi(path, { method = "GET", body, signal, extraSeconds
       : `sent no valid response: ${error.message}`;
     throw new ApiError("unreachable", `${location.host} ${problem}`);
   }
-  if (!response.ok) throw new ApiError(content.error?.code, content.error?.message ?? `status ${response.status}`);
-  return content;
+  if (response.ok) return content;
+  const { code, message = `status ${response.status}` } = content.error ?? {};
+  throw new ApiError(code, message, remedies?.[code]);
+}
+
+/** Returns whether a request with `isCreateOnly` failed because its item exists. */
+export function isAlreadyExistsError({ code, message }) {
+  return code === "conflict" && message.endsWith("already exists");
 }
 
 /** Returns the path of the item `name` in a `collection` of `dataset`, such as its reports. */
@@ -63,15 +75,28 @@ export function formatItemPath(dataset, collection, name) {
 
 export function runQuery(dataset, query, signal) {
   const extraSeconds = parseDuration(query.timeout) ?? DEFAULT_QUERY_TIMEOUT_SECONDS;
-  return callApi(`datasets/${dataset.name}/query`, { method: "POST", body: query, signal, extraSeconds });
+  return callApi(`datasets/${dataset.name}/query`, {
+    method: "POST",
+    body: query,
+    signal,
+    extraSeconds,
+    remedies: QUERY_REMEDIES,
+  });
+}
+
+/** Resolves to `run(snapshot)` while the cluster keeps `snapshot`, and to `run(undefined)` afterwards. */
+export function retryIfExpired(snapshot, run) {
+  return run(snapshot).catch((error) => (error.code === "snapshot_expired" ? run(undefined) : Promise.reject(error)));
+}
+
+/** Returns `query` for exactly `snapshot`, or for the newest if that is undefined. */
+export function withSnapshot(query, snapshot) {
+  return { ...query, snapshot, min_snapshot: undefined };
 }
 
 /** Runs `query` on `snapshot` while the cluster keeps that, and on the newest one afterwards. */
 export function runQueryAt(dataset, query, snapshot, signal) {
-  const runAt = (sequence) => runQuery(dataset, { ...query, snapshot: sequence, min_snapshot: undefined }, signal);
-  return runAt(snapshot).catch((error) =>
-    error.code === "snapshot_expired" ? runAt(undefined) : Promise.reject(error),
-  );
+  return retryIfExpired(snapshot, (sequence) => runQuery(dataset, withSnapshot(query, sequence), signal));
 }
 
 /** Runs one request at a time: starting one aborts the previous, as does aborting `parentSignal`. */

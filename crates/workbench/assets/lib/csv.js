@@ -19,9 +19,9 @@ export function downloadCsv(fileName, rows) {
   saveBlob(fileName, new Blob([BYTE_ORDER_MARK, ...lines], { type: "text/csv" }));
 }
 
-/** Downloads the file at the API's `path`. */
-export async function downloadFile(fileName, path, signal) {
-  saveBlob(fileName, await callApi(path, { signal, isFile: true, extraSeconds: TRANSFER_TIMEOUT_SECONDS }));
+/** Downloads the file at the API's `path`. `remedies` is as for `callApi`. */
+export async function downloadFile(fileName, path, signal, remedies) {
+  saveBlob(fileName, await callApi(path, { signal, isFile: true, extraSeconds: TRANSFER_TIMEOUT_SECONDS, remedies }));
 }
 
 function saveBlob(fileName, blob) {

@@ -1,22 +1,30 @@
 // Calendar dates, as `YYYY-MM-DD` strings, and durations.
 
 const UNIT_SECONDS = { us: 1e-6, ms: 1e-3, s: 1, m: 60, h: 3600, d: 86400 };
+const HOUR_MILLISECONDS = UNIT_SECONDS.h * 1000;
+const DAY_MILLISECONDS = UNIT_SECONDS.d * 1000;
+/** Hourly periods begin at the whole hours of the offset that their time zone had at this instant. */
+const HOUR_ALIGNMENT_INSTANT = Date.parse("2025-01-01");
+const CALENDAR_ANCHORS = { today: "day", this_week: "week", this_month: "month" };
+const CALENDAR_UNITS = { d: "day", w: "week", mo: "month" };
+/** By time zone. Creating a format costs far more than using it. */
+const localTimeFormats = new Map();
 const dayFormat = new Intl.DateTimeFormat("en-US", { timeZone: "UTC", month: "short", day: "numeric" });
 const monthFormat = new Intl.DateTimeFormat("en-US", { timeZone: "UTC", month: "short", year: "numeric" });
 
+/** `Date.parse` alone would accept November 31. */
 export function isDate(text) {
-  return /^\d{4}-\d\d-\d\d$/.test(text) && !Number.isNaN(Date.parse(text));
-}
-
-/** Returns whether a bound is a date or a time, which compare as text, and not a relative time. */
-export function isAbsolute(bound) {
-  return /^\d/.test(bound);
+  return /^\d{4}-\d\d-\d\d$/.test(text) && new Date(text).toJSON()?.startsWith(text) === true;
 }
 
 export function addPeriods(date, count, interval = "day") {
   const time = new Date(date);
-  if (interval === "month") time.setUTCMonth(time.getUTCMonth() + count);
-  else time.setUTCDate(time.getUTCDate() + count * (interval === "week" ? 7 : 1));
+  if (interval === "month") {
+    const day = time.getUTCDate();
+    time.setUTCMonth(time.getUTCMonth() + count);
+    // A day that the month lacks becomes its last.
+    if (time.getUTCDate() !== day) time.setUTCDate(0);
+  } else time.setUTCDate(time.getUTCDate() + count * (interval === "week" ? 7 : 1));
   return time.toISOString().split("T")[0];
 }
 
@@ -31,6 +39,13 @@ export function splitDuration(text) {
   return /^(.*?)\s*(us|ms|[smhd]|)$/s.exec(text).slice(1);
 }
 
+/** Like `splitDuration` for typed text, whose unit may be a word. Text without a number and a unit is the amount. */
+export function splitTypedDuration(text) {
+  const [, amount, word] =
+    /^([\d.,]+)\s*(us|ms|s|secs?|seconds?|m|mins?|minutes?|h|hrs?|hours?|d|days?)$/.exec(text) ?? [];
+  return word ? [amount, word in UNIT_SECONDS ? word : word[0]] : [text, ""];
+}
+
 /** Returns the seconds of a duration, or undefined if it is none. */
 export function parseDuration(text) {
   const [amount, unit] = splitDuration(text);
@@ -39,36 +54,60 @@ export function parseDuration(text) {
 
 /** Returns the date and the time of day of `instant` in `timeZone`. */
 export function getLocalTime(instant, timeZone = "UTC") {
-  // The Swedish locale writes ISO 8601.
-  const [date, time] = new Date(instant).toLocaleString("sv-SE", { timeZone }).split(" ");
+  if (!localTimeFormats.has(timeZone)) {
+    // The Swedish locale writes ISO 8601.
+    localTimeFormats.set(
+      timeZone,
+      new Intl.DateTimeFormat("sv-SE", { timeZone, dateStyle: "short", timeStyle: "medium" }),
+    );
+  }
+  const [date, time] = localTimeFormats.get(timeZone).format(new Date(instant)).split(" ");
   return { date: date.padStart(10, "0"), time };
 }
 
-/** Returns every period from the earliest to the latest of `dates`, or only the last `limit` of them. */
-export function listPeriods(dates, interval, limit) {
-  const sortedDates = dates.toSorted();
-  const periods = [];
-  for (let date = sortedDates.at(-1); date >= sortedDates[0] && periods.length < limit;) {
-    periods.push(date);
-    date = addPeriods(date, -1, interval);
-  }
-  return periods.reverse();
+/** Returns the UTC offset of `timeZone` at `instant`. Both are in milliseconds. */
+function getOffset(instant, timeZone) {
+  const { date, time } = getLocalTime(instant, timeZone);
+  return Date.parse(`${date}T${time}Z`) - Math.floor(instant / 1000) * 1000;
 }
 
-/** Like `listPeriods`, for the names of `hours`, which are times with the offset of `timeZone`. */
-export function listHours(hours, timeZone, limit) {
-  const names = new Map(hours.map((hour) => [Date.parse(hour), hour]));
-  const [starts, periods] = [[...names.keys()].sort((left, right) => left - right), []];
-  for (let start = starts.at(-1); start >= starts[0] && periods.length < limit; start -= UNIT_SECONDS.h * 1000) {
-    periods.push(names.get(start) ?? formatLocalInstant(start, timeZone));
-  }
-  return periods.reverse();
+/** Returns the milliseconds of an instant, or of a date or a local time in `timeZone`. */
+export function parseInstant(text, timeZone) {
+  if (/[z+-]/i.test(text.slice(10))) return Date.parse(text);
+  const localTime = Date.parse(isDate(text) ? text : `${text}Z`);
+  if (Number.isNaN(localTime)) return NaN;
+  // Around a change of the offset, a local time may exist twice or never.
+  const candidates = [-1, 1].map((sign) => localTime - getOffset(localTime + sign * DAY_MILLISECONDS, timeZone));
+  return candidates.find((instant) => instant + getOffset(instant, timeZone) === localTime) ?? candidates[0];
+}
+
+/** Returns the date or the instant that a relative `bound` means at `now`. Any other bound is returned as it is. */
+export function resolveBound(bound, timeZone, now) {
+  const [, anchor, count = 0, unit = "d"] = /^(now|today|this_week|this_month)(?:([+-]\d+)(\w+))?$/.exec(bound) ?? [];
+  if (!anchor) return bound;
+  if (anchor === "now") return new Date(now + count * UNIT_SECONDS[unit] * 1000).toISOString();
+  const date = getPeriodStart(getLocalTime(now, timeZone).date, CALENDAR_ANCHORS[anchor]);
+  return addPeriods(date, Number(count), CALENDAR_UNITS[unit]);
+}
+
+/** Returns the name of the period that contains `instant`: its first date, or for an hour its start with the offset. */
+export function findPeriod(instant, interval, timeZone) {
+  if (interval !== "hour") return getPeriodStart(getLocalTime(instant, timeZone).date, interval);
+  const alignment = getOffset(HOUR_ALIGNMENT_INSTANT, timeZone);
+  const start = Math.floor((instant + alignment) / HOUR_MILLISECONDS) * HOUR_MILLISECONDS - alignment;
+  return formatLocalInstant(start, timeZone);
+}
+
+/** Returns the name of the period that is `count` periods after `period`. */
+export function shiftPeriod(period, count, interval, timeZone) {
+  if (interval !== "hour") return addPeriods(period, count, interval);
+  return formatLocalInstant(Date.parse(period) + count * HOUR_MILLISECONDS, timeZone);
 }
 
 function formatLocalInstant(instant, timeZone) {
-  const { date, time } = getLocalTime(instant, timeZone);
-  const offset = Date.parse(`${date}T${time}Z`) - instant;
-  return `${date}T${time}${offset < 0 ? "-" : "+"}${new Date(Math.abs(offset)).toISOString().slice(11, 16)}`;
+  const offset = getOffset(instant, timeZone);
+  const localTime = new Date(instant + offset).toISOString().slice(0, 19);
+  return `${localTime}${offset < 0 ? "-" : "+"}${new Date(Math.abs(offset)).toISOString().slice(11, 16)}`;
 }
 
 export function formatPeriod(date, interval) {

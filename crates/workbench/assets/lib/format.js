@@ -96,6 +96,8 @@ export function describeMatcher(matcher) {
   const describeCondition = ({ property, op, value }) =>
     [property, OPERATOR_LABELS[op], toList(value).map(formatValue).join(", ")].join(" ").trim();
   const conditions = toList(matcher?.where).map(describeCondition);
+  if (matcher?.any && matcher.event == null && conditions.length === 0)
+    return matcher.any.map(describeMatcher).join("; or ");
   if (matcher?.any) conditions.push(`(${matcher.any.map(describeMatcher).join("; or ")})`);
   return describeEvents(matcher) + (conditions.length > 0 ? ` where ${conditions.join(" and ")}` : "");
 }

@@ -37,3 +37,13 @@ export function parseNumber(text) {
   const [, sign = "", whole, fraction] = match;
   return parseJson(sign + BigInt(whole.replaceAll(",", "")) + (fraction ? `.${fraction}` : ""));
 }
+
+/** Adds numbers of a response, which are in decimal notation, without a rounding error. */
+export function sumExactly(numbers) {
+  const parts = numbers.map((number) => String(number).split("."));
+  const scale = parts.reduce((max, [, fraction = ""]) => Math.max(max, fraction.length), 0);
+  const sum = parts.reduce((total, [whole, fraction = ""]) => total + BigInt(whole + fraction.padEnd(scale, "0")), 0n);
+  const digits = String(sum < 0 ? -sum : sum).padStart(scale + 1, "0");
+  const point = digits.length - scale;
+  return parseNumber(`${sum < 0 ? "-" : ""}${digits.slice(0, point)}.${digits.slice(point).replace(/0+$/, "")}`);
+}

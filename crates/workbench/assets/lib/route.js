@@ -9,6 +9,12 @@ export function formatRoute(page, parameters) {
   return `#/${page}?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value))}`;
 }
 
+/** Opens a page, also if it is the current one. */
+export function navigateTo(page, parameters) {
+  pushRoute(page, parameters);
+  dispatchEvent(new HashChangeEvent("hashchange"));
+}
+
 /** Updates the URL without opening the page again. */
 export function replaceRoute(page, parameters) {
   history.replaceState(null, "", formatRoute(page, parameters));

@@ -23,9 +23,12 @@ import { openSaveDialog } from "./saved.js";
 
 /** Lets a burst of edits, such as typing a date, run as one query. */
 const RUN_DELAY_MILLISECONDS = 200;
+const STALE_RESULT_WARNING = "The result is not that of the text in the JSON tab. Press Run or Apply.";
 
 /** The last URL parameters of each analysis and dataset, so that leaving a page does not lose its query. */
 const drafts = new Map();
+/** Like `drafts`, the unapplied text of the JSON tab and the query that it would replace, as `{text, queryText}`. */
+const unappliedTexts = new Map();
 
 class AnalysisPage {
   #title = html.span({});
@@ -38,52 +41,73 @@ class AnalysisPage {
   });
   #status = html.div({});
   #results = html.div({ class: "page-body results" });
+  #staleNotice = html.div({ class: "stack stale-notice" });
   #report = null;
   #runTimer = 0;
 
-  constructor({ dataset, signal, query, view, name }) {
+  /** `savedQuery` is the query as the URL or the report `name` has it. */
+  constructor({ dataset, signal, query, savedQuery, view, name }) {
     Object.assign(this, {
       dataset,
+      signal,
       query,
+      savedQuery,
       view,
       name,
+      draftKey: `${query.type}/${dataset.name}`,
       analysis: ANALYSES.get(query.type),
       slot: new RequestSlot(signal),
     });
-    const [onChange, onReplace] = [() => this.#scheduleRun(), (newQuery) => this.#replaceQuery(newQuery)];
+    const unapplied = unappliedTexts.get(this.draftKey);
     this.editor = new QueryEditor({
       dataset,
       analysis: this.analysis,
       types: [...ANALYSES.keys()],
       query,
-      onChange,
-      onReplace,
+      unappliedText: unapplied?.queryText === JSON.stringify(query) ? unapplied.text : undefined,
+      onChange: () => this.#scheduleRun(),
+      onType: () => this.#updateUnappliedText(),
+      onReplace: (newQuery) => this.#replaceQuery(newQuery),
     });
-    const main = html.div({ class: "page" }, this.#createHeader(), this.#results, this.#status);
+    const main = html.div({ class: "page" }, this.#createHeader(), this.#staleNotice, this.#results, this.#status);
     this.element = html.div({ class: "analysis" }, this.editor.element, main);
     signal.addEventListener("abort", () => clearTimeout(this.#runTimer));
     this.#updateRoute();
     this.#run();
   }
 
-  #getParameters(query = this.query) {
+  /** A query from the JSON tab may be unrelated to the open report, so it does not take over its name. */
+  #getParameters(query = this.query, name = query === this.query ? this.name : undefined) {
     const hasView = query.type === this.query.type && Object.keys(this.view).length > 0;
     const view = hasView ? JSON.stringify(this.view) : undefined;
-    return { dataset: this.dataset.name, name: this.name, query: JSON.stringify(query), view };
+    return { dataset: this.dataset.name, name, query: JSON.stringify(query), view };
   }
 
   #updateRoute(setRoute = replaceRoute) {
-    drafts.set(`${this.query.type}/${this.dataset.name}`, this.#getParameters());
+    drafts.set(this.draftKey, this.#getParameters());
     setRoute(this.query.type, this.#getParameters());
     setChildren(this.#title, this.name ?? this.analysis.title);
   }
 
-  #replaceQuery(query) {
+  #updateUnappliedText() {
+    unappliedTexts.set(this.draftKey, { text: this.editor.unappliedText, queryText: JSON.stringify(this.query) });
+    this.#updateStaleState();
+  }
+
+  #updateStaleState() {
+    const isStale = this.editor.unappliedText !== undefined;
+    setChildren(this.#staleNotice, isStale && createWarning(STALE_RESULT_WARNING));
+    this.#csvButton.disabled = isStale || Boolean(this.#results.ariaBusy) || !this.#report?.rows.length;
+  }
+
+  #replaceQuery(query, name) {
+    unappliedTexts.delete(this.draftKey);
     if (query.type !== this.query.type) {
-      location.hash = formatRoute(query.type, this.#getParameters(query));
+      location.hash = formatRoute(query.type, this.#getParameters(query, name));
       return;
     }
-    this.query = this.editor.query = query;
+    Object.assign(this, { query, name });
+    this.editor.setQuery(query);
     this.#scheduleRun();
   }
 
@@ -95,15 +119,13 @@ class AnalysisPage {
 
   /** The edits of one burst are one entry of the browser's history. */
   #scheduleRun() {
+    // An input reports its half-typed text when the next page removes it.
+    if (this.signal.aborted) return;
     this.#updateRoute(this.#runTimer ? replaceRoute : pushRoute);
     this.slot.abort();
     this.#setRunning(true);
     clearTimeout(this.#runTimer);
     this.#runTimer = setTimeout(() => this.#run(), RUN_DELAY_MILLISECONDS);
-  }
-
-  #buildRequest() {
-    return cloneJson({ ...this.query, ...this.analysis.extendQuery?.(this.query, this.view) });
   }
 
   #stopTimer() {
@@ -112,16 +134,18 @@ class AnalysisPage {
   }
 
   async #run() {
-    const [{ dataset, view }, signal, query] = [this, this.slot.start(), this.#buildRequest()];
+    const [{ dataset, view }, signal, query] = [this, this.slot.start(), cloneJson(this.query)];
     this.#stopTimer();
     this.#setRunning(true);
     try {
       const response = await runQuery(dataset, query, signal);
-      this.#showReport(new Report({ dataset, query, response, view, signal, onViewChange: () => this.#changeView() }));
+      const onViewChange = () => this.#changeView();
+      const onQueryChange = (name, value) => this.editor.form.setField(this.query, name, value);
+      this.#showReport(new Report({ dataset, query, response, view, signal, onViewChange, onQueryChange }));
     } catch (error) {
       if (signal.aborted) return;
       const message = this.editor.markInvalidField(error.message);
-      this.#showFailure(createErrorNotice({ code: error.code, message }, () => this.#run()));
+      this.#showFailure(createErrorNotice({ ...error, message }, () => this.#run()));
     }
   }
 
@@ -134,8 +158,7 @@ class AnalysisPage {
 
   #changeView() {
     this.#updateRoute();
-    if (JSON.stringify(this.#buildRequest()) === JSON.stringify(this.#report.query)) this.#renderReport();
-    else this.#run();
+    if (this.#report && !this.#results.ariaBusy) this.#renderReport();
   }
 
   #showReport(report) {
@@ -174,6 +197,11 @@ class AnalysisPage {
       truncated &&
         this.query.type !== "paths" &&
         createWarning("The result has more groups than its limit. Raise it under Limits to get the rest."),
+      truncated &&
+        this.name &&
+        this.query.rank_by &&
+        !this.savedQuery.rank_by &&
+        createWarning("The saved query has no rank_by, so its download and its link list other groups. Save it again."),
       stats.event_count > 0 && (rows.length > 0 || total?.conversions > 0)
         ? this.analysis.createResult(this.#report)
         : createCard({}, emptyState),
@@ -182,7 +210,7 @@ class AnalysisPage {
 
   #setRunning(isRunning) {
     this.#results.ariaBusy = isRunning ? "true" : null;
-    this.#csvButton.disabled = isRunning || !this.#report?.rows.length;
+    this.#updateStaleState();
     this.#runButton.hidden = isRunning;
     this.#cancelButton.hidden = !isRunning;
   }
@@ -215,9 +243,10 @@ class AnalysisPage {
     const query = this.editor.readQuery();
     if (!query) return;
     openSaveDialog(this.dataset, this.#getParameters(query), (name) => {
-      this.name = name;
-      if (query === this.query) this.#updateRoute();
-      else this.#replaceQuery(query);
+      if (this.signal.aborted) return;
+      Object.assign(this, { name, savedQuery: cloneJson(query) });
+      if (query === this.query) this.#changeView();
+      else this.#replaceQuery(query, name);
       showToast("Query saved");
     });
   }
@@ -226,12 +255,17 @@ class AnalysisPage {
 export async function createAnalysisPage({ page, dataset, parameters, signal }) {
   const {
     query: text,
-    view = "{}",
+    view: viewText = "{}",
     name,
   } = parameters.query ? parameters : (drafts.get(`${page}/${dataset.name}`) ?? {});
-  const query = text
-    ? parseQuery(text, [page])
-    : ANALYSES.get(page).createQuery(dataset, await listMainEventTypes(dataset));
+  const [analysis, view] = [ANALYSES.get(page), { ...parseJson(viewText) }];
+  const query = text ? parseQuery(text, [page]) : analysis.createQuery(dataset, await listMainEventTypes(dataset));
+  for (const [viewName, field] of Object.entries(analysis.viewFields ?? {})) {
+    // A ranking by value was ignored in a query without one.
+    if (viewName in view && (view[viewName] !== "value" || query.value)) query[field] = view[viewName];
+    delete view[viewName];
+  }
+  analysis.completeQuery?.(query);
   signal.throwIfAborted();
-  return new AnalysisPage({ dataset, signal, query, view: { ...parseJson(view) }, name }).element;
+  return new AnalysisPage({ dataset, signal, query, savedQuery: parseJson(text ?? "{}"), view, name }).element;
 }

@@ -3,7 +3,7 @@
 import { createNumberColumn, createTable, createTextColumn } from "../charts/table.js";
 import { createWarning, formatInstant, loadInto } from "../controls/status.js";
 import { createButton, createCard, createPageHeader, createTiles, showToast } from "../controls/widgets.js";
-import { callApi, runQuery } from "../lib/api.js";
+import { callApi, getToken, runQuery } from "../lib/api.js";
 import { html } from "../lib/dom.js";
 import { formatBytes, formatCount, formatNumber, formatPercentage, formatSeconds, sumBy } from "../lib/format.js";
 import { formatRoute } from "../lib/route.js";
@@ -131,7 +131,10 @@ async function loadRunningQueries(signal) {
     createTextColumn("Dataset", (query) => query.dataset),
     createTextColumn("Query", (query) => query.query),
   ];
-  return createTableCard("Slow queries on this node", columns, slowQueries, "None has been running for over a second.");
+  const emptyText = getToken()
+    ? "None that your token may see has been running for over a second. Those of other callers need the role admin."
+    : "None has been running for over a second.";
+  return createTableCard("Slow queries on this node", columns, slowQueries, emptyText);
 }
 
 async function loadHeaviestUsers(dataset, signal) {

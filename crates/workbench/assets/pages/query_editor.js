@@ -1,5 +1,6 @@
 // The panel that edits a query, with a builder or as JSON.
 
+import { ANALYSES } from "../analyses/index.js";
 import { markInvalidField } from "../controls/fields.js";
 import { Form } from "../controls/form.js";
 import { createCommonSections } from "../controls/sections.js";
@@ -10,12 +11,13 @@ import { parseJson } from "../lib/json.js";
 
 const TABS = Object.entries({ builder: "Builder", json: "JSON" });
 
-/** Parses the query of an analysis page. */
+/** Parses the query of an analysis page, and sets the absent fields that the page needs. */
 export function parseQuery(text, types) {
   const query = parseJson(text);
   if (!types.includes(query?.type))
     throw new Error(`type: expected one of ${types.join(", ")}, found ${JSON.stringify(query?.type)}`);
   if (query.sample) throw new Error("sample: remove this field, and click a number in the result instead");
+  ANALYSES.get(query.type).completeQuery?.(query);
   return query;
 }
 
@@ -25,14 +27,29 @@ export class QueryEditor {
   /** The text area and the notice of the JSON editor, while it is shown. */
   #json = null;
 
-  /** The builder changes `query` in place and calls `onChange()`. The JSON tab calls `onReplace(query)`. */
-  constructor({ dataset, analysis, types, query, onChange, onReplace }) {
-    Object.assign(this, { analysis, types, query, onReplace });
+  /** The text of the JSON tab while it differs from the query, and otherwise undefined. */
+  unappliedText;
+
+  /**
+   * The builder changes `query` in place and calls `onChange()`. The JSON tab calls `onType()` for each edit, and
+   * `onReplace(query)` when its text is applied. It starts with `unappliedText`, if that is given.
+   */
+  constructor({ dataset, analysis, types, query, unappliedText, onChange, onType, onReplace }) {
+    Object.assign(this, { analysis, types, query, unappliedText, onType, onReplace });
     const handleChange = (needsRebuild) => {
+      analysis.completeQuery?.(this.query);
       if (needsRebuild) this.render();
       onChange();
     };
     this.form = new Form(dataset, handleChange, () => this.query.computed ?? []);
+    if (unappliedText !== undefined) this.#tab = "json";
+    this.render();
+  }
+
+  /** Shows `query` in place of the text on screen. */
+  setQuery(query) {
+    Object.assign(this, { query, unappliedText: undefined });
+    this.form.reset();
     this.render();
   }
 
@@ -56,7 +73,12 @@ export class QueryEditor {
     try {
       const query = parseQuery(this.#json.textarea.value, this.types);
       setChildren(this.#json.notice);
-      return JSON.stringify(query) === JSON.stringify(this.query) ? this.query : query;
+      if (JSON.stringify(query) !== JSON.stringify(this.query)) return query;
+      // The text may lack fields that `parseQuery` sets.
+      this.#json.textarea.value = JSON.stringify(query, null, 2);
+      this.unappliedText = undefined;
+      this.onType();
+      return this.query;
     } catch (error) {
       setChildren(this.#json.notice, createErrorNotice(error));
       return null;
@@ -66,6 +88,14 @@ export class QueryEditor {
   /** Highlights the control that an error `message` is about, and returns the message in the builder's terms. */
   markInvalidField(message) {
     return markInvalidField(this.element, this.query, message);
+  }
+
+  #matchesQuery(text) {
+    try {
+      return JSON.stringify(parseQuery(text, this.types)) === JSON.stringify(this.query);
+    } catch {
+      return false;
+    }
   }
 
   /** Passes an edited text to `onReplace`. Returns whether the query on screen is valid. */
@@ -86,9 +116,13 @@ export class QueryEditor {
 
   #createJsonEditor(error) {
     const notice = html.div({}, error && createErrorNotice(error));
+    const oninput = () => {
+      this.unappliedText = this.#matchesQuery(textarea.value) ? undefined : textarea.value;
+      this.onType();
+    };
     const textarea = html.textarea(
-      { "aria-label": "Query JSON", spellcheck: "false" },
-      JSON.stringify(this.query, null, 2),
+      { "aria-label": "Query JSON", spellcheck: "false", oninput },
+      this.unappliedText ?? JSON.stringify(this.query, null, 2),
     );
     this.#json = { textarea, notice };
     return html.div(

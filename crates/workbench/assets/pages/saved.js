@@ -11,7 +11,7 @@ import {
   createIconButton,
   createPageHeader,
 } from "../controls/widgets.js";
-import { callApi, formatItemPath } from "../lib/api.js";
+import { callApi, formatItemPath, isAlreadyExistsError } from "../lib/api.js";
 import { downloadFile } from "../lib/csv.js";
 import { html } from "../lib/dom.js";
 import { formatIdentifier } from "../lib/format.js";
@@ -20,19 +20,18 @@ import { listLocalQueries, listReports, moveLocalQuery, saveReport } from "../li
 import { createActionColumn, createItemList } from "./item_list.js";
 
 const SHARING_NOTE = "Everybody who can read the dataset sees its saved queries.";
+const DOWNLOAD_REMEDIES = { too_large: "Open the query, set its limit under Limits or narrow it, and save it again." };
 
 /** Asks for the name of `entry`, saves it, and passes the name to `onSave`. */
 export async function openSaveDialog(dataset, entry, onSave) {
   // If the node does not answer, saving reports that.
   const reports = await listReports(dataset).catch(() => []);
-  const input = createNameInput(entry.name);
-  const getName = () => input.value.trim();
   openPrompt({
     title: "Save query",
     note: SHARING_NOTE,
-    controls: input,
-    isReplacement: () => reports.some(({ name }) => name === getName()),
-    submit: (signal) => saveReport(dataset, { ...entry, name: getName() }, { signal }),
+    nameInput: createNameInput(entry.name),
+    knownNames: reports.map(({ name }) => name),
+    submit: ({ name, ...options }) => saveReport(dataset, { ...entry, name }, options),
     onSuccess: ({ name }) => onSave(name),
   });
 }
@@ -58,18 +57,25 @@ export function createSavedPage({ dataset, signal }) {
 
   function createButtons({ name, has_link }) {
     const path = formatItemPath(dataset, "reports", name);
-    const createLink = async () => {
-      if (has_link && !confirm(`Revoke the current CSV link of “${name}” and create another?`)) return;
-      await copyLink(
-        new URL(`.${(await callApi(`${path}/link`, { method: "POST", signal })).path}`, location.href).href,
-      );
+    const confirmReplacement = () => confirm(`Revoke the current CSV link of “${name}” and create another?`);
+    const createLink = async (isCreateOnly = !has_link) => {
+      if (!isCreateOnly && !confirmReplacement()) return;
+      try {
+        const link = await callApi(`${path}/link`, { method: "POST", signal, isCreateOnly });
+        await copyLink(new URL(`.${link.path}`, location.href).href);
+      } catch (error) {
+        if (!isAlreadyExistsError(error)) throw error;
+        await createLink(false);
+      }
     };
     const createAction = (icon, label, action) => createIconButton(icon, `${label} ${name}`, () => runAction(action));
     return [
       has_link &&
         createAction("unlink", "Revoke the CSV link of", () => callApi(`${path}/link`, { method: "DELETE", signal })),
       createAction("link", "Create a secret CSV link to", createLink),
-      createAction("download", "Download", () => downloadFile(`${name}.csv`, `${path}/result?format=csv`, signal)),
+      createAction("download", "Download", () =>
+        downloadFile(`${name}.csv`, `${path}/result?format=csv`, signal, DOWNLOAD_REMEDIES),
+      ),
       createAction(
         "remove",
         "Delete",

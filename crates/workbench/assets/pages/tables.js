@@ -17,6 +17,23 @@ import { formatNumber } from "../lib/format.js";
 import { USER_KEY } from "../lib/properties.js";
 import { createActionColumn, createItemList } from "./item_list.js";
 
+const UPLOAD_OPTIONS = {
+  method: "PUT",
+  extraSeconds: TRANSFER_TIMEOUT_SECONDS,
+  remedies: { too_large: "If the file is too large for one request, load it with userseq table put." },
+};
+
+/** A browser refuses to send a file that has changed since it was chosen, and reports that as a network error. */
+async function checkReadable(file) {
+  try {
+    const reader = file.stream().getReader();
+    await reader.read();
+    await reader.cancel();
+  } catch {
+    throw new Error(`${file.name} has changed or moved since it was chosen. Choose the file again.`);
+  }
+}
+
 function describeKind({ key, columns }) {
   if (key !== USER_KEY) return "Lookup table";
   return Object.keys(columns).length > 0 ? "User table" : "Audience";
@@ -39,11 +56,14 @@ function openUploadDialog(dataset, tables, onUpload) {
   openPrompt({
     title: "Upload a table",
     note: "A CSV, NDJSON, Parquet or Arrow file with a column named like the key. For a large file, use userseq table put.",
+    nameInput,
     controls: [nameInput, keySelect, fileInput],
-    isReplacement: () => tables.some(({ name }) => name === nameInput.value.trim()),
-    submit: async (signal) => {
-      const path = `${formatItemPath(dataset, "tables", nameInput.value.trim())}?${new URLSearchParams({ key })}`;
-      await callApi(path, { method: "PUT", body: fileInput.files[0], signal, extraSeconds: TRANSFER_TIMEOUT_SECONDS });
+    knownNames: tables.map(({ name }) => name),
+    submit: async ({ name, ...options }) => {
+      const [file] = fileInput.files;
+      await checkReadable(file);
+      const path = `${formatItemPath(dataset, "tables", name)}?${new URLSearchParams({ key })}`;
+      await callApi(path, { ...options, ...UPLOAD_OPTIONS, body: file });
     },
     onSuccess: onUpload,
   });

@@ -4,7 +4,7 @@ import { loadInto } from "../controls/status.js";
 import { createEmptyState, createPageHeader } from "../controls/widgets.js";
 import { runQuery } from "../lib/api.js";
 import { html } from "../lib/dom.js";
-import { formatRoute, replaceRoute } from "../lib/route.js";
+import { navigateTo, replaceRoute } from "../lib/route.js";
 import { createUserBrowser } from "../users/browser.js";
 
 /** Spaces around a pasted id are dropped, unless a user has exactly that id. */
@@ -19,11 +19,8 @@ export function createUsersPage({ dataset, parameters, signal }) {
   const { timezone } = parameters;
   const onsubmit = async (event) => {
     event.preventDefault();
-    location.hash = formatRoute("users", {
-      dataset: dataset.name,
-      user: await findUserId(dataset, input.value, signal),
-      timezone,
-    });
+    const user = await findUserId(dataset, input.value, signal);
+    if (!signal.aborted) navigateTo("users", { dataset: dataset.name, user, timezone });
   };
   const search = html.form(
     { class: "actions", onsubmit },
@@ -32,12 +29,13 @@ export function createUsersPage({ dataset, parameters, signal }) {
   );
   const body = html.div({ class: "page-body fixed" });
   loadInto(body, signal, async () => {
-    const { rows } = await runQuery(dataset, { type: "users", limit: 50 }, signal);
+    const { rows, snapshot } = await runQuery(dataset, { type: "users", limit: 50 }, signal);
     if (rows.length === 0) return createEmptyState("No users", "The dataset has no events yet.");
     const onSelect = (user) => replaceRoute("users", { dataset: dataset.name, user, timezone });
     return createUserBrowser(dataset, rows, {
       heading: "Heaviest users",
       timezone,
+      snapshot,
       signal,
       userId: parameters.user,
       onSelect,

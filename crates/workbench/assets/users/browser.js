@@ -5,11 +5,11 @@ import { html, setChildren } from "../lib/dom.js";
 import { formatCompact } from "../lib/format.js";
 import { createTimeline } from "./timeline.js";
 
-/** `rows` are those of a `users` result. `userId` is selected first, and need not be among them. */
+/** `rows` are those of a `users` result in `snapshot`. `userId` is selected first, and need not be among them. */
 export function createUserBrowser(
   dataset,
   rows,
-  { heading, timezone, focus, signal, userId = rows[0].user_id, onSelect },
+  { heading, timezone, focus, snapshot, signal, userId = rows[0].user_id, onSelect },
 ) {
   const [slot, detail] = [new RequestSlot(signal), html.div({ class: "user-detail" })];
   const buttons = rows.map(({ user_id, events }) =>
@@ -22,7 +22,7 @@ export function createUserBrowser(
 
   function selectUser(selectedId) {
     buttons.forEach((button, index) => button.setAttribute("aria-current", rows[index].user_id === selectedId));
-    setChildren(detail, createTimeline(dataset, selectedId, { timezone, focus }, slot.start()));
+    setChildren(detail, createTimeline(dataset, selectedId, { timezone, focus, snapshot }, slot.start()));
     onSelect?.(selectedId);
   }
 

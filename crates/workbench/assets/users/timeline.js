@@ -1,17 +1,18 @@
 // One user's events, a page at a time.
 
 import { createSwatch, getColor } from "../charts/frame.js";
+import { createDateInput } from "../controls/date_range.js";
 import { Form } from "../controls/form.js";
 import { createEventPicker } from "../controls/matcher.js";
-import { createStatusLine, createWarning, loadInto } from "../controls/status.js";
+import { createSnapshotWarning, createStatusLine, loadInto } from "../controls/status.js";
 import { createButton, createEmptyState } from "../controls/widgets.js";
-import { RequestSlot, runQuery, runQueryAt } from "../lib/api.js";
+import { RequestSlot, retryIfExpired } from "../lib/api.js";
 import { getLocalTime } from "../lib/dates.js";
 import { html, setChildren } from "../lib/dom.js";
 import { formatCount, formatNumber, formatSeconds, formatValue } from "../lib/format.js";
 import { formatRoute } from "../lib/route.js";
+import { Listing, PAGE_SIZE, isSameEvent } from "./listing.js";
 
-const PAGE_SIZE = 100;
 /** How many events precede the highlighted one on the first page. */
 const LEADING_EVENT_COUNT = 20;
 
@@ -26,7 +27,7 @@ function getTypeColor(dataset, eventType) {
 function createEvents(dataset, rows, timezone, focusRow) {
   const events = rows.map((row, index) => ({
     ...row,
-    isFocus: JSON.stringify(row) === JSON.stringify(focusRow),
+    isFocus: isSameEvent(row, focusRow),
     ...getLocalTime(row.timestamp, timezone),
     gap: index > 0 && `+${formatSeconds((Date.parse(row.timestamp) - Date.parse(rows[index - 1].timestamp)) / 1000)}`,
   }));
@@ -47,77 +48,93 @@ function createEvents(dataset, rows, timezone, focusRow) {
   );
 }
 
-function createPager(offset, { rows, total_events, truncated }, loadPage) {
-  const createLink = (label, target, isEnabled) =>
-    createButton(label, () => loadPage(target), { disabled: !isEnabled });
+/** Each `find…Page(listing)` resolves to the `offset` of a page, and to its `limit` if that is not the usual one. */
+async function findFirstPage() {
+  return { offset: 0 };
+}
+
+async function findLastPage(listing) {
+  const { total_events } = await listing.fetchEvents({ limit: 1 });
+  return { offset: Math.floor(Math.max(total_events - 1, 0) / PAGE_SIZE) * PAGE_SIZE };
+}
+
+function createPager(offset, { rows, total_events, truncated }, [firstCursor, lastCursor], loadPage) {
+  const findEarlierPage = async (listing) => {
+    const end = await listing.resolveCursor(firstCursor);
+    return end === 0 ? findFirstPage() : { offset: Math.max(end - PAGE_SIZE, 0), limit: Math.min(end, PAGE_SIZE) };
+  };
+  const findLaterPage = async (listing) => ({ offset: (await listing.resolveCursor(lastCursor)) + 1 });
+  const createLink = (label, findPage, isEnabled) =>
+    createButton(label, () => loadPage(findPage), { disabled: !isEnabled });
   return html.div(
     { class: "pager" },
     html.span(
       {},
       `${formatNumber(offset + 1)}–${formatNumber(offset + rows.length)} of ${formatCount(total_events, "event")}`,
     ),
-    createLink("First", 0, offset > 0),
-    createLink("Earlier", Math.max(offset - PAGE_SIZE, 0), offset > 0),
-    createLink("Later", offset + PAGE_SIZE, truncated),
-    createLink("Last", Math.floor((total_events - 1) / PAGE_SIZE) * PAGE_SIZE, truncated),
+    createLink("First", findFirstPage, offset > 0),
+    createLink("Earlier", findEarlierPage, offset > 0),
+    createLink("Later", findLaterPage, truncated),
+    createLink("Last", findLastPage, truncated),
   );
 }
 
-/** Resolves to the first event that the timeline fields `focus` select, its snapshot, and an offset shortly before it. */
-async function findFocus(dataset, query, focus, signal) {
-  const { rows, snapshot } = await runQuery(dataset, { ...query, ...focus, limit: 1 }, signal);
-  const earlier =
-    rows[0] && (await runQueryAt(dataset, { ...query, to: rows[0].timestamp, limit: 1 }, snapshot, signal));
-  return { row: rows[0], snapshot, offset: Math.max((earlier?.total_events ?? 0) - LEADING_EVENT_COUNT, 0) };
-}
-
-/** With `focus`, as for `findFocus`, the timeline opens at that event and highlights it. */
-export function createTimeline(dataset, userId, { timezone, focus }, parentSignal) {
+/**
+ * The timeline reads `snapshot` while the cluster keeps that. With `focus`, a result of `describeFocus`, it opens at the
+ * first of those events, and highlights it if it is certain to be the one behind the number.
+ */
+export function createTimeline(dataset, userId, { timezone, focus, snapshot }, parentSignal) {
   const query = { type: "timeline", user_id: userId, events: {}, timezone, limit: PAGE_SIZE };
   const [slot, page, eventFilter] = [
     new RequestSlot(parentSignal),
     html.div({ class: "timeline-page" }),
     html.span({}),
   ];
-  let focusRow;
+  let [focusRow, currentSnapshot] = [undefined, snapshot];
 
-  /** The pages of one listing read one snapshot, so that late events do not shift them. */
-  async function createPage({ offset, snapshot }, signal) {
-    const response = await runQueryAt(dataset, { ...query, offset }, snapshot, signal);
-    if (response.rows.length === 0)
-      return createEmptyState("No events", "Check the user id, the event types and the date.");
-    const openPage = (target) => loadPage(async () => ({ offset: target, snapshot: response.snapshot }));
+  async function findFocusPage(listing) {
+    const { rows, total_events } = await listing.fetchEvents({ ...focus.fields, limit: 1 });
+    focusRow = focus.isFirstCounted || total_events === 1 ? rows[0] : undefined;
+    return { offset: rows[0] ? Math.max((await listing.findOffset(rows[0])) - LEADING_EVENT_COUNT, 0) : 0 };
+  }
+
+  async function createPage(listing, findPage) {
+    const position = await findPage(listing);
+    const response = await listing.fetchEvents(position);
+    const cursors = response.rows.length > 0 && (await listing.createCursors(response.rows, position.offset));
+    currentSnapshot = response.snapshot;
+    const warning = createSnapshotWarning(snapshot, response, "these events");
+    if (!cursors) return [warning, createEmptyState("No events", "Check the user id, the event types and the date.")];
     return [
-      (snapshot ?? response.snapshot) !== response.snapshot &&
-        createWarning("The timeline was reloaded, so late events may have shifted this page."),
-      createPager(offset, response, openPage),
+      warning,
+      createPager(position.offset, response, cursors, loadPage),
       html.div({ class: "events" }, createEvents(dataset, response.rows, timezone, focusRow)),
       createStatusLine(response),
     ];
   }
 
-  async function loadPage(findPosition) {
+  async function loadPage(findPage) {
     const signal = slot.start();
-    await loadInto(page, signal, async () => createPage(await findPosition(signal), signal));
+    const createPageAt = (sequence) => createPage(new Listing(dataset, query, sequence, signal), findPage);
+    await loadInto(page, signal, () => retryIfExpired(currentSnapshot, createPageAt));
     page.querySelector("[aria-current]")?.scrollIntoView({ block: "center" });
   }
 
   const renderFilter = () => setChildren(eventFilter, createEventPicker(form, query.events));
   const form = new Form(dataset, () => {
     renderFilter();
-    loadPage(async () => ({ offset: 0 }));
+    loadPage(findFirstPage);
   });
   renderFilter();
-  loadPage(async (signal) => {
-    const position = focus ? await findFocus(dataset, query, focus, signal) : { offset: 0 };
-    focusRow = position.row;
-    return position;
-  });
-  const onchange = ({ target }) => form.setField(query, "from", target.value || undefined);
+  loadPage(focus ? findFocusPage : findFirstPage);
   const link = html.a(
     { href: formatRoute("users", { dataset: dataset.name, user: userId, timezone }), title: userId },
     userId,
   );
-  const dateFilter = html.label({}, "From", html.input({ type: "date", onchange }));
+  const dateFilter = html.label(
+    {},
+    "From",
+    createDateInput("From", undefined, (date) => form.setField(query, "from", date)),
+  );
   return html.div({ class: "timeline" }, html.header({}, html.h2({}, link), eventFilter, dateFilter), page);
 }

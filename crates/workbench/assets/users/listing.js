@@ -1,0 +1,62 @@
+// Finds pages of a timeline by their events. An offset holds for one snapshot only, since late events shift it.
+
+import { runQuery, withSnapshot } from "../lib/api.js";
+import { parseInstant } from "../lib/dates.js";
+
+export const PAGE_SIZE = 100;
+/** The greatest `limit` of a timeline query. */
+const MAX_LIMIT = 10_000;
+
+export function isSameEvent(left, right) {
+  return JSON.stringify(left) === JSON.stringify(right);
+}
+
+/** The events of a timeline `query` in one snapshot. */
+export class Listing {
+  /** Without `snapshot`, the first response decides it. */
+  constructor(dataset, query, snapshot, signal) {
+    Object.assign(this, { dataset, query, snapshot, signal });
+  }
+
+  /** Runs the query with `fields` in place of its own. */
+  async fetchEvents(fields) {
+    const response = await runQuery(
+      this.dataset,
+      withSnapshot({ ...this.query, ...fields }, this.snapshot),
+      this.signal,
+    );
+    this.snapshot = response.snapshot;
+    return response;
+  }
+
+  /** Resolves to the offset of the first event that equals `row`, or else to that of the first that is not older. */
+  async findOffset(row) {
+    const isAtStart =
+      Date.parse(row.timestamp) < parseInstant(this.query.from ?? "0001-01-01", this.query.timezone) + 1;
+    const olderCount = isAtStart ? 0 : (await this.fetchEvents({ to: row.timestamp, limit: 1 })).total_events;
+    for (let offset = olderCount, limit = PAGE_SIZE; ; offset += limit, limit = MAX_LIMIT) {
+      const { rows, truncated } = await this.fetchEvents({ offset, limit });
+      const index = rows.findIndex((other) => isSameEvent(other, row));
+      if (index >= 0) return offset + index;
+      if (!truncated || rows.at(-1).timestamp !== row.timestamp) return olderCount;
+    }
+  }
+
+  /**
+   * Resolves to cursors of the first and the last of `rows`, the page at `offset`. Events without an id can be equal,
+   * so a cursor has the number of equal events before its own as its `rank`.
+   */
+  async createCursors(rows, offset) {
+    const firstRank = offset > 0 && rows[0].event_id === null ? offset - (await this.findOffset(rows[0])) : 0;
+    return [0, rows.length - 1].map((index) => {
+      const firstIndex = rows.findIndex((row) => isSameEvent(row, rows[index]));
+      const rank = index - firstIndex + (firstIndex === 0 ? firstRank : 0);
+      return { row: rows[index], rank, offset: offset + index, snapshot: this.snapshot };
+    });
+  }
+
+  /** Resolves to the offset of the event of `cursor`, which may be from another snapshot. */
+  async resolveCursor({ row, rank, offset, snapshot }) {
+    return snapshot === this.snapshot ? offset : (await this.findOffset(row)) + rank;
+  }
+}
