@@ -59,8 +59,9 @@ impl Node {
         idempotency_key: Option<&str>,
     ) -> Result<Sequence> {
         filter.validate()?;
-        let dataset_id = self.refresh_dataset(dataset_name).await?.id;
-        let filter = Arc::new(filter);
+        let dataset = self.refresh_dataset(dataset_name).await?;
+        self.record_latest_timestamp(&dataset).await?;
+        let (dataset_id, filter) = (dataset.id, Arc::new(filter));
         if !matches!(*filter, DeletionFilter::Users(_)) {
             let preparation = call_storing_nodes(&self.context, PrepareDeletion { dataset_id, filter: filter.clone() });
             let _ = tokio::time::timeout(self.context.settings().bulk_rpc_timeout, preparation).await;
@@ -100,7 +101,11 @@ impl Node {
         time_to_live: Option<Duration>,
         request_key: Option<IdempotencyKey>,
     ) -> Result<Arc<Dataset>> {
-        let command = self.refresh_dataset(dataset_name).await.map(|dataset| SetTimeToLive {
+        let dataset = self.refresh_dataset(dataset_name).await;
+        if let (Ok(dataset), Some(_)) = (&dataset, time_to_live) {
+            self.record_latest_timestamp(dataset).await?;
+        }
+        let command = dataset.map(|dataset| SetTimeToLive {
             dataset_id: dataset.id,
             version: dataset.expiry.version,
             time_to_live,

@@ -209,6 +209,8 @@ class Client:
         commit = self._request(
             "PUT", path, body, headers=_build_key_header(None), extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS
         )
+        if "warning" in commit:
+            warnings.warn(commit["warning"], stacklevel=2)
         return self._record_commit(dataset, {**commit, "event_count": commit["row_count"]}).event_count
 
     def list_tables(self, dataset: str) -> list[Table]:

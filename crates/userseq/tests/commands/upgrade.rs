@@ -65,6 +65,9 @@ fn a_data_directory_and_a_backup_of_the_second_release_open() {
     assert_eq!(summarize_dataset(&shell, "ads", sequence.clone()), json!([6, 2, 111]));
     assert_eq!(get_complete_until("copy", &sequence), "2026-11-02T10:00:00Z");
     assert_eq!(get_complete_until("logged", &sequence), "2026-11-04T10:00:00Z");
+    shell.run("erase logged --before 2026-12-01T00:00:00Z --yes");
+    assert_eq!(shell.count_events("logged"), 0);
+    assert_eq!(get_complete_until("logged", &sequence), "2026-11-04T10:00:00Z");
 
     for (date, expected) in [("2026-11-01", "2026-11-04T10:00:00Z"), ("2026-11-05", "2026-11-05T00:00:00Z")] {
         shell.write_file("live.csv", format!("user_id,timestamp,event_type\ndan,{date},click\n"));

@@ -1,0 +1,14 @@
+# An erasure lowered `complete_until` in a dataset of release 0.2.0
+
+Found by an independent model test of the operator's tools. Erasing the user with the latest event reopened other users' periods.
+
+**Cause.** Commits of that release have no latest timestamp, so each query finds it among the events that are still visible.
+
+**Fix.** Before an erasure or a new time to live, the node finds it with a query and records it in the catalog.
+Until one of them has, a range replacement that removes the latest event can still lower it, and so can a time to live from
+before the upgrade.
+
+**Cost.** One short query for each such request, which then needs every partition, until the dataset has an event from after
+the upgrade.
+
+**Test.** `a_data_directory_and_a_backup_of_the_second_release_open` in `crates/userseq/tests/commands/upgrade.rs`.
