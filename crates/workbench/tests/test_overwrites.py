@@ -105,6 +105,16 @@ def test_an_empty_or_changed_file_replaces_no_table(workbench: Workbench, datase
     workbench.expect_column(4, ["1"])
 
 
+def test_an_upload_that_is_too_large_gets_advice_about_files(workbench: Workbench, tmp_path: Path) -> None:
+    error = {"error": {"code": "too_large", "message": "the body exceeds its limit"}}
+    workbench.page.route("**/tables/plans?*", lambda route: route.fulfill(status=413, json=error))
+    workbench.open_page("tables")
+    workbench.find_button("Upload").click()
+    choose_file(workbench, tmp_path / "plans.csv", "user_id\na\n")
+    workbench.save_as("plans")
+    expect(workbench.page.get_by_role("alert")).to_contain_text("userseq table put")
+
+
 def test_a_secured_cluster_shows_no_revoked_link_and_says_whose_queries_it_lists(page: Page, tmp_path: Path) -> None:
     secret_file, events_file = tmp_path / "secret", tmp_path / "events.ndjson"
     run_command("secret", "create", secret_file)

@@ -60,6 +60,20 @@ def test_paging_past_the_lifetime_of_a_snapshot_shows_each_event_once(
     expect(workbench.page.locator(".timeline .warning")).to_contain_text("has expired")
 
 
+def test_paging_skips_nothing_after_the_events_on_screen_were_deleted(workbench: Workbench) -> None:
+    names = [f"e{index:03}" for index in range(150)]
+    events = [create_event("a", name, START + timedelta(days=index // 100)) for index, name in enumerate(names)]
+    workbench.commit_events("deleted", {}, events)
+    workbench.open_page("users", "deleted")
+    assert read_timeline(workbench) == names[:100]
+    url, request = f"{workbench.url}/v1/datasets/deleted", workbench.page.request
+    commit = request.post(f"{url}/deletions", data={"to": "2025-06-02"}).json()
+    assert request.post(f"{url}/query", data={"type": "count", "min_snapshot": commit["sequence"]}).ok
+    expire_snapshots(workbench, "deleted")
+    workbench.find_button("Later").click()
+    assert read_timeline(workbench) == names[100:]
+
+
 def test_the_drawer_ignores_late_events_until_its_snapshot_expires(workbench: Workbench) -> None:
     page, buyers = workbench.page, ["a", "b", "c"]
     workbench.commit_events("late", {}, [create_event(user_id, "click", START) for user_id in buyers])

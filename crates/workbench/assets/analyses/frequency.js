@@ -7,7 +7,7 @@ import { createNumberColumn, createTable, createTextColumn } from "../charts/tab
 import { createSection } from "../controls/form.js";
 import { createMatcherField, createOptionalMatcher } from "../controls/matcher.js";
 import { createBreakdownSection } from "../controls/sections.js";
-import { createCard, createTiles } from "../controls/widgets.js";
+import { createCard } from "../controls/widgets.js";
 import { formatAmount, formatCompact, formatGroup, formatNumber, formatPercentage, sumBy } from "../lib/format.js";
 
 export const title = "Frequency";
@@ -105,7 +105,7 @@ function createRateChart(report, rows, labels) {
 }
 
 function createSummary(report, row) {
-  return createTiles([
+  return report.createTotalTiles([
     { label: "Reach", value: report.createSampleLink(describeReach(row)), detail: "users" },
     { label: "Exposures", value: formatNumber(row.events), detail: "events" },
     row.reach > 0 && {

@@ -37,6 +37,12 @@ export function markPeriod(name, { open, partial }) {
   return name + (open ? "*" : "") + (partial ? "~" : "");
 }
 
+/** Returns undefined for an absent bound, and for one in a notation that only the server reads. */
+function parseBound(bound, timeZone) {
+  const instant = bound ? parseInstant(bound, timeZone) : NaN;
+  return Number.isNaN(instant) ? undefined : instant;
+}
+
 /** Returns `query` with the bounds that its relative times had when the node received it. */
 function resolveQuery(query, { watermark, lag_seconds, stats }) {
   const now = Date.parse(watermark) + (lag_seconds - stats.elapsed_seconds) * 1000;
@@ -61,8 +67,8 @@ export class Report {
     const { from, to } = this.resolvedQuery;
     /** In milliseconds, like `completeUntil`. */
     this.range = {
-      start: from ? parseInstant(from, query.timezone) : -Infinity,
-      end: to ? parseInstant(to, query.timezone) : Infinity,
+      start: parseBound(from, query.timezone) ?? -Infinity,
+      end: parseBound(to, query.timezone) ?? Infinity,
     };
     this.completeUntil = response.complete_until ? Date.parse(response.complete_until) : -Infinity;
     this.isRangeOpen = this.range.end > this.completeUntil;
@@ -174,7 +180,10 @@ export class Report {
     const { start, end } = this.range;
     const [first, last] = [Math.min(...instants), Math.max(...instants)];
     if (this.query.interval === "hour" && !this.query.from && !this.query.to) return [first, last];
-    return [Number.isFinite(start) ? start : first, Math.max(last, Math.min(end - 1, this.completeUntil))];
+    return [
+      Number.isFinite(start) ? Math.min(start, first) : first,
+      Math.max(last, Math.min(end - 1, this.completeUntil)),
+    ];
   }
 
   /** Returns about how many periods `listAllPeriods` has without a limit. */

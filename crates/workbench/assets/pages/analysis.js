@@ -121,6 +121,7 @@ class AnalysisPage {
   #scheduleRun() {
     // An input reports its half-typed text when the next page removes it.
     if (this.signal.aborted) return;
+    this.#updateUnappliedText();
     this.#updateRoute(this.#runTimer ? replaceRoute : pushRoute);
     this.slot.abort();
     this.#setRunning(true);

@@ -98,11 +98,11 @@ async function loadBulkLoads(dataset, signal) {
     createTextColumn("Load", (load) => load.load_id),
     createStateColumn(),
     createNumberColumn("Parts", (load) => load.part_count),
-    createNumberColumn("Events", (load) => load.event_count),
+    createNumberColumn("Rows", (load) => load.event_count),
     createNumberColumn("Sequence", (load) => load.sequence),
   ];
   return createTableCard(
-    `Bulk loads into ${dataset.name}`,
+    `Bulk loads into ${dataset.name} and its tables`,
     columns,
     loads.toReversed(),
     "None is running or was committed in the last day.",

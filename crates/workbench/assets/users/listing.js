@@ -29,16 +29,19 @@ export class Listing {
     return response;
   }
 
-  /** Resolves to the offset of the first event that equals `row`, or else to that of the first that is not older. */
-  async findOffset(row) {
+  /**
+   * Resolves to the `offset` of the first event that equals `row`, with `isFound`. If that was deleted, it is the offset of
+   * the first event that is not older.
+   */
+  async findEvent(row) {
     const isAtStart =
       Date.parse(row.timestamp) < parseInstant(this.query.from ?? "0001-01-01", this.query.timezone) + 1;
     const olderCount = isAtStart ? 0 : (await this.fetchEvents({ to: row.timestamp, limit: 1 })).total_events;
     for (let offset = olderCount, limit = PAGE_SIZE; ; offset += limit, limit = MAX_LIMIT) {
       const { rows, truncated } = await this.fetchEvents({ offset, limit });
       const index = rows.findIndex((other) => isSameEvent(other, row));
-      if (index >= 0) return offset + index;
-      if (!truncated || rows.at(-1).timestamp !== row.timestamp) return olderCount;
+      if (index >= 0) return { offset: offset + index, isFound: true };
+      if (!truncated || rows.at(-1).timestamp !== row.timestamp) return { offset: olderCount, isFound: false };
     }
   }
 
@@ -47,7 +50,7 @@ export class Listing {
    * so a cursor has the number of equal events before its own as its `rank`.
    */
   async createCursors(rows, offset) {
-    const firstRank = offset > 0 && rows[0].event_id === null ? offset - (await this.findOffset(rows[0])) : 0;
+    const firstRank = offset > 0 && rows[0].event_id === null ? offset - (await this.findEvent(rows[0])).offset : 0;
     return [0, rows.length - 1].map((index) => {
       const firstIndex = rows.findIndex((row) => isSameEvent(row, rows[index]));
       const rank = index - firstIndex + (firstIndex === 0 ? firstRank : 0);
@@ -55,8 +58,10 @@ export class Listing {
     });
   }
 
-  /** Resolves to the offset of the event of `cursor`, which may be from another snapshot. */
+  /** Like `findEvent`, for a cursor, which may be from another snapshot. */
   async resolveCursor({ row, rank, offset, snapshot }) {
-    return snapshot === this.snapshot ? offset : (await this.findOffset(row)) + rank;
+    if (snapshot === this.snapshot) return { offset, isFound: true };
+    const position = await this.findEvent(row);
+    return position.isFound ? { ...position, offset: position.offset + rank } : position;
   }
 }

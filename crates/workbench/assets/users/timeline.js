@@ -60,10 +60,13 @@ async function findLastPage(listing) {
 
 function createPager(offset, { rows, total_events, truncated }, [firstCursor, lastCursor], loadPage) {
   const findEarlierPage = async (listing) => {
-    const end = await listing.resolveCursor(firstCursor);
+    const { offset: end } = await listing.resolveCursor(firstCursor);
     return end === 0 ? findFirstPage() : { offset: Math.max(end - PAGE_SIZE, 0), limit: Math.min(end, PAGE_SIZE) };
   };
-  const findLaterPage = async (listing) => ({ offset: (await listing.resolveCursor(lastCursor)) + 1 });
+  const findLaterPage = async (listing) => {
+    const position = await listing.resolveCursor(lastCursor);
+    return { offset: position.offset + (position.isFound ? 1 : 0) };
+  };
   const createLink = (label, findPage, isEnabled) =>
     createButton(label, () => loadPage(findPage), { disabled: !isEnabled });
   return html.div(
@@ -95,7 +98,7 @@ export function createTimeline(dataset, userId, { timezone, focus, snapshot }, p
   async function findFocusPage(listing) {
     const { rows, total_events } = await listing.fetchEvents({ ...focus.fields, limit: 1 });
     focusRow = focus.isFirstCounted || total_events === 1 ? rows[0] : undefined;
-    return { offset: rows[0] ? Math.max((await listing.findOffset(rows[0])) - LEADING_EVENT_COUNT, 0) : 0 };
+    return { offset: rows[0] ? Math.max((await listing.findEvent(rows[0])).offset - LEADING_EVENT_COUNT, 0) : 0 };
   }
 
   async function createPage(listing, findPage) {
