@@ -20,3 +20,4 @@ mod scale;
 mod snapshots;
 mod staging;
 mod status;
+mod tables;

@@ -1,0 +1,42 @@
+//! Requests that put a table concurrently, or are cancelled.
+
+use futures::future::join_all;
+use userseq_catalog::LoadStatus;
+use userseq_cluster::{CommitOptions, TableDefinition};
+use userseq_model::{ConflictPolicy, ErrorCode};
+
+use crate::harness::{Cluster, DATASET, create_config};
+
+fn define_table() -> TableDefinition {
+    TableDefinition { name: "buyers".to_owned(), key: "user_id".to_owned(), columns: Vec::new() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_one_of_concurrent_requests_creates_a_table() {
+    let cluster = Cluster::start(3, create_config()).await;
+    let options = CommitOptions::new(ConflictPolicy::Fail);
+    let put_table = |index, options| cluster.node(index).put_table(DATASET, define_table(), Vec::new(), options);
+    let outcomes =
+        join_all((0..3).map(|index| put_table(index, CommitOptions { is_create_only: true, ..options }))).await;
+    let error_codes = Vec::from_iter(outcomes.into_iter().filter_map(Result::err).map(|error| error.code));
+    assert_eq!(error_codes, [ErrorCode::Conflict; 2]);
+    put_table(0, options).await.unwrap();
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_request_leaves_no_load() {
+    let cluster = Cluster::start(3, create_config()).await;
+    let (node, options) = (cluster.node(0), CommitOptions::new(ConflictPolicy::Fail));
+    let seal = node.catalog().wait_until(|state| state.loads.values().any(|load| load.status == LoadStatus::Sealed));
+    tokio::select! {
+        biased;
+        _ = seal => {}
+        _ = node.put_table(DATASET, define_table(), Vec::new(), options) => panic!("the load is sealed first"),
+    }
+    let state = node.catalog().wait_until(|state| state.loads.is_empty());
+    let state =
+        tokio::time::timeout(create_config().catalog.load_timeout / 2, state).await.expect("the load is aborted");
+    assert!(state.list_tables(state.get_dataset(DATASET).unwrap().id, state.last_sequence).is_empty());
+    cluster.shut_down().await;
+}
