@@ -8,7 +8,7 @@ part.
 **Cause.** Replicas fetched staged slices only once a load was sealed.
 
 **Fix.** Each node copies the finished parts that its partitions lack: at its start, after a change of the placement, and
-periodically. The status counts a replica as not current meanwhile.
+periodically. The status counts a replica as no copy meanwhile.
 
 **Cost.** A move also copies the staged rows of open loads, unthrottled, which the commit would otherwise do.
 

@@ -14,6 +14,8 @@ pub struct Progress {
     pub ranges: Vec<RangeProgress>,
     /// The free space of the node's disk.
     pub available_bytes: u64,
+    /// The partitions for which the node has yet to copy finished parts of an open load. Only the status reads it.
+    pub incomplete_ranges: Vec<HashRange>,
 }
 
 /// The state of one hash range on one node, over all datasets.

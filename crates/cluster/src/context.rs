@@ -35,6 +35,8 @@ pub(crate) struct Context {
     pub catalog: Catalog,
     pub disk: Arc<dyn Disk>,
     pub space: DiskSpace,
+    /// See [`userseq_catalog::Progress::incomplete_ranges`].
+    pub incomplete_ranges: Mutex<Vec<userseq_model::HashRange>>,
     peer_clocks: PeerClocks,
     /// Notifies of every catalog change except live commits, which concern nobody until their epoch closes.
     changes: Notify,
@@ -46,9 +48,19 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn start(config: NodeConfig, rpc: Rpc, catalog: Catalog, disk: Arc<dyn Disk>) -> Arc<Self> {
-        let (space, peer_clocks, changes, failed_calls, successful_calls) = Default::default();
-        let context =
-            Arc::new(Self { config, rpc, catalog, disk, space, peer_clocks, changes, failed_calls, successful_calls });
+        let (space, incomplete_ranges, peer_clocks, changes, failed_calls, successful_calls) = Default::default();
+        let context = Arc::new(Self {
+            config,
+            rpc,
+            catalog,
+            disk,
+            space,
+            incomplete_ranges,
+            peer_clocks,
+            changes,
+            failed_calls,
+            successful_calls,
+        });
         context.environment().spawn(context.clone().forward_changes());
         context.start_clock_polling();
         context

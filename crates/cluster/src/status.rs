@@ -103,7 +103,7 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
     ClusterStatus {
         nodes: members.iter().map(describe_member).collect(),
         partition_count: state.placement.partitions.len() as u64,
-        under_replicated_partitions: count_under_replicated(&state, &confirmed_replicas),
+        under_replicated_partitions: count_under_replicated(&state, &reports, confirmed_replicas),
         unavailable_partitions: possible_replicas.iter().filter(|node_ids| node_ids.is_empty()).count() as u64,
         snapshot: state.published.sequence.0,
         watermark: state.published.watermark,
@@ -119,12 +119,18 @@ impl Node {
         let sequence = self.catalog().get_state().published.sequence;
         let reports = collect_reports(&self.context, [self.context.node_id()].into(), sequence).await;
         let state = self.catalog().get_state();
-        count_under_replicated(&state, &list_current_replicas(&state, &reports, sequence, true))
+        count_under_replicated(&state, &reports, list_current_replicas(&state, &reports, sequence, true))
     }
 }
 
-/// Returns [`ClusterStatus::under_replicated_partitions`] for the current `replicas` of each partition.
-fn count_under_replicated(state: &CatalogState, replicas: &[Vec<NodeId>]) -> u64 {
+/// Returns [`ClusterStatus::under_replicated_partitions`] for the current `replicas` of each partition. One that lacks
+/// staged rows answers queries, but is no copy of them.
+fn count_under_replicated(state: &CatalogState, reports: &Reports, mut replicas: Vec<Vec<NodeId>>) -> u64 {
+    for (partition, node_ids) in state.placement.partitions.iter().zip(&mut replicas) {
+        let is_complete =
+            |report: &Progress| !report.incomplete_ranges.iter().any(|range| range.covers(partition.range));
+        node_ids.retain(|node_id| reports.get(node_id).is_none_or(is_complete));
+    }
     let active_members = state.members.values().filter(|member| member.lifecycle == Lifecycle::Active);
     let active_ids = Vec::from_iter(active_members.map(|member| member.peer.id));
     let (expected_count, expected_zone_count) =

@@ -210,6 +210,7 @@ async fn simulate_replicas(catalog: Catalog) {
             state.placement.partitions.iter().filter(|partition| partition.is_stored_on(catalog.node_id()));
         let ranges = partitions.map(describe).collect();
         catalog.report_progress(Progress {
+            incomplete_ranges: Vec::new(),
             placement_version: state.placement.version,
             ranges,
             available_bytes: 1 << 40,

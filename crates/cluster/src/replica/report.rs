@@ -81,7 +81,8 @@ fn describe_progress(replicas: &Replicas, available_bytes: u64) -> (Progress, St
             add_replica(&state, dataset, replica.map(Arc::as_ref), progress, &mut totals);
         }
     }
-    (Progress { placement_version: table.placement.version, ranges, available_bytes }, totals)
+    let incomplete_ranges = replicas.context.incomplete_ranges.lock().clone();
+    (Progress { placement_version: table.placement.version, ranges, available_bytes, incomplete_ranges }, totals)
 }
 
 fn add_replica(

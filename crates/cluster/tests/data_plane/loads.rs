@@ -264,3 +264,23 @@ async fn a_node_that_missed_the_recreation_of_a_dataset_begins_its_load() {
     let load_id = retry(async || follower.begin_load(DATASET, None).await).await.load_id;
     assert_eq!(cluster.get_state().loads[&LoadId(load_id)].dataset_id, dataset_id);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_cannot_copy_a_finished_part_is_under_replicated_and_available() {
+    let cluster = Cluster::start(3, create_config()).await;
+    cluster.wait_until_healthy().await;
+    let (state, node) = (cluster.get_state(), cluster.node(0));
+    let followers = Vec::from_iter(state.members.values().filter(|member| Some(member.peer.id) != state.leader));
+    let leader_address = &state.members[&state.leader.unwrap()].peer.address;
+    let leader = cluster.node((0..3).find(|&index| Cluster::get_address(index) == *leader_address).unwrap());
+    let load_id = node.begin_load(DATASET, None).await.unwrap().load_id;
+    // The first follower lacks the slice, and cannot ask the second for it.
+    cluster.network.block_link(&followers[0].peer.address, &followers[1].peer.address);
+    leader.finish_load_part(load_id, 0, LoadPart { attempt: 1, slice_count: 1, event_count: 1 }).await.unwrap();
+    let is_reported = async || leader.get_status().await.unwrap().under_replicated_partitions > 0;
+    wait_until("the status counts the replica", is_reported).await;
+    assert_eq!(leader.get_status().await.unwrap().unavailable_partitions, 0);
+    leader.abort_load(load_id).await.unwrap();
+    cluster.network.unblock_links();
+    cluster.wait_until_healthy().await;
+}

@@ -74,7 +74,8 @@ impl Fixture {
         };
         let ranges = self.state.placement.partitions.iter().filter(is_held).map(describe).collect();
         self.report_number += 1;
-        let progress = Progress { placement_version, ranges, available_bytes: self.available_bytes };
+        let progress =
+            Progress { placement_version, ranges, available_bytes: self.available_bytes, ..Progress::default() };
         self.reports.insert((node_id, BootId(1)), self.report_number, Arc::new(progress));
     }
 

@@ -28,15 +28,21 @@ impl StagedLoads {
             let plan_repairs = move || loads.plan_repairs(&state, checked_parts);
             let repairs;
             (checked_parts, repairs) = self.context.environment().run_blocking(plan_repairs).await;
+            *self.context.incomplete_ranges.lock() = repairs.iter().map(|(_, range)| *range).collect();
+            let mut failed_ranges = Vec::new();
             for (load, range) in repairs {
                 match self.fetch_load(&load, range).await {
                     // The commit reports a slice that no node has, and the load must then be sent again.
                     Ok(_) | Err(FetchError::Missing(_)) => {
                         checked_parts.entry((load.id, range)).or_default().extend(load.parts.keys());
                     }
-                    Err(error) => tracing::debug!("load {} is not copied for hash range {range}: {error}", load.id),
+                    Err(error) => {
+                        tracing::debug!("load {} is not copied for hash range {range}: {error}", load.id);
+                        failed_ranges.push(range);
+                    }
                 }
             }
+            *self.context.incomplete_ranges.lock() = failed_ranges;
             let deadline = Instant::now() + RETRY_INTERVALS_PER_CHECK * self.context.settings().retry_interval;
             let change = self.context.wait_for(|state| (state.placement.version != placement_version).then_some(()));
             let _ = tokio::time::timeout_at(deadline, change).await;
