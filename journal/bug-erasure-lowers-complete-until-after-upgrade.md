@@ -4,9 +4,8 @@ Found by an independent model test of the operator's tools. Erasing the user wit
 
 **Cause.** Commits of that release have no latest timestamp, so each query finds it among the events that are still visible.
 
-**Fix.** Before an erasure or a new time to live, the node finds it with a query and records it in the catalog.
-Until one of them has, a range replacement that removes the latest event can still lower it, and so can a time to live from
-before the upgrade.
+**Fix.** Before an erasure, a replacement or a new time to live, the node finds it with a query and records it in the catalog.
+A time to live that was set before the upgrade can still lower it, once the latest event itself expires.
 
 **Cost.** One short query for each such request, which then needs every partition, until the dataset has an event from after
 the upgrade.

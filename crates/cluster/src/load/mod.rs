@@ -158,6 +158,9 @@ impl Node {
         // `BeginLoad` would discard the open load of a table.
         state.find_load(key).map_or(Ok(()), |load| check_dataset(load))?;
         let (command, is_replacement) = (BeginLoad { dataset_id, key }, replaced_range.is_some());
+        if is_replacement {
+            self.record_latest_timestamp(state.get_dataset(dataset_name)?).await?;
+        }
         let load = match (replaced_range, base_load_id.map(LoadId)) {
             (Some(range), Some(base_load_id)) => {
                 let replacement = BeginReplacement { load: command, range };

@@ -9,7 +9,7 @@ use crate::Node;
 
 impl Node {
     /// Records the `complete_until` of `dataset` if it rests on stored events. Call it before deleting any of them.
-    pub async fn record_latest_timestamp(&self, dataset: &Dataset) -> Result<()> {
+    pub(crate) async fn record_latest_timestamp(&self, dataset: &Dataset) -> Result<()> {
         let state = self.catalog().get_state();
         let completeness = state.get_completeness(dataset.id, state.published);
         if completeness.unrecorded_until.is_none() {
