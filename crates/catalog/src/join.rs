@@ -15,8 +15,8 @@ use userseq_runtime::{ClusterId, Request};
 
 use crate::context::Context;
 use crate::{
-    CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Rejection, Voters, address_file, client,
-    invitation, raft,
+    AdmitMember, CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Rejection, Voters, address_file,
+    client, invitation, raft,
 };
 
 /// The number of seeds that a joining node asks per round.
@@ -177,6 +177,10 @@ async fn register_boot(context: &Context) {
         match register(context).await {
             Ok(()) => return,
             Err(CatalogError::NoQuorum(reason)) => set_reason(reason),
+            Err(CatalogError::Rejected(Rejection::Client(error))) => {
+                set_reason(error.message);
+                return std::future::pending().await;
+            }
             // The local state did not have the previous boot id yet.
             Err(_) => {}
         }
@@ -195,7 +199,7 @@ async fn register(context: &Context) -> Result<(), CatalogError> {
         previous_boot_id: context.feed.get_state().members.get(&context.node_id).map(|member| member.boot_id),
         initial_node_count: context.identity.get().initial_node_count,
     };
-    client::propose(context, command).await
+    client::propose(context, AdmitMember(command)).await
 }
 
 async fn wait_for_placement(context: &Context) {

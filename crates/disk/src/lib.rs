@@ -15,9 +15,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rustix::io::Errno;
 
 pub use local::LocalDisk;
 pub use memory::MemoryDisk;
+
+/// File systems report an unreadable sector as EIO, a wrong checksum as EBADMSG and damaged metadata as EUCLEAN.
+const DAMAGE_ERRNOS: &[Errno] = &[
+    Errno::IO,
+    Errno::BADMSG,
+    #[cfg(target_os = "linux")]
+    Errno::UCLEAN,
+];
 
 /// A file that is open for appending.
 pub trait DiskFile: Send + Sync {
@@ -111,9 +120,9 @@ pub trait Disk: Debug + Send + Sync {
     }
 }
 
-/// Returns whether `error` is `EIO`, which a read gives for a bad sector or a checksum mismatch in the file system.
+/// Returns whether `error` of a read shows damage to the file, and not a limit of the machine.
 pub fn is_device_error(error: &io::Error) -> bool {
-    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+    Errno::from_io_error(error).is_some_and(|errno| DAMAGE_ERRNOS.contains(&errno))
 }
 
 /// Splits `path` into its parent directory and its name.

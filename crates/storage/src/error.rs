@@ -2,16 +2,8 @@
 
 use std::io::{self, ErrorKind};
 
-use rustix::io::Errno;
+use userseq_disk::is_device_error;
 use userseq_model::{Error, ErrorCode, Sequence};
-
-/// File systems report an unreadable sector as EIO, a wrong checksum as EBADMSG and damaged metadata as EUCLEAN.
-const DAMAGE_ERRNOS: &[Errno] = &[
-    Errno::IO,
-    Errno::BADMSG,
-    #[cfg(target_os = "linux")]
-    Errno::UCLEAN,
-];
 
 /// The result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
@@ -98,8 +90,7 @@ impl<T> WithPath<T> for io::Result<T> {
 
     fn with_read_path(self, path: &str) -> Result<T> {
         let is_damage = |error: &io::Error| {
-            matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
-                || Errno::from_io_error(error).is_some_and(|errno| DAMAGE_ERRNOS.contains(&errno))
+            matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) || is_device_error(error)
         };
         match self {
             Err(error) if is_damage(&error) => Err(StorageError::corrupt(path, format!("it cannot be read: {error}"))),
@@ -110,6 +101,8 @@ impl<T> WithPath<T> for io::Result<T> {
 
 #[cfg(test)]
 mod tests {
+    use rustix::io::Errno;
+
     use super::*;
 
     #[test]

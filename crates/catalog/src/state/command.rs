@@ -115,4 +115,5 @@ define_commands![
     AbandonSegments,
     RecordLatestTimestamp,
     InheritReplacement,
+    AdmitMember,
 ];

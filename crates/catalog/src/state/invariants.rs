@@ -49,7 +49,11 @@ impl CatalogState {
 
     fn assert_members(&self) {
         let mut addresses = BTreeSet::new();
-        for member in self.members.values().filter(|member| member.lifecycle != Lifecycle::Replaced) {
+        for member in self
+            .members
+            .values()
+            .filter(|member| member.lifecycle != Lifecycle::Replaced && !member.peer.address.is_empty())
+        {
             assert!(addresses.insert(&member.peer.address), "two members have the address of {}", member.peer);
         }
     }

@@ -25,7 +25,7 @@ define_id! {
 /// A node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
-    /// Its id and address.
+    /// Its id and address. The address is empty if the member was removed and another has taken it.
     pub peer: Peer,
     /// Its failure zone.
     pub zone: String,
@@ -211,6 +211,31 @@ impl Proposal for RegisterMember {
         state.update_member(node_id, |_| {});
         state.initial_node_count = self.initial_node_count.unwrap_or(state.initial_node_count);
         Ok(())
+    }
+}
+
+/// Like [`RegisterMember`], but a removed member at the address stays removed. It only loses its address, and its data
+/// directory is refused from then on.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AdmitMember(pub(crate) RegisterMember);
+
+impl Proposal for AdmitMember {
+    type Reply = ();
+    const IS_RELAYED: bool = true;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let peer = &self.0.peer;
+        if state.get_peer(peer.id).is_some_and(|known_peer| known_peer.address.is_empty()) {
+            let message = format!("node {} was removed from the cluster; empty its data directory to rejoin", peer.id);
+            return Err(Error::invalid_request(message).into());
+        }
+        let is_removed_predecessor = |member: &&Member| {
+            member.lifecycle == Lifecycle::Removed && member.peer.address == peer.address && member.peer.id != peer.id
+        };
+        if let Some(node_id) = state.members.values().find(is_removed_predecessor).map(|member| member.peer.id) {
+            state.update_member(node_id, |member| member.peer.address.clear());
+        }
+        self.0.apply(state)
     }
 }
 

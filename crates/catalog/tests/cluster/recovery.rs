@@ -182,3 +182,21 @@ async fn node_reaches_a_leader_that_has_moved_since_it_last_called() {
     assert_eq!(cluster.list_voters(), voters);
     assert_eq!(cluster.commit(non_voter, "a").await, Ok(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn removed_directory_stays_out_after_its_address_was_reused() {
+    let mut cluster = Cluster::start(4, 49).await;
+    let node_id = cluster.get_id(3);
+    cluster.nodes[0].catalog.propose(DrainMember { node_id }).await.unwrap();
+    cluster.wait_until("the node is removed", |state| state.members[&node_id].lifecycle == Lifecycle::Removed).await;
+    let removed_disk = cluster.nodes[3].disk.fork();
+    cluster.restart_with_disk(3, MemoryDisk::new()).await;
+    cluster.wait_until_settled().await;
+    let successor_id = cluster.get_id(3);
+
+    cluster.restart_with_disk(3, removed_disk).await;
+    sleep(from_seconds(20)).await;
+    let state = cluster.get_state();
+    assert_eq!([node_id, successor_id].map(|id| state.members[&id].lifecycle), [Lifecycle::Removed, Lifecycle::Active]);
+    assert!(get_unready_reason(&cluster, 3).contains("was removed"));
+}
