@@ -109,7 +109,8 @@ async fn sole_voter_with_a_silent_join_list_needs_its_restart_record_or_an_overr
     assert!(get_unready_reason(&cluster, 0).contains("remove them from --join"));
     cluster.nodes[0].catalog.override_quorum().await.unwrap();
     cluster.wait_until_settled().await;
-    assert_eq!(cluster.commit(0, "a").await, Ok(1));
+    // The override takes sequence 1.
+    assert_eq!(cluster.commit(0, "a").await, Ok(2));
 }
 
 #[tokio::test(start_paused = true)]
