@@ -88,8 +88,7 @@ Reading `101.0` as `101` changes an event's identity, so a file that 0.2.0 loade
 - Refusing such rows if they are older than the upgrade also refuses every backfill.
 - Matching both spellings in storage makes identity intransitive.
 
-Readers now sample the changed values, at the 1st, 4th, 16th and so on of each batch, and the writer looks up at most
-eight per column and slice. That is exact for a repeated file. It can miss a few old rows amid many new ones.
+Readers record the changed values, and the writer [looks their events up](bug-known-13-reload-sample-misses-old-rows.md).
 
 ## Wide logs
 

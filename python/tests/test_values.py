@@ -44,6 +44,16 @@ def test_a_producer_spells_values_as_a_load_does(client: Client, dataset: str) -
     assert [client.query(dataset, count.to_dict() | {"min_snapshot": sequence}).rows for count in query] == expected
 
 
+def test_a_midnight_without_a_zone_is_a_date_in_a_load_and_in_a_producer(client: Client, dataset: str) -> None:
+    hours = pd.to_datetime(["2024-02-01 00:00", "2024-02-01 00:00", "2024-02-01 01:00"])
+    client.load(dataset, CLICKS.assign(hour=hours))
+    with client.create_producer(dataset) as producer:
+        producer.send(CLICK | {"hour": hours[0]})
+        sequence = producer.flush()
+    rows = client.query(dataset, Count(breakdown=["hour"]).to_dict() | {"min_snapshot": sequence}).rows
+    assert {row["group"][0]: row["events"] for row in rows} == {"2024-02-01": 3, "2024-02-01T01:00:00Z": 1}
+
+
 def test_a_float32_condition_matches_the_loaded_value(client: Client, dataset: str) -> None:
     frame = CLICKS.assign(price=np.array([19.99, 0.1, 0.1], np.float32))
     client.load(dataset, frame)

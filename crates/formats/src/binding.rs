@@ -1,7 +1,7 @@
 //! Binds the columns of one input to a dataset's schema.
 
 use userseq_model::{
-    DictionaryColumn, EventBatch, Property, PropertyColumn, PropertyType, Respelling, Schema, TABLE_ROW_ID,
+    DictionaryColumn, EventBatch, OldValue, Property, PropertyColumn, PropertyType, Respelling, Schema, TABLE_ROW_ID,
     TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE,
 };
 
@@ -10,7 +10,9 @@ use crate::error::{RowProblem, shorten_text};
 use crate::evidence::Evidence;
 use crate::infer::LazySchema;
 use crate::limits::MAX_COLUMN_COUNT;
-use crate::names::{ColumnNames, Reserved, Role, describe_missing_columns, is_same_name};
+use crate::names::{
+    ColumnNames, Reserved, Role, describe_merged_columns, describe_missing_columns, is_same_name, is_within,
+};
 use crate::parse::{Cell, Conventions, Problem};
 use crate::{Error, ReadOptions, Result};
 
@@ -55,6 +57,9 @@ impl Binding {
             let fail =
                 |message| Error::from_input(&self.input, format!("column {:?}: {message}", shorten_text(column)));
             let target = if column.is_empty() { Ok(Target::Dropped) } else { self.find_target(column) };
+            // An object that is null in every row is no property beside its members. A value of it fails in its row.
+            let is_parent = || self.schema.properties.iter().any(|property| is_within(&property.name, column));
+            let target = target.or_else(|problem| if is_parent() { Ok(Target::Dropped) } else { Err(problem) });
             let target = target.map_err(|problem| fail(problem.to_string()))?;
             if let Some(index) = targets.iter().position(|&other| other == target && target != Target::Dropped)
                 && self.names.rank_user_id_columns([&header[index], column]).is_none()
@@ -107,12 +112,25 @@ impl Binding {
             .map_or(Cell::Null, Cell::String)
     }
 
-    /// Adds the values in the input's path to `batch`, for the properties that the dataset has and the batch lacks.
-    pub(crate) fn add_partition_values(&self, batch: &mut EventBatch) -> Result<()> {
+    /// Adds the values in the input's path to `batch`, for the properties that the dataset has, unless they are among
+    /// the `own_targets` of the file.
+    pub(crate) fn add_partition_values(&self, batch: &mut EventBatch, own_targets: &[Target]) -> Result<()> {
         for (column, value) in &self.conventions.options.partition_values {
-            let (Ok(Target::Property(index)), Some(value)) = (self.find_target(column), value) else { continue };
+            let Ok(Target::Property(index)) = self.find_target(column) else { continue };
+            let Some(value) = value else {
+                // Other partitions of a load can show that `NULL` is text.
+                self.add_batch_respelling(batch, index, OldValue::Text("NULL".to_owned()));
+                continue;
+            };
             let (Property { name, property_type }, cell) = (&self.schema.properties[index], Cell::Quoted(value));
             if batch.find_property(name).is_some() {
+                continue;
+            }
+            let is_own_column = own_targets.contains(&Target::Property(index));
+            // Release 0.2.0 ignored the path, and 0.3.0 gave its value to a batch in which the file's column was null.
+            let old_value = if is_own_column { OldValue::Text(value.clone()) } else { OldValue::Null };
+            self.add_batch_respelling(batch, index, old_value);
+            if is_own_column {
                 continue;
             }
             let property_type =
@@ -124,9 +142,9 @@ impl Binding {
             } else {
                 let describe =
                     |problem| Error::from_input(&self.input, format!("directory {column}={value}: {problem}"));
-                let Some(number) =
-                    Cell::Number(value).to_number(property_type, column, &self.conventions).map_err(describe)?
-                else {
+                let is_number = value.parse::<f64>().is_ok();
+                let cell = if is_number { Cell::Number(value) } else { cell };
+                let Some(number) = cell.to_number(property_type, column, &self.conventions).map_err(describe)? else {
                     continue;
                 };
                 let mut numbers = NumberBuilder::new(property_type, batch.len());
@@ -134,13 +152,28 @@ impl Binding {
                 let column = numbers.finish(batch);
                 batch.properties.push((name.clone(), column));
             }
-            batch.respellings.extend((!self.is_table()).then(|| Respelling {
-                row: 0,
-                column: name.clone(),
-                old_text: None,
-            }));
         }
         Ok(())
+    }
+
+    fn add_batch_respelling(&self, batch: &mut EventBatch, property_index: usize, old_value: OldValue) {
+        let column = self.schema.properties[property_index].name.clone();
+        batch.respellings.extend((!self.is_table()).then_some(Respelling { rows: 0..batch.len(), column, old_value }));
+    }
+
+    /// Like [`Self::find_target`], but fails if one of `earlier_columns` has that property under a distinct name.
+    pub(crate) fn find_distinct_target<'a>(
+        &self,
+        column: &str,
+        earlier_columns: impl Iterator<Item = (&'a String, &'a Result<Target, Problem>)>,
+    ) -> Result<Target, Problem> {
+        let target = self.find_target(column)?;
+        for (other, _) in earlier_columns.filter(|(_, other_target)| **other_target == Ok(target)) {
+            if let Some(message) = describe_merged_columns(&self.names.get_role(other), &self.names.get_role(column)) {
+                return Err(Problem::Column(message.into()));
+            }
+        }
+        Ok(target)
     }
 
     /// Returns the name by which the dataset knows `target`.

@@ -1,7 +1,7 @@
 //! Request bodies: read whole, and therefore bounded in every dimension that compression can inflate.
 
 use bytes::Bytes;
-use userseq_model::{EventBatch, Schema};
+use userseq_model::{EventBatch, PropertyType, Schema};
 
 use crate::arrow::{ParquetFile, count_decompressed_ipc_bytes};
 use crate::grouping::count_text_bytes;
@@ -32,11 +32,11 @@ pub fn infer_body_schema(bytes: Bytes, format: Format) -> Result<Schema> {
 }
 
 /// Like [`read_body`], for the rows of a table whose key column is `key`. Returns them with `schema`, or else with the
-/// inferred one. Without a `format`, the content decides.
+/// inferred one. Without a `format`, the content decides. For `key_type`, see [`ReadOptions::table_key_type`].
 pub fn read_table_body(
     bytes: Bytes,
     format: Option<Format>,
-    key: &str,
+    (key, key_type): (&str, Option<PropertyType>),
     schema: Option<&Schema>,
 ) -> Result<(Schema, Body)> {
     let bytes = decompress_body(bytes)?;
@@ -44,7 +44,8 @@ pub fn read_table_body(
     if schema.is_none() && bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii().is_empty() {
         return Err(Error::from_input(BODY_NAME, format!("the file is empty, but a table needs the column {key}")));
     }
-    let input = open_body(bytes, format, &ReadOptions { table_key: Some(key.to_owned()), ..ReadOptions::default() })?;
+    let options = ReadOptions { table_key: Some(key.to_owned()), table_key_type: key_type, ..ReadOptions::default() };
+    let input = open_body(bytes, format, &options)?;
     let schema = schema.cloned().map_or_else(|| infer_schema(std::slice::from_ref(&input)), Ok)?;
     read_input(&input, &schema).map(|body| (schema, body))
 }

@@ -1,13 +1,16 @@
 //! Builds an [`EventBatch`] row by row. A row is converted whole before any of it is appended.
 
-use userseq_model::{DictionaryBuilder, DictionaryColumn, EventBatch, Id, PropertyColumn, PropertyType, SparseColumn};
+use userseq_model::{
+    DictionaryBuilder, DictionaryColumn, EventBatch, Id, OldValue, PropertyColumn, PropertyType, SparseColumn,
+};
 
 use crate::binding::{Binding, Target};
 use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::error::RowProblem;
 use crate::names::{Reserved, describe_missing_columns};
 use crate::parse::{Cell, IdValue, Number, Problem, is_null_marker};
-use crate::respellings::{RespellingSampler, format_old_decimal};
+use crate::respellings::RespellingLog;
+use crate::table_key::format_table_key;
 
 /// The values of one property that are not null.
 struct PropertyBuilder {
@@ -41,7 +44,7 @@ pub(crate) struct BatchBuilder<'a> {
     /// The current row's non-null properties: index, and dictionary code or number.
     pending_values: Vec<(usize, Number)>,
     attempt_count: u64,
-    respellings: RespellingSampler,
+    respellings: RespellingLog,
     /// The number of properties that have had a value.
     used_property_count: usize,
 }
@@ -61,7 +64,7 @@ impl<'a> BatchBuilder<'a> {
                 .collect(),
             pending_values: Vec::new(),
             attempt_count: 0,
-            respellings: RespellingSampler::default(),
+            respellings: RespellingLog::default(),
             used_property_count: 0,
         }
     }
@@ -81,10 +84,10 @@ impl<'a> BatchBuilder<'a> {
         self.batch.len() * self.used_property_count
     }
 
-    /// Notes that release 0.2.0 read `old_text` for the column at `column_index` of the last row.
+    /// Notes that an earlier release read `old_text` for the column at `column_index` of the last row.
     pub(crate) fn add_respelling(&mut self, column_index: usize, old_text: &str) {
         if let Ok(target @ (Target::Reserved(_) | Target::Property(_))) = self.targets[column_index] {
-            self.respellings.add(self.binding, target, self.batch.len() - 1, || Some(old_text.to_owned()));
+            self.respellings.add(self.binding, target, self.batch.len() - 1, OldValue::Text(old_text.to_owned()));
         }
     }
 
@@ -95,7 +98,9 @@ impl<'a> BatchBuilder<'a> {
         header: &'r [String],
         cells: impl Iterator<Item = (usize, Cell<'r>)>,
     ) -> Result<(), Box<RowProblem>> {
-        self.targets.extend(header[self.targets.len()..].iter().map(|column| self.binding.find_target(column)));
+        for column in &header[self.targets.len()..] {
+            self.targets.push(self.binding.find_distinct_target(column, header.iter().zip(&self.targets)));
+        }
         self.attempt_count += 1;
         self.pending_values.clear();
         let mut reserved_cells = ReservedCells::default();
@@ -131,7 +136,7 @@ impl<'a> BatchBuilder<'a> {
             Cell::Bare(text) | Cell::Quoted(text) => {
                 text.is_empty()
                     || matches!(
-                        Cell::Bare(text).respell_key(Reserved::UserId, &self.binding.conventions),
+                        Cell::Bare(text).respell_key(Reserved::UserId, preferred.0, &self.binding.conventions),
                         Err(Problem::NullKey)
                     )
             }
@@ -141,9 +146,7 @@ impl<'a> BatchBuilder<'a> {
     }
 
     pub(crate) fn finish(mut self) -> EventBatch {
-        // A rejected row has left its samples to the next one, or past the end.
-        self.batch.respellings = self.respellings.samples;
-        self.batch.respellings.retain(|sample| sample.row < self.batch.timestamps.len() && !self.binding.is_table());
+        self.batch.respellings = self.respellings.finish(self.batch.len());
         self.batch.event_types.dictionary = self.event_types.into_entries();
         let builders = self.properties.into_iter().zip(&self.binding.schema.properties);
         for (PropertyBuilder { rows, strings, codes, numbers, .. }, property) in
@@ -169,22 +172,20 @@ impl<'a> BatchBuilder<'a> {
         }
         if builder.numbers.property_type == PropertyType::Unknown {
             builder.numbers.property_type = self.binding.infer_type(index, cell);
+            let is_null_word = matches!(cell, Cell::Bare(text) if is_null_marker(text.trim_ascii()));
+            if is_null_word && self.binding.inferred_schema.is_none() {
+                return Err(Problem::AmbiguousNullWord);
+            }
         }
         let (binding, target, row) = (self.binding, Target::Property(index), self.batch.len());
         let value = if builder.numbers.property_type == PropertyType::String {
             let respelled = cell.respell_label(column, &binding.conventions)?;
-            respelled.inspect(|_| self.respellings.add(binding, target, row, || cell.format_old_text()));
-            // Such a word was null while the property had no type.
-            if matches!(cell, Cell::Bare(text) if text.len() <= "<NA>".len() && is_null_marker(text)) {
-                self.respellings.add(binding, target, row, || None);
-            }
+            self.respellings.add_text(binding, target, row, cell, respelled.is_some());
             let text = respelled.unwrap_or(cell).to_text()?;
             text.map(|text| Number::from_integer(builder.strings.add(&text).into()))
         } else {
             let number = cell.to_number(builder.numbers.property_type, column, &binding.conventions)?;
-            if number.is_some_and(Number::is_rounded_to_tie) {
-                self.respellings.add(binding, target, row, || format_old_decimal(cell));
-            }
+            number.inspect(|number| self.respellings.add_number(binding, target, row, cell, *number));
             number
         };
         self.pending_values.extend(value.map(|value| (index, value)));
@@ -211,20 +212,32 @@ impl<'a> BatchBuilder<'a> {
                 }
             }
         };
+        let get_column = |reserved: Reserved| cells[reserved as usize].map_or("", |(column, _)| column);
+        let table_key = binding.conventions.options.table_key_type.map(|key_type| {
+            format_table_key(get_cell(Reserved::UserId), get_column(Reserved::UserId), key_type, &binding.conventions)
+        });
+        let table_key = table_key.transpose().map_err(describe(Reserved::UserId))?;
         let mut get_key = |reserved: Reserved| {
-            let cell = get_cell(reserved);
+            let (cell, column) = (get_cell(reserved), get_column(reserved));
             let respelled = match (cell, get_cell(Reserved::Timestamp)) {
                 // A writer that quotes timestamps may quote floats and nulls too.
                 (Cell::Quoted(text), Cell::Quoted(_)) => {
-                    Cell::Bare(text).respell_key(reserved, &binding.conventions).unwrap_or(None)
+                    match Cell::Bare(text).respell_key(reserved, column, &binding.conventions) {
+                        Err(problem @ Problem::AmbiguousFloatId) => return Err(describe(reserved)(problem)),
+                        outcome => outcome.unwrap_or(None),
+                    }
                 }
-                _ => cell.respell_key(reserved, &binding.conventions).map_err(describe(reserved))?,
+                _ => cell.respell_key(reserved, column, &binding.conventions).map_err(describe(reserved))?,
             };
             let target = Target::Reserved(reserved);
-            respelled.inspect(|_| self.respellings.add(binding, target, self.batch.len(), || cell.format_old_text()));
+            self.respellings.add_text(binding, target, self.batch.len(), cell, respelled.is_some());
             Ok::<_, Box<RowProblem>>(respelled.unwrap_or(cell))
         };
-        let user_id = get_key(Reserved::UserId)?.to_id().and_then(|id| id.ok_or(Problem::Missing));
+        let user_id = match &table_key {
+            Some(key) => Cell::String(key.as_deref().unwrap_or_default()),
+            None => get_key(Reserved::UserId)?,
+        };
+        let user_id = user_id.to_id().and_then(|id| id.ok_or(Problem::Missing));
         let user_id = user_id.map_err(describe(Reserved::UserId))?;
         let timestamp = get_cell(Reserved::Timestamp).to_timestamp(&binding.conventions);
         let timestamp = timestamp.map_err(describe(Reserved::Timestamp))?;

@@ -1,7 +1,7 @@
 //! Directories of parts: their files, the columns in their names, and the table formats that must not be read as such.
 
 use std::collections::HashSet;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use percent_encoding::percent_decode_str;
 use walkdir::WalkDir;
@@ -11,7 +11,8 @@ use crate::{Error, Input, ReadOptions, Result};
 /// The directory in which each table format records which of its data files are current.
 pub const TABLE_LOGS: [(&str, &str); 3] = [("_delta_log", "Delta"), (".hoodie", "Hudi"), ("metadata", "Iceberg")];
 /// How Hive and DuckDB name the partition of null.
-const NULL_PARTITIONS: [&str; 3] = ["__HIVE_DEFAULT_PARTITION__", "NULL", ""];
+const NULL_PARTITIONS: [&str; 3] = [HIVE_NULL_PARTITION, "NULL", ""];
+const HIVE_NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// Opens the files at and below `paths` as one load, so that a missing one is reported before any work is done.
 /// Empty files are left out, unless there is no other.
@@ -34,8 +35,26 @@ pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input
         return Err(Error::from_input(first.name(), "the file is empty"));
     }
     inputs.retain(|input| input.byte_count() > 0);
+    keep_null_texts(&mut inputs);
     Input::join_load(&mut inputs);
     Ok(inputs)
+}
+
+/// Reads the directory `name=NULL` as text if the load has another one in which Hive's marker stands for null.
+fn keep_null_texts(inputs: &mut [Input]) {
+    let list_names = |input: &Input, marker: &str| {
+        let values = parse_partitions(&resolve_path(input.name().as_ref()), &[]).into_iter();
+        Vec::from_iter(values.filter(|(_, value)| value.as_deref() == Some(marker)).map(|(name, _)| name))
+    };
+    let marked_names: HashSet<String> =
+        inputs.iter().flat_map(|input| list_names(input, HIVE_NULL_PARTITION)).collect();
+    for input in inputs {
+        let names = list_names(input, "NULL");
+        let values = input.descriptor.options.partition_values.iter_mut();
+        for (_, value) in values.filter(|(name, _)| names.contains(name) && marked_names.contains(name)) {
+            *value = Some("NULL".to_owned());
+        }
+    }
 }
 
 /// Returns `path`, or the files below that directory in name order. Names that start with `.` or `_` are left out,
@@ -79,13 +98,29 @@ pub fn describe_table_format(path: &str) -> Option<String> {
     ))
 }
 
+/// Returns `path` as an absolute one without `..`. Links are not followed, since their names may be partitions.
+pub(crate) fn resolve_path(path: &Path) -> String {
+    let mut resolved = PathBuf::new();
+    for component in std::path::absolute(path).as_deref().unwrap_or(path).components() {
+        match component {
+            Component::ParentDir => _ = resolved.pop(),
+            component => resolved.push(component),
+        }
+    }
+    resolved.display().to_string()
+}
+
 /// Returns the `name=value` directories of `path`. Of two with one name, the inner one counts.
 pub(crate) fn parse_partition_values(path: &str) -> Vec<(String, Option<String>)> {
+    parse_partitions(path, &NULL_PARTITIONS)
+}
+
+fn parse_partitions(path: &str, null_markers: &[&str]) -> Vec<(String, Option<String>)> {
     let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
     let mut values: Vec<(String, Option<String>)> = Vec::new();
     for (name, value) in path.rsplit('/').skip(1).filter_map(|segment| segment.split_once('=')) {
         if !name.is_empty() && values.iter().all(|(other, _)| *other != decode(name)) {
-            values.insert(0, (decode(name), (!NULL_PARTITIONS.contains(&value)).then(|| decode(value))));
+            values.insert(0, (decode(name), (!null_markers.contains(&value)).then(|| decode(value))));
         }
     }
     values

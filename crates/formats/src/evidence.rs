@@ -113,16 +113,16 @@ impl Evidence {
         self.has(Self::NUMBER)
     }
 
-    /// Returns the separator that the column's values prove, else the one that `file` (the evidence of the file's
-    /// numeric columns) proves, else a point where that is the only usual reading.
+    /// Returns the separator that the column's values prove, else the one that `file` (the evidence of all
+    /// numeric columns) proves, else a point where that is the only usual reading. `file` never overrides that point.
     pub(crate) fn get_decimal_separator(self, file: Self, is_semicolon_delimited: bool) -> Option<DecimalSeparator> {
-        let decisive = if self.has(Self::POINT_ONLY | Self::COMMA_ONLY) { self } else { file };
+        let has_proof = self.has(Self::POINT_ONLY | Self::COMMA_ONLY);
+        let (decisive, is_point_usual) =
+            (if has_proof { self } else { file }, !is_semicolon_delimited && !self.has(Self::COMMA_CHARACTER));
         match (decisive.has(Self::POINT_ONLY), decisive.has(Self::COMMA_ONLY)) {
             (true, false) => Some(DecimalSeparator::Point),
-            (false, true) => Some(DecimalSeparator::Comma),
-            (false, false) if !is_semicolon_delimited && !self.has(Self::COMMA_CHARACTER) => {
-                Some(DecimalSeparator::Point)
-            }
+            (false, true) if !is_point_usual => Some(DecimalSeparator::Comma),
+            (false, false) if is_point_usual => Some(DecimalSeparator::Point),
             _ => None,
         }
     }

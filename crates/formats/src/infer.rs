@@ -1,15 +1,16 @@
 //! Infers the schema of a new dataset from every value of its first load.
 
+use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow_schema::DataType;
 use userseq_model::{Property, PropertyType, Schema};
 
 use crate::arrow::{EVENT_ORDER_KEY, infer_property_type};
-use crate::binding::check_header;
+use crate::binding::{check_header, find_property};
 use crate::evidence::Evidence;
-use crate::names::{ColumnNames, Role, is_same_name, is_within};
-use crate::parse::Cell;
+use crate::names::{ColumnNames, Role, describe_merged_columns, is_same_name, is_within};
+use crate::parse::{Cell, NumberReadings};
 use crate::reader::Layout;
 use crate::survey::Survey;
 use crate::{DecimalSeparator, Error, Input, Result};
@@ -59,9 +60,7 @@ pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)
     for Candidate { name, input, evidence, first_text } in properties {
         let property_type = evidence.get_property_type();
         if property_type == PropertyType::Unknown && evidence.has_null_marker() {
-            notes.push(format!(
-                "column {name:?} has only words such as NA, which are read as null; declare it a string to keep them"
-            ));
+            notes.push(describe_null_column(&name));
         }
         schema.add_property(&name, property_type).map_err(|error| Error::from_input(&input, error))?;
         if let Some(first_text) = first_text.filter(|_| evidence.has_number()) {
@@ -82,13 +81,41 @@ pub fn find_earlier_name<'a>(
     index.or_else(|| earlier_names.position(|other| is_same_name(other, name) && !input_names.contains(other)))
 }
 
+/// Returns a note on each property that `schema` has no type for, and for which `inputs` have only words such as `NA`.
+pub fn describe_null_words(inputs: &[Input], schema: &Schema) -> Result<Vec<String>> {
+    let is_untyped = |property: &Property| property.property_type == PropertyType::Unknown;
+    let mut evidence = vec![Evidence::default(); schema.properties.len()];
+    for input in inputs.iter().filter(|_| schema.properties.iter().any(is_untyped)) {
+        for candidate in list_candidates(input, &input.open_reader()?.layout)? {
+            find_property(schema, &candidate.name, &candidate.name)
+                .inspect(|index| evidence[*index] |= candidate.evidence);
+        }
+    }
+    let properties = schema.properties.iter().zip(evidence).filter(|(property, evidence)| {
+        is_untyped(property) && evidence.has_null_marker() && evidence.get_property_type() == PropertyType::Unknown
+    });
+    Ok(properties.map(|(property, _)| describe_null_column(&property.name)).collect())
+}
+
+fn describe_null_column(name: &str) -> String {
+    format!("column {name:?} has only words such as NA, which are read as null; declare it a string to keep them")
+}
+
 /// Adds to `schema` the properties of `inferred` that it lacks under every spelling of their names.
 pub fn add_new_properties(schema: &mut Schema, inferred: &[Property]) -> userseq_model::Result<()> {
+    for Property { name, .. } in inferred {
+        let existing = find_property(schema, name, name).map(|index| &schema.properties[index].name);
+        if let Some(existing) = existing.filter(|existing| !is_same_name(existing, name)) {
+            return Err(userseq_model::Error::invalid_request(format!(
+                "column {name:?} may be the property {existing:?} or a new one; map it with --rename, or declare it"
+            )));
+        }
+    }
     let is_new = |Property { name, property_type }: &&Property| {
         // An object that is null in every row is no property beside its members.
         let is_object = *property_type == PropertyType::Unknown
             && schema.properties.iter().any(|other| is_within(&other.name, name));
-        !is_object && crate::binding::find_property(schema, name, name).is_none()
+        !is_object && find_property(schema, name, name).is_none()
     };
     let new_properties = Vec::from_iter(inferred.iter().filter(is_new));
     new_properties
@@ -149,7 +176,14 @@ fn add_partition_candidates(input: &Input, layout: &Layout, candidates: &mut Vec
         if let Role::Property { name, .. } = names.get_role(column)
             && !candidates.iter().any(|candidate| is_same_name(&candidate.name, &name))
         {
-            let evidence = Evidence::observe(value.as_deref().map_or(Cell::Null, Cell::Quoted), false);
+            let cell = match value.as_deref() {
+                // A writer puts no separators into the numbers of a path.
+                Some(text) if NumberReadings::parse(text).point.is_some_and(|plain| plain != text) => {
+                    Cell::String(text)
+                }
+                value => value.map_or(Cell::Null, Cell::Quoted),
+            };
+            let evidence = Evidence::observe(cell, false);
             let evidence = evidence.resolve(Some(DecimalSeparator::Point));
             candidates.push(Candidate { name, input: input.name().to_owned(), evidence, first_text: None });
         }
@@ -158,10 +192,24 @@ fn add_partition_candidates(input: &Input, layout: &Layout, candidates: &mut Vec
 
 fn list_surveyed_candidates(input: &Input) -> Result<Vec<Candidate>> {
     let survey = get_survey(input)?;
+    let mut roles = HashMap::new();
+    for column in &survey.columns {
+        if let Role::Property { name, .. } = &column.role
+            && let Some(message) = describe_merged_columns(roles.entry(name).or_insert(&column.role), &column.role)
+        {
+            return Err(Error::from_input(input.name(), message));
+        }
+    }
+    let load_survey = input.get_load_survey();
+    let load_survey = load_survey.get(&survey.delimiter).unwrap_or(survey);
+    let number_evidence = load_survey.join_number_evidence(|_| false);
     let candidates = survey.columns.iter().filter_map(|column| match &column.role {
         Role::Property { name, .. } if !name.is_empty() => {
-            let separator =
-                input.descriptor.options.decimal_separator.or_else(|| survey.get_decimal_separator(&column.name));
+            let separator = input
+                .descriptor
+                .options
+                .decimal_separator
+                .or_else(|| load_survey.get_decimal_separator(&column.name, number_evidence));
             Some(Candidate {
                 name: name.clone(),
                 input: input.name().to_owned(),
@@ -177,6 +225,6 @@ fn list_surveyed_candidates(input: &Input) -> Result<Vec<Candidate>> {
     Ok(candidates.collect())
 }
 
-fn get_survey(input: &Input) -> Result<&Survey> {
+pub(crate) fn get_survey(input: &Input) -> Result<&Survey> {
     (**input.survey).as_ref().map_err(Error::clone)
 }

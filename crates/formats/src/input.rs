@@ -9,11 +9,11 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use userseq_model::Schema;
 
-use crate::directory::parse_partition_values;
+use crate::directory::{parse_partition_values, resolve_path};
 use crate::infer::{LazySchema, infer_lazily};
 use crate::reader::{BlockReader, Descriptor};
 use crate::source::Source;
-use crate::survey::{LazySurvey, Survey};
+use crate::survey::{LazyLoadSurvey, LazySurvey, Survey, join_surveys_lazily};
 use crate::{Batches, Error, Format, ReadOptions, Result, Units};
 
 /// The bytes of text in a unit.
@@ -28,6 +28,8 @@ pub struct Input {
     pub(crate) survey: LazySurvey,
     /// Set by [`Self::join_load`].
     load_schema: Option<LazySchema>,
+    /// Set by [`Self::join_load`].
+    load_survey: Option<LazyLoadSurvey>,
 }
 
 impl Input {
@@ -40,17 +42,17 @@ impl Input {
 
     /// Like [`Self::open`], but the file may be empty.
     pub(crate) fn open_part(path: &Path, options: &ReadOptions) -> Result<Self> {
-        let (name, source) = match path.to_str() {
-            Some("-") => ("standard input".to_owned(), Source::spool(io::stdin().lock())),
-            _ => (path.display().to_string(), open_path(path)),
+        let (name, absolute_path, source) = match path.to_str() {
+            Some("-") => ("standard input".to_owned(), String::new(), Source::spool(io::stdin().lock())),
+            _ => (path.display().to_string(), resolve_path(path), open_path(path)),
         };
         let source = source.map_err(|cause| Error::from_read(&name, cause))?;
-        Self::new(name, source, find_format_by_extension(path), options)
+        Self::new(name, &absolute_path, source, find_format_by_extension(path), options)
     }
 
     /// Wraps `bytes`, which errors call `name`. Without a `format`, the content decides.
     pub fn from_bytes(name: &str, bytes: Bytes, format: Option<Format>, options: &ReadOptions) -> Result<Self> {
-        Self::new(name.to_owned(), Source::Memory(bytes), format, options)
+        Self::new(name.to_owned(), name, Source::Memory(bytes), format, options)
     }
 
     /// Wraps the content of a file whose `name` tells CSV from NDJSON, as in [`Self::open`].
@@ -58,14 +60,14 @@ impl Input {
         Self::from_bytes(name, bytes, find_format_by_extension(name.as_ref()), options)
     }
 
-    fn new(name: String, source: Source, format: Option<Format>, options: &ReadOptions) -> Result<Self> {
+    fn new(name: String, path: &str, source: Source, format: Option<Format>, options: &ReadOptions) -> Result<Self> {
         let byte_count = source.get_byte_count().map_err(|cause| Error::from_read(&name, cause))?;
-        let options = ReadOptions { partition_values: parse_partition_values(&name), ..options.clone() };
+        let options = ReadOptions { partition_values: parse_partition_values(path), ..options.clone() };
         let descriptor = Descriptor { name, format, options, min_chunk_bytes: CHUNK_BYTES };
         let (survey_descriptor, survey_source) = (descriptor.clone(), source.clone());
         let survey: LazySurvey =
             Arc::new(LazyLock::new(Box::new(move || Survey::run(&survey_descriptor, &survey_source))));
-        Ok(Self { descriptor, source, byte_count, survey, load_schema: None })
+        Ok(Self { descriptor, source, byte_count, survey, load_schema: None, load_survey: None })
     }
 
     /// The name by which errors refer to the input.
@@ -98,10 +100,17 @@ impl Input {
         Ok(self.read_units(schema)?.into_batches())
     }
 
-    /// Declares `inputs` one load, so that the values of them all decide the type of a property that has none yet.
+    /// Declares `inputs` one load, so that the values of them all settle ambiguous values, and decide the type of a
+    /// property that has none yet.
     pub(crate) fn join_load(inputs: &mut [Self]) {
+        let survey = join_surveys_lazily(inputs);
+        inputs.iter_mut().for_each(|input| input.load_survey = Some(survey.clone()));
         let schema = infer_lazily(inputs.to_vec());
         inputs.iter_mut().for_each(|input| input.load_schema = Some(schema.clone()));
+    }
+
+    pub(crate) fn get_load_survey(&self) -> LazyLoadSurvey {
+        self.load_survey.clone().unwrap_or_else(|| join_surveys_lazily(std::slice::from_ref(self)))
     }
 
     pub(crate) fn get_inferred_schema(&self) -> LazySchema {

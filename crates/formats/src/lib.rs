@@ -5,7 +5,7 @@
 //! schema of a new dataset, and [`check_inputs`] is a dry run. [`EventWriter`] writes what these read.
 //!
 //! A value is never guessed: one that can be read in two ways is settled by a [`ReadOptions`] field or by other values
-//! of the same file, or else is an error that names the option.
+//! of the same load, or else is an error that names the option.
 
 mod arrow;
 mod binding;
@@ -27,10 +27,12 @@ mod parallel;
 mod parse;
 mod reader;
 mod rejected;
+mod reload;
 mod respellings;
 mod source;
 mod splitting;
 mod survey;
+mod table_key;
 mod text;
 mod unit;
 mod write;
@@ -40,11 +42,12 @@ pub use check::{CheckReport, check_inputs, describe_similar_event_types};
 pub use directory::{TABLE_LOGS, describe_table_format, is_hidden_name, open_inputs};
 pub use error::{Error, Result, RowError};
 pub use grouping::{BatchGroup, take_slice_batches};
-pub use infer::{add_new_properties, find_earlier_name, infer_schema, infer_schema_with_notes};
+pub use infer::{add_new_properties, describe_null_words, find_earlier_name, infer_schema, infer_schema_with_notes};
 pub use input::{Input, read_stream};
 pub use options::{DateOrder, DecimalSeparator, FloatLabels, Format, Quoting, ReadOptions};
 pub use parse::is_float_spelling;
 pub use rejected::RejectedRows;
-pub use respellings::{ReloadCheck, list_reload_checks};
+pub use reload::{check_reload, list_reload_keys};
+pub use table_key::find_table_key_type;
 pub use unit::{Batches, Unit, Units};
 pub use write::{EventWriter, RowWriter, WriteOptions, encode_batches, encode_live_body};

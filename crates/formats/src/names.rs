@@ -182,6 +182,17 @@ pub(crate) fn describe_missing_columns(header: &[String], options: &ReadOptions)
     Some(format!("no column {}; the columns are {found:?}; {fix}", missing.join(" or ")))
 }
 
+/// Returns the message for two columns of one input that snake case would merge, such as `$os` and `os`.
+pub(crate) fn describe_merged_columns(left: &Role, right: &Role) -> Option<String> {
+    let (Role::Property { name, spelling: left }, Role::Property { name: other_name, spelling: right }) = (left, right)
+    else {
+        return None;
+    };
+    (name == other_name && !is_same_name(left, right)).then(|| {
+        format!("the columns {left:?} and {right:?} would both be the property {name:?}; map them with --rename")
+    })
+}
+
 /// Returns whether `column` is a flattened member of `object`, at any depth.
 pub(crate) fn is_within(column: &str, object: &str) -> bool {
     column.match_indices('.').any(|(index, _)| is_same_name(&column[..index], object))

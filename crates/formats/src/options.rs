@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use jiff::tz::TimeZone;
-use userseq_model::Timestamp;
+use userseq_model::{PropertyType, Timestamp};
 
 use crate::RejectedRows;
 
@@ -173,6 +173,8 @@ pub struct ReadOptions {
     pub replaced_range: Option<Range<Timestamp>>,
     /// If the rows are those of a table: its key column. It becomes `user_id`, and the other reserved columns constants.
     pub table_key: Option<String>,
+    /// The type of the property that `table_key` names. Without one, the keys are read as user ids.
+    pub table_key_type: Option<PropertyType>,
     /// Whether only the reserved columns are read.
     pub drops_properties: bool,
     /// Where invalid rows go. By default the first one is an error.

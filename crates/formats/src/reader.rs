@@ -56,8 +56,9 @@ impl Layout {
         matches!(self, Self::Arrow(schema) if schema.metadata().contains_key(EVENT_ORDER_KEY))
     }
 
-    pub(crate) fn is_semicolon_delimited(&self) -> bool {
-        matches!(self, Self::Text(syntax) if syntax.delimiter() == Some(b';'))
+    /// Returns the delimiter, if the input is CSV.
+    pub(crate) fn get_delimiter(&self) -> Option<u8> {
+        if let Self::Text(syntax) = self { syntax.delimiter() } else { None }
     }
 }
 

@@ -55,7 +55,11 @@ fn copy_rows(batch: &EventBatch, rows: Range<usize>) -> EventBatch {
         let values = Vec::from_iter(rows.clone().map(|row| column.get(row)));
         Some((name.clone(), PropertyColumn::from_values(column.property_type(), values.iter())?))
     };
-    let respellings = batch.respellings.iter().filter(|respelling| rows.contains(&respelling.row));
+    let copy_respelling = |respelling: &Respelling| {
+        let [start, end] =
+            [respelling.rows.start, respelling.rows.end].map(|row| row.clamp(rows.start, rows.end) - rows.start);
+        (start < end).then(|| Respelling { rows: start..end, ..respelling.clone() })
+    };
     EventBatch {
         user_ids: copy_ids(&batch.user_ids),
         timestamps: batch.timestamps[rows.clone()].to_vec(),
@@ -63,13 +67,13 @@ fn copy_rows(batch: &EventBatch, rows: Range<usize>) -> EventBatch {
         event_ids: copy_ids(&batch.event_ids),
         properties: batch.properties.iter().filter_map(copy_property).collect(),
         rounded_value_count: if rows.start == 0 { batch.rounded_value_count } else { 0 },
-        respellings: respellings.map(|other| Respelling { row: other.row - rows.start, ..other.clone() }).collect(),
+        respellings: batch.respellings.iter().filter_map(copy_respelling).collect(),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use userseq_model::{Amount, Event, OwnedId, PropertyType, Schema, Value};
+    use userseq_model::{Amount, Event, OldValue, OwnedId, PropertyType, Schema, Value};
 
     use super::*;
 
@@ -89,7 +93,7 @@ mod tests {
             .into(),
         };
         let events = Vec::from_iter((0..95).map(create_event));
-        let respelling = Respelling { row: 94, column: "page".into(), old_text: None };
+        let respelling = Respelling { rows: 94..95, column: "page".into(), old_value: OldValue::Null };
         let batch = EventBatch {
             rounded_value_count: 2,
             respellings: vec![respelling.clone()],
@@ -99,6 +103,6 @@ mod tests {
         assert!(batches.iter().all(|batch| count_text_bytes(batch) <= 1100));
         assert_eq!(Vec::from_iter(batches.iter().flat_map(EventBatch::iter_events)), events);
         assert_eq!(EventBatch::count_rounded_values(&batches), 2);
-        assert_eq!(batches[9].respellings, [Respelling { row: 4, ..respelling }]);
+        assert_eq!(batches[9].respellings, [Respelling { rows: 4..5, ..respelling }]);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! It runs at most once per input, and only to infer a schema or to settle an ambiguous value.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use crate::arrow::{ArrowColumn, get_header};
@@ -14,11 +15,30 @@ use crate::parse::{Cell, DateReadings, LabelEvidence, MAX_NUMBER_LENGTH, is_null
 use crate::reader::{Block, BlockReader, Descriptor};
 use crate::source::Source;
 use crate::unit::stop_after_error;
-use crate::{DateOrder, DecimalSeparator, Error, Result};
+use crate::{DateOrder, DecimalSeparator, Error, Input, Result};
 
 /// A survey that runs on first use.
 pub(crate) type LazySurvey = Arc<LazyLock<Result<Survey>, Box<dyn FnOnce() -> Result<Survey> + Send>>>;
 
+/// The joined surveys of the inputs of one load, which run on first use. Files with another delimiter have another
+/// writer, so each delimiter has its own.
+pub(crate) type LazyLoadSurvey = Arc<LazyLock<LoadSurvey, Box<dyn FnOnce() -> LoadSurvey + Send>>>;
+type LoadSurvey = BTreeMap<Option<u8>, Survey>;
+
+pub(crate) fn join_surveys_lazily(inputs: &[Input]) -> LazyLoadSurvey {
+    let surveys = Vec::from_iter(inputs.iter().map(|input| input.survey.clone()));
+    Arc::new(LazyLock::new(Box::new(move || {
+        let mut joined = LoadSurvey::new();
+        // If a survey fails, so does the read of the same bytes, which reports the cause.
+        for survey in surveys.iter().filter_map(|survey| (***survey).as_ref().ok()) {
+            let new_survey = || Survey { delimiter: survey.delimiter, ..Survey::default() };
+            joined.entry(survey.delimiter).or_insert_with(new_survey).merge(survey.clone());
+        }
+        joined
+    })))
+}
+
+#[derive(Clone)]
 pub(crate) struct ColumnSurvey {
     /// The column's name in the file.
     pub name: String,
@@ -32,20 +52,23 @@ pub(crate) struct ColumnSurvey {
     has_month_first_date: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Survey {
     /// In order of first appearance.
     pub columns: Vec<ColumnSurvey>,
-    is_semicolon_delimited: bool,
+    pub delimiter: Option<u8>,
+    /// Whether the column of `user_id` is the key of a lookup table, and so has the values of a property.
+    has_property_key: bool,
 }
 
 impl Survey {
     /// Malformed rows are skipped; reading reports them.
     pub(crate) fn run(descriptor: &Descriptor, source: &Source) -> Result<Self> {
         let reader = BlockReader::open_source(descriptor, source)?;
-        let (header, is_semicolon_delimited) = (reader.layout.get_header(), reader.layout.is_semicolon_delimited());
+        let (header, delimiter) = (reader.layout.get_header(), reader.layout.get_delimiter());
+        let has_property_key = descriptor.options.table_key_type.is_some();
         let names = ColumnNames::new(&header, &descriptor.options);
-        let new_survey = || Self { is_semicolon_delimited, ..Self::default() };
+        let new_survey = || Self { delimiter, has_property_key, ..Self::default() };
         let parts = map_in_parallel(stop_after_error(reader.blocks), |block| {
             let mut part = new_survey();
             part.add_block(&descriptor.name, &names, block?.0)?;
@@ -76,11 +99,20 @@ impl Survey {
         }
     }
 
-    pub(crate) fn get_decimal_separator(&self, column: &str) -> Option<DecimalSeparator> {
-        let numeric_columns = self.columns.iter().filter(|column| !column.evidence.has_text());
-        let file_evidence = numeric_columns.fold(Evidence::default(), |evidence, column| evidence | column.evidence);
-        let column = self.columns.iter().find(|other| other.name == column)?;
-        column.evidence.get_decimal_separator(file_evidence, self.is_semicolon_delimited)
+    pub(crate) fn find_column(&self, name: &str) -> Option<&ColumnSurvey> {
+        self.columns.iter().find(|column| column.name == name)
+    }
+
+    /// Returns the evidence of the columns that have no text, and for whose role `is_string` is false.
+    pub(crate) fn join_number_evidence(&self, is_string: impl Fn(&Role) -> bool) -> Evidence {
+        let numeric_columns =
+            self.columns.iter().filter(|column| !column.evidence.has_text() && !is_string(&column.role));
+        numeric_columns.fold(Evidence::default(), |evidence, column| evidence | column.evidence)
+    }
+
+    /// `number_evidence` comes from [`Self::join_number_evidence`].
+    pub(crate) fn get_decimal_separator(&self, column: &str, number_evidence: Evidence) -> Option<DecimalSeparator> {
+        self.find_column(column)?.evidence.get_decimal_separator(number_evidence, self.delimiter == Some(b';'))
     }
 
     fn add_block(&mut self, input: &str, names: &ColumnNames, block: Block) -> Result<()> {
@@ -137,8 +169,10 @@ impl Survey {
             {
                 column.label_evidence.observe(Cell::String(text));
             }
-            (Role::Property { .. }, _) => {
-                let evidence = Evidence::observe(cell, self.is_semicolon_delimited);
+            (Role::Reserved(Reserved::UserId), _) if !self.has_property_key => column.label_evidence.observe_id(cell),
+            (Role::Reserved(Reserved::EventId), _) => column.label_evidence.observe_id(cell),
+            (Role::Property { .. } | Role::Reserved(Reserved::UserId), _) => {
+                let evidence = Evidence::observe(cell, self.delimiter == Some(b';'));
                 if evidence.has_text() && column.first_text.is_none() {
                     column.first_text = cell.format_value().map(|text| (row, shorten_text(&text)));
                 }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use userseq_model::{EventBatch, Schema};
+use userseq_model::{EventBatch, PropertyType, Schema};
 
 use crate::arrow::convert_record_batch;
 use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
+use crate::infer::get_survey;
 use crate::names::{ColumnNames, Reserved};
 use crate::parse::Conventions;
 use crate::reader::{Block, BlockReader, Blocks, Descriptor, Layout, MAX_BATCH_CELL_COUNT};
@@ -23,6 +24,8 @@ struct Shared {
     binding: Binding,
     /// The target of each column, for the formats whose columns are fixed.
     targets: Vec<Target>,
+    /// The targets of the columns in the file, if its path has values that they take precedence over.
+    own_targets: Vec<Target>,
     has_occurrence_column: AtomicBool,
 }
 
@@ -40,20 +43,37 @@ impl Units {
         input: Option<&Input>,
         schema: &Schema,
     ) -> Result<Self> {
-        let (survey, inferred_schema) = input.map(|input| (input.survey.clone(), input.get_inferred_schema())).unzip();
+        let (survey, inferred_schema) =
+            input.map(|input| (input.get_load_survey(), input.get_inferred_schema())).unzip();
         let (header, options) = (reader.layout.get_header(), descriptor.options.clone());
         let names = ColumnNames::new(&header, &options);
         let has_occurrence_column = names.has_column(&header, Reserved::Occurrence).into();
+        let mut string_properties = schema.clone();
+        string_properties.properties.retain(|property| property.property_type == PropertyType::String);
         let conventions = Conventions {
             options,
             survey,
-            is_semicolon_delimited: reader.layout.is_semicolon_delimited(),
+            delimiter: reader.layout.get_delimiter(),
             may_spell_null: matches!(reader.layout, Layout::Arrow(_)) && !reader.layout.is_export(),
+            string_properties,
+            ..Conventions::default()
         };
         let binding =
             Binding { input: descriptor.name.clone(), schema: schema.clone(), names, conventions, inferred_schema };
         let targets = if reader.layout.is_fixed() { binding.bind_header(&header)? } else { Vec::new() };
-        let shared = Arc::new(Shared { binding, targets, has_occurrence_column });
+        let has_partition_property = |input: &&Input| {
+            input
+                .partition_values()
+                .iter()
+                .any(|(name, _)| matches!(binding.find_target(name), Ok(Target::Property(_))))
+        };
+        let own_targets = match input.filter(|_| !reader.layout.is_fixed()).filter(has_partition_property) {
+            Some(input) => {
+                get_survey(input)?.columns.iter().filter_map(|column| binding.find_target(&column.name).ok()).collect()
+            }
+            None => targets.clone(),
+        };
+        let shared = Arc::new(Shared { binding, targets, own_targets, has_occurrence_column });
         Ok(Self { shared, blocks: Box::new(stop_after_error(reader.blocks)) })
     }
 
@@ -108,7 +128,7 @@ impl Unit {
         };
         let batches = batches.filter(|batch| !batch.as_ref().is_ok_and(EventBatch::is_empty)).map(move |batch| {
             let mut batch = batch?;
-            outer_shared.binding.add_partition_values(&mut batch).map(|()| batch)
+            outer_shared.binding.add_partition_values(&mut batch, &outer_shared.own_targets).map(|()| batch)
         });
         let split = |batch: Result<EventBatch>| {
             batch.map_or_else(|error| vec![Err(error)], |batch| split_batch(batch).into_iter().map(Ok).collect())
@@ -128,9 +148,10 @@ fn convert_chunk(shared: &Shared, syntax: &Syntax, chunk: &Chunk) -> Vec<Result<
         if builder.count_cells() >= MAX_BATCH_CELL_COUNT {
             finish_batch(builder.take_rows());
         }
-        match record.row.and_then(|row| builder.push_row(row.header, row.cells()).map(|()| row.get_respelled_field())) {
-            Ok(field) => {
-                field.inspect(|(column_index, old_text)| builder.add_respelling(*column_index, old_text));
+        match record.row.and_then(|row| builder.push_row(row.header, row.cells()).map(|()| row)) {
+            Ok(row) => {
+                row.iter_respelled_fields()
+                    .for_each(|(column_index, old_text)| builder.add_respelling(column_index, old_text));
                 Ok(())
             }
             Err(problem) => shared.binding.reject_row(*problem, record.line, &String::from_utf8_lossy(record.bytes)),

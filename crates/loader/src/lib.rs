@@ -9,9 +9,12 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::task::JoinError;
 use userseq_client::wire::{FinishedPart, LoadCommit, SLICE_CONTENT_TYPE, SliceAddress};
 use userseq_client::{Client, ClientError};
-use userseq_formats::{list_reload_checks, take_slice_batches};
+use userseq_formats::{Format, Input, ReadOptions, infer_schema, list_reload_keys, take_slice_batches};
 use userseq_model::{ConflictPolicy, EventBatch};
 use userseq_storage::{Slice, StorageError};
+
+/// The most keys of one lookup of stored events.
+const MAX_LOOKUP_KEY_COUNT: usize = 64 << 10;
 
 /// The reason that a part was not staged. The load stays open, and the part can be sent again.
 #[derive(Debug, thiserror::Error)]
@@ -22,7 +25,7 @@ pub enum LoadError {
     /// The cluster refused a slice or did not answer.
     #[error(transparent)]
     Request(#[from] ClientError),
-    /// The dataset has some of the events in the spelling of an earlier release.
+    /// The dataset has some of the events under another reading.
     #[error(transparent)]
     Reload(#[from] userseq_model::Error),
     /// A background task panicked.
@@ -40,12 +43,30 @@ pub fn get_fingerprint(attempt: u64) -> u32 {
     (attempt >> u32::BITS) as u32
 }
 
-/// Fails if writing `batches` would duplicate events that `dataset` has in the spelling of an earlier release.
-pub async fn check_reload(client: &Client, dataset: &str, batches: &[EventBatch]) -> Result<(), LoadError> {
-    for check in list_reload_checks(batches) {
-        check.verify(&client.query(dataset, &check.format_query()).await?)?;
+/// Returns `batches`, unless they would duplicate events that `dataset` has under another reading. `load_id` is their
+/// load, if they are not live.
+pub async fn check_reload(
+    client: &Client,
+    dataset: &str,
+    load_id: Option<u64>,
+    batches: Vec<EventBatch>,
+) -> Result<Vec<EventBatch>, LoadError> {
+    let (keys, batches) = tokio::task::spawn_blocking(move || (list_reload_keys(&batches), batches)).await?;
+    let mut bodies = Vec::new();
+    for keys in keys.chunks(MAX_LOOKUP_KEY_COUNT) {
+        bodies.push(client.find_events(dataset, keys, load_id).await?);
     }
-    Ok(())
+    let check = move || -> userseq_model::Result<_> {
+        let mut stored_batches = Vec::new();
+        for body in bodies.into_iter().filter(|body| !body.is_empty()) {
+            let input = Input::from_bytes("stored events", body, Some(Format::Arrow), &ReadOptions::default())?;
+            for batch in input.read_batches(&infer_schema(std::slice::from_ref(&input))?)? {
+                stored_batches.push(batch?);
+            }
+        }
+        userseq_formats::check_reload(&batches, &stored_batches).map(|()| batches)
+    };
+    Ok(tokio::task::spawn_blocking(check).await??)
 }
 
 /// Groups `batches`, which may block, into the contents of slices.
@@ -106,7 +127,7 @@ impl Loader<'_> {
         address: SliceAddress,
         batches: Vec<EventBatch>,
     ) -> Result<u64, LoadError> {
-        check_reload(client, self.dataset, &batches).await?;
+        let batches = check_reload(client, self.dataset, Some(self.load_id), batches).await?;
         let body = tokio::task::spawn_blocking(move || Slice::from_load_batches(&batches)).await??.as_bytes().clone();
         Ok(client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count)
     }

@@ -1,5 +1,7 @@
 //! The columnar form in which events pass from readers to storage and back.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{DictionaryColumn, Event, IdColumn, Property, PropertyColumn, PropertyType, Schema, Timestamp, Value};
@@ -20,19 +22,30 @@ pub struct EventBatch {
     pub properties: Vec<(String, PropertyColumn)>,
     /// The number of decimals that had more than 12 places in the input.
     pub rounded_value_count: u64,
-    /// A sample of the values that an earlier load may have read otherwise.
+    /// The values that an earlier write may have read otherwise.
     pub respellings: Vec<Respelling>,
 }
 
-/// A value that release 0.2.0, or a property without a type, stored in another spelling, and so perhaps as another event.
+/// Values that an earlier write of the same rows may have stored in another way, and so as other events.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Respelling {
-    /// The row in its batch.
-    pub row: usize,
+    /// The rows in their batch.
+    pub rows: Range<usize>,
     /// The name of a reserved column or a property.
     pub column: String,
-    /// How the stored value starts; `None` for null.
-    pub old_text: Option<String>,
+    /// What that write may have stored in each of the rows.
+    pub old_value: OldValue,
+}
+
+/// Another reading of a value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OldValue {
+    /// No value.
+    Null,
+    /// This text, or in a numeric property the number that it spells.
+    Text(String),
+    /// Any other spelling of the same date or time.
+    SameInstant,
 }
 
 impl EventBatch {

@@ -29,7 +29,7 @@ mod table;
 mod time;
 mod value;
 
-pub use batch::{EventBatch, Respelling};
+pub use batch::{EventBatch, OldValue, Respelling};
 pub use column::{DictionaryColumn, NumberColumn, PropertyColumn, TextColumn};
 pub use comparison::compare_results;
 pub use critical_path::CriticalPath;

@@ -80,6 +80,7 @@ impl InputArguments {
             timezone: self.timezone.clone(),
             replaced_range: None,
             table_key: None,
+            table_key_type: None,
             drops_properties: false,
             rejected_rows: self.rejected_rows.as_deref().map(RejectedRows::create).transpose()?.map(Arc::new),
         })

@@ -2,7 +2,7 @@
 
 import uuid
 from collections.abc import Mapping
-from datetime import UTC, datetime
+from datetime import UTC, datetime, time
 from typing import Any
 
 from userseq._frames import _fold_name
@@ -18,11 +18,13 @@ def encode_event(event: Mapping[str, Any]) -> str:
 
 
 def _convert_timestamps(value: Any) -> Any:
-    """Replace each `datetime` by RFC 3339 text in UTC, recursively. One without a zone is in UTC."""
+    """Replace each `datetime` by RFC 3339 text in UTC, recursively. A midnight without a zone is a date."""
     if isinstance(value, Mapping):
         return {name: _convert_timestamps(item) for name, item in value.items()}
     value = convert_to_builtin(value)
     if not isinstance(value, datetime):
         return value
+    if value.tzinfo is None and value.time() == time.min:
+        return value.date().isoformat()
     utc_time = value.astimezone(UTC).replace(tzinfo=None) if value.tzinfo else value
     return utc_time.isoformat(timespec="microseconds").rstrip("0").rstrip(".") + "Z"

@@ -1,7 +1,7 @@
 //! Presents an Arrow array of any type as [`Cell`]s.
 
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Decimal128Type, Int32Type, Int64Type, UInt64Type};
+use arrow_array::types::{Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type, UInt64Type};
 use arrow_array::{
     Array, ArrayRef, BooleanArray, Decimal128Array, DictionaryArray, Float32Array, Float64Array, Int64Array,
     StringArray, StringViewArray,
@@ -13,7 +13,7 @@ use arrow_schema::{ArrowError, DataType, Field, TimeUnit};
 use userseq_model::{Amount, MICROS_PER_DAY, PropertyType, SparseColumn, StoredDecimal};
 
 use super::panic_guard::run_decoder;
-use crate::parse::Cell;
+use crate::parse::{Cell, find_tie, format_float};
 
 /// An array, cast to one of a few representations. Each yields the [`Cell`] variant of the same name.
 pub(crate) enum ArrowColumn {
@@ -98,16 +98,6 @@ impl ArrowColumn {
             value.checked_mul(factor).filter(|value| StoredDecimal::from_amount(Amount(*value)).is_some())
         };
         decimals.try_unary(|value| convert(value).ok_or(())).ok().map(Self::Decimal)
-    }
-
-    /// Reads times without a zone as dates if all are midnights, since pandas has no other type for dates.
-    pub(crate) fn recognize_dates(self) -> Self {
-        match self {
-            Self::LocalTimestamp(array) if array.iter().flatten().all(|time| time % MICROS_PER_DAY == 0) => {
-                Self::Date(array)
-            }
-            column => column,
-        }
     }
 
     /// Calls `visit` for each row of `rows`, until it fails. The loop is compiled once per representation.
@@ -212,13 +202,26 @@ fn convert_to_microseconds(values: Int64Array, unit: TimeUnit) -> Int64Array {
     }
 }
 
+/// Returns each row of a float `array` that has two shortest spellings, with the one that is not read.
+pub(crate) fn list_float_ties(array: &ArrayRef) -> Vec<(usize, String)> {
+    let find_odd_text = |row| {
+        let tie = match array.as_primitive_opt::<Float32Type>() {
+            Some(floats) => find_tie(floats.value(row)),
+            None => find_tie(array.as_primitive::<Float64Type>().value(row)),
+        };
+        Some((row, tie.filter(|_| array.is_valid(row))?.1))
+    };
+    let is_float = matches!(array.data_type(), DataType::Float32 | DataType::Float64);
+    (0..if is_float { array.len() } else { 0 }).filter_map(find_odd_text).collect()
+}
+
 /// Those too large to be exact integers get a spreadsheet's exponent, which no id or timestamp may have.
 fn format_narrow_floats(array: &Float32Array) -> StringArray {
-    let format_float = |value: f32| match value.abs() < (1 << f32::MANTISSA_DIGITS) as f32 {
-        true => format!("{value:?}"),
+    let format_value = |value: f32| match value.abs() < (1 << f32::MANTISSA_DIGITS) as f32 {
+        true => format_float(value),
         false => format!("{value:E}").replace('E', "E+"),
     };
-    array.iter().map(|value| value.filter(|value| !value.is_nan()).map(format_float)).collect()
+    array.iter().map(|value| value.filter(|value| !value.is_nan()).map(format_value)).collect()
 }
 
 /// Formats each value as Arrow displays it: binary values in hexadecimal.

@@ -4,17 +4,18 @@ use std::cell::RefCell;
 
 use arrow_array::{Array, RecordBatch};
 use userseq_model::{
-    DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, SparseColumn, Timestamp,
+    DictionaryColumn, EventBatch, Id, IdColumn, OldValue, PropertyColumn, PropertyType, SparseColumn, Timestamp,
 };
 
+use super::column::list_float_ties;
 use super::strings::{copy_dictionary, copy_distinct_strings, copy_text_ids};
 use super::{ArrowColumn, get_header};
 use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
 use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::names::Reserved;
-use crate::parse::{Cell, IdValue, Number, Problem, check_timestamp};
-use crate::respellings::{RespellingSampler, format_old_decimal};
+use crate::parse::{Cell, IdValue, Problem, check_timestamp};
+use crate::respellings::RespellingLog;
 use crate::{Error, Result};
 
 /// `targets` has one entry per column of `batch`, whose first row has the number `first_row`.
@@ -26,16 +27,30 @@ pub(crate) fn convert_record_batch(
 ) -> Result<EventBatch> {
     let mut columns = Vec::new();
     for ((field, array), &target) in batch.schema_ref().fields().iter().zip(batch.columns()).zip(targets) {
+        if target == Target::Dropped
+            && !field.name().is_empty()
+            && array.logical_null_count() < array.len()
+            && let Err(problem) = binding.find_target(field.name())
+        {
+            return Err(Error::from_input(&binding.input, format!("column {:?}: {problem}", field.name())));
+        }
         let column = if target == Target::Dropped { Ok(ArrowColumn::Null) } else { ArrowColumn::new(field, array) };
-        let column = column.map_err(|cause| Error::from_input(&binding.input, cause))?;
-        columns.push(if matches!(target, Target::Property(_)) { column.recognize_dates() } else { column });
+        columns.push(column.map_err(|cause| Error::from_input(&binding.input, cause))?);
     }
+    let mut float_ties = Vec::new();
+    for (column_index, array) in
+        batch.columns().iter().enumerate().filter(|(index, _)| targets[*index] != Target::Dropped)
+    {
+        float_ties.extend(list_float_ties(array).into_iter().map(|(row, text)| (row, column_index, text)));
+    }
+    float_ties.sort_unstable();
     let converter = Converter {
         binding,
         targets,
         header: get_header(batch.schema_ref()),
         columns,
         row_count: batch.num_rows(),
+        float_ties,
         respellings: RefCell::default(),
     };
     if binding.is_table() || binding.conventions.options.user_id_columns.len() > 1 {
@@ -50,7 +65,9 @@ struct Converter<'a> {
     header: Vec<String>,
     columns: Vec<ArrowColumn>,
     row_count: usize,
-    respellings: RefCell<RespellingSampler>,
+    /// The row, the column index and the other spelling of each float that has two, in row order.
+    float_ties: Vec<(usize, usize, String)>,
+    respellings: RefCell<RespellingLog>,
 }
 
 impl Converter<'_> {
@@ -67,7 +84,11 @@ impl Converter<'_> {
                 self.add_property(column_index, index, &mut batch)?;
             }
         }
-        batch.respellings = self.respellings.take().samples;
+        let mut respellings = self.respellings.take();
+        for (row, column_index, text) in &self.float_ties {
+            respellings.add(self.binding, self.targets[*column_index], *row, OldValue::Text(text.clone()));
+        }
+        batch.respellings = respellings.finish(self.row_count);
         Ok(batch)
     }
 
@@ -75,19 +96,23 @@ impl Converter<'_> {
     #[inline(always)]
     fn respell<'c>(&self, target: Target, row: usize, cell: Cell<'c>) -> Result<Cell<'c>, Problem> {
         let respelled = match target {
-            Target::Reserved(reserved) => cell.respell_key(reserved, &self.binding.conventions)?,
+            Target::Reserved(reserved) => cell.respell_key(reserved, "", &self.binding.conventions)?,
             _ => cell.respell_label("", &self.binding.conventions)?,
         };
-        respelled.inspect(|_| self.respellings.borrow_mut().add(self.binding, target, row, || cell.format_old_text()));
+        self.respellings.borrow_mut().add_text(self.binding, target, row, cell, respelled.is_some());
         Ok(respelled.unwrap_or(cell))
     }
 
     fn convert_by_row(&self, first_row: u64) -> Result<EventBatch> {
-        let mut builder = BatchBuilder::new(self.binding);
+        let (mut builder, mut float_ties) = (BatchBuilder::new(self.binding), self.float_ties.iter().peekable());
         for row in 0..self.row_count {
             let cells = self.columns.iter().map(|column| column.get_cell(row)).enumerate();
             let cells = cells.filter(|(column_index, _)| self.targets[*column_index] != Target::Dropped);
-            if let Err(problem) = builder.push_row(&self.header, cells.clone()) {
+            let outcome = builder.push_row(&self.header, cells.clone());
+            while let Some((_, column_index, text)) = float_ties.next_if(|tie| tie.0 == row) {
+                outcome.iter().for_each(|()| builder.add_respelling(*column_index, text));
+            }
+            if let Err(problem) = outcome {
                 let record: serde_json::Value =
                     cells.map(|(index, cell)| (self.header[index].clone(), cell.format_value())).collect();
                 self.binding.reject_row(*problem, first_row + row as u64, &record.to_string())?;
@@ -217,8 +242,8 @@ impl Converter<'_> {
             |cell| {
                 let number =
                     cell.to_number(numbers.property_type, &self.header[column_index], &self.binding.conventions)?;
-                if let Some(row) = remaining_rows.next().filter(|_| number.is_some_and(Number::is_rounded_to_tie)) {
-                    self.respellings.borrow_mut().add(self.binding, target, row, || format_old_decimal(cell));
+                if let Some((row, number)) = remaining_rows.next().zip(number) {
+                    self.respellings.borrow_mut().add_number(self.binding, target, row, cell, number);
                 }
                 numbers.push(number);
                 Ok(())

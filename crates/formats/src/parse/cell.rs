@@ -2,13 +2,13 @@
 
 use std::borrow::Cow;
 
-use userseq_model::{Id, PropertyType, StoredDecimal, Timestamp};
+use userseq_model::{Id, MICROS_PER_DAY, PropertyType, StoredDecimal, Timestamp};
 
 use super::number::{Number, NumberReadings, parse_integer};
 use super::timestamp::{
     check_timestamp, convert_date, convert_epoch, convert_local_time, parse_timestamp, to_datetime,
 };
-use super::{Conventions, Problem};
+use super::{Conventions, Problem, format_float};
 use crate::limits::{MAX_KEY_BYTES, MAX_STRING_BYTES};
 
 /// A float represents every integer below this magnitude, so an id below it has lost no digit.
@@ -51,7 +51,7 @@ impl<'a> Cell<'a> {
             Self::Bare(text) => text.trim_ascii().into(),
             Self::Quoted(text) | Self::String(text) | Self::Number(text) | Self::Nested(text) => text.into(),
             Self::Integer(value) => value.to_string().into(),
-            Self::Float(value) => format!("{value:?}").into(),
+            Self::Float(value) => format_float(value).into(),
             Self::Decimal(decimal) => decimal.to_amount().to_string().into(),
             Self::Boolean(value) => if value { "true" } else { "false" }.into(),
             Self::Timestamp(time) | Self::LocalTimestamp(time) | Self::Date(time) => match (to_datetime(time), self) {
@@ -60,11 +60,6 @@ impl<'a> Cell<'a> {
                 (Err(_), _) => time.to_string().into(),
             },
         })
-    }
-
-    /// Returns the text that release 0.2.0 stored for a respelled id or label.
-    pub(crate) fn format_old_text(self) -> Option<String> {
-        if let Self::Date(time) = self { Self::Timestamp(time) } else { self }.format_value().map(Cow::into_owned)
     }
 
     /// Converts to an id; `None` for null and for empty text.
@@ -125,6 +120,10 @@ impl<'a> Cell<'a> {
     pub(crate) fn to_text(self) -> Result<Option<Cow<'a, str>>, Problem> {
         match self {
             Self::Nested(_) => Err(Problem::Nested),
+            // pandas has no other type for dates. Other rows are no evidence, since a batch may have only midnights.
+            Self::LocalTimestamp(time) if time % MICROS_PER_DAY == 0 => {
+                to_datetime(time).map(|_| Self::Date(time).format_value())
+            }
             Self::Timestamp(time) | Self::LocalTimestamp(time) | Self::Date(time) => {
                 to_datetime(time).map(|_| self.format_value())
             }
@@ -158,6 +157,19 @@ impl<'a> Cell<'a> {
         Ok(Some(number))
     }
 
+    /// Returns the plain spelling of a text such as `1.234` under the separator that does not give `number`.
+    #[inline(always)]
+    pub(crate) fn find_other_separator_reading(self, number: Number) -> Option<String> {
+        let (Self::Bare(text) | Self::Quoted(text) | Self::String(text)) = self else { return None };
+        let text = Some(text.trim_ascii()).filter(|text| matches!(text.as_bytes(), [.., b'.' | b',', _, _, _]))?;
+        let NumberReadings { point: Some(point), comma: Some(comma) } = NumberReadings::parse(text) else {
+            return None;
+        };
+        let value = if number.is_decimal { number.stored } else { StoredDecimal::from_integer(number.stored.value) };
+        let is_other = |plain: &Cow<str>| Number::parse_decimal(plain).is_some_and(|other| other.stored != value);
+        [point, comma].into_iter().find(is_other).map(Cow::into_owned)
+    }
+
     fn parse_number(
         self,
         property_type: PropertyType,
@@ -173,6 +185,9 @@ impl<'a> Cell<'a> {
                 return parse_boolean(text).map(|flag| Some(Number::from_integer(flag))).ok_or(wrong_type);
             }
             Self::Number(_) | Self::Float(_) | Self::Decimal(_) => Some(text.into()),
+            _ if is_numeric_code(text) && conventions.options.decimal_separator.is_none() => {
+                return Err(Problem::NumericCode);
+            }
             _ => choose_reading(text, column, conventions)?,
         };
         let plain = plain.ok_or(wrong_type)?;
@@ -209,6 +224,14 @@ impl IdValue<'_> {
 pub(crate) fn is_null_marker(text: &str) -> bool {
     !text.starts_with(|character: char| character.is_ascii_digit())
         && NULL_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
+}
+
+/// Returns whether `text` is a postal code such as `02134` or a phone number such as `+4915100`. Shorter ones, such as
+/// the month `03` or the offset `+120`, are ordinary numbers.
+#[inline]
+fn is_numeric_code(text: &str) -> bool {
+    matches!(text.as_bytes(), [b'0', _, _, _, ..] | [b'+', _, _, _, _, _, _, _, ..])
+        && text.bytes().skip(1).all(|byte| byte.is_ascii_digit())
 }
 
 /// Returns the plain spelling of `text`, or `None` if it is no number.

@@ -1,20 +1,31 @@
-//! Settles the values that can be read in two ways: by the user's options, or else by the rest of the file.
+//! Settles the values that can be read in two ways: by the user's options, or else by the other rows of the load.
+
+use std::sync::OnceLock;
 
 use jiff::tz::TimeZone;
-use userseq_model::Timestamp;
+use userseq_model::{PropertyType, Schema, Timestamp};
 
-use super::{Cell, LabelEvidence, Problem};
-use crate::survey::{LazySurvey, Survey};
+use super::{LabelEvidence, Problem};
+use crate::binding::find_property;
+use crate::evidence::Evidence;
+use crate::names::Role;
+use crate::survey::{LazyLoadSurvey, Survey};
 use crate::{DateOrder, DecimalSeparator, ReadOptions};
 
 /// The date and number conventions of one input.
+#[derive(Default)]
 pub(crate) struct Conventions {
     pub options: ReadOptions,
     /// Runs on the first ambiguous value. A stream, which cannot be read twice, has none.
-    pub survey: Option<LazySurvey>,
-    pub is_semicolon_delimited: bool,
+    pub survey: Option<LazyLoadSurvey>,
+    /// The delimiter, if the input is CSV.
+    pub delimiter: Option<u8>,
     /// Whether the input is Parquet or Arrow from another program, where a cast to text turns null into `nan` or `None`.
     pub may_spell_null: bool,
+    /// The dataset's `string` properties. They have no numbers, whatever their values look like.
+    pub string_properties: Schema,
+    /// What the numbers of the other columns prove.
+    pub number_evidence: OnceLock<Evidence>,
 }
 
 impl Conventions {
@@ -39,22 +50,27 @@ impl Conventions {
 
     /// Returns the separator of `text`, a number of `column` such as `1.234` or `1,234`.
     pub(super) fn detect_decimal_separator(&self, column: &str, text: &str) -> Option<DecimalSeparator> {
-        match self.get_survey() {
-            Some(survey) => survey.get_decimal_separator(column),
-            None => (!self.is_semicolon_delimited && !text.contains(',')).then_some(DecimalSeparator::Point),
-        }
+        let Some(survey) = self.get_survey() else {
+            return (self.delimiter != Some(b';') && !text.contains(',')).then_some(DecimalSeparator::Point);
+        };
+        let is_string = |role: &Role| matches!(role, Role::Property { name, spelling } if find_property(&self.string_properties, name, spelling).is_some());
+        survey
+            .get_decimal_separator(column, *self.number_evidence.get_or_init(|| survey.join_number_evidence(is_string)))
     }
 
-    /// Returns what the values of `column` prove; in a stream, what `cell` alone does.
-    pub(super) fn get_label_evidence(&self, column: &str, cell: Cell<'_>) -> LabelEvidence {
-        let surveyed = self.get_survey().and_then(|survey| survey.columns.iter().find(|other| other.name == column));
-        let mut evidence = surveyed.map(|column| column.label_evidence).unwrap_or_default();
-        evidence.observe(cell);
-        evidence
+    /// Returns what the values of `column` prove; `None` in a stream.
+    pub(super) fn get_label_evidence(&self, column: &str) -> Option<LabelEvidence> {
+        Some(self.get_survey()?.find_column(column).map(|column| column.label_evidence).unwrap_or_default())
+    }
+
+    /// Returns the narrowest type that holds the values of `column`; `unknown` in a stream.
+    pub(crate) fn infer_type(&self, column: &str) -> PropertyType {
+        let surveyed = self.get_survey().and_then(|survey| survey.find_column(column));
+        let separator = self.options.decimal_separator.or_else(|| self.detect_decimal_separator(column, ""));
+        surveyed.map_or(PropertyType::Unknown, |column| column.evidence.resolve(separator).get_property_type())
     }
 
     fn get_survey(&self) -> Option<&Survey> {
-        // If the survey fails, so does the read of the same bytes, which reports the cause.
-        self.survey.as_ref()?.as_ref().as_ref().ok()
+        self.survey.as_ref()?.get(&self.delimiter)
     }
 }

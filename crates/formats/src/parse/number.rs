@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use userseq_model::{Amount, DECIMAL_SCALE, StoredDecimal, parse_and_round, parse_fixed_point};
 
+use super::find_tie;
 use crate::DecimalSeparator;
 
 /// Thousands separators that do not depend on the decimal separator: spaces of three widths, and apostrophes.
@@ -64,7 +65,7 @@ impl Number {
             let stored = StoredDecimal::from_amount(Amount((trillionths as i64).into()))?;
             return Some(Self { stored, is_decimal: true, is_rounded: trillionths / Amount::SCALE as f64 != value });
         }
-        Self::parse_decimal(&format!("{value:e}"))
+        Self::parse_decimal(&find_tie(value).map_or_else(|| format!("{value:e}"), |(even_text, _)| even_text))
     }
 }
 
@@ -174,7 +175,9 @@ mod tests {
         #[test]
         fn floats_are_read_like_their_spelling(digits in -99_999_999_999_999_999_i64.., dropped_digit_count in 0..17_u32, exponent in -20..2) {
             let value: f64 = format!("{}e{exponent}", digits / 10_i64.pow(dropped_digit_count)).parse().unwrap();
-            assert_eq!(Number::from_float(value), Number::parse_decimal(&format!("{value:e}")), "{value}");
+            // A fixed precision rounds ties to even.
+            let place_count = format!("{value:e}").chars().take_while(|&character| character != 'e').filter(char::is_ascii_digit).count() - 1;
+            assert_eq!(Number::from_float(value), Number::parse_decimal(&format!("{value:.place_count$e}")), "{value}");
         }
     }
 

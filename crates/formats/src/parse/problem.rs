@@ -27,6 +27,24 @@ pub(crate) enum Problem {
         "this is a label that became a float, or text such as a version; pass --float-labels integer or text, or quote the text"
     )]
     AmbiguousFloatLabel,
+    #[error("this is a float of a whole id, or text like other ids of its column; pass --float-labels integer or text")]
+    AmbiguousFloatId,
+    #[error(
+        "a stream cannot show whether this column has dates or text; pass --date-order dmy or mdy for dates, or quote the text"
+    )]
+    AmbiguousDateLabel,
+    #[error(
+        "a stream cannot show whether this word is null or text; declare the type of the property with dataset put"
+    )]
+    AmbiguousNullWord,
+    #[error(
+        "a stream cannot show what its quotes and backslashes mean; pass --quoting standard, backslash, escaped or none"
+    )]
+    AmbiguousQuoting,
+    #[error(
+        "this looks like a code, which would lose its leading zero or + in a numeric property; load it into a string property with --rename, or pass --decimal-separator if it is a number"
+    )]
+    NumericCode,
     #[error("this is a date and hour, or an epoch number after 2032; write it like 2026-03-02T10:00:00Z")]
     CompactDate,
     #[error("a time in exponent notation has lost digits; format the column as a whole number or a date before saving")]

@@ -27,6 +27,8 @@ pub(crate) struct LabelEvidence {
     has_dotted_text: bool,
     has_long_whole_float: bool,
     has_non_date: bool,
+    /// An id such as `07` or `1.10`, which has not passed through a float.
+    has_text_id: bool,
 }
 
 impl LabelEvidence {
@@ -46,11 +48,20 @@ impl LabelEvidence {
         }
     }
 
+    #[inline]
+    pub(crate) fn observe_id(&mut self, cell: Cell<'_>) {
+        let Cell::Bare(text) = cell else { return };
+        let is_padded = matches!(text.as_bytes(), [b'0', _, ..]) && text.bytes().all(|byte| byte.is_ascii_digit());
+        let is_dotted = || text.contains('.') && text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
+        self.has_text_id = self.has_text_id || is_padded || (is_dotted() && !is_float_spelling(text));
+    }
+
     pub(crate) fn merge(&mut self, other: Self) {
         self.has_null |= other.has_null;
         self.has_dotted_text |= other.has_dotted_text;
         self.has_long_whole_float |= other.has_long_whole_float;
         self.has_non_date |= other.has_non_date;
+        self.has_text_id |= other.has_text_id;
     }
 
     /// pandas turns integers into floats where a column has nulls, so short values are ambiguous only there.
@@ -65,9 +76,14 @@ impl LabelEvidence {
 }
 
 impl<'a> Cell<'a> {
-    /// Returns the value of an id or an event type, if it is not the cell as it stands.
+    /// Returns the value of an id or an event type of the file's `column`, if it is not the cell as it stands.
     #[inline(always)]
-    pub(crate) fn respell_key(self, reserved: Reserved, conventions: &Conventions) -> Result<Option<Self>, Problem> {
+    pub(crate) fn respell_key(
+        self,
+        reserved: Reserved,
+        column: &str,
+        conventions: &Conventions,
+    ) -> Result<Option<Self>, Problem> {
         let is_event_id = reserved == Reserved::EventId;
         match self {
             Self::Bare(text) if is_null_key(text.trim_ascii()) => {
@@ -78,7 +94,12 @@ impl<'a> Cell<'a> {
                 }
             }
             Self::Bare(text) if text.len() <= MAX_NUMBER_LENGTH && is_float_spelling(text) => {
-                parse_float_id(text).map(Some)
+                let has_text_id = conventions.get_label_evidence(column).is_some_and(|evidence| evidence.has_text_id);
+                match conventions.options.float_labels {
+                    None if has_text_id => Err(Problem::AmbiguousFloatId),
+                    Some(FloatLabels::Text) if has_text_id => Ok(None),
+                    _ => parse_float_id(text).map(Some),
+                }
             }
             // One `event_id` for many events would drop them, so here even a string is null.
             Self::String(text) if is_event_id && is_null_key(text) && conventions.may_spell_null => {
@@ -105,6 +126,23 @@ impl<'a> Cell<'a> {
         }
     }
 
+    /// Calls `visit` with each text that an unquoted float or date becomes beside other rows or with other options.
+    #[inline(always)]
+    pub(crate) fn visit_label_readings(self, is_respelled: bool, mut visit: impl FnMut(String)) {
+        let Self::Bare(text) = self else { return };
+        let text = text.trim_ascii();
+        if text.len() > MAX_NUMBER_LENGTH || !text.starts_with(|first: char| first.is_ascii_digit() || first == '-') {
+            return;
+        }
+        if !is_respelled && let Some(whole) = strip_zero_fraction(text) {
+            visit(whole.to_owned());
+        } else if !starts_with_iso_date(text)
+            && let Some(readings) = parse_plain_date(text)
+        {
+            [readings.day_first, readings.month_first].into_iter().flatten().for_each(|date| visit(date.to_string()));
+        }
+    }
+
     #[inline(always)]
     fn respell_typed_label(self) -> Result<Option<Self>, Problem> {
         match self {
@@ -112,28 +150,34 @@ impl<'a> Cell<'a> {
             Self::Float(value) if value.fract() == 0.0 => Ok(Some(Self::Integer(value as i64))),
             Self::Number(text) if has_lost_digits(text) => Err(Problem::InexactId),
             Self::Number(text) if strip_zero_fraction(text).is_some() => parse_float_id(text).map(Some),
-            Self::Date(_) => Ok(Some(self)),
             _ => Ok(None),
         }
     }
 }
 
 fn respell_bare_label<'a>(text: &'a str, column: &str, conventions: &Conventions) -> Result<Option<Cell<'a>>, Problem> {
-    let get_evidence = || conventions.get_label_evidence(column, Cell::Bare(text));
+    let get_evidence = || conventions.get_label_evidence(column);
     let reading = conventions.options.float_labels;
     if strip_zero_fraction(text).is_some() {
-        let reading = reading.map_or_else(|| get_evidence().read_float_labels(), Ok)?;
+        let reading =
+            reading.map_or_else(|| get_evidence().ok_or(Problem::AmbiguousFloatLabel)?.read_float_labels(), Ok)?;
         return (reading == FloatLabels::Integer).then(|| parse_float_id(text)).transpose();
     } else if has_lost_digits(text) && reading != Some(FloatLabels::Text) {
         return Err(Problem::InexactId);
     }
-    let is_iso_date = matches!(text.as_bytes(), [_, _, _, _, b'-', _, _, b'-', _, _]);
-    match (!is_iso_date).then(|| parse_plain_date(text)).flatten() {
-        Some(readings) if !get_evidence().has_non_date => {
-            Ok(Some(Cell::Date(get_midnight(choose_date(readings, conventions)?))))
-        }
-        _ => Ok(None),
+    let Some(readings) = (!starts_with_iso_date(text)).then(|| parse_plain_date(text)).flatten() else {
+        return Ok(None);
+    };
+    match get_evidence() {
+        Some(evidence) if evidence.has_non_date => Ok(None),
+        None if conventions.get_declared_date_order().is_none() => Err(Problem::AmbiguousDateLabel),
+        _ => Ok(Some(Cell::Date(get_midnight(choose_date(readings, conventions)?)))),
     }
+}
+
+#[inline]
+pub(crate) fn starts_with_iso_date(text: &str) -> bool {
+    matches!(text.as_bytes(), [b'0'..=b'9', _, _, _, b'-', _, _, b'-', _, _, ..])
 }
 
 fn get_midnight(date: Date) -> Timestamp {

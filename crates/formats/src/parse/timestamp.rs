@@ -41,6 +41,11 @@ pub(crate) fn parse_timestamp(text: &str, conventions: &Conventions) -> Result<T
     convert_local_time(datetime, Some(&timezone))
 }
 
+/// Returns the instant of a property's `text`, if that is an unambiguous date or time. One without a zone is in UTC.
+pub(crate) fn parse_instant(text: &str) -> Option<Timestamp> {
+    parse_timestamp(text, &Conventions::default()).ok().filter(|_| !is_plain_number(text))
+}
+
 /// Reads `number` as seconds, milliseconds, microseconds or nanoseconds since 1970, by its magnitude.
 #[inline]
 pub(crate) fn convert_epoch(number: i64) -> Result<Timestamp, Problem> {

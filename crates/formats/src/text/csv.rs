@@ -6,6 +6,7 @@
 use memchr::{memchr, memchr_iter, memchr2};
 
 use super::chunk::{Chunk, count_lines, skip_line_end};
+use super::quoting::is_row_ambiguous;
 use super::row::{Field, FieldKind, Fields, Record, Row, build_row_problem, decode_row};
 use crate::error::RowProblem;
 use crate::parse::{DateReadings, Problem};
@@ -17,7 +18,11 @@ pub(crate) struct Dialect {
     pub delimiter: u8,
     /// Whether the header has spaces around its delimiters. Spaces around ids are then padding too.
     pub is_padded: bool,
+    /// Whether the header starts with a quote, which shows that the writer quotes fields.
+    pub has_quoted_header: bool,
     pub quoting: Quoting,
+    /// Whether the input is a stream without a declared quoting. A row that depends on the quoting is then invalid.
+    pub is_quoting_assumed: bool,
     /// The index of the timestamp column, by which to recognise rows that a stray quote has enclosed.
     /// `None` if the user has declared the quoting.
     pub timestamp_index: Option<usize>,
@@ -25,7 +30,14 @@ pub(crate) struct Dialect {
 
 impl Dialect {
     pub(super) fn new(delimiter: u8, quoting: Option<Quoting>) -> Self {
-        Self { delimiter, is_padded: false, quoting: quoting.unwrap_or(Quoting::Standard), timestamp_index: None }
+        Self {
+            delimiter,
+            is_padded: false,
+            is_quoting_assumed: false,
+            has_quoted_header: false,
+            quoting: quoting.unwrap_or(Quoting::Standard),
+            timestamp_index: None,
+        }
     }
 
     pub(super) fn has_quotes(&self) -> bool {
@@ -63,6 +75,9 @@ pub(super) fn visit_records(
         let inner_line_count = if splitter.may_span_lines { count_lines(bytes) } else { 0 };
         if inner_line_count > 0 && dialect.has_enclosed_row(bytes, header.len()) {
             splitter.problem.get_or_insert(Problem::QuotedRows);
+        }
+        if dialect.is_quoting_assumed && is_row_ambiguous(bytes, dialect, header.len()) {
+            splitter.problem = Some(Problem::AmbiguousQuoting);
         }
         if splitter.has_value() {
             let row = splitter.finish_row(bytes).and_then(|text| {
@@ -191,7 +206,7 @@ impl RowSplitter {
         let (value, column_index) = (&bytes[start..end], self.fields.fields.len());
         let is_escaped = has_escapes && value != b"\\N" && value.contains(&b'\\');
         if is_escaped || value.starts_with(b"\"") {
-            self.fields.respelled_field.get_or_insert((column_index, start..end));
+            self.fields.respelled_fields.push((column_index, start..end));
         }
         if !is_escaped {
             return self.push_bare_field(bytes, start, value_start, end);

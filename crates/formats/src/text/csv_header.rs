@@ -29,12 +29,14 @@ pub(super) fn read_header(input: &str, chunker: &mut Chunker, options: &ReadOpti
             let message = "the header is not UTF-8 text; save the file as UTF-8 CSV, NDJSON or Parquet";
             return Err(Error::from_input(input, message));
         }
+        let has_quoted_header = line.starts_with(b"\"");
         chunker.skip_bytes(line_length);
         for (delimiter, fields) in candidates {
             let header: Vec<String> = fields.iter().map(|field| field.trim().to_owned()).collect();
             let missing_count = find_missing_columns(&header, options).len();
             if missing_count == 0 {
-                return Ok((create_dialect(delimiter, header != fields, &header, options), header));
+                let dialect = create_dialect(delimiter, header != fields, &header, options);
+                return Ok((Dialect { has_quoted_header, ..dialect }, header));
             }
             let distance = (missing_count, header.len() == 1);
             if closest.as_ref().is_none_or(|(closest_distance, _)| distance < *closest_distance) {

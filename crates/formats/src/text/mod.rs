@@ -7,7 +7,7 @@ mod ndjson;
 mod quoting;
 mod row;
 
-use std::io::{self, Cursor};
+use std::io;
 
 pub(crate) use chunk::Chunk;
 use chunk::Chunker;
@@ -89,11 +89,15 @@ impl TextReader {
         std::iter::from_fn(move || {
             let get_dialect = |lines: &[u8]| {
                 let Syntax::Csv { dialect, header } = &self.syntax else { return Ok(None) };
-                if quoting.is_none() && quoting::is_quoting_relevant(lines, dialect.delimiter) {
-                    let open = || reopen_rows(&descriptor, source.as_ref(), lines);
+                if let Some(source) = &source
+                    && quoting.is_none()
+                    && quoting::is_quoting_relevant(lines, dialect.delimiter)
+                {
+                    let open = || reopen_rows(&descriptor, source);
                     quoting = Some(quoting::Rows { open: &open, dialect: *dialect, header }.detect_quoting()?);
                 }
-                Ok(Some(Dialect { quoting: quoting.unwrap_or(dialect.quoting), ..*dialect }))
+                let is_quoting_assumed = quoting.is_none() && source.is_none();
+                Ok(Some(Dialect { quoting: quoting.unwrap_or(dialect.quoting), is_quoting_assumed, ..*dialect }))
             };
             let chunk = self.chunker.read_chunk(descriptor.min_chunk_bytes, get_dialect);
             chunk.map_err(|cause| Error::from_read(&descriptor.name, cause)).transpose()
@@ -101,9 +105,8 @@ impl TextReader {
     }
 }
 
-/// Opens all rows of the CSV file in `source`. Of a stream, only the `buffered_lines` are known.
-fn reopen_rows(descriptor: &Descriptor, source: Option<&Source>, buffered_lines: &[u8]) -> io::Result<Chunker> {
-    let Some(source) = source else { return Ok(Chunker::new(Box::new(Cursor::new(buffered_lines.to_vec())))) };
+/// Opens all rows of the CSV file in `source`.
+fn reopen_rows(descriptor: &Descriptor, source: &Source) -> io::Result<Chunker> {
     let mut chunker = Chunker::new(Content::open(source.open()?)?.reader);
     csv_header::read_header(&descriptor.name, &mut chunker, &descriptor.options).map_err(io::Error::other)?;
     Ok(chunker)

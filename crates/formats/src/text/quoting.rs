@@ -26,13 +26,28 @@ pub(super) fn is_quoting_relevant(bytes: &[u8], delimiter: u8) -> bool {
         || memchr_iter(b'\\', bytes).any(|index| bytes.get(index + 1) != Some(&b'N'))
 }
 
+/// Returns whether `row` of a stream, which has `column_count` fields under standard quoting, is valid under another
+/// one too. Only all rows could settle that.
+pub(super) fn is_row_ambiguous(row: &[u8], dialect: Dialect, column_count: usize) -> bool {
+    let may_be_unquoted = dialect.delimiter == b'\t' && !dialect.has_quoted_header;
+    let split_fields = || csv::split_line(row, Dialect { quoting: Quoting::Backslash, ..dialect });
+    (may_be_unquoted && is_quoting_relevant(row, dialect.delimiter))
+        || (contains_escaped_quote(row) && split_fields().is_some_and(|fields| fields.len() == column_count))
+}
+
+fn contains_escaped_quote(bytes: &[u8]) -> bool {
+    memmem::find_iter(bytes, b"\\\"").any(|index| is_escaped(bytes, index + 1))
+}
+
 impl Rows<'_> {
     pub(super) fn detect_quoting(&self) -> io::Result<Quoting> {
-        let (mut evidence, mut has_escaped_quote) = (LineEvidence::default(), false);
+        // A table has no timestamps, so its header stands in for them.
+        let has_quoted_timestamp = self.dialect.timestamp_index.is_none() && self.dialect.has_quoted_header;
+        let (mut evidence, mut has_escaped_quote) =
+            (LineEvidence { has_quoted_timestamp, ..LineEvidence::default() }, false);
         let (mut chunker, dialect) = ((self.open)()?, Dialect { quoting: Quoting::Escaped, ..self.dialect });
         while let Some(chunk) = chunker.read_chunk(CHUNK_BYTES, |_| Ok(Some(dialect)))? {
-            has_escaped_quote |=
-                memmem::find_iter(&chunk.bytes, b"\\\"").any(|index| is_escaped(&chunk.bytes, index + 1));
+            has_escaped_quote |= contains_escaped_quote(&chunk.bytes);
             if dialect.delimiter == b'\t' && !evidence.has_quoted_timestamp {
                 evidence.add_lines(&chunk.bytes, dialect, self.header.len());
             }

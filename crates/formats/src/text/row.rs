@@ -32,15 +32,15 @@ pub(super) struct Field {
 pub(super) struct Fields {
     pub fields: Vec<Field>,
     unescaped: String,
-    /// The index and the range in the row of a field that standard quoting would read otherwise.
-    pub respelled_field: Option<(usize, Range<usize>)>,
+    /// The index and the range in the row of each field that standard quoting would read otherwise.
+    pub respelled_fields: Vec<(usize, Range<usize>)>,
 }
 
 impl Fields {
     pub(super) fn clear(&mut self) {
         self.fields.clear();
         self.unescaped.clear();
-        self.respelled_field = None;
+        self.respelled_fields.clear();
     }
 
     /// Stores a field's value after unescaping, and returns its range.
@@ -65,11 +65,12 @@ pub(crate) struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
-    /// Returns the index in `header` and the raw text of a field that standard quoting would read otherwise.
+    /// Returns the index in `header` and the raw text of each field that standard quoting would read otherwise.
     #[inline]
-    pub(crate) fn get_respelled_field(self) -> Option<(usize, &'a str)> {
-        let (column_index, range) = self.fields.respelled_field.clone().filter(|field| field.0 < self.header.len())?;
-        Some((column_index, self.text[range].trim_ascii().trim_matches('"')))
+    pub(crate) fn iter_respelled_fields(self) -> impl Iterator<Item = (usize, &'a str)> {
+        let fields = self.fields.respelled_fields.iter().filter(move |field| field.0 < self.header.len());
+        fields
+            .map(move |(column_index, range)| (*column_index, self.text[range.clone()].trim_ascii().trim_matches('"')))
     }
 
     /// Returns each value with its index in `header`.

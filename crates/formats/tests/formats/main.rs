@@ -6,6 +6,8 @@ mod csv;
 mod inference;
 mod inputs;
 mod ndjson;
+mod readings;
+mod reload;
 mod round_trip;
 mod support;
 mod timestamps;

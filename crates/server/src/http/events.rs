@@ -12,7 +12,7 @@ use serde::Deserialize;
 use userseq_api::{Commit, ReadReport};
 use userseq_catalog::{CatalogError, Dataset, ExtendDataset, PutDataset, Rejection};
 use userseq_cluster::{BatchKey, CommitReceipt};
-use userseq_formats::{Format, add_new_properties, infer_body_schema, read_body, read_table_body};
+use userseq_formats::{Format, add_new_properties, find_table_key_type, infer_body_schema, read_body, read_table_body};
 use userseq_model::{Error, ErrorCode, EventBatch, OccurrenceCounter, Result, count_conflicts};
 use userseq_runtime::JobPriority;
 use utoipa::IntoParams;
@@ -61,10 +61,10 @@ pub(super) async fn commit_events(
     let inspect =
         move |batches: &[EventBatch]| (count_conflicts(batches), key.map(|text| BatchKey::new(&text, batches)));
     let (batches, (conflict_count, key)) =
-        match parse_events(&api, &dataset, format, bytes.clone(), inspect.clone()).await {
+        match parse_events(&api, &dataset, None, format, bytes.clone(), inspect.clone()).await {
             Err(error) if add_columns && error.code == ErrorCode::InvalidRequest => {
                 let dataset = add_new_columns(&api, &dataset.name, format, bytes.clone()).await?;
-                parse_events(&api, &dataset, format, bytes, inspect).await?
+                parse_events(&api, &dataset, None, format, bytes, inspect).await?
             }
             outcome => outcome?,
         };
@@ -126,35 +126,47 @@ pub(super) fn parse_format(content_type: &str) -> Result<Format> {
 
 /// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job. A column that `dataset`
 /// lacks may have been added through another node a moment ago, so an error is confirmed against a fresh schema.
+/// `load_id` is the load of the events, if they are not live.
 pub(super) async fn parse_events<T: Send + 'static>(
     api: &Api,
     dataset: &Arc<Dataset>,
+    load_id: Option<u64>,
     format: Format,
     bytes: Bytes,
     inspect: impl FnOnce(&[EventBatch]) -> T + Clone + Send + 'static,
 ) -> Result<(Vec<EventBatch>, T)> {
-    let error = match parse_with_schema(api, Arc::clone(dataset), format, bytes.clone(), inspect.clone()).await {
+    let error = match parse_with_schema(api, Arc::clone(dataset), load_id, format, bytes.clone(), inspect.clone()).await
+    {
         Err(error) => error,
         parsed => return parsed,
     };
     let current = api.node.refresh_dataset(&dataset.name).await.map_err(|failure| failure.with_context(&error))?;
-    if current == *dataset { Err(error) } else { parse_with_schema(api, current, format, bytes, inspect).await }
+    if current == *dataset {
+        Err(error)
+    } else {
+        parse_with_schema(api, current, load_id, format, bytes, inspect).await
+    }
 }
 
 async fn parse_with_schema<T: Send + 'static>(
     api: &Api,
     dataset: Arc<Dataset>,
+    load_id: Option<u64>,
     format: Format,
     bytes: Bytes,
     inspect: impl FnOnce(&[EventBatch]) -> T + Send + 'static,
 ) -> Result<(Vec<EventBatch>, T)> {
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
     let checked_dataset = Arc::clone(&dataset);
-    let table_key = api.node.catalog().get_state().find_stored_table(dataset.id).map(|table| table.key.clone());
+    let state = api.node.catalog().get_state();
+    let table_key = state.find_stored_table(dataset.id).map(|table| {
+        let owner = state.get_dataset_by_id(state.get_owner_id(dataset.id));
+        (table.key.clone(), owner.ok().and_then(|owner| find_table_key_type(&owner.schema, &table.key)))
+    });
     let parse = move || -> Result<_> {
         let _slot = slot;
         let mut body = match table_key {
-            Some(key) => read_table_body(bytes, Some(format), &key, Some(&dataset.schema))?.1,
+            Some((key, key_type)) => read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?.1,
             None => read_body(bytes, format, &dataset.schema)?,
         };
         if !body.has_occurrence_column {
@@ -165,5 +177,5 @@ async fn parse_with_schema<T: Send + 'static>(
         Ok((body.batches, findings))
     };
     let (batches, findings) = api.environment.run_blocking_at(JobPriority::Feed, parse).await?;
-    super::reload::check_reload(api, &checked_dataset, &batches).await.map(|()| (batches, findings))
+    Ok((super::reload::check_reload(api, &checked_dataset, load_id, batches).await?, findings))
 }

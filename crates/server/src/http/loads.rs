@@ -163,7 +163,7 @@ pub(super) async fn add_slice(
     let (mut bytes, _reservation) = api.uploads.read_body(body).await?;
     let mut rounded_value_count = 0;
     if let Some(format) = format {
-        let (batches, slice) = parse_events(&api, &dataset, format, bytes, Slice::from_batches).await?;
+        let (batches, slice) = parse_events(&api, &dataset, Some(load_id), format, bytes, Slice::from_batches).await?;
         rounded_value_count = EventBatch::count_rounded_values(&batches);
         bytes = slice.map_err(Error::from)?.as_bytes().clone();
     }

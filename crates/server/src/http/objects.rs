@@ -94,7 +94,7 @@ pub(super) async fn load_object(
             break;
         }
         rounded_value_count += EventBatch::count_rounded_values(&group);
-        check_reload(&api, &dataset, &group).await?;
+        let group = check_reload(&api, &dataset, Some(load_id), group).await?;
         let slice = api.environment.run_blocking(move || Slice::from_batches(&group)).await;
         let slice = slice.map_err(Error::from)?.as_bytes().clone();
         let address = SliceAddress { part, attempt, slice_index: slice_count };

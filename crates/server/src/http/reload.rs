@@ -1,17 +1,84 @@
-//! Refuses events that a dataset of release 0.2.0 already has in another spelling.
+//! Refuses events that a dataset already has under another reading, and lets a client that parses files do the same.
 
-use userseq_catalog::Dataset;
-use userseq_formats::list_reload_checks;
-use userseq_model::{EventBatch, Result};
+use axum::body::Body;
+use axum::extract::State;
+use serde::Deserialize;
+use userseq_catalog::{Dataset, LoadId};
+use userseq_formats::{encode_live_body, list_reload_keys};
+use userseq_model::{Error, EventBatch, EventKey, Result};
+use userseq_runtime::JobPriority;
+use utoipa::IntoParams;
 
-use super::Api;
+use super::access::DatasetAccess;
+use super::error::ApiResult;
+use super::extract::QueryString;
+use super::loads::authorize_load;
+use super::{Api, ApiState};
+use crate::security::Role;
 
-/// Looks up only the events that can predate the upgrade, so that other writes never wait for a query.
-pub(super) async fn check_reload(api: &Api, dataset: &Dataset, batches: &[EventBatch]) -> Result<()> {
-    let Some(upgrade_time) = api.node.catalog().get_state().find_upgrade_time(dataset) else { return Ok(()) };
-    for check in list_reload_checks(batches).iter().filter(|check| check.timestamp <= upgrade_time) {
-        let response = api.node.query(&dataset.name, &check.format_query()).await?;
-        check.verify(&serde_json::to_string(&**response).expect("a response serializes"))?;
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LookupParameters {
+    /// Leaves out the events that this load replaces.
+    load_id: Option<u64>,
+}
+
+/// Returns the events that have one of the keys in the body as an Arrow stream, or no bytes if there is none.
+/// It serves the command line, and is no stable interface.
+#[utoipa::path(
+    post,
+    path = "/v1/datasets/{dataset}/events/lookup",
+    params(LookupParameters),
+    request_body(content_type = "*/*"),
+    responses((status = OK))
+)]
+pub(super) async fn find_events(
+    State(api): ApiState,
+    access: DatasetAccess,
+    QueryString(LookupParameters { load_id }): QueryString<LookupParameters>,
+    body: Body,
+) -> ApiResult<Vec<u8>> {
+    let dataset = match load_id {
+        Some(load_id) => authorize_load(&api, &access, load_id).await?,
+        None => api.node.get_dataset(access.authorize(Role::Write)?).await?,
+    };
+    let (bytes, _reservation) = api.uploads.read_body(body).await?;
+    let keys = EventKey::decode_list(&bytes)
+        .ok_or_else(|| Error::invalid_request("expected sorted, distinct pairs of a user hash and a timestamp"))?;
+    let batches = find_stored_events(&api, &dataset, load_id, keys).await?;
+    if batches.is_empty() {
+        return Ok(Vec::new());
     }
-    Ok(())
+    Ok(api.environment.run_blocking(move || encode_live_body(&batches)).await.map_err(Error::from)?)
+}
+
+/// Returns `batches`, unless they would duplicate events of `dataset`. `load_id` is their load, if they are not live.
+pub(super) async fn check_reload(
+    api: &Api,
+    dataset: &Dataset,
+    load_id: Option<u64>,
+    batches: Vec<EventBatch>,
+) -> Result<Vec<EventBatch>> {
+    if batches.iter().all(|batch| batch.respellings.is_empty()) {
+        return Ok(batches);
+    }
+    let list_keys = move || (list_reload_keys(&batches), batches);
+    let (keys, batches) = api.environment.run_blocking_at(JobPriority::Feed, list_keys).await;
+    let stored_batches = find_stored_events(api, dataset, load_id, keys).await?;
+    let check = move || userseq_formats::check_reload(&batches, &stored_batches).map(|()| batches);
+    api.environment.run_blocking_at(JobPriority::Feed, check).await
+}
+
+async fn find_stored_events(
+    api: &Api,
+    dataset: &Dataset,
+    load_id: Option<u64>,
+    mut keys: Vec<EventKey>,
+) -> Result<Vec<EventBatch>> {
+    let state = api.node.catalog().get_state();
+    if let Some(replacement) = load_id.and_then(|load_id| state.find_replacement(LoadId(load_id))) {
+        keys.retain(|key| !replacement.range.contains(&key.timestamp));
+    }
+    api.node.find_events(dataset.id, &keys).await
 }

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use userseq_api::{DeletionCommit, TableCommit, TableDefinition, TableList, TableSummary};
 use userseq_catalog::{DatasetId, IdempotencyKey, format_storage_name};
 use userseq_cluster::CommitOptions;
-use userseq_formats::{Format, RowWriter, read_table_body};
+use userseq_formats::{Format, RowWriter, find_table_key_type, read_table_body};
 use userseq_model::{ConflictPolicy, Error, Property, PropertyType, Query, Result, Sequence, Table};
 use utoipa::IntoParams;
 
@@ -119,10 +119,11 @@ pub(super) async fn put_table(
     let dataset = access.authorize(Role::Write)?;
     let format = Format::from_content_type(get_content_type(&headers));
     let (bytes, _reservation) = api.uploads.read_body(body).await?;
+    let key_type = find_table_key_type(&api.node.refresh_dataset(dataset).await?.schema, &key);
     let (slot, key_column) = (Arc::clone(&api.parser_slots).acquire_owned().await, key.clone());
     let parse = move || {
         let _slot = slot;
-        (request_key.bind(&(&bytes, is_create_only)), read_table_body(bytes, format, &key_column, None))
+        (request_key.bind(&(&bytes, is_create_only)), read_table_body(bytes, format, (&key_column, key_type), None))
     };
     let (request_key, outcome) = api.environment.run_blocking(parse).await;
     let (schema, body) = outcome.map_err(Error::from)?;

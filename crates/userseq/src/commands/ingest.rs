@@ -148,7 +148,7 @@ async fn send_batches(
     });
     while let Some(body) = bodies.recv().await {
         let (body, batches) = body?;
-        check_reload(client, dataset, &batches).await?;
+        let batches = check_reload(client, dataset, None, batches).await?;
         let commit = client.send_events(dataset, Format::Arrow.content_type(), body, None).await?;
         summary.sequence = Some(commit.sequence);
         summary.event_count += commit.event_count;

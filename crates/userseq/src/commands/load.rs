@@ -6,10 +6,11 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ReadReport};
-use userseq_formats::{Input, ReadOptions, check_inputs, open_inputs};
+use userseq_formats::{Input, ReadOptions, check_inputs, describe_null_words, open_inputs};
 use userseq_loader::Loader;
 use userseq_model::{EventSelection, Schema, Timestamp};
 
+use super::export::print_warning;
 use super::load_objects::{ObjectLoad, find_object_urls};
 use super::replacement::{LoadOpener, ReplacementArguments};
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
@@ -89,7 +90,10 @@ impl LoadArguments {
     fn choose_schema(&self, existing_schema: Option<Schema>, inputs: &[Input]) -> Result<Schema> {
         let mut schema = match existing_schema {
             Some(schema) if self.add_columns => extend_schema(schema, inputs)?,
-            Some(schema) => schema,
+            Some(schema) => {
+                describe_null_words(inputs, &schema)?.iter().for_each(|note| print_warning(note));
+                schema
+            }
             None => infer_schema(inputs)?,
         };
         schema.event_order = self.event_order.clone().unwrap_or(schema.event_order);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use userseq_client::wire::{LoadRequest, TableCommit, TableDefinition, TableList};
-use userseq_formats::{ReadOptions, open_inputs};
+use userseq_formats::{ReadOptions, find_table_key_type, open_inputs};
 use userseq_loader::Loader;
 use userseq_model::USER_KEY;
 
@@ -163,6 +163,7 @@ impl UploadArguments {
         let (client, TableName { dataset, name }) = (arguments.create_writer()?, &self.table);
         let options = ReadOptions {
             table_key: Some(key.to_owned()),
+            table_key_type: find_table_key_type(&client.get_dataset(dataset).await?.to_schema(), key),
             drops_properties: !keeps_columns,
             ..self.input.create_read_options()?
         };

@@ -1,0 +1,196 @@
+//! Refuses a write that would duplicate events which the dataset has under another reading of the same rows.
+//!
+//! A writer fetches the stored events that have the keys of [`list_reload_keys`], and passes them to [`check_reload`].
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use userseq_model::{Amount, Error, EventBatch, EventKey, Id, OldValue, Respelling, Result, StoredDecimal, Value};
+use userseq_model::{format_timestamp, parse_fixed_point};
+
+use crate::names::Reserved;
+use crate::parse::parse_instant;
+
+/// The decimal places that count towards the identity of an event.
+const IDENTITY_PLACE_COUNT: u32 = 6;
+
+/// The values that identify an event besides its timestamp and occurrence, as text and by column.
+type Identity<'a> = BTreeMap<&'a str, String>;
+
+/// Returns the sorted keys under which the respelled rows of `batches` may be stored, in any of their readings.
+pub fn list_reload_keys(batches: &[EventBatch]) -> Vec<EventKey> {
+    let list_keys = |batch: &EventBatch, keys: &mut Vec<EventKey>| {
+        for (row, respelling) in iter_respelled_rows(batch) {
+            keys.push(get_key(batch, row));
+            keys.extend(find_old_key(batch, row, respelling));
+        }
+    };
+    let mut keys = Vec::new();
+    batches.iter().for_each(|batch| list_keys(batch, &mut keys));
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}
+
+/// Fails if `stored_batches` have a row of `batches` in another reading, and lack it in the current one.
+pub fn check_reload(batches: &[EventBatch], stored_batches: &[EventBatch]) -> Result<()> {
+    if stored_batches.is_empty() {
+        return Ok(());
+    }
+    let respellings = batches.iter().flat_map(|batch| &batch.respellings);
+    let stored = StoredEvents::new(stored_batches, respellings.map(|respelling| respelling.column.as_str()).collect());
+    for batch in batches {
+        let mut rows = Vec::from_iter(iter_respelled_rows(batch));
+        rows.sort_by_key(|(row, _)| *row);
+        for pairs in rows.chunk_by(|left, right| left.0 == right.0) {
+            stored.check_row(batch, pairs[0].0, &Vec::from_iter(pairs.iter().map(|pair| pair.1)))?;
+        }
+    }
+    Ok(())
+}
+
+/// Iterates over the respelled values that are part of an identity, each with its row.
+fn iter_respelled_rows(batch: &EventBatch) -> impl Iterator<Item = (usize, &Respelling)> {
+    batch.respellings.iter().flat_map(move |respelling| {
+        let is_reserved = Reserved::find_exact(&respelling.column).is_some();
+        let rows = respelling.rows.clone();
+        rows.filter(move |&row| is_reserved || matches!(batch.event_ids.get(row), Id::Derived(_)))
+            .map(move |row| (row, respelling))
+    })
+}
+
+fn get_key(batch: &EventBatch, row: usize) -> EventKey {
+    EventKey { user_hash: batch.user_ids.get(row).hash_user(), timestamp: batch.timestamps[row] }
+}
+
+/// Returns the key of `row` under the old value of `respelling`, if that is a user id.
+fn find_old_key(batch: &EventBatch, row: usize, respelling: &Respelling) -> Option<EventKey> {
+    match &respelling.old_value {
+        OldValue::Text(text) if respelling.column == Reserved::UserId.name() => {
+            Some(EventKey { user_hash: Id::parse(text).hash_user(), timestamp: batch.timestamps[row] })
+        }
+        _ => None,
+    }
+}
+
+fn get_identity(batch: &EventBatch, row: usize) -> Identity<'_> {
+    let mut identity = Identity::from([
+        (Reserved::UserId.name(), batch.user_ids.get(row).to_string()),
+        (Reserved::EventType.name(), batch.event_types.get(row).unwrap_or_default().to_owned()),
+    ]);
+    match batch.event_ids.get(row) {
+        Id::Derived(_) => identity.extend(
+            batch.properties.iter().filter_map(|(name, column)| Some((name.as_str(), format_value(column.get(row))?))),
+        ),
+        event_id => _ = identity.insert(Reserved::EventId.name(), event_id.to_string()),
+    }
+    identity
+}
+
+fn format_value(value: Value) -> Option<String> {
+    match value {
+        Value::Null => None,
+        Value::String(text) => Some(text),
+        Value::Decimal(amount) => Some(format_millionths(StoredDecimal::from_amount(amount)?.to_millionths())),
+        value => Some(value.to_string()),
+    }
+}
+
+fn format_millionths(millionths: i128) -> String {
+    Amount(millionths.saturating_mul(10_i128.pow(Amount::PLACE_COUNT - IDENTITY_PLACE_COUNT))).to_string()
+}
+
+/// Stored events, indexed by what no respelling changes.
+struct StoredEvents<'a> {
+    respelled_columns: BTreeSet<&'a str>,
+    by_stable_values: HashMap<(EventKey, Identity<'a>), BTreeSet<Identity<'a>>>,
+    /// The values that span lines, each with its column. An opening quote may have enclosed the rest of their row.
+    multiline_values: HashMap<EventKey, Identity<'a>>,
+}
+
+impl<'a> StoredEvents<'a> {
+    fn new(batches: &'a [EventBatch], respelled_columns: BTreeSet<&'a str>) -> Self {
+        let mut events = Self { respelled_columns, by_stable_values: HashMap::new(), multiline_values: HashMap::new() };
+        for (batch, row) in batches.iter().flat_map(|batch| (0..batch.len()).map(move |row| (batch, row))) {
+            let (key, identity) = (get_key(batch, row), get_identity(batch, row));
+            for (column, text) in identity.iter().filter(|(_, text)| text.contains('\t') && text.contains('\n')) {
+                events.multiline_values.entry(key).or_default().insert(column, text.clone());
+            }
+            let stable_values = events.get_stable_values(&identity);
+            events.by_stable_values.entry((key, stable_values)).or_default().insert(identity);
+        }
+        events
+    }
+
+    fn get_stable_values(&self, identity: &Identity<'a>) -> Identity<'a> {
+        // Under another reading of `event_id`, the properties may not be part of the identity.
+        let has_stable_properties = !self.respelled_columns.contains(Reserved::EventId.name());
+        let mut values = identity.clone();
+        values.retain(|column, _| {
+            !self.respelled_columns.contains(column)
+                && (has_stable_properties || Reserved::find_exact(column).is_some())
+        });
+        values
+    }
+
+    /// `respellings` are those of `row`.
+    fn check_row(&self, batch: &'a EventBatch, row: usize, respellings: &[&Respelling]) -> Result<()> {
+        let (key, identity) = (get_key(batch, row), get_identity(batch, row));
+        let find_events = |key| self.by_stable_values.get(&(key, self.get_stable_values(&identity)));
+        if find_events(key).is_some_and(|events| events.contains(&identity)) {
+            return Ok(());
+        }
+        let is_old_reading = |column: &str, stored_text: Option<&String>| {
+            let is_number = batch.find_property(column).is_some_and(|values| values.get(row).to_amount().is_some());
+            let mut respellings = respellings.iter().filter(|respelling| respelling.column == column);
+            respellings
+                .any(|respelling| is_old_value(&respelling.old_value, stored_text, identity.get(column), is_number))
+        };
+        let find_copy = |stored: &Identity<'a>| {
+            let has_event_id = [stored, &identity].iter().any(|values| values.contains_key(Reserved::EventId.name()));
+            let mut differences = stored.keys().chain(identity.keys()).filter(|column| {
+                stored.get(*column) != identity.get(*column)
+                    && (!has_event_id || Reserved::find_exact(column).is_some())
+            });
+            let column = *differences.clone().next()?;
+            differences
+                .all(|column| is_old_reading(column, stored.get(column)))
+                .then(|| (column, stored.get(column).cloned()))
+        };
+        let find_enclosing_value = |respelling: &&Respelling| {
+            let (column, text) = self.multiline_values.get(&key)?.get_key_value(respelling.column.as_str())?;
+            let is_enclosing = matches!(&respelling.old_value, OldValue::Text(start) if text.starts_with(start));
+            is_enclosing.then(|| (*column, Some(text.clone())))
+        };
+        let keys = respellings.iter().filter_map(|respelling| find_old_key(batch, row, respelling)).chain([key]);
+        let copy = keys.filter_map(find_events).flatten().find_map(find_copy);
+        let Some((column, stored_text)) = copy.or_else(|| respellings.iter().find_map(find_enclosing_value)) else {
+            return Ok(());
+        };
+        Err(Error::invalid_request(format!(
+            "the event of user {:?} at {} is stored with {column} {}, as release 0.2.0, a later one, another format or a \
+             narrower type read it, and is now read as {}, so loading it again would duplicate it; replace the time range \
+             with load --replace-from and --replace-to, or load the files into a new dataset",
+            identity[Reserved::UserId.name()],
+            format_timestamp(key.timestamp),
+            serde_json::json!(stored_text),
+            serde_json::json!(identity.get(column)),
+        )))
+    }
+}
+
+fn is_old_value(
+    old_value: &OldValue,
+    stored_text: Option<&String>,
+    new_text: Option<&String>,
+    is_number: bool,
+) -> bool {
+    match (old_value, stored_text) {
+        (OldValue::Null, stored_text) => stored_text.is_none(),
+        (_, None) => false,
+        (OldValue::Text(text), Some(stored_text)) if is_number => parse_fixed_point(text, IDENTITY_PLACE_COUNT)
+            .is_some_and(|number| format_millionths(number) == *stored_text),
+        (OldValue::Text(text), Some(stored_text)) => text == stored_text,
+        (OldValue::SameInstant, Some(stored_text)) => parse_instant(stored_text)
+            .is_some_and(|instant| new_text.and_then(|text| parse_instant(text)) == Some(instant)),
+    }
+}

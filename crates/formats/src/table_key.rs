@@ -1,0 +1,34 @@
+//! Reads the key of a lookup table as events read the property that it is matched with.
+
+use std::borrow::Cow;
+
+use userseq_model::{PropertyType, Schema};
+
+use crate::parse::{Cell, Conventions, Problem};
+
+/// Returns the [`ReadOptions::table_key_type`](crate::ReadOptions::table_key_type) of `key` in a dataset of `schema`.
+pub fn find_table_key_type(schema: &Schema, key: &str) -> Option<PropertyType> {
+    schema.find_property(key).map(|(_, property_type)| property_type)
+}
+
+/// Returns the spelling of the value that `cell` of the file's `column` has in a property of `key_type`. A cell that
+/// the type cannot hold keeps its text, and matches no event.
+pub(crate) fn format_table_key<'a>(
+    cell: Cell<'a>,
+    column: &str,
+    key_type: PropertyType,
+    conventions: &Conventions,
+) -> Result<Option<Cow<'a, str>>, Problem> {
+    let key_type = if key_type == PropertyType::Unknown { conventions.infer_type(column) } else { key_type };
+    if matches!(key_type, PropertyType::String | PropertyType::Unknown) {
+        return cell.respell_label(column, conventions)?.unwrap_or(cell).to_text();
+    }
+    match cell.to_number(key_type, column, conventions) {
+        Ok(Some(number)) if key_type == PropertyType::Boolean => Cell::Boolean(number.stored.value != 0).to_text(),
+        Ok(Some(number)) if number.is_decimal => Cell::Decimal(number.stored).to_text(),
+        Ok(Some(number)) => Cell::Integer(number.stored.value).to_text(),
+        Ok(None) => Ok(None),
+        Err(Problem::WrongType(_) | Problem::DecimalOutOfRange | Problem::NumericCode) => cell.to_text(),
+        Err(problem) => Err(problem),
+    }
+}

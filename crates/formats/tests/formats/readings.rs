@@ -1,0 +1,266 @@
+//! A value's reading depends neither on how rows are divided, nor on the format, the path or an unrelated column.
+
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, Float32Array, Int64Array, RecordBatch, StringArray, TimestampSecondArray};
+use proptest::prelude::*;
+use userseq_formats::{Format, Input, ReadOptions, Result, add_new_properties, open_inputs, read_body, read_stream};
+use userseq_model::{Event, EventBatch, PropertyType, Schema, Value};
+
+use crate::round_trip::get_proptest_config;
+use crate::support::*;
+
+const HEADER: &str = "user_id,timestamp,event_type";
+const KEYS: &str = "u,1800000000,click";
+pub const MARCH_FIRST: i64 = 1_772_323_200;
+
+pub fn encode_arrow(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
+    let row_count = columns[0].1.len();
+    let repeat = |text| Arc::new(StringArray::from(vec![text; row_count])) as ArrayRef;
+    let timestamps = Arc::new(Int64Array::from(vec![1_800_000_000; row_count]));
+    let keys = [("user_id", repeat("u")), ("timestamp", timestamps), ("event_type", repeat("click"))];
+    let batch = RecordBatch::try_from_iter(keys.into_iter().chain(columns)).unwrap();
+    let mut writer = arrow_ipc::writer::StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+pub fn create_schema(property_type: PropertyType) -> Schema {
+    Schema::with_properties([("value", property_type)]).unwrap()
+}
+
+/// Writes `files` below a new directory, and reads them as one load.
+pub fn read_files(files: &[(&str, impl AsRef<[u8]>)], schema: &Schema) -> Result<Vec<EventBatch>> {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, content) in files {
+        std::fs::create_dir_all(directory.path().join(name).parent().unwrap()).unwrap();
+        std::fs::write(directory.path().join(name), content).unwrap();
+    }
+    let mut batches = Vec::new();
+    for input in open_inputs(&[directory.path().to_owned()], &ReadOptions::default())? {
+        batches.extend(input.read_batches(schema)?.collect::<Result<Vec<_>>>()?);
+    }
+    Ok(batches)
+}
+
+fn list_events(batches: &[EventBatch]) -> Vec<Event> {
+    batches.iter().flat_map(EventBatch::iter_events).collect()
+}
+
+fn read_as_stream(bytes: impl Into<Vec<u8>>, options: &ReadOptions, schema: &Schema) -> Result<Vec<Event>> {
+    collect_events(read_stream("pipe", Box::new(std::io::Cursor::new(bytes.into())), options, schema)?.into_batches())
+}
+
+/// A row's number of hours after [`MARCH_FIRST`], its `bid` in 128ths, and its `label`.
+type Row = (i64, u16, &'static str);
+
+/// Encodes `rows` as pandas does, with the spelling of `hour` that an Arrow timestamp gets.
+fn encode_rows(rows: &[Row], format: Format) -> Vec<u8> {
+    let get_bid = |row: &Row| 16.0 + f32::from(row.1) / 128.0;
+    let format_hour = |row: &Row| match (row.0 / 24 + 1, row.0 % 24) {
+        (day, 0) => format!("2026-03-0{day}"),
+        (day, hour) => format!("2026-03-0{day}T{hour:02}:00:00Z"),
+    };
+    // The shortest spelling has at most six places here, and a fixed precision rounds ties to even.
+    let format_bid = |row: &Row| {
+        let spellings = (0..).map(|place_count| format!("{:.place_count$}", get_bid(row)));
+        spellings.take(7).find(|text| text.parse() == Ok(get_bid(row))).unwrap()
+    };
+    let format_csv = |row: &Row| format!("{KEYS},{},{},\"{}\"\n", format_hour(row), format_bid(row), row.2);
+    let format_json = |row: &Row| {
+        let keys = r#""user_id":"u","timestamp":1800000000,"event_type":"click""#;
+        format!("{{{keys},\"hour\":{:?},\"bid\":{},\"label\":{:?}}}\n", format_hour(row), format_bid(row), row.2)
+    };
+    match format {
+        Format::Csv => format!("{HEADER},hour,bid,label\n{}", String::from_iter(rows.iter().map(format_csv))).into(),
+        Format::Ndjson => String::from_iter(rows.iter().map(format_json)).into(),
+        _ => encode_arrow(vec![
+            (
+                "hour",
+                Arc::new(TimestampSecondArray::from_iter_values(rows.iter().map(|row| MARCH_FIRST + row.0 * 3600))),
+            ),
+            ("bid", Arc::new(Float32Array::from_iter_values(rows.iter().map(get_bid)))),
+            ("label", Arc::new(StringArray::from_iter_values(rows.iter().map(|row| row.2)))),
+        ]),
+    }
+}
+
+proptest! {
+    #![proptest_config(get_proptest_config(100))]
+
+    #[test]
+    fn any_division_of_rows_gives_the_same_events_in_every_format_and_path(
+        parts in prop::collection::vec(
+            (
+                prop::collection::vec((prop::sample::select(&[0_i64, 1, 24, 30][..]), 0..2_000_u16, prop::sample::select(&["3,7", "120.0", "NA"][..])), 1..4),
+                prop::sample::select(&[Format::Csv, Format::Ndjson, Format::Arrow][..]),
+            ),
+            1..5,
+        )
+    ) {
+        use PropertyType::{Decimal, String};
+        let schema = Schema::with_properties([("hour", String), ("bid", Decimal), ("label", String)]).unwrap();
+        let rows = Vec::from_iter(parts.iter().flat_map(|(rows, _)| rows.clone()));
+        let expected = list_events(&read_files(&[("all", encode_rows(&rows, Format::Arrow))], &schema)?);
+        let (mut files, mut bodies, mut streams) = (Vec::new(), Vec::new(), Vec::new());
+        for ((rows, format), name) in parts.iter().zip(["0", "1", "2", "3"]) {
+            let bytes = encode_rows(rows, *format);
+            bodies.extend(list_events(&read_body(bytes.clone().into(), *format, &schema)?.batches));
+            streams.extend(read_as_stream(bytes.clone(), &ReadOptions::default(), &schema)?);
+            files.push((name, bytes));
+        }
+        assert_eq!(list_events(&read_files(&files, &schema)?), expected);
+        assert_eq!((&bodies, &streams), (&expected, &expected));
+    }
+}
+
+#[test]
+fn another_column_never_turns_a_fraction_into_thousands() {
+    let text = format!("{HEADER},value,categories\n{KEYS},1.125,\"3,7\"\n");
+    let read = |other_type| {
+        let schema = Schema::with_properties([("value", PropertyType::Decimal), ("categories", other_type)]).unwrap();
+        collect_events(open_bytes(&text, &ReadOptions::default()).read_batches(&schema)?)
+    };
+    assert_eq!(get_values(&read(PropertyType::String).unwrap()), [Value::from_millionths(1_125_000)]);
+    assert_error(read(PropertyType::Decimal), &["1.125", "--decimal-separator"]);
+}
+
+#[test]
+fn all_files_of_a_load_settle_a_value() {
+    let cases = [
+        (PropertyType::String, "120.0", "119.0.1", Value::from("120.0")),
+        (PropertyType::String, "13/03/2026", "soon", "13/03/2026".into()),
+        (PropertyType::String, "01/03/2026", "13/03/2026", "2026-03-01".into()),
+        (PropertyType::Decimal, "1.250", "\"3,5\"", Value::from_millionths(1_250_000_000)),
+    ];
+    for (property_type, field, other_field, expected) in cases {
+        let files = [("0.csv", build_value_csv(',', &[field])), ("1.csv", build_value_csv(',', &[other_field]))];
+        assert_eq!(get_values(&list_events(&read_files(&files, &create_schema(property_type)).unwrap()))[0], expected);
+    }
+}
+
+#[test]
+fn a_stream_refuses_what_only_its_other_rows_could_settle() {
+    let cases = [
+        (',', "120.0", PropertyType::String, "--float-labels"),
+        (',', "2026/12/31", PropertyType::String, "--date-order"),
+        (',', "NA", PropertyType::Unknown, "dataset put"),
+        (',', r#""27\"""#, PropertyType::String, "--quoting"),
+        ('\t', "27\" monitor", PropertyType::String, "--quoting"),
+    ];
+    for (delimiter, field, property_type, expected_fix) in cases {
+        let text = build_value_csv(delimiter, &[field]);
+        assert_error(read_as_stream(text, &ReadOptions::default(), &create_schema(property_type)), &[expected_fix]);
+    }
+}
+
+#[test]
+fn a_column_of_the_file_takes_precedence_even_where_it_is_null() {
+    let json_row = r#"{"user_id":"u","timestamp":1800000000,"event_type":"click","value":null}"#;
+    for (name, text) in [("value=de/0.csv", build_value_csv(',', &[""])), ("value=de/0.json", json_row.to_owned())] {
+        for property_type in [PropertyType::String, PropertyType::Unknown] {
+            let batches = read_files(&[(name, &text)], &create_schema(property_type)).unwrap();
+            assert_eq!(get_values(&list_events(&batches)), [Value::Null]);
+        }
+    }
+}
+
+#[test]
+fn partition_values_come_from_the_resolved_path() {
+    let directory = tempfile::tempdir().unwrap();
+    for name in ["value=de", "other=1", "value=1%2C000"] {
+        std::fs::create_dir(directory.path().join(name)).unwrap();
+        std::fs::write(directory.path().join(name).join("0.csv"), format!("{HEADER}\n{KEYS}\n")).unwrap();
+    }
+    for (path, expected) in [("other=1/../value=de/0.csv", "de"), ("value=1%2C000/0.csv", "1,000")] {
+        let (_, events) =
+            load_input(&Input::open(directory.path().join(path), &ReadOptions::default()).unwrap()).unwrap();
+        assert_eq!(events[0].properties, [("value".to_owned(), expected.into())].into());
+    }
+}
+
+#[test]
+fn the_partition_null_is_text_beside_the_marker_of_hive() {
+    let text = format!("{HEADER}\n{KEYS}\n");
+    let files = [("value=NULL/0.csv", &text), ("value=__HIVE_DEFAULT_PARTITION__/0.csv", &text)];
+    let read = |files| get_values(&list_events(&read_files(files, &create_schema(PropertyType::String)).unwrap()));
+    assert_eq!(read(&files), ["NULL".into(), Value::Null]);
+    assert_eq!(read(&files[..1]), [Value::Null]);
+}
+
+#[test]
+fn a_float_id_beside_text_ids_needs_an_option() {
+    let text = format!("{HEADER}\n7.0,1800000000,click\n07,1800000000,click\n");
+    assert_error(load(&text), &["7.0", "--float-labels"]);
+    for (reading, expected) in [("text", "7.0"), ("integer", "7")] {
+        let options = ReadOptions { float_labels: reading.parse().ok(), ..ReadOptions::default() };
+        assert_eq!(load_with(&text, &options).unwrap().1[0].user_id.as_id().to_string(), expected);
+    }
+}
+
+#[test]
+fn a_code_does_not_become_a_number() {
+    for field in ["02134", "+4915100"] {
+        assert_error(read_typed(build_value_csv(',', &[field]), PropertyType::Integer), &[field, "leading zero"]);
+    }
+    let events = read_typed(build_value_csv(',', &["03", "+120"]), PropertyType::Integer).unwrap();
+    assert_eq!(get_values(&events), [3, 120].map(Value::Integer));
+}
+
+#[test]
+fn distinct_columns_do_not_become_one_property() {
+    let format_row =
+        |name| format!("{{\"userId\":\"u\",\"timestamp\":1800000000,\"event_type\":\"buy\",\"{name}\":1}}\n");
+    let text = format_row("Value ($)") + &format_row("Value (¥)");
+    assert_error(load(&text), &["Value ($)", "Value (¥)", "--rename"]);
+    assert_error(read_typed(&text, PropertyType::Integer), &["Value ($)", "Value (¥)", "--rename"]);
+    let [mut flat, nested] =
+        ["order_total", "order.total"].map(|name| Schema::with_properties([(name, PropertyType::Integer)]).unwrap());
+    assert!(add_new_properties(&mut flat, &nested.properties).unwrap_err().message.contains("--rename"));
+}
+
+#[test]
+fn an_empty_column_may_be_the_parent_of_others() {
+    let encode = |parent: Option<&str>| {
+        let [parent, city] = [parent, Some("Lyon")].map(|text| Arc::new(StringArray::from(vec![text])) as ArrayRef);
+        encode_arrow(vec![("geo", parent), ("geo.city", city)])
+    };
+    let (schema, events) = load(format!("{HEADER},geo,geo.city\n{KEYS},,Lyon\n")).unwrap();
+    assert_eq!(events[0].properties, [("geo.city".to_owned(), "Lyon".into())].into());
+    assert_eq!(load(encode(None)).unwrap().1, events);
+    assert_error(read_files(&[("0", encode(Some("x")))], &schema), &["\"geo\"", "unknown column"]);
+    assert_error(read_files(&[("0", format!("{HEADER},geo\n{KEYS},x\n"))], &schema), &["\"geo\"", "unknown column"]);
+}
+
+#[test]
+fn a_lookup_key_is_read_like_its_property() {
+    let cases = [
+        (PropertyType::Boolean, "code,label\nTrue,a", "true"),
+        (PropertyType::Boolean, r#"{"code":false}"#, "false"),
+        (PropertyType::Decimal, "code,label\n19.50,a", "19.5"),
+        (PropertyType::Decimal, r#"{"code":0.25}"#, "0.25"),
+        (PropertyType::Unknown, "code,label\n19.50,a", "19.5"),
+        (PropertyType::Integer, "code,label\nother,a", "other"),
+        (PropertyType::String, "code,label\n19.50,a", "19.50"),
+        (PropertyType::String, "code,label\n13/03/2026,a", "2026-03-13"),
+        (PropertyType::String, "code,label\n2.0,a\n2.1.3,b", "2.0"),
+        (PropertyType::String, "code,label\n spring ,a", "spring"),
+        (PropertyType::String, "code,label\nNA,a", "NA"),
+        (PropertyType::String, "\"code\"\t\"label\"\n\"north\"\t\"a\"", "north"),
+    ];
+    for (key_type, text, expected) in cases {
+        let options =
+            ReadOptions { table_key: Some("code".into()), table_key_type: Some(key_type), ..ReadOptions::default() };
+        assert_eq!(load_with(text, &options).unwrap().1[0].user_id.as_id().to_string(), expected, "{text}");
+    }
+}
+
+#[test]
+fn words_that_stay_null_are_reported() {
+    let count_notes = |fields, property_type| {
+        let input = open_bytes(build_value_csv(',', fields), &ReadOptions::default());
+        userseq_formats::describe_null_words(&[input], &create_schema(property_type)).unwrap().len()
+    };
+    assert_eq!(count_notes(&["NA", ""], PropertyType::Unknown), 1);
+    assert_eq!((count_notes(&["NA", "EU"], PropertyType::Unknown), count_notes(&["NA"], PropertyType::String)), (0, 0));
+}

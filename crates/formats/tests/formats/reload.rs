@@ -1,0 +1,83 @@
+//! A write is refused exactly if the dataset has one of its rows under another reading.
+
+use std::sync::Arc;
+
+use arrow_array::{Float32Array, TimestampSecondArray};
+use userseq_formats::{check_reload, list_reload_keys};
+use userseq_model::{Event, EventBatch, EventKey, OwnedId, PropertyType, Schema, Value};
+
+use crate::readings::{MARCH_FIRST, create_schema, encode_arrow, read_files};
+use crate::support::*;
+
+/// Returns whether writing `batches` to a dataset of `schema` with the `stored` events is refused.
+fn is_refused(batches: &[EventBatch], schema: &Schema, stored: &[Event]) -> bool {
+    let keys = list_reload_keys(batches);
+    let is_found = |event: &&Event| {
+        keys.contains(&EventKey { user_hash: event.user_id.as_id().hash_user(), timestamp: event.timestamp })
+    };
+    check_reload(batches, &[EventBatch::from_events(schema, &Vec::from_iter(stored.iter().filter(is_found).cloned()))])
+        .is_err()
+}
+
+fn set_property(event: &Event, name: &str, value: Value) -> Event {
+    let mut event = event.clone();
+    event.properties.insert(name.to_owned(), value);
+    event.properties.retain(|_, value| *value != Value::Null);
+    event
+}
+
+#[test]
+fn every_other_reading_of_a_value_is_found() {
+    use PropertyType::{Decimal, String};
+    let encode_csv = |fields: &[&str]| build_value_csv(',', fields).into_bytes();
+    let encode_time = |seconds| encode_arrow(vec![("value", Arc::new(TimestampSecondArray::from(vec![seconds])))]);
+    let encode_tie = encode_arrow(vec![("value", Arc::new(Float32Array::from(vec![18.0 + 13.0 / 128.0])))]);
+    let cases = [
+        ("0", encode_csv(&["NA"]), String, Value::Null),
+        ("0", encode_csv(&["120.0"]), String, "120.0".into()),
+        ("0", encode_csv(&["120.0", "17.2"]), String, "120".into()),
+        ("0", encode_csv(&["13/03/2026"]), String, "13/03/2026".into()),
+        ("0", encode_csv(&["13/03/2026", "soon"]), String, "2026-03-13".into()),
+        ("0", encode_csv(&["2026-03-01 02:00:00+01:00"]), String, "2026-03-01T01:00:00Z".into()),
+        ("0", encode_time(MARCH_FIRST + 3600), String, "2026-03-01 01:00:00".into()),
+        ("0", encode_time(MARCH_FIRST), String, "2026-03-01T00:00:00Z".into()),
+        ("0", encode_csv(&["1.125"]), Decimal, Value::from_millionths(1_125_000_000)),
+        ("0", encode_tie, Decimal, Value::from_millionths(18_101_563)),
+        ("value=de/0", encode_csv(&[""]), String, "de".into()),
+        ("value=de/0", b"user_id,timestamp,event_type\nu,1800000000,click".to_vec(), String, Value::Null),
+        ("value=NULL/0", b"user_id,timestamp,event_type\nu,1800000000,click".to_vec(), String, "NULL".into()),
+    ];
+    for (name, bytes, property_type, old_value) in cases {
+        let mut schema = create_schema(property_type);
+        schema.add_property("campaign", String).unwrap();
+        let batches = read_files(&[(name, bytes)], &schema).unwrap();
+        let event = batches[0].get_event(0);
+        let old_event = set_property(&event, "value", old_value);
+        assert!(is_refused(&batches, &schema, std::slice::from_ref(&old_event)), "{old_event:?}");
+        assert!(
+            !is_refused(&batches, &schema, &[set_property(&old_event, "campaign", "spring".into())]),
+            "{old_event:?}"
+        );
+        assert!(!is_refused(&batches, &schema, &[old_event, event.clone()]), "{event:?}");
+    }
+}
+
+#[test]
+fn one_old_row_is_found_at_any_index() {
+    let rows = String::from_iter((100..200).map(|user| format!("{user}.0,1800000000,click\n")));
+    let batches = read_files(&[("0", format!("user_id,timestamp,event_type\n{rows}"))], &Schema::default()).unwrap();
+    for (event, user) in batches[0].iter_events().zip(100..) {
+        let old_event = Event { user_id: OwnedId::parse(&format!("{user}.0")), ..event };
+        assert!(is_refused(&batches, &Schema::default(), &[old_event]), "{user}");
+    }
+}
+
+#[test]
+fn a_row_whose_quote_enclosed_the_next_rows_is_found() {
+    let schema = Schema::with_properties([("value", PropertyType::String), ("size", PropertyType::String)]).unwrap();
+    let rows = "u\t1800000000\tclick\t\"red\ts\nv\t1800000000\tclick\t55\"\tl\n";
+    let batches =
+        read_files(&[("0", format!("user_id\ttimestamp\tevent_type\tvalue\tsize\n{rows}"))], &schema).unwrap();
+    let old_event = set_property(&batches[0].get_event(0), "value", "red\ts\nv\t1800000000\tclick\t55".into());
+    assert!(is_refused(&batches, &schema, &[set_property(&old_event, "size", "l".into())]));
+}
