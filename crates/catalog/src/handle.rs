@@ -127,10 +127,10 @@ impl Catalog {
         self.0.out_of_service_reason.get().cloned()
     }
 
-    /// Returns whether this node's Raft files may hold entries up to [`CatalogState::redacted_index`].
-    pub fn has_redacted_entries(&self) -> bool {
+    /// Returns whether this node's Raft files may hold entries up to `redacted_index`.
+    pub fn has_redacted_entries(&self, redacted_index: u64) -> bool {
         let purged_index = self.0.voter.get_running().map_or(0, |voter| voter.get_purged_index());
-        self.0.identity.get().voter.is_some() && purged_index < self.get_state().redacted_index
+        self.0.identity.get().voter.is_some() && purged_index < redacted_index
     }
 
     /// Restores a quorum from the most advanced reachable voter, unless there is one. The unreachable voters must be

@@ -3,13 +3,16 @@
 //! | Copy of a deleted event | Removed |
 //! |---|---|
 //! | Log segments and staged slices | When the log floor passes the deletion |
+//! | Staged slices and prepared runs of an earlier load that is uncommitted | With that load, which the leader aborts after a time |
+//! | Rows of a dropped or replaced table | With its storage dataset, once no readable snapshot has it |
 //! | Runs and their dictionaries | By a purge (`replica::purge`), once no retained snapshot reads them |
-//! | User ids in the catalog | From the state with the log floor, then from each voter's log and checkpoint |
+//! | User ids, matchers and quoted rows in the catalog | From the state with the log floor, then from each voter's log and checkpoint |
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use userseq_catalog::{
     Dataset, DatasetId, DeleteEvents, Deletion, DropDataset, IdempotencyKey, RequestedChange, Sequence, SetTimeToLive,
 };
@@ -21,10 +24,15 @@ use crate::error::ClusterError;
 use crate::multicast::{Multicast, call_nodes, call_storing_nodes, register_relay};
 use crate::replica::{PrepareDeletion, find_unpurged_files};
 
+/// How many retry intervals a check waits for the removal of files that nobody needs any more.
+const GARBAGE_WAIT_INTERVAL_COUNT: u32 = 5;
+
 /// Asks whether the recipient's disk may have events that were deleted up to `sequence`.
 #[derive(Serialize, Deserialize)]
 struct CheckPurge {
     sequence: Sequence,
+    /// As the sender knows it. The recipient's log may have a repeated erasure that its state lacks.
+    redacted_index: u64,
 }
 
 impl Request for CheckPurge {
@@ -124,8 +132,8 @@ impl Node {
             return Err(Error::invalid_request(message));
         }
         let members = || state.members.values().filter(|member| member.is_present()).map(|member| &member.peer);
-        let mut outcomes =
-            call_nodes(&self.context, members().map(|peer| peer.id).collect(), CheckPurge { sequence }).await;
+        let request = CheckPurge { sequence, redacted_index: state.get_purge_scope(sequence).redacted_index };
+        let mut outcomes = call_nodes(&self.context, members().map(|peer| peer.id).collect(), request).await;
         let describe_node = |peer: &Peer| {
             let outcome = outcomes
                 .remove(&peer.id)
@@ -141,19 +149,37 @@ impl Node {
         self.context.register(&Arc::new(self.clone()), Self::serve_purge_check);
     }
 
-    async fn serve_purge_check(self: Arc<Self>, CheckPurge { sequence }: CheckPurge) -> Result<Option<String>> {
+    async fn serve_purge_check(self: Arc<Self>, request: CheckPurge) -> Result<Option<String>> {
         self.check_ready()?;
-        let log_floor = self.catalog().get_state().log_floor;
-        if log_floor < sequence {
-            return Ok(Some(format!("the log is truncated only through sequence {log_floor}")));
+        let (CheckPurge { sequence, redacted_index }, state) = (request, self.catalog().get_state());
+        if let Some(blocker) = state.find_purge_blocker(sequence) {
+            return Ok(Some(blocker));
         }
-        if self.files.has_garbage().await? || self.staged.has_garbage().await? {
-            return Ok(Some("truncated log segments or staged slices are being deleted".to_owned()));
-        }
-        if self.catalog().has_redacted_entries() {
+        let scope = state.get_purge_scope(sequence);
+        if self.catalog().has_redacted_entries(scope.redacted_index.max(redacted_index)) {
             return Ok(Some("the catalog's log is being truncated".to_owned()));
         }
-        Ok(find_unpurged_files(&self.replicas, sequence).await?)
+        // Stores come first: one whose dataset is dropped between the two checks is then found as garbage.
+        if let Some(files) = find_unpurged_files(&self.replicas, sequence).await? {
+            return Ok(Some(files));
+        }
+        // Garbage of later writes cannot always be told apart, and must not make a complete purge pending again.
+        let retry_interval = self.context.settings().retry_interval;
+        let deadline = Instant::now() + GARBAGE_WAIT_INTERVAL_COUNT * retry_interval;
+        loop {
+            match self.find_garbage(scope.last_id).await? {
+                Some(_) if Instant::now() < deadline => tokio::time::sleep(retry_interval / 5).await,
+                garbage => return Ok(garbage),
+            }
+        }
+    }
+
+    /// Describes files that await their removal, if any: log segments, and those of loads and datasets up to `last_id`.
+    async fn find_garbage(&self, last_id: u64) -> Result<Option<String>> {
+        if self.files.has_garbage().await? || self.staged.has_garbage(last_id).await? {
+            return Ok(Some("truncated log segments or the files of a load are being deleted".to_owned()));
+        }
+        Ok(self.replicas.find_dropped_files(last_id).await?)
     }
 
     /// Covers `request` too, so that a key that is reused for another request does not skip its deletion.

@@ -106,6 +106,9 @@ pub(crate) async fn start(context: &Arc<Context>) -> Result<(), CatalogError> {
             }
             result => result?,
         }
+    } else if identity.cluster_id.is_some() {
+        // A crash inside `delete_log` leaves files that no purge would ever redact.
+        remove_log_directory(context).await?;
     }
     network::register_services(context);
     recovery::register_services(context);
@@ -201,6 +204,10 @@ async fn delete_log(context: &Context) -> io::Result<()> {
     }
     context.identity.update(|identity| identity.voter = None).await?;
     *context.voter.override_id.lock() = None;
+    remove_log_directory(context).await
+}
+
+async fn remove_log_directory(context: &Context) -> io::Result<()> {
     let disk = context.disk.clone();
     context.environment().run_blocking(move || disk.remove_directory(DIRECTORY)).await
 }

@@ -136,6 +136,18 @@ async fn sole_voter_does_not_start_with_a_log_whose_end_is_damaged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn log_of_a_former_voter_is_removed_at_boot() {
+    let mut cluster = Cluster::start(4, 47).await;
+    let index = (0..4).find(|index| !cluster.list_voters().contains(index)).unwrap();
+    cluster.kill(index);
+    let disk = cluster.nodes[index].disk.fork();
+    disk.create_directory("catalog/raft").unwrap();
+    disk.write_atomic(LOG_PATH, b"erased user").unwrap();
+    cluster.restart_with_disk(index, disk).await;
+    assert!(cluster.nodes[index].disk.read(LOG_PATH).is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn missing_checkpoint_is_replaced() {
     let mut cluster = Cluster::start(3, 44).await;
     assert_eq!(cluster.commit(0, "a").await, Ok(1));

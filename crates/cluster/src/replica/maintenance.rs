@@ -13,11 +13,11 @@ use tokio::time::timeout;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_model::{HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
-use userseq_storage::{StorageError, StoreStatistics};
+use userseq_storage::StorageError;
 
 use super::Replicas;
 use super::expiry::ExpiryPreparer;
-use super::purge::{abort_overdue_loads, get_deleted_sequence, purge_store, reserve_rewrite_space};
+use super::purge::{abort_overdue_loads, purge_store, reserve_rewrite_space};
 use super::state::{Interruption, OpenStore, Replica};
 use super::swap::Rewriter;
 use crate::context::{Context, wait_for};
@@ -100,19 +100,12 @@ impl Maintenance {
     }
 
     async fn flush_periodically(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
-        let mut flushed_disk_bytes = 0;
         loop {
             let delay = self.context.environment().add_jitter(self.context.settings().flush_interval);
             let is_requested = timeout(delay, store.flush_request.notified()).await.is_ok();
-            let StoreStatistics { disk_bytes, layer_count, .. } = store.statistics();
-            // A merge writes files that only the next manifest lists.
-            // The size does not show a merge that left nothing of a store which this task has not flushed yet.
-            let has_changed_files = disk_bytes != flushed_disk_bytes
-                || store.purged_sequence() < get_deleted_sequence(&self.context.catalog.get_state(), store);
-            if is_requested || store.has_unflushed_changes() || has_changed_files {
+            if is_requested || store.has_unflushed_changes() || store.has_changed_files() {
                 self.flush_store(store).await?;
-                flushed_disk_bytes = disk_bytes;
-            } else if layer_count > 1 {
+            } else if store.statistics().layer_count > 1 {
                 store.disk_merge_request.notify_one();
             }
         }

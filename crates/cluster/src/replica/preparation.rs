@@ -72,6 +72,7 @@ impl LoadPreparer {
     pub async fn prepare_loads(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<Infallible, Interruption> {
         // After an interruption, a load that was taken is gone.
         store.preparations.lock().retain(|_, preparation| !matches!(preparation, Preparation::Taken(_)));
+        let mut _guards = Vec::new();
         loop {
             let change = store.catalog_change.notified();
             let loads = list_pending_loads(&self.context.catalog.get_state(), replica, store);
@@ -82,6 +83,7 @@ impl LoadPreparer {
                 // Dropping a prepared load deletes its files.
                 self.context.environment().run_blocking(|| drop(obsolete)).await;
             }
+            _guards = Vec::from_iter(loads.iter().map(|load| self.staged.register_preparation(load.id)));
             let mut has_failed = false;
             for load in loads {
                 if matches!(store.preparations.lock().get(&load.id), None | Some(Preparation::Failed(_))) {

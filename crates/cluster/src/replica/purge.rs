@@ -6,7 +6,7 @@
 //! Invariant: whether a store needs a purge follows from its manifest and the dataset's last deletion alone, so an old
 //! disk, a copy and a split are all purged like any other store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -106,26 +106,34 @@ pub(super) fn get_purge_delay(replicas: &Replicas, store: &OpenStore) -> Duratio
     delay.min(DELETION_RETENTION / 2)
 }
 
-/// Describes a file of this node's replicas that may hold events deleted up to `sequence`, if there is one.
+/// Describes a file of this node's replicas that may hold events deleted up to `sequence`, if there is one. Those of
+/// dropped datasets are left to [`Replicas::find_dropped_files`].
 pub(crate) async fn find_unpurged_files(
     replicas: &Replicas,
     sequence: Sequence,
 ) -> Result<Option<String>, StorageError> {
     let (table, state) = (replicas.get_table(), replicas.context.catalog.get_state());
-    let mut purged_paths = Vec::new();
-    for store in table.replicas.values().filter_map(|replica| replica.get_store()) {
-        let Ok(dataset) = state.get_dataset_by_id(store.key().dataset_id) else { continue };
-        if store.purged_sequence() >= dataset.deleted_sequence.min(sequence) {
-            purged_paths.push(store.path().to_owned());
-        }
-    }
+    let deleted_sequences =
+        state.datasets.values().map(|dataset| (dataset.id, state.find_deleted_sequence(dataset, sequence)));
+    let deleted_sequences = BTreeMap::from_iter(deleted_sequences);
+    let stores = table.replicas.values().filter_map(|replica| replica.get_store());
+    let purged_sequences = BTreeMap::from_iter(stores.map(|store| (store.path().to_owned(), store.purged_sequence())));
     let directories = replicas.context.run_storage_job(list_directories).await?;
     let mut unpurged = directories.into_iter().filter(|(path, key)| {
-        let has_deletions =
-            state.get_dataset_by_id(key.dataset_id).map_or(true, |dataset| dataset.deleted_sequence > Sequence::ZERO);
-        has_deletions && !purged_paths.contains(path)
+        let purged_sequence = purged_sequences.get(path).unwrap_or(&Sequence::ZERO);
+        deleted_sequences.get(&key.dataset_id).is_some_and(|deleted_sequence| purged_sequence < deleted_sequence)
     });
     Ok(unpurged.next().map(|(_, key)| format!("the files of {key} predate the deletion")))
+}
+
+impl Replicas {
+    /// Describes a file of a dropped dataset whose id is at most `last_id`, if there is one.
+    pub(crate) async fn find_dropped_files(&self, last_id: u64) -> Result<Option<String>, StorageError> {
+        let state = self.context.catalog.get_state();
+        let mut keys = self.context.run_storage_job(list_directories).await?.into_iter().map(|(_, key)| key);
+        let key = keys.find(|key| key.dataset_id.0 <= last_id && state.get_dataset_by_id(key.dataset_id).is_err());
+        Ok(key.map(|key| format!("the files of {key}, which was dropped, are being deleted")))
+    }
 }
 
 /// Returns the sequence of the last deletion in the dataset of `store`, or 0.

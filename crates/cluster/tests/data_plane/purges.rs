@@ -3,12 +3,36 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use userseq_model::{DeletionFilter, EventBatch, Sequence};
+use userseq_cluster::{CommitOptions, TableDefinition};
+use userseq_model::{
+    ConflictPolicy, DeletionFilter, Event, EventBatch, OwnedId, Schema, Sequence, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP,
+    TABLE_ROW_TYPE, USER_KEY,
+};
 
 use crate::deletions::{ERASED_USER, create_user_batch};
 use crate::harness::*;
 
+/// Longer than any purge that nothing blocks.
+const SETTLING_TIME: Duration = Duration::from_secs(90);
+
 impl Cluster {
+    async fn put_audience(&self, name: &str, user_id: &str) -> Sequence {
+        let row = Event {
+            user_id: OwnedId::parse(user_id),
+            timestamp: TABLE_ROW_TIMESTAMP,
+            event_type: TABLE_ROW_TYPE.to_owned(),
+            event_id: OwnedId::parse(&TABLE_ROW_ID.to_string()),
+            properties: Default::default(),
+        };
+        let table = TableDefinition { name: name.to_owned(), key: USER_KEY.to_owned(), columns: Vec::new() };
+        let batches = vec![EventBatch::from_events(&Schema::default(), &[row])];
+        self.node(0)
+            .put_table(DATASET, table, batches, CommitOptions::new(ConflictPolicy::Fail))
+            .await
+            .unwrap()
+            .sequence
+    }
+
     async fn check_purge(&self, sequence: Sequence) {
         self.wait_until_purged(sequence.0).await;
         assert_eq!(self.search_files("secret"), [""; 0]);
@@ -48,6 +72,51 @@ async fn a_repeated_erasure_leaves_the_raft_log() {
     for _ in 0..2 {
         let sequence = cluster.erase_user("key").await;
         cluster.check_purge(Sequence(sequence)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_uncommitted_load_keeps_the_purge_pending_until_it_is_aborted() {
+    let mut cluster = Cluster::start_with_secrets(3).await;
+    let node = cluster.node(0).clone();
+    let load_id = node.begin_load(DATASET, None).await.unwrap().load_id;
+    cluster.stage_part(0, load_id, 0, 1, &[create_user_batch(ERASED_USER, 30..35)]).await;
+    let sequence = Sequence(cluster.erase_user("key").await);
+    cluster.stage_load(0, 0..10).await;
+    sleep(SETTLING_TIME).await;
+    let nodes = node.list_unpurged_nodes(sequence).await.unwrap();
+    assert!(nodes.len() == 3 && nodes[0].reason.starts_with(&format!("load {load_id} ")), "{nodes:?}");
+    node.abort_load(load_id).await.unwrap();
+    cluster.check_purge(sequence).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_or_replaced_table_leaves_every_file() {
+    let cluster = Cluster::start(3, create_config()).await;
+    for is_dropped in [true, false] {
+        cluster.put_audience("buyers", ERASED_USER).await;
+        cluster.wait_until_log_is_truncated().await;
+        let sequence = match is_dropped {
+            true => cluster.node(0).drop_table(DATASET, "buyers", None).await.unwrap(),
+            false => cluster.put_audience("buyers", "other").await,
+        };
+        cluster.check_purge(sequence).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_complete_purge_stays_complete_during_later_writes_and_deletions() {
+    let mut cluster = Cluster::start_with_secrets(3).await;
+    cluster.put_audience("buyers", "other").await;
+    let (node, sequence) = (cluster.node(0).clone(), Sequence(cluster.erase_user("key").await));
+    cluster.check_purge(sequence).await;
+    cluster.load(0, 0..10).await;
+    cluster.ingest(0, 10..20).await;
+    cluster.put_audience("buyers", "another").await;
+    node.delete_events(DATASET, DeletionFilter::Before(100), None).await.unwrap();
+    for _ in 0..400 {
+        assert_eq!(node.list_unpurged_nodes(sequence).await.unwrap(), []);
+        sleep(Duration::from_millis(100)).await;
     }
 }
 

@@ -43,13 +43,19 @@ impl Store {
         self.state.lock().has_expired_layers
     }
 
+    /// Returns whether the layers have other files than the manifest lists, apart from those of unflushed commits.
+    pub fn has_changed_files(&self) -> bool {
+        let state = self.state.lock();
+        state.has_merged_files || state.has_expired_layers
+    }
+
     pub(super) fn write_checkpoint(&self) -> Result<Checkpoint> {
         let mut checkpoint = self.checkpoint.lock();
         let merge = Merge::claim(self, &mut self.state.lock(), |layer| !layer.is_flushed());
         merge.run(Destination::Disk)?;
 
         let mut state = self.state.lock();
-        state.has_expired_layers = false;
+        (state.has_expired_layers, state.has_merged_files) = (false, false);
         let (sequences, mut layers) = (state.sequences.clone(), state.layers.clone());
         drop(state);
         layers.iter_mut().filter(|layer| !layer.is_flushed()).try_for_each(|layer| self.write_layer(layer))?;

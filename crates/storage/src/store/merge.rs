@@ -86,7 +86,9 @@ impl<'a> Merge<'a> {
         if destination == Destination::Cache {
             output.backing_layers = self.inputs.iter().flat_map(Layer::list_durable_layers).cloned().collect();
         }
-        self.publish(output, keeps_history)
+        self.publish(output, keeps_history)?;
+        self.store.state.lock().has_merged_files |= destination == Destination::Disk;
+        Ok(())
     }
 
     fn merge_backing_layers(&self) -> Result<()> {
@@ -98,6 +100,7 @@ impl<'a> Merge<'a> {
         layer.backing_layers = kept_layers.cloned().chain([output]).collect();
         // Masks that a commit has computed under the old id no longer match the layer's runs.
         (layer.id, layer.is_claimed) = (self.output_id, false);
+        state.has_merged_files = true;
         Ok(())
     }
 

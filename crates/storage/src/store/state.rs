@@ -110,6 +110,8 @@ pub(super) struct State {
     pub cache_byte_limit: Option<usize>,
     /// Whether the floor has passed a layer since the last flush, which would delete its files.
     pub has_expired_layers: bool,
+    /// Whether a merge has replaced files since the last flush, which would list its output instead.
+    pub has_merged_files: bool,
 }
 
 impl State {

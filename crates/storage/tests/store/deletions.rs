@@ -72,6 +72,22 @@ fn a_snapshot_between_a_deletion_and_its_rewrite_is_below_the_purging_floor() ->
 }
 
 #[test]
+fn a_merge_changes_the_files_until_the_next_flush_even_without_output() -> Result<()> {
+    let disk = MemoryDisk::new();
+    let store = open_store(&disk, DIRECTORY)?;
+    store.apply_live(Sequence(1), &create_schema(1), &[create_slice(0)])?;
+    store.flush()?;
+    store.apply_deletion(Sequence(2), &Arc::new(DeletionFilter::Before(1)))?;
+    store.set_floor(Sequence(2));
+    store.flush()?;
+    assert!(!store.has_changed_files());
+    assert!(store.swap_base()? && store.has_changed_files() && contains_secret(&disk));
+    store.flush()?;
+    assert!(!store.has_changed_files() && !contains_secret(&disk));
+    Ok(())
+}
+
+#[test]
 fn purge_removes_the_bytes_of_a_user_outside_the_range_of_the_store() -> Result<()> {
     let disk = MemoryDisk::new();
     let parent = open_store(&disk, "parent")?;

@@ -16,8 +16,8 @@ mod repair;
 mod selection;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -80,6 +80,8 @@ pub(crate) struct StagedLoads {
     shared_bytes: Arc<Semaphore>,
     /// Whether a part was shared, or a load prepared from the files, since the last round of maintenance.
     was_used: AtomicBool,
+    /// The loads that a store may have prepared runs of.
+    preparations: Mutex<Vec<Weak<LoadId>>>,
 }
 
 impl StagedLoads {
@@ -98,6 +100,7 @@ impl StagedLoads {
             maintenance_lock: tokio::sync::Mutex::default(),
             shared_bytes: Arc::new(Semaphore::new(context.config.get_shared_staged_bytes())),
             was_used: AtomicBool::new(false),
+            preparations: Mutex::default(),
         });
         context.register(&loads, Self::stage_rows);
         context.register(&loads, Self::serve_rows);
@@ -108,11 +111,21 @@ impl StagedLoads {
         Ok(loads)
     }
 
-    /// Returns whether the disk has a file that nobody needs any more.
-    pub async fn has_garbage(&self) -> Result<bool> {
+    /// Records that a store may have runs of `load_id` outside its manifest, until the result is dropped.
+    pub fn register_preparation(&self, load_id: LoadId) -> Arc<LoadId> {
+        let (guard, mut preparations) = (Arc::new(load_id), self.preparations.lock());
+        preparations.retain(|preparation| preparation.strong_count() > 0);
+        preparations.push(Arc::downgrade(&guard));
+        guard
+    }
+
+    /// Returns whether the disk has a staged file or a prepared run that nobody needs any more, of a load up to `last_id`.
+    pub async fn has_garbage(&self, last_id: u64) -> Result<bool> {
         let state = self.context.catalog.get_state();
         let names = self.context.run_storage_job(|context| context.disk.list(DIRECTORY).with_path(DIRECTORY)).await?;
-        Ok(names.iter().filter_map(|name| parse_load_id(name)).any(|load_id| state.is_load_garbage(load_id)))
+        let prepared_ids = Vec::from_iter(self.preparations.lock().iter().filter_map(|guard| Some(*guard.upgrade()?)));
+        let mut load_ids = names.iter().filter_map(|name| parse_load_id(name)).chain(prepared_ids);
+        Ok(load_ids.any(|load_id| load_id.0 <= last_id && state.is_load_garbage(load_id)))
     }
 
     /// Serves `request` on this node, with the timeout of a remote call.
