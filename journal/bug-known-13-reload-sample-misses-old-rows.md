@@ -19,5 +19,8 @@ without a word.
 replica. A reload fetches those events. The lookup reads the newest published snapshot, so it misses commits of about
 the last second. Kafka consumers send Arrow text, and are not checked.
 
+In a development build on a busy machine, one run each, 3 million such rows took 2.6 s to load and 11.1 s to load again,
+against 1.4 s and 3.7 s for rows without a second reading.
+
 **Test.** `reload.rs` of `formats`, `key_selection.rs` of `storage`, and
 `every_path_finds_one_old_row_and_a_replacement_corrects_it`.

@@ -36,13 +36,30 @@ pub fn check_reload(batches: &[EventBatch], stored_batches: &[EventBatch]) -> Re
     if stored_batches.is_empty() {
         return Ok(());
     }
-    let respellings = batches.iter().flat_map(|batch| &batch.respellings);
-    let stored = StoredEvents::new(stored_batches, respellings.map(|respelling| respelling.column.as_str()).collect());
-    for batch in batches {
-        let mut rows = Vec::from_iter(iter_respelled_rows(batch));
-        rows.sort_by_key(|(row, _)| *row);
-        for pairs in rows.chunk_by(|left, right| left.0 == right.0) {
-            stored.check_row(batch, pairs[0].0, &Vec::from_iter(pairs.iter().map(|pair| pair.1)))?;
+    let (mut stored_rows, mut respelled_rows) = (Vec::new(), Vec::new());
+    for batch in stored_batches {
+        stored_rows.extend((0..batch.len()).map(|row| (get_key(batch, row), batch, row)));
+    }
+    for (index, batch) in batches.iter().enumerate() {
+        respelled_rows.extend(
+            iter_respelled_rows(batch).map(|(row, respelling)| (get_key(batch, row), (index, row), respelling)),
+        );
+    }
+    stored_rows.sort_unstable_by_key(|(key, ..)| *key);
+    respelled_rows.sort_unstable_by_key(|(key, position, _)| (*key, *position));
+    let find_stored_rows = |key: EventKey| {
+        stored_rows[stored_rows.partition_point(|row| row.0 < key)..].iter().take_while(move |row| row.0 == key)
+    };
+    // Identities take far more memory than batches, so only those of one key exist at a time.
+    for group in respelled_rows.chunk_by(|left, right| left.0 == right.0) {
+        let old_keys =
+            group.iter().filter_map(|(_, (index, row), respelling)| find_old_key(&batches[*index], *row, respelling));
+        let keys: BTreeSet<EventKey> = old_keys.chain([group[0].0]).collect();
+        let columns = group.iter().map(|(.., respelling)| respelling.column.as_str()).collect();
+        let stored = StoredEvents::new(keys.into_iter().flat_map(find_stored_rows).copied(), columns);
+        for entries in group.chunk_by(|left, right| left.1 == right.1).filter(|_| !stored.by_stable_values.is_empty()) {
+            let (index, row) = entries[0].1;
+            stored.check_row(&batches[index], row, &Vec::from_iter(entries.iter().map(|entry| entry.2)))?;
         }
     }
     Ok(())
@@ -108,10 +125,13 @@ struct StoredEvents<'a> {
 }
 
 impl<'a> StoredEvents<'a> {
-    fn new(batches: &'a [EventBatch], respelled_columns: BTreeSet<&'a str>) -> Self {
+    fn new(
+        rows: impl Iterator<Item = (EventKey, &'a EventBatch, usize)>,
+        respelled_columns: BTreeSet<&'a str>,
+    ) -> Self {
         let mut events = Self { respelled_columns, by_stable_values: HashMap::new(), multiline_values: HashMap::new() };
-        for (batch, row) in batches.iter().flat_map(|batch| (0..batch.len()).map(move |row| (batch, row))) {
-            let (key, identity) = (get_key(batch, row), get_identity(batch, row));
+        for (key, batch, row) in rows {
+            let identity = get_identity(batch, row);
             for (column, text) in identity.iter().filter(|(_, text)| text.contains('\t') && text.contains('\n')) {
                 events.multiline_values.entry(key).or_default().insert(column, text.clone());
             }
