@@ -17,6 +17,7 @@ mod conflicts;
 mod directory;
 mod error;
 mod evidence;
+mod formula;
 mod grouping;
 mod infer;
 mod input;

@@ -54,6 +54,14 @@ impl Chunker {
         }
     }
 
+    /// Returns the next `min_byte_count` bytes or more, unless the input ends before, and leaves them unread.
+    pub(crate) fn peek_bytes(&mut self, min_byte_count: usize) -> io::Result<&[u8]> {
+        while self.buffer.len() < min_byte_count && !self.is_finished {
+            self.read_more()?;
+        }
+        Ok(&self.buffer)
+    }
+
     /// Drops `byte_count` bytes, which must be whole lines that `peek_line` has buffered.
     pub(crate) fn skip_bytes(&mut self, byte_count: usize) {
         self.first_line += count_lines(&self.buffer[..byte_count]);
@@ -67,9 +75,7 @@ impl Chunker {
         min_byte_count: usize,
         mut get_dialect: impl FnMut(&[u8]) -> io::Result<Option<Dialect>>,
     ) -> io::Result<Option<Chunk>> {
-        while self.buffer.len() < min_byte_count && !self.is_finished {
-            self.read_more()?;
-        }
+        self.peek_bytes(min_byte_count)?;
         let (end, dialect) = loop {
             let bytes = self.get_settled_bytes(self.buffer.len());
             let line_end = memrchr2(b'\n', b'\r', bytes).map_or(0, |index| index + 1);

@@ -8,6 +8,7 @@ use memchr::{memchr, memchr_iter, memchr2};
 use super::chunk::{Chunk, count_lines, skip_line_end};
 use super::quoting::is_row_ambiguous;
 use super::row::{Field, FieldKind, Fields, Record, Row, build_row_problem, decode_row};
+use super::table_csv::{QuoteStyle, TableDialect, has_enclosed_table_row};
 use crate::error::RowProblem;
 use crate::parse::{DateReadings, Problem};
 use crate::{Quoting, Result};
@@ -26,6 +27,10 @@ pub(crate) struct Dialect {
     /// The index of the timestamp column, by which to recognise rows that a stray quote has enclosed.
     /// `None` if the user has declared the quoting.
     pub timestamp_index: Option<usize>,
+    /// Whether the user has declared the quoting.
+    pub is_quoting_declared: bool,
+    /// `None` if the rows are events.
+    pub table: Option<TableDialect>,
 }
 
 impl Dialect {
@@ -37,7 +42,14 @@ impl Dialect {
             has_quoted_header: false,
             quoting: quoting.unwrap_or(Quoting::Standard),
             timestamp_index: None,
+            is_quoting_declared: quoting.is_some(),
+            table: None,
         }
+    }
+
+    /// Returns whether the file is the export of a table, whose quoting is standard and marks the strings.
+    pub(super) fn quotes_strings(&self) -> bool {
+        self.table.is_some_and(|table| table.quote_style == QuoteStyle::Strings)
     }
 
     pub(super) fn has_quotes(&self) -> bool {
@@ -81,6 +93,17 @@ pub(super) fn visit_records(
         }
         if splitter.has_value() {
             let row = splitter.finish_row(bytes).and_then(|text| {
+                if let Some(table) = dialect.table {
+                    let may_have_stray_quotes =
+                        dialect.has_quotes() && !dialect.is_quoting_declared && !dialect.quotes_strings();
+                    if inner_line_count > 0
+                        && may_have_stray_quotes
+                        && has_enclosed_table_row(&splitter.fields, text, dialect.delimiter, header.len())
+                    {
+                        return Err(build_row_problem(bytes, Problem::QuotedRows));
+                    }
+                    table.interpret_quotes(&mut splitter.fields, text);
+                }
                 if !is_fully_named || splitter.fields.fields.len() != header.len() {
                     splitter.keep_named_fields(header, text)?;
                 }
@@ -94,12 +117,15 @@ pub(super) fn visit_records(
     Ok(())
 }
 
-/// Returns the fields of the first row of `line`, with their padding, or `None` if it is malformed.
-pub(super) fn split_line(line: &[u8], dialect: Dialect) -> Option<Vec<String>> {
+/// Returns the fields of the first row of `line`, with their padding and whether each is quoted, or `None` if it is malformed.
+pub(super) fn split_line(line: &[u8], dialect: Dialect) -> Option<Vec<(String, bool)>> {
     let mut splitter = RowSplitter::new(dialect);
     let bytes = splitter.split_row(line);
     let text = splitter.finish_row(bytes).ok()?;
-    Some(splitter.fields.fields.iter().map(|field| splitter.fields.get_text(field, text).to_owned()).collect())
+    // `""` is null, so only the byte before its range tells it from an empty field.
+    let is_quoted = |field: &Field| field.kind == FieldKind::Quoted || bytes[..field.range.start].ends_with(b"\"");
+    let fields = &splitter.fields;
+    Some(fields.fields.iter().map(|field| (fields.get_text(field, text).to_owned(), is_quoted(field))).collect())
 }
 
 /// Returns the indexes of the opening quote and, if it has one, the closing quote of the first quoted field from
@@ -241,7 +267,7 @@ impl RowSplitter {
         if is_escaped {
             range = self.fields.store_unescaped(&unescape_field(&bytes[range], self.dialect.quoting));
         }
-        let kind = if range.is_empty() { FieldKind::Null } else { FieldKind::Quoted };
+        let kind = if range.is_empty() && !self.dialect.quotes_strings() { FieldKind::Null } else { FieldKind::Quoted };
         self.fields.fields.push(Field { column_index: self.fields.fields.len(), kind, range, is_escaped });
         end
     }

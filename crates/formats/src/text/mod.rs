@@ -6,6 +6,7 @@ mod csv_header;
 mod ndjson;
 mod quoting;
 mod row;
+mod table_csv;
 
 use std::io;
 
@@ -91,6 +92,7 @@ impl TextReader {
                 let Syntax::Csv { dialect, header } = &self.syntax else { return Ok(None) };
                 if let Some(source) = &source
                     && quoting.is_none()
+                    && !dialect.quotes_strings()
                     && quoting::is_quoting_relevant(lines, dialect.delimiter)
                 {
                     let open = || reopen_rows(&descriptor, source);

@@ -8,7 +8,7 @@ use arrow_schema::{DataType, SchemaRef};
 use userseq_model::{Amount, EventBatch, Property, PropertyType, Value};
 
 use super::arrow::{BinaryWriter, create_schema};
-use super::text::{Field, LineWriter};
+use super::text::{Field, LineWriter, RowKind};
 use crate::{Error, Format, Result};
 
 /// Holds every sum.
@@ -28,9 +28,19 @@ enum Encoder<W: Write + Send> {
 impl<W: Write + Send> RowWriter<W> {
     /// Writes the header of `format` to `output`, which needs no buffering.
     pub fn new(output: W, format: Format, columns: Vec<Property>) -> Result<Self> {
+        Self::with_row_kind(output, format, columns, RowKind::FlatResult)
+    }
+
+    /// Like [`Self::new`], for a table whose key is the first of `columns`. Its CSV reads back with the same strings.
+    pub fn for_table(output: W, format: Format, columns: Vec<Property>) -> Result<Self> {
+        let has_string_column = columns.iter().skip(1).any(|column| column.property_type == PropertyType::String);
+        Self::with_row_kind(output, format, columns, RowKind::Table { has_string_column })
+    }
+
+    fn with_row_kind(output: W, format: Format, columns: Vec<Property>, row_kind: RowKind) -> Result<Self> {
         let encoder = if matches!(format, Format::Csv | Format::Ndjson) {
             let header = Vec::from_iter(columns.iter().map(|column| column.name.as_str()));
-            Encoder::Text(LineWriter::new(output, format, &header).map_err(Error::from_write)?)
+            Encoder::Text(LineWriter::new(output, format, row_kind, &header).map_err(Error::from_write)?)
         } else {
             let describe = |column: &Property| {
                 arrow_schema::Field::new(

@@ -7,6 +7,7 @@ use userseq_model::{Amount, EventBatch, Id, PropertyColumn, Schema, Timestamp};
 
 use super::{WriteOptions, get_occurrence};
 use crate::Format;
+use crate::formula::escape_formula;
 use crate::names::Reserved;
 use crate::parse::is_null_key;
 
@@ -24,19 +25,43 @@ pub(super) enum Field<'a> {
     Boolean(bool),
 }
 
+/// What the rows of a file are. All but events have explicit nulls in NDJSON, and escaped formulas in CSV.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RowKind {
+    Event,
+    FlatResult,
+    /// The key is the first column. If another one is a `string`, CSV quotes all other names and all their strings,
+    /// which is how a reader tells `"1.10"` from a number.
+    Table {
+        has_string_column: bool,
+    },
+}
+
 /// Writes a header and rows of fields.
 pub(super) struct LineWriter<W> {
     output: W,
     is_csv: bool,
+    row_kind: RowKind,
     /// The `"name":` of each column.
     json_keys: Vec<String>,
 }
 
 impl<W: Write> LineWriter<W> {
-    pub(super) fn new(output: W, format: Format, header: &[&str]) -> io::Result<Self> {
+    pub(super) fn new(output: W, format: Format, row_kind: RowKind, header: &[&str]) -> io::Result<Self> {
         let json_keys = header.iter().map(|&name| format!("{}:", serde_json::Value::from(name))).collect();
-        let mut writer = Self { output, is_csv: format == Format::Csv, json_keys };
-        if writer.is_csv {
+        let mut writer = Self { output, is_csv: format == Format::Csv, row_kind, json_keys };
+        if writer.is_csv
+            && let RowKind::Table { has_string_column } = row_kind
+        {
+            let mut buffer = Vec::new();
+            for (index, name) in header.iter().enumerate() {
+                buffer.extend((index > 0).then_some(b','));
+                let is_quoted = (index > 0 && has_string_column) || name.contains([',', '"', '\r', '\n']);
+                write_csv_text(&mut buffer, &escape_formula(name), is_quoted)?;
+            }
+            buffer.push(b'\n');
+            writer.output.write_all(&buffer)?;
+        } else if writer.is_csv {
             writer.write_rows([header.iter().map(|name| Some(Field::Text(name)))])?;
         }
         Ok(writer)
@@ -49,9 +74,9 @@ impl<W: Write> LineWriter<W> {
         let mut buffer = Vec::new();
         for fields in rows {
             if self.is_csv {
-                write_csv_row(&mut buffer, fields)?
+                write_csv_row(&mut buffer, self.row_kind, fields)?
             } else {
-                write_json_row(&mut buffer, &self.json_keys, fields)?
+                write_json_row(&mut buffer, self.row_kind, &self.json_keys, fields)?
             }
             if buffer.len() >= BUFFER_BYTES {
                 self.output.write_all(&buffer)?;
@@ -80,7 +105,7 @@ impl<W: Write> TextWriter<W> {
             Reserved::ALL.into_iter().filter(|&reserved| reserved != Reserved::Occurrence || options.occurrence_column);
         let header: Vec<&str> =
             reserved.map(|reserved| reserved.name()).chain(property_names.iter().map(String::as_str)).collect();
-        Ok(Self { lines: LineWriter::new(output, format, &header)?, options, property_names })
+        Ok(Self { lines: LineWriter::new(output, format, RowKind::Event, &header)?, options, property_names })
     }
 
     pub(super) fn write(&mut self, batch: &EventBatch) -> io::Result<()> {
@@ -118,17 +143,22 @@ fn get_property_field(column: &PropertyColumn, row: usize) -> Option<Field<'_>> 
     }
 }
 
-fn write_csv_row<'a>(buffer: &mut Vec<u8>, fields: impl Iterator<Item = Option<Field<'a>>>) -> io::Result<()> {
+fn write_csv_row<'a>(
+    buffer: &mut Vec<u8>,
+    row_kind: RowKind,
+    fields: impl Iterator<Item = Option<Field<'a>>>,
+) -> io::Result<()> {
     for (index, field) in fields.enumerate() {
         buffer.extend((index > 0).then_some(b','));
         match field {
-            // Quotes also protect what a reader interprets in a bare field: outer spaces, nulls, floats and dates.
-            Some(Field::Text(text))
-                if text.bytes().any(|byte| matches!(byte, 0..=b' ' | b'"' | b',' | b'\\' | b'+'))
-                    || text.starts_with(|first: char| first.is_ascii_digit() || first == '-')
-                    || is_null_key(text) =>
-            {
-                write!(buffer, "\"{}\"", text.replace('"', "\"\""))?;
+            Some(Field::Text(text)) => {
+                let text = if row_kind == RowKind::Event { text.into() } else { escape_formula(text) };
+                // Quotes also protect what a reader interprets in a bare field: outer spaces, nulls, floats and dates.
+                let is_quoted = (index > 0 && row_kind == RowKind::Table { has_string_column: true })
+                    || text.bytes().any(|byte| matches!(byte, 0..=b' ' | b'"' | b',' | b'\\' | b'+'))
+                    || text.starts_with(|first: char| first.is_ascii_digit() || first == '-' || first == '\'')
+                    || is_null_key(&text);
+                write_csv_text(buffer, &text, is_quoted)?;
             }
             Some(field) => write_bare(buffer, field)?,
             None => {}
@@ -137,25 +167,31 @@ fn write_csv_row<'a>(buffer: &mut Vec<u8>, fields: impl Iterator<Item = Option<F
     buffer.write_all(b"\n")
 }
 
+fn write_csv_text(buffer: &mut Vec<u8>, text: &str, is_quoted: bool) -> io::Result<()> {
+    if is_quoted { write!(buffer, "\"{}\"", text.replace('"', "\"\"")) } else { buffer.write_all(text.as_bytes()) }
+}
+
 fn write_json_row<'a>(
     buffer: &mut Vec<u8>,
+    row_kind: RowKind,
     keys: &[String],
     fields: impl Iterator<Item = Option<Field<'a>>>,
 ) -> io::Result<()> {
-    let present_fields = keys.iter().zip(fields).filter_map(|(key, field)| Some((key, field?)));
+    let present_fields = keys.iter().zip(fields).filter(|(_, field)| field.is_some() || row_kind != RowKind::Event);
     buffer.push(b'{');
     for (index, (key, field)) in present_fields.enumerate() {
         buffer.extend((index > 0).then_some(b','));
         buffer.extend_from_slice(key.as_bytes());
         match field {
-            Field::Text(text) => serde_json::to_writer(&mut *buffer, text)?,
+            None => buffer.extend_from_slice(b"null"),
+            Some(Field::Text(text)) => serde_json::to_writer(&mut *buffer, text)?,
             // Ids are strings, since many JSON readers round integers above 2^53.
-            Field::IntegerId(_) | Field::Timestamp(_) => {
+            Some(field @ (Field::IntegerId(_) | Field::Timestamp(_))) => {
                 buffer.push(b'"');
                 write_bare(buffer, field)?;
                 buffer.push(b'"');
             }
-            _ => write_bare(buffer, field)?,
+            Some(field) => write_bare(buffer, field)?,
         }
     }
     buffer.write_all(b"}\n")

@@ -10,4 +10,5 @@ mod readings;
 mod reload;
 mod round_trip;
 mod support;
+mod table_csv;
 mod timestamps;

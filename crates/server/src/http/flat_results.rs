@@ -27,7 +27,6 @@ struct Limits {
 struct Encoder {
     answer: Arc<Answer>,
     layout: FlatLayout,
-    is_csv: bool,
     next_row: usize,
     /// `None` once the file is complete.
     writer: Option<RowWriter<PendingOutput>>,
@@ -47,26 +46,12 @@ impl Encoder {
             records.extend(row_records);
             self.next_row += 1;
         }
-        for value in records.iter_mut().flatten().filter(|_| self.is_csv) {
-            if let Value::String(text) = value {
-                escape_formula(text);
-            }
-        }
         if records.is_empty() {
             writer.finish()?;
         } else {
             self.writer.insert(writer).write(&records)?;
         }
         Ok(Some((self.output.take_bytes(), self)))
-    }
-}
-
-/// Keeps a spreadsheet from running `text` as a formula.
-fn escape_formula(text: &mut String) {
-    if text.starts_with(['\t', '\r', '\n'])
-        || text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
-    {
-        text.insert(0, '\'');
     }
 }
 
@@ -90,18 +75,12 @@ pub(super) fn send_flat_result(
     let (tables, now) = (state.list_tables(dataset.id, snapshot), Some(api.node.get_corrected_time()));
     let query = Query::parse_in_scope(query_json, Scope { schema: &dataset.schema, tables: &tables, now })?;
     let warning = describe_losses(&state, dataset.id);
-    let (layout, output, is_csv) = (
-        FlatLayout::new(&query, &dataset.schema, has_own_limit, warning.is_some()),
-        PendingOutput::default(),
-        format == Format::Csv,
-    );
-    let mut columns = layout.columns.clone();
-    columns.iter_mut().filter(|_| is_csv).for_each(|column| escape_formula(&mut column.name));
-    let writer = Some(RowWriter::new(output.clone(), format, columns)?);
+    let (layout, output) =
+        (FlatLayout::new(&query, &dataset.schema, has_own_limit, warning.is_some()), PendingOutput::default());
+    let writer = Some(RowWriter::new(output.clone(), format, layout.columns.clone())?);
     let headers =
         [(WATERMARK_HEADER, format_timestamp(answer.watermark)), (LAG_HEADER, answer.lag_seconds.to_string())];
-    let (encoder, environment) =
-        (Encoder { answer, layout, is_csv, next_row: 0, writer, output }, api.environment.clone());
+    let (encoder, environment) = (Encoder { answer, layout, next_row: 0, writer, output }, api.environment.clone());
     let encode = move |encoder: Encoder| {
         let environment = environment.clone();
         async move { environment.run_blocking(|| encoder.encode_next_chunk()).await }

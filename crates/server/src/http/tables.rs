@@ -177,7 +177,7 @@ pub(super) async fn export_table(
     let export = start_export(&api, &get_storage_name(table), snapshot, (part, part_count), None).await?;
     let key_column = Property { name: table.key.clone(), property_type: PropertyType::String };
     let (columns, output) = ([vec![key_column], table.columns.clone()].concat(), PendingOutput::default());
-    let writer = RowWriter::new(output.clone(), format, columns).map_err(Error::from)?;
+    let writer = RowWriter::for_table(output.clone(), format, columns).map_err(Error::from)?;
     Ok(stream_export(&api, export, format, FileWriter::Table(writer), output))
 }
 

@@ -3,8 +3,8 @@
 import { TRANSFER_TIMEOUT_SECONDS, callApi } from "./api.js";
 import { html } from "./dom.js";
 
-/** The characters with which a spreadsheet starts a formula, also in their full-width forms. */
-const FORMULA_START = /^(?:[\t\r\n]|\s*[=+\-@＝＋－＠])/;
+/** The start of a spreadsheet formula, also in full-width form. Apostrophes before it make the escape reversible. */
+const FORMULA_START = /^'*(?:[\t\r\n]|\s*[=+\-@＝＋－＠])/;
 /** Makes Excel read the file as UTF-8. */
 const BYTE_ORDER_MARK = "\ufeff";
 
@@ -14,8 +14,13 @@ function encodeCell(value) {
   return `"${FORMULA_START.test(value) ? "'" : ""}${value.replaceAll('"', '""')}"`;
 }
 
+/** An import unescapes formulas only below a header that is not fully quoted. */
+function encodeName(name) {
+  return /^\w+$/.test(name ?? "") ? name : encodeCell(name);
+}
+
 export function downloadCsv(fileName, rows) {
-  const lines = rows.map((row) => `${row.map(encodeCell).join(",")}\r\n`);
+  const lines = rows.map((row, index) => `${row.map(index === 0 ? encodeName : encodeCell).join(",")}\r\n`);
   saveBlob(fileName, new Blob([BYTE_ORDER_MARK, ...lines], { type: "text/csv" }));
 }
 

@@ -1,0 +1,109 @@
+//! The CSV rules of tables and audiences. Their rows need no timestamp, so the header shows what quotes mean.
+
+use super::row::{Field, FieldKind, Fields};
+use crate::ReadOptions;
+use crate::formula::unescape_formula;
+use crate::names::{ColumnNames, Reserved, Role, is_same_name};
+use crate::parse::is_float_spelling;
+
+/// The fields that the writer of a table quotes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum QuoteStyle {
+    /// Every name of the header, so quotes say nothing about a value.
+    All,
+    /// Only some. A formula in quotes may be escaped, as in a flat result.
+    Selective,
+    /// Every name but the first, as in the export of a table with a `string` column. A quoted field is a string.
+    Strings,
+}
+
+impl QuoteStyle {
+    /// `names` are those of the header, each with whether it is quoted.
+    pub(super) fn detect(names: &[(String, bool)], delimiter: u8) -> Self {
+        let has_optional_quotes =
+            |(name, is_quoted): &(String, bool)| *is_quoted && !name.contains([char::from(delimiter), '"']);
+        match names {
+            [first, others @ ..] if others.iter().all(|(_, is_quoted)| *is_quoted) => {
+                if has_optional_quotes(first) {
+                    Self::All
+                } else if delimiter == b',' && others.iter().any(has_optional_quotes) {
+                    Self::Strings
+                } else {
+                    Self::Selective
+                }
+            }
+            _ => Self::Selective,
+        }
+    }
+
+    pub(super) fn unescape_text(self, text: &str) -> &str {
+        if self == Self::All { text } else { unescape_formula(text) }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TableDialect {
+    pub(super) quote_style: QuoteStyle,
+    /// The index of the key column, unless it is read as a property.
+    id_index: Option<usize>,
+    /// The index of the timestamp column, if the file also serves as events.
+    timestamp_index: Option<usize>,
+    /// Whether the file has the columns of events, whose text is never unescaped.
+    has_event_columns: bool,
+}
+
+impl TableDialect {
+    pub(super) fn new(quote_style: QuoteStyle, header: &[String], options: &ReadOptions) -> Self {
+        let names = ColumnNames::new(header, options);
+        let key_index = header.iter().position(|name| names.get_role(name) == Role::Reserved(Reserved::UserId));
+        let timestamp_index = header.iter().position(|name| is_same_name(name, Reserved::Timestamp.name()));
+        let has_event_columns = [Reserved::UserId, Reserved::Timestamp, Reserved::EventType]
+            .iter()
+            .all(|reserved| header.iter().any(|name| name == reserved.name()));
+        Self {
+            has_event_columns,
+            quote_style,
+            id_index: key_index.filter(|_| options.table_key_type.is_none()),
+            timestamp_index,
+        }
+    }
+
+    /// Gives the quoted `fields` of the row `row_text` the kind and the text that their writer meant.
+    pub(super) fn interpret_quotes(self, fields: &mut Fields, row_text: &str) {
+        let timestamp = self.timestamp_index.and_then(|index| fields.fields.get(index));
+        // As in events, a writer that quotes timestamps may quote floats too.
+        let may_quote_floats =
+            timestamp.map_or(self.quote_style == QuoteStyle::All, |field| field.kind == FieldKind::Quoted);
+        for index in 0..fields.fields.len() {
+            let field = &fields.fields[index];
+            if field.kind != FieldKind::Quoted {
+                continue;
+            }
+            let text = fields.get_text(field, row_text);
+            let escape_length =
+                if self.has_event_columns { 0 } else { text.len() - self.quote_style.unescape_text(text).len() };
+            if escape_length > 0 || self.quote_style == QuoteStyle::Strings {
+                let range = field.range.start + escape_length..field.range.end;
+                fields.fields[index] = Field { kind: FieldKind::String, range, ..*field };
+            } else if may_quote_floats && self.id_index == Some(index) && is_float_spelling(text) {
+                fields.fields[index].kind = FieldKind::Bare;
+            }
+        }
+    }
+}
+
+/// Returns whether two stray quotes may have joined rows of `column_count` fields into one of `fields`: without the
+/// quotes, its first and its last line would be rows, and so would one of the lines between them, if it has any.
+pub(super) fn has_enclosed_table_row(fields: &Fields, row_text: &str, delimiter: u8, column_count: usize) -> bool {
+    let field_count = fields.fields.len();
+    let count_fields = |line: &str| line.split(char::from(delimiter)).count();
+    let is_row = |count: usize| count == column_count || count == field_count;
+    fields.fields.iter().enumerate().any(|(index, field)| {
+        let lines = Vec::from_iter(fields.get_text(field, row_text).split(['\r', '\n']));
+        let [first, inner @ .., last] = &lines[..] else { return false };
+        let mut inner = inner.iter().filter(|line| !line.trim_ascii().is_empty()).peekable();
+        is_row(index + count_fields(first))
+            && is_row(count_fields(last) + field_count - index - 1)
+            && (inner.peek().is_none() || inner.any(|line| is_row(count_fields(line))))
+    })
+}
