@@ -78,10 +78,9 @@ fn list_losses(state: &CatalogState, is_readable: impl Fn(&str) -> bool) -> Vec<
     losses.collect()
 }
 
-/// Returns the newest snapshot, without contacting another node.
+/// Returns the newest snapshot, without contacting another node. Every token may ask, since every query answer has it.
 #[utoipa::path(get, path = "/v1/cluster/snapshot", responses((status = OK, body = SnapshotStatus)))]
-pub(super) async fn get_snapshot(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<SnapshotStatus>> {
-    claims.authorize_cluster(Role::Read)?;
+pub(super) async fn get_snapshot(State(api): ApiState, _: Caller) -> ApiResult<Json<SnapshotStatus>> {
     api.node.catalog().check_ready()?;
     let published = api.node.record_returned_snapshot();
     Ok(Json(SnapshotStatus {

@@ -220,6 +220,14 @@ async fn listings_show_only_what_the_token_covers() {
     assert_eq!(outcome.unwrap_err().code(), Some(ErrorCode::Cancelled));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dataset_token_can_poll_the_snapshot() {
+    let cluster = TestCluster::start(1, true).await;
+    let token = issue_token(cluster.secret.as_ref().unwrap(), Role::Read, &[DATASET]);
+    create_client(&cluster.servers[0], Some(token)).get_snapshot().await.unwrap();
+    cluster.send(Method::GET, "/v1/cluster/snapshot", "").await.expect_error(401, "unauthorized", "Bearer");
+}
+
 #[test]
 fn a_secret_file_is_private_never_replaced_and_long_enough() {
     let directory = tempfile::tempdir().unwrap();

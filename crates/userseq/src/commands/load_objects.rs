@@ -10,7 +10,7 @@ use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings};
 use userseq_formats::find_earlier_name;
 use userseq_loader::Loader;
-use userseq_model::{ConflictPolicy, PropertyType};
+use userseq_model::{ConflictPolicy, ErrorCode, PropertyType};
 use userseq_s3::S3Url;
 
 use super::replacement::LoadOpener;
@@ -106,8 +106,11 @@ impl ObjectLoad<'_> {
         arguments: &ClientArguments,
         process: impl AsyncFn(&Client, u32, &ObjectInput) -> Result<T>,
     ) -> Result<Vec<T>> {
-        let nodes = client.get_cluster().await?.nodes;
-        let node_urls: Vec<String> = nodes.into_iter().filter(|node| node.state == "up").map(|node| node.url).collect();
+        let node_urls: Vec<String> = match client.get_cluster().await {
+            // A token that is limited to datasets may not list the nodes.
+            Err(error) if error.code() == Some(ErrorCode::Forbidden) => arguments.get_urls()?.to_vec(),
+            outcome => outcome?.nodes.into_iter().filter(|node| node.state == "up").map(|node| node.url).collect(),
+        };
         let node_count = node_urls.len().max(1);
         let client = arguments.prepend_urls(node_urls).create_writer()?;
         let progress = start_bar(label, inputs.iter().map(|input| input.object.byte_count).sum());
