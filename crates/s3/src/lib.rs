@@ -72,7 +72,7 @@ impl S3Url {
             return Err(S3Error::MissingCredentials);
         }
         let region = builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| DEFAULT_REGION.to_owned());
-        let connector = Connector { region, credentials: Arc::default() };
+        let connector = Connector { region, retry_timeout, credentials: Arc::default() };
         let backoff = BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() };
         let builder = builder.with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout });
         let bucket = builder.with_http_connector(connector.clone()).build();

@@ -3,6 +3,9 @@
 //! The library limits the time of a whole request, which a large file on a slow link exceeds. Here a request fails only
 //! when it stalls. The library's paths cannot have an empty segment, as the key `ads//part-0.csv` does, so they hold
 //! [`EMPTY_SEGMENT`] in its place: listings gain it here, and requests lose it.
+//!
+//! The library counts its retry timeout from the start of the first attempt, which one upload can outlast. So uploads
+//! are repeated here, from their first failure.
 
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
@@ -13,11 +16,15 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
 use regex::{Captures, Regex};
+use tokio::time::Instant;
+
+use crate::MAX_BACKOFF;
 
 /// How long the server may send nothing.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// The progress of an upload is not observable, so it may take as long as this rate needs.
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 100_000;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 /// A character of Unicode's private use area.
 const EMPTY_SEGMENT: &str = "\u{e000}";
 const ENCODED_EMPTY_SEGMENT: &str = "%EE%80%80";
@@ -40,6 +47,7 @@ pub(crate) fn unescape_key(path: &str) -> String {
 #[derive(Clone, Debug)]
 pub(crate) struct Connector {
     pub region: String,
+    pub retry_timeout: Duration,
     /// Set once the library has been built with this connector.
     pub credentials: Arc<OnceLock<AwsCredentialProvider>>,
 }
@@ -68,11 +76,8 @@ impl HttpService for Service {
                 .await
                 .map_err(|error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error))?;
         }
-        let byte_count = request.body().content_length() as u64;
-        if byte_count > 0 {
-            let timeout = STALL_TIMEOUT + Duration::from_secs(byte_count / MIN_UPLOAD_BYTES_PER_SECOND);
-            let response = tokio::time::timeout(timeout, self.upload_client.execute(request)).await;
-            return response.map_err(|error| HttpError::new(HttpErrorKind::Timeout, error))?;
+        if request.body().content_length() > 0 {
+            return self.send_upload(request).await;
         }
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         let response = self.download_client.execute(request).await?;
@@ -81,6 +86,24 @@ impl HttpService for Service {
 }
 
 impl Service {
+    async fn send_upload(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let byte_count = request.body().content_length() as u64;
+        let timeout = STALL_TIMEOUT + Duration::from_secs(byte_count / MIN_UPLOAD_BYTES_PER_SECOND);
+        let (mut first_failure_time, mut backoff) = (None, INITIAL_BACKOFF);
+        loop {
+            let outcome = tokio::time::timeout(timeout, self.upload_client.execute(request.clone())).await;
+            let outcome = outcome.unwrap_or_else(|error| Err(HttpError::new(HttpErrorKind::Timeout, error)));
+            let is_retryable = request.method().is_idempotent() && is_transient_failure(&outcome);
+            if !is_retryable
+                || first_failure_time.get_or_insert_with(Instant::now).elapsed() >= self.connector.retry_timeout
+            {
+                return outcome;
+            }
+            tokio::time::sleep(backoff).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
+        }
+    }
+
     /// The signature covers the URL, so the request is signed again.
     async fn unescape_request(
         &self,
@@ -95,6 +118,14 @@ impl Service {
     }
 }
 
+fn is_transient_failure(outcome: &Result<HttpResponse, HttpError>) -> bool {
+    use HttpErrorKind::{Connect, Interrupted, Request, Timeout};
+    match outcome {
+        Ok(response) => matches!(response.status().as_u16(), 408 | 429 | 500 | 502..600),
+        Err(error) => matches!(error.kind(), Connect | Interrupted | Request | Timeout),
+    }
+}
+
 async fn escape_listing(response: HttpResponse) -> Result<HttpResponse, HttpError> {
     static KEY_PATTERN: LazyLock<Regex> =
         LazyLock::new(|| Regex::new("(<Key>|<Prefix>)([^<]*)").expect("the pattern is valid"));
@@ -103,4 +134,44 @@ async fn escape_listing(response: HttpResponse) -> Result<HttpResponse, HttpErro
         String::from_utf8(body.bytes().await?.into()).map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
     let xml = KEY_PATTERN.replace_all(&xml, |captures: &Captures| captures[1].to_owned() + &escape_key(&captures[2]));
     Ok(HttpResponse::from_parts(parts, xml.into_owned().into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use super::*;
+
+    /// Answers each request with the next status, or never if that is `None`.
+    #[derive(Debug)]
+    struct ScriptedService(&'static [Option<u16>], AtomicUsize);
+
+    #[async_trait::async_trait]
+    impl HttpService for ScriptedService {
+        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+            let Some(status) = self.0[self.1.fetch_add(1, Ordering::Relaxed)] else {
+                return std::future::pending().await;
+            };
+            let mut response = HttpResponse::new(Vec::new().into());
+            *response.status_mut() = status.try_into().unwrap();
+            Ok(response)
+        }
+    }
+
+    async fn send_upload(statuses: &'static [Option<u16>]) -> Result<u16, HttpErrorKind> {
+        let connector =
+            Connector { region: String::new(), retry_timeout: Duration::from_secs(30), credentials: Arc::default() };
+        let client = HttpClient::new(ScriptedService(statuses, AtomicUsize::new(0)));
+        let service = Service { connector, upload_client: client.clone(), download_client: client };
+        let mut request = HttpRequest::new(vec![0; 2_000_000].into());
+        *request.method_mut() = "PUT".parse().unwrap();
+        service.call(request).await.map(|response| response.status().as_u16()).map_err(|error| error.kind())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_retry_timeout_of_an_upload_starts_at_its_first_failure() {
+        assert_eq!(send_upload(&[None, Some(503), Some(200)]).await, Ok(200));
+        assert_eq!(send_upload(&[None, None]).await, Err(HttpErrorKind::Timeout));
+        assert_eq!(send_upload(&[Some(403)]).await, Ok(403));
+    }
 }
