@@ -8,6 +8,7 @@ use crate::{Error, Result};
 
 const MAX_SOURCE_NAME_BYTES: usize = 512;
 const CHECKSUM_SOURCE_SUFFIX: &str = "#checksum";
+const PARTITION_COUNT_SOURCE_SUFFIX: &str = "#partitions";
 
 /// A compare-and-set of a dataset's offsets, which commits atomically with a live batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,12 +44,17 @@ impl OffsetUpdate {
         format!("{source}{CHECKSUM_SOURCE_SUFFIX}")
     }
 
+    /// Returns the source whose offsets are the partition counts that consumers of `source` have recorded.
+    pub fn name_partition_count_source(source: &str) -> String {
+        format!("{source}{PARTITION_COUNT_SOURCE_SUFFIX}")
+    }
+
     /// Checks the limits, and that each partition occurs once and advances.
     pub fn validate(&self) -> Result<()> {
         let refuse = |message: String| Err(Error::invalid_request(message));
-        if !(1..=MAX_SOURCE_NAME_BYTES)
-            .contains(&self.source.strip_suffix(CHECKSUM_SOURCE_SUFFIX).unwrap_or(&self.source).len())
-        {
+        let suffixes = [CHECKSUM_SOURCE_SUFFIX, PARTITION_COUNT_SOURCE_SUFFIX];
+        let name = suffixes.iter().find_map(|suffix| self.source.strip_suffix(suffix)).unwrap_or(&self.source);
+        if !(1..=MAX_SOURCE_NAME_BYTES).contains(&name.len()) {
             return refuse(format!("source must be 1 to {MAX_SOURCE_NAME_BYTES} bytes"));
         }
         if !(1..=Self::MAX_PARTITION_COUNT).contains(&self.partitions.len()) {

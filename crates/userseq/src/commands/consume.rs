@@ -79,7 +79,7 @@ impl ConsumeArguments {
         tokio::select! {
             outcome = consumer.run() => outcome?,
             Some(outcome) = metrics_server => outcome?,
-            () = signals.wait() => {}
+            () = signals.wait() => ensure!(!self.until_end, "interrupted by a signal before the end of the topic"),
         }
         let summary = consumer.summary.lock().clone();
         if let Some(sequence) = summary.sequence {

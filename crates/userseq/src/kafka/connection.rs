@@ -17,9 +17,11 @@ use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
 use crate::inputs::read_text_file;
 use crate::render::escape_text;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ERROR_DRAIN_TIME: Duration = Duration::from_millis(200);
 const UNKNOWN_TOPIC_ID: &str = "AAAAAAAAAAAAAAAAAAAAAA";
+/// How librdkafka begins the reason of an error about the coordinator of a consumer group.
+const GROUP_ERROR_PREFIXES: [&str; 2] = ["GroupCoordinator", "FindCoordinator"];
 const DEFAULT_PROPERTIES: [(&str, &str); 2] = [
     // librdkafka would stop fetching for a second whenever its queue is full (`journal/source-offsets.md`).
     ("fetch.queue.backoff.ms", "10"),
@@ -49,19 +51,27 @@ pub(super) struct Notifications {
     /// The explanation of the last error, such as why a TLS handshake failed. The error itself has only a code.
     last_reason: Mutex<Option<String>>,
     has_new_topic_id: AtomicBool,
+    topic_id: Mutex<Option<String>>,
+    is_group_error: AtomicBool,
 }
 
 impl ClientContext for Notifications {
     /// If the topic is recreated, librdkafka goes on at its old offsets, and says so only in its debug log.
     fn log(&self, _: RDKafkaLogLevel, _: &str, message: &str) {
-        if message.split_once(" changed id from ").is_some_and(|(_, ids)| !ids.starts_with(UNKNOWN_TOPIC_ID)) {
+        let ids = message.split_once(" changed id from ").and_then(|(_, ids)| ids.split_once(" to "));
+        let Some((old_id, new_id)) = ids else { return };
+        if old_id == UNKNOWN_TOPIC_ID {
+            *self.topic_id.lock() = Some(new_id.to_owned());
+        } else {
             self.has_new_topic_id.store(true, Ordering::Relaxed);
         }
     }
 
     fn error(&self, error: KafkaError, reason: &str) {
         use RDKafkaErrorCode::{AllBrokersDown, PartitionEOF};
-        if !matches!(error.rdkafka_error_code(), Some(AllBrokersDown | PartitionEOF)) {
+        let is_group_error = GROUP_ERROR_PREFIXES.iter().any(|prefix| reason.starts_with(prefix));
+        self.is_group_error.store(is_group_error, Ordering::Relaxed);
+        if !is_group_error && !matches!(error.rdkafka_error_code(), Some(AllBrokersDown | PartitionEOF)) {
             *self.last_reason.lock() = Some(escape_text(reason));
         }
     }
@@ -72,6 +82,17 @@ impl ConsumerContext for Notifications {}
 impl Notifications {
     pub fn has_new_topic_id(&self) -> bool {
         self.has_new_topic_id.load(Ordering::Relaxed)
+    }
+
+    /// Returns the id of the assigned topic, which is logged before the first fetch. Brokers before Kafka 2.8 have none.
+    pub fn get_topic_id(&self) -> Option<String> {
+        self.topic_id.lock().clone()
+    }
+
+    /// Returns whether the error that was last received concerns only the coordinator of the group, which librdkafka
+    /// connects to although it never joins.
+    pub fn is_group_error(&self) -> bool {
+        self.is_group_error.load(Ordering::Relaxed)
     }
 
     pub fn explain_error(&self, error: KafkaError) -> anyhow::Error {
@@ -97,15 +118,26 @@ pub(super) struct TopicConnection {
 impl TopicConnection {
     /// Creates the client, which connects in the background.
     pub fn open(topic: &Topic) -> Result<Self> {
+        let mut topic = topic.clone();
+        topic.config.set("debug", "metadata").set_log_level(RDKafkaLogLevel::Debug);
+        Self::open_without_log(&topic)
+    }
+
+    /// Like [`Self::open`], without the debug log that shows a new topic id.
+    pub fn open_without_log(topic: &Topic) -> Result<Self> {
         let mut config = topic.config.clone();
         for (name, default_value) in DEFAULT_PROPERTIES {
             config.set(name, topic.config.get(name).unwrap_or(default_value));
         }
         // The reader itself decides where to go on if its offset is gone.
         config.set("auto.offset.reset", "error").set("enable.auto.commit", "false").set("enable.partition.eof", "true");
-        config.set("debug", "metadata").set_log_level(RDKafkaLogLevel::Debug);
         let consumer = config.create_with_context(Notifications::default()).context("invalid Kafka configuration")?;
         Ok(Self { consumer, topic: topic.name.clone() })
+    }
+
+    /// Never returns. librdkafka queues logs and errors without a limit, so this must run while nothing is assigned.
+    pub async fn discard_events(&self) {
+        self.consumer.stream().count().await;
     }
 
     pub fn list_partitions(&self) -> Result<BTreeSet<u32>> {
@@ -148,7 +180,7 @@ impl TopicConnection {
         tokio::task::block_in_place(request).map_err(|error| {
             // The reasons wait in the queue of messages, which may be drained only while nothing is assigned.
             if self.consumer.assignment().is_ok_and(|assignment| assignment.count() == 0) {
-                let drain = tokio::time::timeout(ERROR_DRAIN_TIME, self.consumer.stream().count());
+                let drain = tokio::time::timeout(ERROR_DRAIN_TIME, self.discard_events());
                 let _ = tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(drain));
             }
             self.consumer.context().explain_error(error)

@@ -23,17 +23,26 @@ impl fmt::Display for InvalidMessage<'_> {
     }
 }
 
-/// Returns the events of the valid `messages`, and the other messages, both in order.
+/// Returns the events of the valid `messages`, and the other messages, both in order. The first value of an untyped
+/// property decides its type for the messages after it.
 pub(super) fn decode_messages<'a>(
-    messages: &'a [OwnedMessage],
+    messages: &[&'a OwnedMessage],
     options: &ReadOptions,
     schema: &Schema,
 ) -> (Vec<EventBatch>, Vec<InvalidMessage<'a>>) {
     let (mut batches, mut invalid_messages) = (Vec::new(), Vec::new());
+    let mut schema = schema.clone();
     // Parsing many messages at once is far cheaper than one by one, so only a group that fails is halved.
     let mut pending_groups = vec![messages];
     while let Some(group) = pending_groups.pop() {
-        match (parse_messages(group, options, schema), group) {
+        let outcome = parse_messages(group, options, &schema).and_then(|events| {
+            let mut widened_schema = schema.clone();
+            let properties = events.iter().flat_map(EventBatch::iter_properties);
+            widened_schema.widen(properties).map_err(|error| error.to_string())?;
+            schema = widened_schema;
+            Ok(events)
+        });
+        match (outcome, group) {
             (Ok(events), _) => batches.extend(events),
             (Err(reason), [message]) => invalid_messages.push(InvalidMessage { message, reason }),
             (Err(_), _) => {
@@ -47,7 +56,7 @@ pub(super) fn decode_messages<'a>(
 
 /// Parses `messages` as a stream, in which no row settles an ambiguous date or number of another.
 fn parse_messages(
-    messages: &[OwnedMessage],
+    messages: &[&OwnedMessage],
     options: &ReadOptions,
     schema: &Schema,
 ) -> Result<Vec<EventBatch>, String> {

@@ -20,12 +20,16 @@ const OPEN_METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1
 
 /// Answers `GET /metrics` on `listener`.
 pub async fn serve_metrics(consumer: Arc<Consumer>, listener: TcpListener) -> Result<()> {
-    let connection = Arc::new(TopicConnection::open(&consumer.topic)?);
+    let connection = Arc::new(TopicConnection::open_without_log(&consumer.topic)?);
+    let polled_connection = Arc::clone(&connection);
     let handle_request = async move || match encode_metrics(&consumer, &connection).await {
         Ok(text) => Ok(([(CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text)),
         Err(error) => Err((StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"))),
     };
-    Ok(axum::serve(listener, Router::new().route("/metrics", get(handle_request))).await?)
+    tokio::select! {
+        outcome = axum::serve(listener, Router::new().route("/metrics", get(handle_request))) => Ok(outcome?),
+        () = polled_connection.discard_events() => unreachable!("the stream of events does not end"),
+    }
 }
 
 /// Asks both clusters, so that the lag also grows while a worker is stuck, and for a partition that nobody reads.

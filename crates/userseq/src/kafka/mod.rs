@@ -3,6 +3,8 @@
 //! Invariants:
 //! - The catalog alone stores offsets. Each batch commits only if they are still those at which it was read, so a
 //!   consumer that was paused, duplicated or restarted cannot commit a message again.
+//! - A partition's offset is stored before its first message is read, and a partition that was added after the source's
+//!   first run starts at 0. So every message that Kafka deletes unread lies between a known offset and the oldest one.
 //! - An offset passes an invalid message only after the dead-letter topic has acknowledged its copy.
 //!
 //! Any assignment of partitions is therefore safe, and workers may be cancelled and restarted at any point.
@@ -11,6 +13,7 @@ mod connection;
 mod dead_letter;
 mod decode;
 mod metrics;
+mod probe;
 mod reader;
 mod worker;
 
@@ -23,6 +26,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 use userseq_client::Client;
 use userseq_formats::{Format, ReadOptions};
 use userseq_model::{ErrorCode, OffsetRange, OffsetUpdate};
@@ -39,6 +43,11 @@ const CONFLICT_DELAY: Duration = Duration::from_secs(2);
 /// How long an added partition is left to another consumer that turns out to read it, and may since have stopped.
 const CONTEST_TIMEOUT: Duration = Duration::from_secs(60);
 const METADATA_INTERVAL: Duration = Duration::from_secs(10);
+/// The key, in the source of partition counts, of the count when consumers first divided the topic. A partition that is
+/// added later belongs to whoever reads its number modulo that.
+const DIVIDED_COUNT_KEY: u32 = 0;
+/// The key of the count when the source was first read.
+const INITIAL_COUNT_KEY: u32 = 1;
 
 /// What this process has committed.
 #[derive(Clone, Default, Serialize)]
@@ -69,39 +78,61 @@ pub struct Consumer {
 impl Consumer {
     /// Consumes the topic. It may be cancelled at any point.
     pub async fn run(self: &Arc<Self>) -> Result<()> {
-        let connection = TopicConnection::open(&self.topic)?;
+        let connection = TopicConnection::open_without_log(&self.topic)?;
         let mut topic_partitions = connection.list_partitions()?;
-        if let Some(partition) = self.partitions.difference(&topic_partitions).next() {
-            bail!("topic {:?} has no partition {partition}", self.topic.name);
-        }
-        let first_count = self.fetch_first_partition_count(topic_partitions.len()).await?;
-        let mut contested_partitions = BTreeSet::<u32>::new();
+        // The clients and the timers outlive the workers, which every conflict restarts.
+        let clients = Vec::from_iter((0..self.worker_count).map(|index| self.client.prefer_url(index)));
+        let mut metadata_timer = tokio::time::interval_at(Instant::now() + METADATA_INTERVAL, METADATA_INTERVAL);
+        metadata_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut contested_partitions, mut contest_deadline) = (BTreeSet::<u32>::new(), Instant::now());
         loop {
-            let is_assigned = |partition: &u32| {
-                let is_inherited =
-                    self.partitions.contains(&(partition % first_count)) && !contested_partitions.contains(partition);
-                self.partitions.is_empty() || self.partitions.contains(partition) || is_inherited
-            };
-            let partitions = topic_partitions.iter().copied().filter(is_assigned).collect();
+            if let Some(partition) = self.partitions.difference(&topic_partitions).next() {
+                bail!("topic {:?} has no partition {partition}", self.topic.name);
+            }
+            let initial_count = self.record_partition_count(INITIAL_COUNT_KEY, topic_partitions.len()).await?;
+            let mut partitions = Vec::from_iter(topic_partitions.iter().copied());
+            if !self.partitions.is_empty() {
+                let divided_count = self.record_partition_count(DIVIDED_COUNT_KEY, topic_partitions.len()).await?;
+                partitions.retain(|partition| {
+                    let is_inherited = self.partitions.contains(&(partition % divided_count));
+                    self.partitions.contains(partition) || (is_inherited && !contested_partitions.contains(partition))
+                });
+            }
             tokio::select! {
-                stop = self.run_workers(partitions) => {
+                stop = self.run_workers(partitions, initial_count, &clients) => {
                     let Stop::Conflict(partitions) = stop? else { return Ok(()) };
-                    eprintln!("warning: another consumer has committed these messages; resuming at its offsets");
-                    contested_partitions.extend(partitions.difference(&self.partitions).filter(|_| !self.partitions.is_empty()));
+                    if partitions.is_empty() {
+                        eprintln!("warning: the offsets of dataset {:?} were reset; resuming at the stored ones", self.dataset);
+                    } else {
+                        eprintln!("warning: another consumer has committed these messages; resuming at its offsets");
+                    }
+                    // The other consumer may stop before the end, so `stops_at_end` leaves it no partition.
+                    if !self.partitions.is_empty() && !self.stops_at_end {
+                        if contested_partitions.is_empty() {
+                            contest_deadline = Instant::now() + CONTEST_TIMEOUT;
+                        }
+                        contested_partitions.extend(partitions.difference(&self.partitions));
+                    }
                     tokio::time::sleep(CONFLICT_DELAY).await;
                 }
-                () = tokio::time::sleep(CONTEST_TIMEOUT), if !contested_partitions.is_empty() => contested_partitions.clear(),
-                partitions = wait_for_other_partitions(&connection, &topic_partitions) => topic_partitions = partitions,
+                () = tokio::time::sleep_until(contest_deadline), if !contested_partitions.is_empty() => contested_partitions.clear(),
+                partitions = wait_for_other_partitions(&connection, &topic_partitions, &mut metadata_timer) => topic_partitions = partitions,
+                () = connection.discard_events() => {}
             }
         }
     }
 
     /// Returns once every worker has reached the end, or one has stopped for another reason.
-    async fn run_workers(self: &Arc<Self>, partitions: Vec<u32>) -> Result<Stop> {
+    async fn run_workers(
+        self: &Arc<Self>,
+        partitions: Vec<u32>,
+        initial_count: u32,
+        clients: &[Client],
+    ) -> Result<Stop> {
         let mut workers = JoinSet::new();
-        for index in 0..self.worker_count.min(partitions.len()) {
+        for (index, client) in clients.iter().cloned().enumerate().take(partitions.len()) {
             let partitions = partitions.iter().copied().skip(index).step_by(self.worker_count).collect();
-            workers.spawn(Worker { consumer: Arc::clone(self), index, partitions }.run());
+            workers.spawn(Worker { consumer: Arc::clone(self), client, partitions, initial_count }.run());
         }
         while let Some(outcome) = workers.join_next().await {
             if let conflict @ Stop::Conflict(_) = outcome?? {
@@ -111,16 +142,14 @@ impl Consumer {
         Ok(Stop::ReachedEnd)
     }
 
-    /// Returns the number of partitions that the topic had when consumers first divided it, which is `count` if this is
-    /// the first. A partition that is added later belongs to whoever reads its number modulo that.
-    async fn fetch_first_partition_count(&self, count: usize) -> Result<u32> {
-        let source = format!("{}#partitions", self.source);
+    /// Stores `count` under `key` unless a partition count is stored there, and returns the stored one.
+    async fn record_partition_count(&self, key: u32, count: usize) -> Result<u32> {
+        let source = OffsetUpdate::name_partition_count_source(&self.source);
         loop {
-            let stored_count = self.client.get_offsets(&self.dataset, &source).await?.get(&0).copied();
-            if self.partitions.is_empty() || stored_count.is_some() {
-                return Ok(u32::try_from(stored_count.unwrap_or(count as u64).max(1))?);
+            if let Some(&stored_count) = self.client.get_offsets(&self.dataset, &source).await?.get(&key) {
+                return Ok(u32::try_from(stored_count.max(1))?);
             }
-            let range = OffsetRange { partition: 0, from: None, to: count as u64, checksum: None };
+            let range = OffsetRange { partition: key, from: None, to: count as u64, checksum: None };
             let update = OffsetUpdate { source: source.clone(), partitions: vec![range] };
             match self
                 .client
@@ -143,9 +172,13 @@ impl Consumer {
     }
 }
 
-async fn wait_for_other_partitions(connection: &TopicConnection, known_partitions: &BTreeSet<u32>) -> BTreeSet<u32> {
+async fn wait_for_other_partitions(
+    connection: &TopicConnection,
+    known_partitions: &BTreeSet<u32>,
+    timer: &mut Interval,
+) -> BTreeSet<u32> {
     loop {
-        tokio::time::sleep(METADATA_INTERVAL).await;
+        timer.tick().await;
         match connection.list_partitions() {
             Ok(partitions) if partitions != *known_partitions => return partitions,
             Ok(_) => {}

@@ -1,7 +1,8 @@
 //! Reads batches of messages from explicit offsets, and notices when those no longer mean what they did.
 //!
 //! A topic that was recreated or truncated reuses its offsets. So whenever reading starts or was interrupted, it starts
-//! one message early, and that message must have the checksum that was stored with the offset.
+//! one message early, and that message must have the checksum that was stored with the offset. If it is not
+//! delivered, compaction must have removed it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -17,6 +18,7 @@ use userseq_model::OffsetUpdate;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::connection::{Topic, TopicConnection, read_offsets};
+use super::probe::is_offset_occupied;
 
 const BATCH_MESSAGE_COUNT: usize = 100_000;
 const BATCH_BYTE_COUNT: usize = 16 << 20;
@@ -24,7 +26,7 @@ const BATCH_BYTE_COUNT: usize = 16 << 20;
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// If nothing has been polled for this long, the process was paused or blocked, and the topic may have been replaced.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
-/// The checksum of an offset that holds no message, but the end of a transaction.
+/// The checksum of an offset that holds no message, but the end of a transaction, in a topic without an id.
 const NO_MESSAGE_CHECKSUM: u32 = 0;
 
 /// How far a partition has been read.
@@ -43,6 +45,8 @@ pub(super) struct TopicReader {
     partitions: BTreeSet<u32>,
     /// The positions after all batches so far. A partition without one starts at its oldest message.
     positions: Positions,
+    /// The partitions in which the message before the position has been requested, and has not arrived.
+    unverified_partitions: BTreeSet<u32>,
     /// The partitions that have been read to their end since they were assigned.
     ended_partitions: BTreeSet<u32>,
     /// `None` while nothing is being fetched.
@@ -51,7 +55,23 @@ pub(super) struct TopicReader {
 
 fn compute_checksum(message: &OwnedMessage) -> u32 {
     let seed = message.timestamp().to_millis().unwrap_or(0).cast_unsigned();
-    (xxh3_64_with_seed(message.payload().unwrap_or_default(), seed) as u32).max(NO_MESSAGE_CHECKSUM + 1)
+    hash_bytes(message.payload().unwrap_or_default(), seed)
+}
+
+fn hash_bytes(bytes: &[u8], seed: u64) -> u32 {
+    (xxh3_64_with_seed(bytes, seed) as u32).max(NO_MESSAGE_CHECKSUM + 1)
+}
+
+/// Returns the position after the last of `messages` in each of their partitions.
+pub(super) fn compute_positions(messages: &[OwnedMessage]) -> Positions {
+    let mut positions = Positions::new();
+    for message in messages.iter().rev() {
+        positions.entry(message.partition().cast_unsigned()).or_insert_with(|| Position {
+            next_offset: message.offset().cast_unsigned() + 1,
+            checksum: Some(compute_checksum(message)),
+        });
+    }
+    positions
 }
 
 impl TopicReader {
@@ -62,6 +82,7 @@ impl TopicReader {
             topic: topic.clone(),
             partitions,
             positions,
+            unverified_partitions: BTreeSet::new(),
             ended_partitions: BTreeSet::new(),
             last_poll_time: None,
         })
@@ -72,24 +93,33 @@ impl TopicReader {
     }
 
     pub fn has_reached_end(&self) -> bool {
-        self.ended_partitions.len() == self.partitions.len()
+        self.last_poll_time.is_some() && self.ended_partitions.len() == self.partitions.len()
     }
 
     /// Waits for a message, and returns it with those that have already arrived behind it. The result may be empty.
     pub async fn read_batch(&mut self) -> Result<Vec<OwnedMessage>> {
-        if self.last_poll_time.is_none() && !self.assign_partitions()? {
-            tokio::time::sleep(POLL_TIMEOUT).await;
-            return Ok(Vec::new());
+        if self.last_poll_time.is_none() {
+            let position_count = self.positions.len();
+            if !self.assign_partitions()? {
+                let _ = tokio::time::timeout(POLL_TIMEOUT, self.connection.discard_events()).await;
+                return Ok(Vec::new());
+            }
+            // A partition's first position is stored by itself, since an invalid message may keep its batch from committing.
+            if self.positions.len() > position_count {
+                return Ok(Vec::new());
+            }
         }
-        let (mut messages, mut byte_count, mut last_indexes) = (Vec::new(), 0, BTreeMap::new());
+        let (mut messages, mut byte_count, mut batch_partitions) = (Vec::new(), 0, BTreeSet::new());
         let mut next_event = tokio::time::timeout(POLL_TIMEOUT, self.receive()).await.ok();
         self.last_poll_time =
             self.last_poll_time.filter(|time| time.elapsed() < MAX_POLL_INTERVAL).map(|_| Instant::now());
         while let Some(event) = next_event.filter(|_| self.last_poll_time.is_some()) {
+            self.verify_position(&event).await?;
             match event {
+                _ if self.last_poll_time.is_none() => {}
                 _ if self.connection.consumer.context().has_new_topic_id() => self.last_poll_time = None,
                 Ok(message) if self.is_new(&message)? => {
-                    last_indexes.insert(message.partition().cast_unsigned(), messages.len());
+                    batch_partitions.insert(message.partition());
                     byte_count += message.payload().map_or(0, <[u8]>::len);
                     messages.push(message);
                 }
@@ -98,13 +128,12 @@ impl TopicReader {
             }
             let has_capacity = messages.len() < BATCH_MESSAGE_COUNT
                 && byte_count < BATCH_BYTE_COUNT
-                && last_indexes.len() < OffsetUpdate::MAX_PARTITION_COUNT;
+                && batch_partitions.len() < OffsetUpdate::MAX_PARTITION_COUNT;
             next_event = has_capacity.then(|| self.receive().now_or_never()).flatten();
         }
-        for (partition, index) in last_indexes {
-            let (next_offset, checksum) =
-                (messages[index].offset().cast_unsigned() + 1, compute_checksum(&messages[index]));
-            self.positions.insert(partition, Position { next_offset, checksum: Some(checksum) });
+        self.positions.extend(compute_positions(&messages));
+        if self.connection.consumer.context().has_new_topic_id() {
+            self.last_poll_time = None;
         }
         if self.last_poll_time.is_some() {
             self.pass_transaction_markers()?;
@@ -114,6 +143,37 @@ impl TopicReader {
 
     async fn receive(&self) -> KafkaResult<OwnedMessage> {
         Ok(self.connection.consumer.recv().await?.detach())
+    }
+
+    /// Fails if `event` has skipped the message before its partition's position for another reason than compaction.
+    async fn verify_position(&mut self, event: &KafkaResult<OwnedMessage>) -> Result<()> {
+        let (partition, delivered_offset) = match event {
+            Ok(message) => (message.partition().cast_unsigned(), Some(message.offset().cast_unsigned())),
+            Err(KafkaError::PartitionEOF(partition)) => (partition.cast_unsigned(), None),
+            Err(_) => return Ok(()),
+        };
+        if !self.unverified_partitions.remove(&partition) {
+            return Ok(());
+        }
+        let Position { next_offset, checksum } = self.positions[&partition];
+        let offset = next_offset - 1;
+        if delivered_offset == Some(offset) || checksum == Some(self.compute_marker_checksum()) {
+            return Ok(());
+        }
+        match is_offset_occupied(&self.topic, partition, offset).await {
+            Ok(true) => {
+                let evidence = format!(
+                    "offset {offset} holds a transaction marker or an aborted message, not the record that was read"
+                );
+                return Err(self.describe_replacement(partition, evidence));
+            }
+            Ok(false) => drop(self.positions.insert(partition, Position { next_offset, checksum: None })),
+            Err(error) => {
+                eprintln!("warning: {error:#}; reconnecting");
+                self.last_poll_time = None;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether `message` is past its partition's position. Otherwise it must be the one that was read before.
@@ -128,11 +188,19 @@ impl TopicReader {
         }
     }
 
+    /// The content of a marker is not delivered, so the id of the topic tells it from that of a recreated topic.
+    fn compute_marker_checksum(&self) -> u32 {
+        let topic_id = self.connection.consumer.context().get_topic_id();
+        topic_id.map_or(NO_MESSAGE_CHECKSUM, |id| hash_bytes(id.as_bytes(), 0))
+    }
+
     /// A marker takes an offset but is not delivered. An offset before it would look lost once Kafka has deleted it.
     fn pass_transaction_markers(&mut self) -> Result<()> {
         for (partition, next_offset) in read_offsets(&self.connection.consumer.position()?) {
-            if self.positions.get(&partition).is_none_or(|position| position.next_offset < next_offset) {
-                self.positions.insert(partition, Position { next_offset, checksum: Some(NO_MESSAGE_CHECKSUM) });
+            if self.positions[&partition].next_offset < next_offset && !self.unverified_partitions.contains(&partition)
+            {
+                self.positions
+                    .insert(partition, Position { next_offset, checksum: Some(self.compute_marker_checksum()) });
             }
         }
         Ok(())
@@ -142,8 +210,7 @@ impl TopicReader {
         use RDKafkaErrorCode::*;
         match error {
             KafkaError::PartitionEOF(partition) => drop(self.ended_partitions.insert(partition.cast_unsigned())),
-            // librdkafka looks for the coordinator of a group that it never joins.
-            KafkaError::MessageConsumption(GroupAuthorizationFailed) => {}
+            KafkaError::MessageConsumption(_) if self.connection.consumer.context().is_group_error() => {}
             KafkaError::MessageConsumption(AutoOffsetReset) => self.last_poll_time = None,
             KafkaError::MessageConsumption(AllBrokersDown | BrokerTransportFailure | OperationTimedOut | Resolve) => {
                 eprintln!("warning: {}; reconnecting", self.connection.consumer.context().explain_error(error));
@@ -162,6 +229,7 @@ impl TopicReader {
             tokio::task::block_in_place(|| self.connection = connection);
         }
         self.ended_partitions.clear();
+        self.unverified_partitions.clear();
         let ranges = self.connection.fetch_offset_ranges(&self.partitions);
         let Ok(ranges) = ranges.inspect_err(|error| eprintln!("warning: {error:#}; retrying")) else {
             return Ok(false);
@@ -177,7 +245,8 @@ impl TopicReader {
 
     /// Returns where to start in `partition`, which holds the offsets `range`.
     fn choose_first_offset(&mut self, partition: u32, range: Range<u64>) -> Result<u64> {
-        let Some(&Position { next_offset, checksum }) = self.positions.get(&partition) else { return Ok(range.start) };
+        let first_position = Position { next_offset: range.start, checksum: None };
+        let Position { next_offset, checksum } = *self.positions.entry(partition).or_insert(first_position);
         if next_offset > range.end {
             return Err(
                 self.describe_replacement(partition, format!("it ends at offset {}, before {next_offset}", range.end))
@@ -193,7 +262,10 @@ impl TopicReader {
                 matches!(self.topic.config.get("auto.offset.reset"), Some("earliest" | "smallest" | "beginning"));
             ensure!(accepts_loss, "{loss}; to accept the loss, set auto.offset.reset=earliest in --kafka-config");
             eprintln!("warning: {loss}");
-            self.positions.insert(partition, Position { next_offset: range.start, checksum: None });
+            self.positions.insert(partition, first_position);
+        }
+        if next_offset > range.start && checksum.is_some_and(|checksum| checksum != NO_MESSAGE_CHECKSUM) {
+            self.unverified_partitions.insert(partition);
         }
         Ok(next_offset.saturating_sub(checksum.is_some().into()).max(range.start))
     }

@@ -22,6 +22,8 @@ use userseq_testkit::cluster::{WAIT_TIMEOUT, reserve_ports, wait_until};
 
 use crate::shell::{Background, Shell, assert_contains, format_purchases, wait_for_success};
 
+mod faults;
+
 const PARTITION_COUNT: i32 = 3;
 const TOPICS: [(&str, i32); 2] = [("events", PARTITION_COUNT), ("invalid", 1)];
 
@@ -38,7 +40,12 @@ impl Broker {
     }
 
     fn start_with(topics: [(&str, i32); 2]) -> Self {
-        let owner: BaseProducer = ClientConfig::new().set("test.mock.num.brokers", "1").create().unwrap();
+        Self::start_brokers(1, topics)
+    }
+
+    fn start_brokers(broker_count: u8, topics: [(&str, i32); 2]) -> Self {
+        let owner: BaseProducer =
+            ClientConfig::new().set("test.mock.num.brokers", broker_count.to_string()).create().unwrap();
         let cluster = owner.client().mock_cluster().unwrap();
         topics.iter().for_each(|(name, partition_count)| cluster.create_topic(name, *partition_count, 1).unwrap());
         let address = cluster.bootstrap_servers();
@@ -66,10 +73,14 @@ impl Broker {
 
     /// Does what retention does to partition 0.
     fn delete_messages_before(&self, offset: i64) {
+        self.delete_partition_messages_before(0, offset);
+    }
+
+    fn delete_partition_messages_before(&self, partition: i32, offset: i64) {
         // SAFETY: the owner and its cluster outlive the call, and the name ends with a zero byte.
         let outcome = unsafe {
             let cluster = rd_kafka_handle_mock_cluster(self.get_owner().native_ptr());
-            rd_kafka_mock_partition_delete_records(cluster, c"events".as_ptr(), 0, offset)
+            rd_kafka_mock_partition_delete_records(cluster, c"events".as_ptr(), partition, offset)
         };
         assert_eq!(outcome, RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR);
     }
@@ -111,6 +122,16 @@ impl Broker {
             self.producer.send(BaseRecord::<(), _>::to("events").partition(partition).payload(&value)).unwrap();
         }
         self.producer.flush(WAIT_TIMEOUT).unwrap();
+    }
+
+    /// Commits one transaction in partition 0. Its marker takes the offset after the messages.
+    fn produce_transaction(&self, ids: Range<i32>) {
+        let producer: BaseProducer = create_config(&self.address).set("transactional.id", "test").create().unwrap();
+        producer.init_transactions(WAIT_TIMEOUT).and_then(|()| producer.begin_transaction()).unwrap();
+        for id in ids {
+            producer.send(BaseRecord::<(), _>::to("events").partition(0).payload(&format_event(id))).unwrap();
+        }
+        producer.commit_transaction(WAIT_TIMEOUT).unwrap();
     }
 
     fn produce_events(&self, ids: Range<i32>) {
@@ -292,10 +313,7 @@ fn a_consumer_outlasts_an_outage_of_the_broker() {
 fn retention_is_a_loss_only_if_it_deleted_unread_messages() {
     let (shell, broker) = (start_cluster(1), Broker::start());
     let command = broker.format_command("--until-end");
-    let producer: BaseProducer = create_config(&broker.address).set("transactional.id", "test").create().unwrap();
-    producer.init_transactions(WAIT_TIMEOUT).and_then(|()| producer.begin_transaction()).unwrap();
-    producer.send(BaseRecord::<(), _>::to("events").partition(0).payload(&format_event(1))).unwrap();
-    producer.commit_transaction(WAIT_TIMEOUT).unwrap();
+    broker.produce_transaction(1..2);
     assert_eq!(shell.run_json(&command)["event_count"], 1);
     broker.delete_messages_before(2);
     assert_eq!(shell.run_json(&command)["event_count"], 0);
