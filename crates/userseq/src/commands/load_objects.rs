@@ -10,7 +10,7 @@ use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings};
 use userseq_formats::find_earlier_name;
 use userseq_loader::Loader;
-use userseq_model::{ConflictPolicy, ErrorCode, PropertyType};
+use userseq_model::{ConflictPolicy, ErrorCode, Property, PropertyType, Schema};
 use userseq_s3::S3Url;
 
 use super::replacement::LoadOpener;
@@ -51,12 +51,13 @@ impl ObjectLoad<'_> {
             inputs.extend(objects.into_iter().map(|object| ObjectInput { object, settings: self.settings.clone() }));
         }
         let mut definition = match find_schema(client, self.dataset).await? {
-            Some(mut schema) if self.adds_columns => {
+            Some(mut schema) if self.adds_columns || schema.properties.iter().any(is_untyped) => {
                 let inferred = self.infer_definition(client, &inputs, arguments).await?.properties.into_iter();
-                let inferred = Vec::from_iter(
-                    inferred.map(|(name, property_type)| userseq_model::Property { name, property_type }),
-                );
-                userseq_formats::add_new_properties(&mut schema, &inferred)?;
+                let inferred = Vec::from_iter(inferred.map(|(name, property_type)| Property { name, property_type }));
+                assign_types(&mut schema, &inferred);
+                if self.adds_columns {
+                    userseq_formats::add_new_properties(&mut schema, &inferred)?;
+                }
                 DatasetDefinition::from_schema(&schema)
             }
             Some(schema) => DatasetDefinition::from_schema(&schema),
@@ -148,11 +149,35 @@ fn join_definitions(definitions: Vec<DatasetDefinition>) -> DatasetDefinition {
     joined
 }
 
+fn is_untyped(property: &Property) -> bool {
+    property.property_type == PropertyType::Unknown
+}
+
+/// Gives each `unknown` property of `schema` its `inferred` type, which a node cannot tell from one object.
+fn assign_types(schema: &mut Schema, inferred: &[Property]) {
+    let names = Vec::from_iter(schema.properties.iter().map(|property| property.name.clone()));
+    for property in schema.properties.iter_mut().filter(|property| is_untyped(property)) {
+        if let Some(index) = find_earlier_name(inferred.iter().map(|other| &other.name), &property.name, &names) {
+            property.property_type = inferred[index].property_type;
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn only_unknown_properties_take_the_type_of_all_objects() {
+        use PropertyType::{Integer, String, Unknown};
+        let create_schema = |properties| Schema::with_properties(properties).unwrap();
+        let mut schema = create_schema([("postcode", Unknown), ("cost", Integer), ("note", Unknown)]);
+        let inferred = create_schema([("Postcode", String), ("cost", String), ("other", String)]);
+        assign_types(&mut schema, &inferred.properties);
+        assert_eq!(schema, create_schema([("postcode", String), ("cost", Integer), ("note", Unknown)]));
+    }
 
     #[test]
     fn objects_that_spell_a_column_differently_give_one_property() {
