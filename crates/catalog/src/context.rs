@@ -1,7 +1,6 @@
 //! What the catalog's tasks on one node share.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -56,8 +55,6 @@ pub(crate) struct Context {
     pub node_id: NodeId,
     pub boot_id: BootId,
     pub identity: IdentityFile,
-    /// Whether [`crate::address_file`] has the current address.
-    pub is_address_saved: AtomicBool,
     pub addresses: AddressBook,
     pub feed: Arc<Feed>,
     pub tree: Tree,
@@ -75,6 +72,11 @@ impl Context {
 
     pub fn get_peer(&self) -> Peer {
         Peer { id: self.node_id, address: self.rpc.address().to_owned() }
+    }
+
+    /// Durably records the current address in the identity, unless it is the recorded one.
+    pub async fn save_address(&self) -> std::io::Result<()> {
+        self.identity.update(|identity| identity.address = Some(self.rpc.address().to_owned())).await
     }
 
     /// Returns the newest committed Raft membership that this node knows, from memory or from its disk.

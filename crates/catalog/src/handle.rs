@@ -8,10 +8,7 @@ use userseq_runtime::{ClusterId, NodeId, Rpc};
 
 use crate::context::{AddressBook, Context};
 use crate::identity::IdentityFile;
-use crate::{
-    BootId, CatalogConfig, CatalogError, CatalogState, Progress, Proposal, address_file, client, join, leader, raft,
-    tree,
-};
+use crate::{BootId, CatalogConfig, CatalogError, CatalogState, Progress, Proposal, client, join, leader, raft, tree};
 
 /// The catalog as seen from one node. Cheap to clone. It runs until the node's environment shuts down.
 #[derive(Clone)]
@@ -31,7 +28,6 @@ impl Catalog {
             disk,
             config,
             identity,
-            is_address_saved: Default::default(),
             addresses: AddressBook::default(),
             feed: Arc::default(),
             tree: tree::Tree::default(),
@@ -41,7 +37,9 @@ impl Catalog {
             out_of_service_reason: OnceLock::new(),
         });
         context.addresses.insert(context.get_peer());
-        address_file::open(&context).await?;
+        if context.identity.get().cluster_id.is_none() {
+            context.save_address().await?;
+        }
         raft::start(&context).await?;
         leader::register_services(&context);
         client::start(&context);

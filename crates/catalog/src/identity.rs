@@ -9,12 +9,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use userseq_disk::Disk;
+use userseq_runtime::frame::FrameError;
 use userseq_runtime::{ClusterId, Environment, NodeId, frame};
 
 use crate::{CatalogError, Position, VoterId, Voters};
 
 const DIRECTORY: &str = "catalog";
 const PATH: &str = "catalog/identity";
+/// The format version in which [`Identity::address`] follows the fields of [`frame::VERSION`].
+const VERSION_WITH_ADDRESS: u8 = 2;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -25,9 +28,29 @@ pub(crate) struct Identity {
     /// The newest committed Raft membership seen.
     pub voters: Arc<Voters>,
     pub voter: Option<VoterRole>,
+    /// The address at which this data directory last registered or, before that, joined. It tells a disk that has
+    /// replaced another at one address from a member that has just received a reused address. `None` in the directory of
+    /// an earlier release, until it registers.
+    #[serde(skip)]
+    pub address: Option<String>,
 }
 
 impl Identity {
+    fn encode(&self) -> Vec<u8> {
+        match &self.address {
+            Some(address) => frame::encode_with_version(VERSION_WITH_ADDRESS, &(self, address)),
+            None => frame::encode(self),
+        }
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, FrameError> {
+        if bytes.first() == Some(&frame::VERSION) {
+            return frame::decode(bytes);
+        }
+        let (identity, address) = frame::decode_payload(frame::verify_with_version(VERSION_WITH_ADDRESS, bytes)?)?;
+        Ok(Self { address: Some(address), ..identity })
+    }
+
     /// Records the committed membership `voters`, unless a newer one is known.
     pub fn adopt_voters(&mut self, voters: &Arc<Voters>) {
         if voters.position > self.voters.position {
@@ -84,7 +107,7 @@ impl IdentityFile {
         let (disk, durable) = (self.disk.clone(), self.durable.clone());
         let write = move || {
             let _guard = guard;
-            disk.write_atomic(PATH, &frame::encode(&identity))?;
+            disk.write_atomic(PATH, &identity.encode())?;
             durable.send_replace(identity);
             Ok(())
         };
@@ -97,13 +120,19 @@ fn read_or_create(disk: &dyn Disk, node_id: NodeId) -> Result<Identity, CatalogE
         Ok(bytes) => {
             // The previous process may have been killed between the rename of the file and the sync of its directory.
             disk.sync_directory(DIRECTORY)?;
-            frame::decode(&bytes).map_err(|error| CatalogError::Storage(format!("{PATH}: {error}")))
+            Identity::decode(&bytes).map_err(|error| CatalogError::Storage(format!("{PATH}: {error}")))
         }
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            let identity =
-                Identity { node_id, cluster_id: None, initial_node_count: None, voters: Arc::default(), voter: None };
+            let identity = Identity {
+                node_id,
+                cluster_id: None,
+                initial_node_count: None,
+                voters: Arc::default(),
+                voter: None,
+                address: None,
+            };
             disk.create_directory(DIRECTORY)?;
-            disk.write_atomic(PATH, &frame::encode(&identity))?;
+            disk.write_atomic(PATH, &identity.encode())?;
             Ok(identity)
         }
         Err(error) => Err(error.into()),
@@ -115,6 +144,15 @@ mod tests {
     use userseq_disk::MemoryDisk;
 
     use super::*;
+
+    #[test]
+    fn an_identity_is_decoded_with_and_without_an_address() {
+        let identity = read_or_create(&MemoryDisk::new(), NodeId(1)).unwrap();
+        let version_1_fields = (NodeId(1), None::<ClusterId>, None::<usize>, Voters::default(), None::<VoterRole>);
+        assert_eq!(Identity::decode(&frame::encode(&version_1_fields)).as_ref(), Ok(&identity));
+        let expected = Identity { address: Some("n0:1".to_owned()), ..identity };
+        assert_eq!(Identity::decode(&expected.encode()), Ok(expected));
+    }
 
     #[test]
     fn an_identity_that_was_read_survives_a_power_loss() {

@@ -15,8 +15,8 @@ use userseq_runtime::{ClusterId, Request};
 
 use crate::context::Context;
 use crate::{
-    AdmitMember, CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Rejection, Voters, address_file,
-    client, invitation, raft,
+    AdmitMember, CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Rejection, Voters, client,
+    invitation, raft,
 };
 
 /// The number of seeds that a joining node asks per round.
@@ -48,7 +48,7 @@ pub(crate) fn start(context: &Arc<Context>) {
         };
         context.rpc.set_identity(cluster_id, context.node_id);
         register_boot(&context).await;
-        if let Err(error) = address_file::save_address(&context).await {
+        if let Err(error) = context.save_address().await {
             context.take_out_of_service(&format!("catalog storage failed: {error}"));
         }
         tokio::join!(biased; wait_for_placement(&context), maintain_member_record(&context));

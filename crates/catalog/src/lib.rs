@@ -11,7 +11,6 @@
 //! | `raft` | 1 to 5 voters | order the commands |
 //! | `leader` | the Raft leader | close epochs, publish snapshots, detect failures, choose voters and placement |
 
-mod address_file;
 mod client;
 mod commit_rounds;
 mod config;

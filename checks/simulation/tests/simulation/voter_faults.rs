@@ -30,6 +30,25 @@ fn a_voter_with_an_old_disk_waits_for_a_voter_whose_address_another_has_taken() 
 }
 
 #[test]
+fn an_emptied_voter_with_damaged_files_answers_for_its_predecessor_after_a_power_loss() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        client.ingest(10).await;
+        // Machine 1 alone is no quorum, so the new node learns the cluster id from it but cannot register.
+        cluster.crash(2, Crash::PowerLoss);
+        inject_fault(cluster, &[0], &Fault::EmptyDisk, async {}).await;
+        sleep_seconds(5).await;
+        let disk = cluster.get_disk(0);
+        inject_fault(cluster, &[0, 1, 2], &POWER_LOSS, async {
+            let mut paths = disk.list_all_files().into_iter().filter(|path| path != "catalog/identity");
+            paths.try_for_each(|path| disk.corrupt_byte(&path, 0))
+        })
+        .await?;
+        simulation.check_service(&[1, 2]).await
+    });
+}
+
+#[test]
 fn a_copy_of_a_former_sole_voter_waits_for_its_join_list() {
     check_script(async |simulation| {
         let (client, cluster) = (simulation.start(1).await?, &simulation.cluster);

@@ -11,7 +11,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -90,7 +89,8 @@ fn get_local_status(context: &Context) -> VoterStatus {
     // Read first, because a fence ends only after the membership that results from it is known.
     let override_id = *context.voter.override_id.lock();
     let (voters, lineages) = (context.get_known_voters(), context.voter.lineages.list_newest());
-    let (responder, is_address_saved) = (context.get_peer(), context.is_address_saved.load(Ordering::Relaxed));
+    let responder = context.get_peer();
+    let is_address_saved = context.identity.get().address.as_ref() == Some(&responder.address);
     let mut status = VoterStatus {
         responder,
         is_address_saved,
