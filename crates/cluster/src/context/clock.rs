@@ -61,6 +61,14 @@ impl Context {
         self.correct_time(self.environment().get_wall_time())
     }
 
+    /// Returns the time after which an event of a commit is in the future. Only without the reading of another clock
+    /// does the watermark bound it from above, since that is old after an outage.
+    pub async fn read_commit_time(&self) -> Timestamp {
+        let wall_time = self.read_corrected_time().await;
+        let bounded_time = self.catalog.get_state().correct_wall_time(wall_time);
+        if self.peer_clocks.readings.lock().is_empty() { bounded_time } else { bounded_time.max(wall_time) }
+    }
+
     fn correct_time(&self, own_time: Timestamp) -> Timestamp {
         let readings = self.peer_clocks.readings.lock();
         let peer_times =

@@ -110,7 +110,7 @@ async fn propose_commit(
         .catalog
         .propose(RecordLoadReport { load_id, report: Arc::new(LoadReport::new(&counts, replaced_count)) })
         .await?;
-    let wall_time = state.correct_wall_time(context.environment().get_wall_time());
+    let wall_time = context.read_commit_time().await;
     let min_timestamp = options.min_complete_until.min(Some(wall_time));
     let command = CommitLoad {
         load_id,

@@ -161,7 +161,7 @@ impl Grouper {
         let id = SegmentId { lease_id, number: self.next_number };
         self.next_number += 1;
         let (mut inputs, mut batches, mut replies, mut permits) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        let wall_time = self.context.catalog.get_state().correct_wall_time(self.context.get_corrected_time());
+        let wall_time = self.context.read_commit_time().await;
         for batch in group {
             let latest_timestamp = EventBatch::find_latest_timestamp(&batch.inputs, wall_time);
             let new_batch = NewBatch::new(batch.dataset_id, batch.event_count as u64, batch.key);

@@ -163,7 +163,7 @@ impl LoadPreparer {
         let application =
             wait_for(&self.replicas.changes, || (store.applied_sequence() >= earlier_sequence).then_some(()));
         let _ = tokio::time::timeout(self.context.settings().rpc_timeout, application).await;
-        let wall_time = self.context.catalog.get_state().correct_wall_time(self.context.environment().get_wall_time());
+        let wall_time = self.context.read_commit_time().await;
         let summarize = move |store: &OpenStore| {
             let written_bytes = store.statistics().written_bytes;
             let summary = PreparationSummary {
