@@ -9,7 +9,7 @@ import polars as pl
 import pyarrow as pa
 import pytest
 
-from userseq import Client, Count, Event, Funnel, Property, Sample, Users, _frames
+from userseq import Client, Count, Event, Funnel, Property, RequestError, Sample, Users, _frames
 
 CLICK = {"user_id": "ana", "timestamp": datetime(2024, 3, 1), "event_type": "click"}
 CLICKS = pd.DataFrame([CLICK, CLICK | {"user_id": "ben"}, CLICK | {"user_id": "cho"}])
@@ -135,3 +135,11 @@ def test_a_datetime_is_not_compared_with_text_in_another_spelling() -> None:
 def test_a_whole_variance_above_the_exact_floats_fits_a_frame(client: Client, dataset: str) -> None:
     client.load(dataset, CLICKS[:2].assign(micros=[10_000_000, 200_000_000]))
     assert client.query(dataset, Count(measures=["micros"])).to_pandas()["user_variance_of_micros"][0] == 1.805e16
+
+
+def test_a_range_index_counts_as_a_column_only_in_its_own_frame(client: Client, dataset: str) -> None:
+    frame = CLICKS.drop(columns="user_id").set_axis(pd.RangeIndex(1, 4, name="user_id"))
+    with pytest.raises(RequestError, match="no column user_id"):
+        client.load(dataset, pa.table(frame).take([2, 1, 0]))
+    with pytest.raises(TypeError, match="expected one column"):
+        client.erase_users(dataset, frame[["event_type"]])

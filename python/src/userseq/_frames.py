@@ -31,7 +31,21 @@ def convert_to_table(frame: DataFrame) -> pa.Table:
     fields = [
         field.with_type(pa.large_string()) if pa.types.is_string_view(field.type) else field for field in table.schema
     ]
-    return table.cast(pa.schema(fields, table.schema.metadata))
+    metadata = dict(table.schema.metadata or {})
+    if not hasattr(frame, "index"):
+        # Only in a pandas frame itself does this describe the rows: an Arrow table keeps it when it is sorted.
+        metadata.pop(b"pandas", None)
+    return table.cast(pa.schema(fields, metadata))
+
+
+def list_named_ranges(table: pa.Table) -> dict[str, range]:
+    """Return the named `RangeIndex` of a pandas frame, which it exports as metadata and not as a column."""
+    indexes = (table.schema.pandas_metadata or {}).get("index_columns", [])
+    return {
+        str(index["name"]): range(index["start"], index["stop"], index["step"])
+        for index in indexes
+        if not isinstance(index, str) and index["name"] is not None and str(index["name"]) not in table.column_names
+    }
 
 
 def list_unnamed_index_columns(table: pa.Table) -> list[str]:
@@ -42,18 +56,16 @@ def list_unnamed_index_columns(table: pa.Table) -> list[str]:
 def convert_index(table: pa.Table, required_columns: Sequence[str], properties: Container[str] = ()) -> pa.Table:
     """Return `table` without its metadata, and without unnamed index levels that are not among `properties`.
 
-    pandas exports a named `RangeIndex` as metadata. It becomes a column if it is one of `required_columns`. Any other
-    may be data or only row numbers, which changes the identity of the events, so it raises `ValueError`.
+    A named `RangeIndex` becomes a column if it is one of `required_columns`. Any other may be data or only row numbers,
+    which changes the identity of the events, so it raises `ValueError`.
     """
-    for index in (table.schema.pandas_metadata or {}).get("index_columns", []):
-        if isinstance(index, str) or index["name"] is None or (name := str(index["name"])) in table.column_names:
-            continue
+    for name, values in list_named_ranges(table).items():
         if _fold_name(name) not in map(_fold_name, required_columns):
             raise ValueError(
                 f"the frame has the RangeIndex {name!r}; call reset_index() to write it as a column, or "
                 "reset_index(drop=True) to omit it, as release 0.3.0 did"
             )
-        table = table.append_column(name, pa.array(range(index["start"], index["stop"], index["step"]), pa.int64()))
+        table = table.append_column(name, pa.array(values, pa.int64()))
     unused_columns = [name for name in list_unnamed_index_columns(table) if name not in properties]
     return table.drop_columns(unused_columns).replace_schema_metadata()
 

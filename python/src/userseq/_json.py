@@ -11,7 +11,7 @@ from uuid import UUID
 
 import pyarrow as pa
 
-from userseq._frames import DataFrame, convert_to_table, list_unnamed_index_columns
+from userseq._frames import DataFrame, convert_index, convert_to_table, list_named_ranges
 
 # The metadata of a dataclass field whose own fields belong in the enclosing JSON object.
 FLATTENED = {"flattened": True}
@@ -64,7 +64,7 @@ def list_items(values: Iterable[Any]) -> list[Any]:
         raise TypeError(f"expected a collection of values, found a {type(values).__name__}; pass its keys or values")
     if hasattr(values, "columns"):
         table = convert_to_table(cast(DataFrame, values))
-        table = table.drop_columns(list_unnamed_index_columns(table))
+        table = convert_index(table, list(list_named_ranges(table)))
         if table.num_columns != 1:
             raise TypeError(f"expected one column of values, found a frame with the columns {table.column_names}")
         values = table.column(0)

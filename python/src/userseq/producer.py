@@ -64,8 +64,7 @@ class Producer:
         self._flushing_threads: set[_Failures] = set()
         self._is_closed = False
         threading.Thread(target=self._commit_batches, name="userseq-producer", daemon=True).start()
-        # Unlike `atexit`, this also runs at the end of a forked `multiprocessing` child.
-        self._finalizer = multiprocessing.util.Finalize(None, self.close, exitpriority=0)
+        self._finalizer = self._register_finalizer()
 
     def __enter__(self) -> Self:
         return self
@@ -87,6 +86,9 @@ class Producer:
                 raise ValueError("the producer is closed")
             self._raise_failure(line)
             if not self._lines:
+                # A `forkserver` child clears the finalizers after it has imported the main module.
+                if not self._finalizer.still_active():
+                    self._finalizer = self._register_finalizer()
                 self._batch_deadline = time.monotonic() + self._linger_seconds
             self._lines.append((line, self._thread_state.failures))
             self._accepted_count += 1
@@ -126,6 +128,10 @@ class Producer:
                     raise
                 # In a `with` or `finally` block, this error replaces the one that is propagating.
                 raise DeliveryError(last_error.events + error.events, error.__cause__ or error) from error.__cause__
+
+    def _register_finalizer(self) -> "multiprocessing.util.Finalize[None]":
+        # Unlike `atexit`, this also runs at the end of a forked `multiprocessing` child.
+        return multiprocessing.util.Finalize(None, self.close, exitpriority=0)
 
     def _check_process(self) -> None:
         if os.getpid() != self._process_id:
