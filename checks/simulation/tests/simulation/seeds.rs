@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
-use userseq_simulation::{Crash, Fault, Simulation, inject_fault, run_random_faults, run_scenario, run_seeds};
+use anyhow::{Context, Result};
+use userseq_simulation::{Crash, Simulation, run_random_faults, run_scenario, run_seeds};
 
 use crate::support::*;
 
@@ -29,19 +29,23 @@ async fn lose_power_after_commit(simulation: Simulation, is_sync_skipped: bool) 
     for index in 0..3 {
         cluster.get_disk(index).set_sync_skipped(is_sync_skipped);
     }
-    client.ingest(10).await;
+    // `ingest` may resend the batch afterwards, which would commit it again under the lost sequence.
+    client.try_ingest(10).await.context("the batch was refused")?;
     for index in 0..3 {
         cluster.get_disk(index).set_sync_skipped(false);
     }
-    inject_fault(cluster, &[0, 1, 2], &Fault::Crash(Crash::PowerLoss), sleep_seconds(1)).await;
+    (0..3).for_each(|index| cluster.crash(index, Crash::PowerLoss));
+    sleep_seconds(1).await;
+    // A random power loss may keep the unsynced writes.
+    (0..3).for_each(|index| cluster.restart_with_disk(index, cluster.get_disk(index).lose_power()));
     Ok(())
 }
 
 #[test]
 fn a_skipped_fsync_fails_the_run_and_its_seed_replays_the_failure() {
-    check_seeds(0..1, async |simulation| lose_power_after_commit(simulation, false).await);
-    let run_with_bug = || run_scenario(0, async |simulation| lose_power_after_commit(simulation, true).await);
-    let report = run_with_bug();
-    assert!(report.failure.is_some());
-    assert_eq!(report, run_with_bug());
+    check_script(async |simulation| lose_power_after_commit(simulation, false).await);
+    let run_with_bug = |seed| run_scenario(seed, async |simulation| lose_power_after_commit(simulation, true).await);
+    let reports = run_seeds(0..6, run_with_bug);
+    assert!(reports.iter().all(|report| report.failure.is_some()), "{reports:?}");
+    assert_eq!(reports[0], run_with_bug(0));
 }
