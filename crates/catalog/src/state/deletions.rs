@@ -94,6 +94,11 @@ impl ExpiryPolicy {
         (clock >= last_clock + interval).then(|| cutoff.min(last_cutoff.saturating_add(2 * to_micros(interval))))
     }
 
+    /// Returns whether the next expiry will delete the events before `cutoff` again.
+    pub fn will_repeat(&self, cutoff: Timestamp) -> bool {
+        self.time_to_live.is_some() && self.last_expiry.is_some_and(|(_, last_cutoff)| cutoff <= last_cutoff)
+    }
+
     /// Returns the probable cutoff of the next expiry, if that is due soon after the catalog's `clock`.
     pub fn find_upcoming_cutoff(&self, clock: Duration) -> Option<Timestamp> {
         let (interval, (last_clock, last_cutoff)) = (get_expiry_interval(self.time_to_live?), self.last_expiry?);

@@ -197,7 +197,6 @@ fn may_lack_deletion(state: &CatalogState, dataset_id: DatasetId, interval: &Los
     let is_list_complete = state.clock <= DELETION_RETENTION
         || state.deletions.get_min().is_some_and(|(sequence, _)| *sequence <= after.next());
     let mut deletions = state.deletions.range(after.next()..=through).map(|(_, deletion)| deletion);
-    // The next expiry includes the events of an earlier one.
-    let is_repeated = |kind| matches!(kind, DeletionKind::Expiry(_)) && dataset.expiry.time_to_live.is_some();
+    let is_repeated = |kind| matches!(kind, DeletionKind::Expiry(cutoff) if dataset.expiry.will_repeat(cutoff));
     !is_list_complete || deletions.any(|deletion| deletion.dataset_id == dataset_id && !is_repeated(deletion.kind))
 }

@@ -255,3 +255,16 @@ async fn a_single_node_keeps_the_runs_of_a_store_without_a_manifest() {
     cluster.start_node(0).await;
     cluster.check_events().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_time_to_live_does_not_excuse_a_replica_that_lacks_a_later_cutoff() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    let delete_old_events = async |cluster: &mut Cluster| {
+        let century = Duration::from_secs(100 * 365 * 86_400);
+        cluster.node(0).set_time_to_live(DATASET, Some(century), None).await.unwrap();
+        cluster.node(0).delete_events(DATASET, DeletionFilter::Before(1), None).await.unwrap();
+    };
+    restore_older_replica(&mut cluster, &lost, delete_old_events).await;
+    let error = cluster.node(kept[0]).abandon_data(&[lost[1], lost[2]].map(Cluster::get_address)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Conflict, "{error}");
+}

@@ -23,7 +23,7 @@ use userseq_model::{Error, ErrorCode, Result, format_timestamp};
 use super::Api;
 use super::error::{ApiError, ApiResult};
 use super::extract::Path;
-use super::reports::LINK_ROUTE;
+use super::reports::{LINK_ROUTE, hide_cause};
 use crate::listener::{ConnectionInfo, Protection};
 use crate::security::{Claims, ClusterSecret, Revocations, Role};
 
@@ -67,6 +67,8 @@ pub(super) async fn check_validity(
         api.node.catalog().check_ready()?;
     } else if is_destructive {
         revocations.confirm_current().await?;
+    } else if *claims == Claims::for_report_link() {
+        revocations.confirm_recent().await.map_err(hide_cause)?;
     } else {
         revocations.confirm_recent().await?;
     }
@@ -75,7 +77,7 @@ pub(super) async fn check_validity(
 
 fn check_known_validity(api: &Api, revocations: &Revocations, claims: &Claims) -> Result<()> {
     let refuse = |reason: &str| Err(Error::new(ErrorCode::Unauthorized, format!("token {:?} {reason}", claims.name)));
-    let now = api.node.catalog().get_state().correct_wall_time(api.environment.get_wall_time());
+    let now = api.node.get_corrected_time();
     if let Some(expires_at) = claims.expires_at.filter(|expires_at| *expires_at <= now) {
         return refuse(&format!("expired at {}", format_timestamp(expires_at)));
     }

@@ -51,7 +51,7 @@ pub(super) struct LinkParameters {
 
 /// Returns whether `link` has neither expired nor lost its creator.
 fn is_link_active(api: &Api, revocations: &Revocations, link: &ReportLink) -> bool {
-    let now = api.node.catalog().get_state().correct_wall_time(api.environment.get_wall_time());
+    let now = api.node.get_corrected_time();
     link.expires_at.is_none_or(|expires_at| now < expires_at) && !revocations.is_revoked(&link.creator)
 }
 
@@ -287,7 +287,7 @@ pub(super) async fn follow_link(
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
     QueryString(LinkParameters { token, format }): QueryString<LinkParameters>,
 ) -> ApiResult<Response> {
-    api.node.catalog().check_ready()?;
+    api.node.catalog().check_ready().map_err(hide_cause)?;
     let find_query = |state: &CatalogState| {
         let is_valid =
             |link: &ReportLink| link.token_digest == compute_digest(&token) && is_link_active(&api, &revocations, link);
@@ -296,22 +296,22 @@ pub(super) async fn follow_link(
     };
     let query_json = match find_query(&api.node.catalog().get_state()) {
         // Another node may have just created the link.
-        None => find_query(&*api.node.catalog().read_linearizable().await?),
+        None => find_query(&*api.node.catalog().read_linearizable().await.map_err(hide_cause)?),
         query_json => query_json,
     };
     // The error does not tell whether the dataset or the report exists.
     let query_json =
         query_json.ok_or_else(|| Error::new(ErrorCode::Unauthorized, "the link is wrong, revoked or expired"))?;
     let format = parse_result_format(format.as_deref().or(Some("csv")))?;
-    // The message of a failed query can name the properties, tables and nodes of the dataset.
-    let hide_cause = |error: Error| Error {
-        message: "the report failed; running it with a token shows the cause".to_owned(),
-        ..error
-    };
     let caller = format!("link of report {name}");
     let mut response = answer_query(&api, &dataset, &caller, query_json, format).await.map_err(hide_cause)?;
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(response)
+}
+
+/// Returns `error` without its message, which can name properties, tables and nodes to the anonymous holder of a link.
+pub(super) fn hide_cause(error: impl Into<Error>) -> Error {
+    Error::new(error.into().code, "the report failed; running it with a token shows the cause")
 }
 
 #[cfg(test)]
