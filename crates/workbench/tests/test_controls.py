@@ -238,3 +238,17 @@ def test_a_held_computed_property_without_values_is_named(workbench: Workbench) 
     computed = [{"name": "initial", "property": "campaign", "extract": "^(.)"}]
     workbench.open_query({**FUNNEL, "computed": computed, "hold_constant": {"property": "initial"}})
     expect(workbench.page.locator(".warning")).to_contain_text("No event of step 3 has initial")
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"interval": "day"}, {"time_to_convert": True}, {"first_time": True}, {"hold_constant": {"property": "campaign"}}],
+)
+def test_moving_the_first_step_of_a_grouped_funnel_keeps_it_valid(
+    workbench: Workbench, options: dict[str, Any]
+) -> None:
+    workbench.open_query({"type": "funnel", "steps": [CLICK, IMPRESSION], "breakdown": ["campaign"], **options})
+    with workbench.page.expect_response("**/query") as response:
+        workbench.find_button("Move up").last.click()
+    assert response.value.ok, response.value.text()
+    assert "breakdown_step" not in workbench.read_query()

@@ -119,3 +119,18 @@ def test_a_link_keeps_the_retention_group_and_needs_no_clipboard(workbench: Work
     page.goto("about:blank")
     page.goto(link.replace("%22start%22%3A%7B%22event%22%3A%22impression%22%7D", "%22start%22%3A%7B%7D"))
     expect(page.get_by_label("Group", exact=True)).to_have_value("summer")
+
+
+def test_unapplied_text_outlasts_the_page_after_the_builder_added_a_field(workbench: Workbench) -> None:
+    page, query = workbench.page, {"type": "count", "events": PURCHASE}
+    workbench.open_query({"type": "count", "events": CLICK})
+    workbench.paste_query({"type": "count", "breakdown": ["campaign"]})
+    workbench.find_button("Apply").click()
+    workbench.wait_for_result()
+    workbench.find_button("Builder").click()
+    workbench.paste_query(query)
+    page.get_by_role("link", name="Tables").click()
+    expect(page.get_by_text("No tables")).to_be_visible()
+    page.get_by_role("link", name="Trends").click()
+    workbench.wait_for_result()
+    assert [field.input_value() for field in page.get_by_label("Query JSON").all()] == [json.dumps(query)]

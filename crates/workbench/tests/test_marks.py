@@ -162,3 +162,18 @@ def test_a_refunded_campaign_is_worth_exactly_nothing(workbench: Workbench) -> N
     query = {"type": "attribution", "conversion": SALE, "touches": [{"event": "click"}], "value": "revenue"}
     workbench.open_query({**query, "breakdown": ["campaign"], "interval": "day"}, "refunds")
     expect(workbench.page.locator("tbody td")).to_have_text(["refunded", "0.00"])
+
+
+def test_a_grouped_frequency_that_can_grow_is_marked(workbench: Workbench) -> None:
+    workbench.open_query({"type": "frequency", "breakdown": ["campaign"], "from": "2025-06-01", "to": "today+1d"})
+    assert "*" in workbench.page.locator(".results").inner_text()
+    assert set(list_cells(workbench.download_records(), "is_complete")) == {("false",)}
+
+
+@pytest.mark.parametrize(
+    "bound",
+    ["20250530", "2025-05-30T09", "2025-05-31T01:00:00+02", "2025-05-31T01:00[Europe/Paris]", "20250529T233000,5-0100"],
+)
+def test_trends_list_the_empty_periods_for_every_notation_of_a_bound(workbench: Workbench, bound: str) -> None:
+    workbench.open_query({"type": "count", "events": {"event": "purchase"}, "interval": "day", "from": bound})
+    assert [record["events"] for record in workbench.download_records()] == ["0", "0", "0", "4"]

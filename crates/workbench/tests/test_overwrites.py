@@ -138,3 +138,22 @@ def test_a_secured_cluster_shows_no_revoked_link_and_says_whose_queries_it_lists
         expect(workbench.find_button("Revoke the CSV link of weekly")).to_have_count(0)
         page.get_by_role("link", name="Cluster").click()
         expect(page.get_by_text("None that your token may see")).to_be_visible()
+
+
+def test_a_held_enter_key_does_not_replace_a_newer_report(workbench: Workbench, dataset: str) -> None:
+    page, url = workbench.page, f"{workbench.url}/v1/datasets/{dataset}/reports"
+    workbench.open_query({"type": "count", "events": {"event": "click"}}, dataset)
+    workbench.find_button("Save").click()
+    page.get_by_label("Name").fill("weekly")
+    assert page.request.put(f"{url}/weekly", data={"query": {"type": "users"}}).ok
+    page.keyboard.down("Enter")
+    expect(workbench.find_button("Replace")).to_be_enabled()
+    # Without `up`, this is an auto-repeat of the key.
+    page.keyboard.down("Enter")
+    page.keyboard.up("Enter")
+    page.keyboard.press("Enter")
+    # A submission disables the button at once, and then closes the dialog.
+    expect(workbench.find_button("Replace")).to_be_enabled()
+    assert [report["query"] for report in page.request.get(url).json()["reports"]] == [{"type": "users"}]
+    workbench.find_button("Replace").press("Enter")
+    expect(page.get_by_text("Query saved")).to_be_visible()

@@ -40,7 +40,7 @@ def test_a_constant_chance_of_converting_is_a_flat_rate(workbench: Workbench) ->
     query = {"type": "frequency", "events": IMPRESSION, "conversion": PURCHASE, "max_frequency": 3}
     workbench.open_query(query, "exposed")
     workbench.expect_column(4, ["10.0%"] * 3)
-    assert [(row[0], row[-1]) for row in workbench.download_csv()] == [("reach", "conversion_rate")] + [
+    assert [(row[0], row[-2]) for row in workbench.download_csv()] == [("reach", "conversion_rate")] + [
         ("10000", "0.1")
     ] * 3
 

@@ -1,13 +1,15 @@
 """A result, its users, their timelines and an audience read one snapshot, or the page says that they do not."""
 
+import json
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from typing import Any
 
 import pytest
 from playwright.sync_api import Route, expect
 
 from events import START, create_event
-from harness import Workbench
+from harness import Workbench, run_command
 
 CLICK, PURCHASE = {"event": "click"}, {"event": "purchase"}
 
@@ -143,3 +145,74 @@ def test_searching_for_the_open_user_reads_the_newest_snapshot(workbench: Workbe
     workbench.page.get_by_label("User id").fill("a")
     workbench.page.keyboard.press("Enter")
     expect(workbench.page.locator(".events strong")).to_have_text(["click", "purchase"])
+
+
+def test_the_total_of_a_range_relative_to_now_equals_its_only_group(workbench: Workbench) -> None:
+    events = [
+        create_event(f"u{index}", "click", START + timedelta(microseconds=200 * index)) for index in range(50_000)
+    ]
+    workbench.commit_events("dense", {}, events)
+    for _ in range(3):
+        # The range starts within the 10 s that the events cover.
+        age_seconds = int((datetime.now(UTC) - START).total_seconds())
+        workbench.open_query({"type": "count", "from": f"now-{age_seconds}s", "breakdown": ["event_type"]}, "dense")
+        total = workbench.page.locator(".tile strong").first.inner_text()
+        assert total == workbench.page.locator("tbody td:nth-child(2)").inner_text().strip()
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        {"type": "count", "events": {"any": [CLICK] * 32}},
+        {"type": "count", "events": {"any": [{"any": [{"any": [{"any": [CLICK]}]}]}]}},
+        {"type": "funnel", "order": "any", "steps": [{"any": [CLICK] * 4}] * 7},
+    ],
+)
+def test_a_timeline_opens_for_a_query_with_many_alternatives(workbench: Workbench, query: dict[str, Any]) -> None:
+    workbench.open_query(query)
+    workbench.page.locator(".tile button").first.click()
+    expect(workbench.page.locator(".drawer .events, .drawer .error")).to_be_visible()
+    assert workbench.page.get_by_role("alert").all_inner_texts() == []
+    expect(workbench.page.locator(".events [aria-current] strong")).to_have_text("click")
+
+
+def test_a_timeline_of_a_funnel_in_any_order_highlights_the_earliest_step(workbench: Workbench) -> None:
+    workbench.commit_events("unordered", {}, [create_event("a", name, START) for name in ["purchase", "click"]])
+    workbench.open_query({"type": "funnel", "order": "any", "steps": [PURCHASE, CLICK]}, "unordered")
+    workbench.page.locator(".tile button").first.click()
+    expect(workbench.page.locator(".events [aria-current] strong")).to_have_text("click")
+
+
+def test_an_audience_is_saved_after_an_unrelated_user_was_erased(workbench: Workbench, dataset: str) -> None:
+    page, url = workbench.page, f"{workbench.url}/v1/datasets/{dataset}"
+    workbench.open_query({"type": "count", "events": PURCHASE}, dataset)
+    commit = page.request.post(f"{url}/deletions", data={"user_ids": ["bot"]}).json()
+    assert page.request.post(f"{url}/query", data={"type": "count", "min_snapshot": commit["sequence"]}).ok
+    workbench.find_button("4").first.click()
+    workbench.find_button("Save as audience").click()
+    workbench.save_as("buyers")
+    outcome = page.locator(".toast, .prompt .error")
+    assert outcome.inner_text().startswith("Saved 4 users from the newest data")
+
+
+@pytest.mark.parametrize("button", ["Later", "Earlier"])
+def test_paging_shows_each_event_once_after_a_load_replaced_the_events(
+    workbench: Workbench, button: str, tmp_path: Path
+) -> None:
+    dataset, names = f"replaced{button}", [f"e{index:03}" for index in range(150)]
+    events = [
+        create_event("a", name, START + timedelta(seconds=index // 30), event_id=name, campaign="live")
+        for index, name in enumerate(names)
+    ]
+    workbench.commit_events(dataset, {"campaign": "string"}, events)
+    workbench.open_page("users", dataset)
+    if button == "Earlier":
+        workbench.find_button("Last").click()
+    pages = [read_timeline(workbench)]
+    path = tmp_path / "nightly.ndjson"
+    path.write_text("\n".join(json.dumps({**event, "campaign": "nightly"}) for event in events))
+    run_command("load", dataset, path, "--url", workbench.url)
+    expire_snapshots(workbench, dataset)
+    workbench.find_button(button).click()
+    pages.append(read_timeline(workbench))
+    assert [name for page in sorted(pages) for name in page] == names

@@ -55,7 +55,11 @@ def test_the_security_policy_refuses_markup_assignments(workbench: Workbench) ->
 
 def test_a_csv_has_no_formula(workbench: Workbench) -> None:
     workbench.open_query({"type": "count", "events": {"event": MARKUP}, "breakdown": ["campaign"]})
-    assert workbench.download_csv() == [["campaign", "events", "users"], [MARKUP, "1", "1"], [f"'{FORMULA}", "1", "1"]]
+    assert workbench.download_csv() == [
+        ["campaign", "events", "users", "is_complete"],
+        [MARKUP, "1", "1", "false"],
+        [f"'{FORMULA}", "1", "1", "false"],
+    ]
 
 
 def test_integers_beyond_a_double_keep_their_digits(workbench: Workbench) -> None:
@@ -66,5 +70,5 @@ def test_integers_beyond_a_double_keep_their_digits(workbench: Workbench) -> Non
     workbench.fill_field("Value", str(LARGE_INTEGER))
     workbench.expect_column(3, [f"{10 * LARGE_INTEGER:,}"])
     assert workbench.read_query()["events"]["where"][0]["value"] == LARGE_INTEGER
-    assert workbench.download_csv()[1] == [str(LARGE_INTEGER), "10", "10", str(10 * LARGE_INTEGER)]
+    assert workbench.download_csv()[1] == [str(LARGE_INTEGER), "10", "10", str(10 * LARGE_INTEGER), "false"]
     assert workbench.list_sample(workbench.find_button("10").first) == {f"u{index}" for index in range(0, 20, 2)}

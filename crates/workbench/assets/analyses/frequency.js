@@ -9,6 +9,7 @@ import { createMatcherField, createOptionalMatcher } from "../controls/matcher.j
 import { createBreakdownSection } from "../controls/sections.js";
 import { createCard } from "../controls/widgets.js";
 import { formatAmount, formatCompact, formatGroup, formatNumber, formatPercentage, sumBy } from "../lib/format.js";
+import { markPeriod } from "./report.js";
 
 export const title = "Frequency";
 export const summary = "How often users see an event, and how often they then convert";
@@ -123,17 +124,20 @@ function createSummary(report, row) {
 
 function createGroupTable(report) {
   const { rows } = report;
+  const markHeader = (header) => markPeriod(header, rows[0]);
   const columns = [
     report.createGroupColumns(),
-    createNumberColumn("Reach", (row) => row.reach, {
+    createNumberColumn(markHeader("Reach"), (row) => row.reach, {
       getAction: (row) => report.createSampleAction(describeReach(row)),
       barRows: rows,
     }),
-    createNumberColumn("Exposures", (row) => row.events),
-    createNumberColumn("Mean frequency", (row) => row.events / row.reach, { format: formatAmount }),
-    rows[0].converters && createNumberColumn("Conversion rate", getConversionRate, { format: formatPercentage }),
+    createNumberColumn(markHeader("Exposures"), (row) => row.events),
+    createNumberColumn(markHeader("Mean frequency"), (row) => row.events / row.reach, { format: formatAmount }),
+    rows[0].converters &&
+      createNumberColumn(markHeader("Conversion rate"), getConversionRate, { format: formatPercentage }),
   ];
-  return createCard({}, createTable(columns, rows));
+  const note = report.describeMarks("The data ends before the date range does, so the numbers can still change.");
+  return createCard({ note }, createTable(columns, rows));
 }
 
 function createBucketTable(report, labels) {

@@ -8,9 +8,15 @@ function listHeldSteps({ hold_constant: hold, steps }) {
   return hold ? (hold.steps ?? steps.map((_, index) => index + 1)) : [];
 }
 
+/** Returns whether the other options of a funnel can be combined with a `breakdown_step` above 1. */
+function allowsLaterBreakdownStep({ interval, time_to_convert, attempts, first_time, hold_constant, order }) {
+  const isHeldInSequence = hold_constant && order !== "adjacent";
+  return !(interval || time_to_convert || attempts === "first" || first_time || isHeldInSequence);
+}
+
 /**
  * Replaces the steps of `query` by `steps`, which holds the same objects in any order, less or plus some. Returns the
- * names of the rules that it removed because their steps are gone or no longer consecutive.
+ * names of the rules that it removed because their steps are gone or at positions that the query does not allow.
  */
 export function replaceSteps(query, steps) {
   const renumber = (number) => steps.indexOf(query.steps[number - 1]) + 1;
@@ -42,7 +48,8 @@ export function replaceSteps(query, steps) {
   // In any order, every step gives the group.
   if (toList(query.breakdown).length > 0 && query.order !== "any") {
     query.breakdown_step = renumber(query.breakdown_step ?? 1);
-    if (query.breakdown_step === 0) removeRule(query, "breakdown_step", "the step of the breakdown");
+    if (query.breakdown_step === 0 || (query.breakdown_step > 1 && !allowsLaterBreakdownStep(query)))
+      removeRule(query, "breakdown_step", "the step of the breakdown");
     if (query.breakdown_step === 1) delete query.breakdown_step;
   }
   if (steps[0].within) removeRule(steps[0], "within", `the time limit of ${describeMatcher(steps[0])}`);

@@ -4,6 +4,7 @@ import { MAX_SERIES } from "../charts/frame.js";
 import { createLineChart } from "../charts/lines.js";
 import { createNumberLink, createTextColumn } from "../charts/table.js";
 import { createSegments, createTiles } from "../controls/widgets.js";
+import { runQuery, runQueryAt } from "../lib/api.js";
 import { findPeriod, formatPeriod, parseInstant, resolveBound, shiftPeriod } from "../lib/dates.js";
 import { html } from "../lib/dom.js";
 import {
@@ -37,7 +38,7 @@ export function markPeriod(name, { open, partial }) {
   return name + (open ? "*" : "") + (partial ? "~" : "");
 }
 
-/** Returns undefined for an absent bound, and for one in a notation that only the server reads. */
+/** Returns undefined for an absent or unreadable `bound`. */
 function parseBound(bound, timeZone) {
   const instant = bound ? parseInstant(bound, timeZone) : NaN;
   return Number.isNaN(instant) ? undefined : instant;
@@ -54,16 +55,28 @@ function resolveQuery(query, { watermark, lag_seconds, stats }) {
   return { ...resolveRange(query), user_filters: query.user_filters?.map(resolveRange) };
 }
 
+/**
+ * Resolves to the `response` to `query`, and to a `resolvedQuery` with fixed bounds that has the same result. A response
+ * does not state the node's exact `now`, so a query that depends on it runs again with the estimated bounds.
+ */
+export async function fetchResult(dataset, query, signal) {
+  const response = await runQuery(dataset, query, signal);
+  const resolvedQuery = resolveQuery(query, response);
+  const bounds = [query, ...toList(query.user_filters)].flatMap(({ from, to }) => [from, to]);
+  if (!bounds.some((bound) => bound?.startsWith("now"))) return { response, resolvedQuery };
+  return { response: await runQueryAt(dataset, resolvedQuery, response.snapshot, signal), resolvedQuery };
+}
+
 export class Report {
   /**
    * `view` holds the display choices, and `onViewChange` follows each change to it. `onQueryChange(name, value)` sets a
    * field of the query. `signal` ends with the report.
    */
-  constructor({ dataset, query, response, view, onViewChange, onQueryChange, signal }) {
+  constructor({ dataset, query, resolvedQuery, response, view, onViewChange, onQueryChange, signal }) {
     Object.assign(this, { dataset, query, response, view, onViewChange, onQueryChange, signal });
     this.breakdown = toList(query.breakdown);
     /** Further queries about this result use it, so that their range does not move with the clock. */
-    this.resolvedQuery = resolveQuery(query, response);
+    this.resolvedQuery = resolvedQuery;
     const { from, to } = this.resolvedQuery;
     /** In milliseconds, like `completeUntil`. */
     this.range = {
@@ -73,7 +86,7 @@ export class Report {
     this.completeUntil = response.complete_until ? Date.parse(response.complete_until) : -Infinity;
     this.isRangeOpen = this.range.end > this.completeUntil;
     // Rows without a period have the mark of the whole response.
-    const isOpen = response.open || (["count", "attribution"].includes(query.type) && this.isRangeOpen);
+    const isOpen = response.open || (["count", "attribution", "frequency"].includes(query.type) && this.isRangeOpen);
     this.rows = isOpen && !query.interval ? response.rows.map((row) => ({ ...row, open: true })) : response.rows;
   }
 
@@ -264,12 +277,9 @@ export class Report {
   buildCsv(headers, listCells, rows = this.rows) {
     const hasPeriod = rows[0]?.period !== undefined;
     const keyColumns = Object.entries(hasPeriod ? { period: (row) => row.period } : {});
-    const { type, from, to } = this.query;
-    const hasCompleteness =
-      hasPeriod || (["count", "attribution"].includes(type) ? Boolean(from || to) : type !== "frequency");
     const markColumns = Object.entries({
-      ...(hasCompleteness && { is_complete: (row) => !row.open && !row.hasOpenPeriod }),
-      ...((hasPeriod || type === "retention") && { is_partial: (row) => Boolean(row.partial) }),
+      is_complete: (row) => !row.open && !row.hasOpenPeriod,
+      ...((hasPeriod || this.query.type === "retention") && { is_partial: (row) => Boolean(row.partial) }),
       ...((this.query.limit != null || this.response.truncated) && { is_truncated: () => this.response.truncated }),
     });
     const listNames = (columns) => columns.map(([name]) => name);

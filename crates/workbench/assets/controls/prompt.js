@@ -18,6 +18,12 @@ export function openPrompt({ title, note, nameInput, controls = nameInput, known
   const [submitButton, notice] = [html.button({ class: "button primary" }), html.div({})];
   const [usedNames, getName] = [new Set(knownNames), () => nameInput.value.trim()];
   const updateLabel = () => setChildren(submitButton, usedNames.has(getName()) ? "Replace" : "Save");
+  const refusedNames = new Set();
+  // After a refusal, a held or second Enter would submit Replace, so only the button itself does.
+  const onkeydown = (event) => {
+    const isImplicitReplace = event.target instanceof HTMLInputElement && refusedNames.has(getName());
+    if (event.key === "Enter" && (event.repeat || isImplicitReplace)) event.preventDefault();
+  };
   const onsubmit = async (event) => {
     event.preventDefault();
     const name = getName();
@@ -29,6 +35,8 @@ export function openPrompt({ title, note, nameInput, controls = nameInput, known
     } catch (error) {
       if (isAlreadyExistsError(error)) {
         usedNames.add(name);
+        refusedNames.add(name);
+        nameInput.focus();
         error.remedy = "Choose another name, or press Replace.";
       }
       updateLabel();
@@ -44,7 +52,7 @@ export function openPrompt({ title, note, nameInput, controls = nameInput, known
   // After a refusal, the second click of a double click on Save would land on Replace.
   submitButton.addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
   const form = html.form(
-    { class: "prompt", onsubmit, oninput: updateLabel },
+    { class: "prompt", onsubmit, onkeydown, oninput: updateLabel },
     html.h2({}, title),
     controls,
     html.p({}, note),

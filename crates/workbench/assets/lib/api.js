@@ -68,6 +68,11 @@ export function isAlreadyExistsError({ code, message }) {
   return code === "conflict" && message.endsWith("already exists");
 }
 
+/** Returns whether an audience was refused because users were erased after the snapshot of its query. */
+export function isErasureConflict({ code, message }) {
+  return code === "conflict" && message.includes("users were erased");
+}
+
 /** Returns the path of the item `name` in a `collection` of `dataset`, such as its reports. */
 export function formatItemPath(dataset, collection, name) {
   return `datasets/${dataset.name}/${collection}/${encodeURIComponent(name)}`;

@@ -7,6 +7,9 @@ const DAY_MILLISECONDS = UNIT_SECONDS.d * 1000;
 const HOUR_ALIGNMENT_INSTANT = Date.parse("2025-01-01");
 const CALENDAR_ANCHORS = { today: "day", this_week: "week", this_month: "month" };
 const CALENDAR_UNITS = { d: "day", w: "week", mo: "month" };
+/** The ISO 8601 notations that the server reads: a date, then optionally a time, an offset and a zone in brackets. */
+const INSTANT_PATTERN =
+  /^([+-]\d{6}|\d{4})-?(\d\d)-?(\d\d)(?:[T ](\d\d):?(\d\d)?:?(\d\d)?(?:[.,](\d+))?(Z|[+-][\d:]+)?)?(?:\[!?([^\]=]+)\])?/i;
 /** By time zone. Creating a format costs far more than using it. */
 const localTimeFormats = new Map();
 const dayFormat = new Intl.DateTimeFormat("en-US", { timeZone: "UTC", month: "short", day: "numeric" });
@@ -71,11 +74,30 @@ function getOffset(instant, timeZone) {
   return Date.parse(`${date}T${time}Z`) - Math.floor(instant / 1000) * 1000;
 }
 
-/** Returns the milliseconds of an instant, or of a date or a local time in `timeZone`. */
-export function parseInstant(text, timeZone) {
-  if (/[z+-]/i.test(text.slice(10))) return Date.parse(text);
-  const localTime = Date.parse(isDate(text) ? text : `${text}Z`);
+/** Returns the milliseconds of a UTC offset such as `Z`, `+02` or `-05:30`. */
+function parseOffset(text) {
+  const [hours = 0, minutes = 0, seconds = 0] = text.match(/\d\d/g)?.map(Number) ?? [];
+  return (text.startsWith("-") ? -1000 : 1000) * (hours * UNIT_SECONDS.h + minutes * UNIT_SECONDS.m + seconds);
+}
+
+/** Returns the milliseconds of an instant, or of a date or a local time in its own zone or else `defaultTimeZone`. */
+export function parseInstant(text, defaultTimeZone) {
+  const [
+    ,
+    year,
+    month,
+    day,
+    hour = "00",
+    minute = "00",
+    second = "00",
+    fraction = "0",
+    offset,
+    timeZone = defaultTimeZone,
+  ] = INSTANT_PATTERN.exec(text) ?? [];
+  // The server reads a leap second as the second before it.
+  const localTime = Date.parse(`${year}-${month}-${day}T${hour}:${minute}:${second.replace("60", "59")}.${fraction}Z`);
   if (Number.isNaN(localTime)) return NaN;
+  if (offset) return localTime - parseOffset(offset);
   // Around a change of the offset, a local time may exist twice or never.
   const candidates = [-1, 1].map((sign) => localTime - getOffset(localTime + sign * DAY_MILLISECONDS, timeZone));
   return candidates.find((instant) => instant + getOffset(instant, timeZone) === localTime) ?? candidates[0];

@@ -1,7 +1,7 @@
 // The page of one analysis. Every edit updates the URL and runs the query again, which cancels the previous run.
 
 import { ANALYSES } from "../analyses/index.js";
-import { Report } from "../analyses/report.js";
+import { Report, fetchResult } from "../analyses/report.js";
 import { hideTooltip } from "../charts/frame.js";
 import { createErrorNotice, createStatusLine, createWarning } from "../controls/status.js";
 import {
@@ -12,7 +12,7 @@ import {
   createPageHeader,
   showToast,
 } from "../controls/widgets.js";
-import { RequestSlot, runQuery } from "../lib/api.js";
+import { RequestSlot } from "../lib/api.js";
 import { downloadCsv } from "../lib/csv.js";
 import { html, setChildren } from "../lib/dom.js";
 import { cloneJson, parseJson } from "../lib/json.js";
@@ -66,7 +66,7 @@ class AnalysisPage {
       query,
       unappliedText: unapplied?.queryText === JSON.stringify(query) ? unapplied.text : undefined,
       onChange: () => this.#scheduleRun(),
-      onType: () => this.#updateUnappliedText(),
+      onType: () => this.#handleTyping(),
       onReplace: (newQuery) => this.#replaceQuery(newQuery),
     });
     const main = html.div({ class: "page" }, this.#createHeader(), this.#staleNotice, this.#results, this.#status);
@@ -87,6 +87,12 @@ class AnalysisPage {
     drafts.set(this.draftKey, this.#getParameters());
     setRoute(this.query.type, this.#getParameters());
     setChildren(this.#title, this.name ?? this.analysis.title);
+  }
+
+  /** Rendering the builder adds empty fields to the query, and an unapplied text is restored only for an equal query. */
+  #handleTyping() {
+    if (drafts.get(this.draftKey).query !== JSON.stringify(this.query)) this.#updateRoute();
+    this.#updateUnappliedText();
   }
 
   #updateUnappliedText() {
@@ -139,10 +145,10 @@ class AnalysisPage {
     this.#stopTimer();
     this.#setRunning(true);
     try {
-      const response = await runQuery(dataset, query, signal);
+      const result = await fetchResult(dataset, query, signal);
       const onViewChange = () => this.#changeView();
       const onQueryChange = (name, value) => this.editor.form.setField(this.query, name, value);
-      this.#showReport(new Report({ dataset, query, response, view, signal, onViewChange, onQueryChange }));
+      this.#showReport(new Report({ dataset, query, ...result, view, signal, onViewChange, onQueryChange }));
     } catch (error) {
       if (signal.aborted) return;
       const message = this.editor.markInvalidField(error.message);

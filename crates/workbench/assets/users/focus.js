@@ -3,10 +3,13 @@
 import { parseInstant, shiftPeriod } from "../lib/dates.js";
 import { toList } from "../lib/format.js";
 
-/** Returns the matcher of the events that start the analysis of `query`. */
-function getStartMatcher({ type, order, steps, start, anchor, conversion, events }) {
-  if (type === "funnel") return order === "any" ? { any: steps } : steps[0];
-  return { retention: start, paths: anchor, attribution: conversion }[type] ?? events ?? {};
+/** The greatest length of a matcher's `where`. */
+const MAX_CONDITIONS = 64;
+
+/** Returns the matchers of the events that start the analysis of `query`. */
+function listStartMatchers({ type, order, steps, start, anchor, conversion, events }) {
+  if (type === "funnel") return order === "any" ? steps : [steps[0]];
+  return [{ retention: start, paths: anchor, attribution: conversion }[type] ?? events ?? {}];
 }
 
 /** Returns the conditions that `group` puts on the event that starts the analysis. */
@@ -37,15 +40,22 @@ function isFirstEventCounted({ type, hold_constant, breakdown_step, attempts, fi
 }
 
 /**
- * Returns the `fields` of a timeline query for the events that can start the analysis behind the number `sample` of
- * `report`, and whether the first of them does (`isFirstCounted`).
+ * Returns the `matchers` and the other `fields` of timeline queries for the events that can start the analysis behind the
+ * number `sample` of `report`, and whether the first of them does (`isFirstCounted`). The matchers stay separate,
+ * because one `any` of them can exceed the limits on the count and the depth of alternatives.
  */
 export function describeFocus(report, sample) {
   const { query } = report;
   const { group, period } = sample.rows?.length === 1 ? sample.rows[0] : {};
-  const events = { any: [getStartMatcher(query)], where: listGroupConditions(query, group) };
+  const matchers = listStartMatchers(query).map(({ event, where, any }) => ({
+    event,
+    any,
+    where: [...toList(where), ...listGroupConditions(query, group)],
+  }));
+  const hasAllConditions = matchers.every(({ where }) => where.length <= MAX_CONDITIONS);
   return {
-    fields: { events, computed: query.computed, ...intersectRange(report, period) },
-    isFirstCounted: isFirstEventCounted(query, sample),
+    matchers: matchers.map((matcher) => ({ ...matcher, where: matcher.where.slice(0, MAX_CONDITIONS) })),
+    fields: { computed: query.computed, ...intersectRange(report, period) },
+    isFirstCounted: hasAllConditions && isFirstEventCounted(query, sample),
   };
 }

@@ -7,8 +7,13 @@ export const PAGE_SIZE = 100;
 /** The greatest `limit` of a timeline query. */
 const MAX_LIMIT = 10_000;
 
+/** A load can replace the properties of an event that has an `event_id`, so they identify only one without it. */
+function formatIdentity({ timestamp, event_type, event_id, properties }) {
+  return JSON.stringify([timestamp, event_type, event_id ?? properties]);
+}
+
 export function isSameEvent(left, right) {
-  return JSON.stringify(left) === JSON.stringify(right);
+  return formatIdentity(left) === formatIdentity(right);
 }
 
 /** The events of a timeline `query` in one snapshot. */
@@ -43,6 +48,24 @@ export class Listing {
       if (index >= 0) return { offset: offset + index, isFound: true };
       if (!truncated || rows.at(-1).timestamp !== row.timestamp) return { offset: olderCount, isFound: false };
     }
+  }
+
+  /**
+   * Resolves to the `row` and the `offset` of the first event that one of `matchers` selects in a query with `fields`,
+   * with `isOnlyMatch`, or to undefined if there is none.
+   */
+  async findFirstMatch(matchers, fields) {
+    // The requests are sequential, because the first response may decide the snapshot.
+    const responses = [];
+    for (const events of matchers) responses.push(await this.fetchEvents({ ...fields, events, limit: 1 }));
+    const rows = responses.flatMap((response) => response.rows);
+    const isOnlyMatch =
+      responses.every(({ total_events }) => total_events <= 1) && rows.every((row) => isSameEvent(row, rows[0]));
+    const firstTime = Math.min(...rows.map((row) => Date.parse(row.timestamp)));
+    const matches = [];
+    for (const row of rows.filter(({ timestamp }) => Date.parse(timestamp) === firstTime))
+      matches.push({ row, offset: (await this.findEvent(row)).offset, isOnlyMatch });
+    return matches.sort((left, right) => left.offset - right.offset)[0];
   }
 
   /**

@@ -15,7 +15,7 @@ import {
   TRANSFER_TIMEOUT_SECONDS,
   callApi,
   formatItemPath,
-  retryIfExpired,
+  isErasureConflict,
   runQueryAt,
   withSnapshot,
 } from "../lib/api.js";
@@ -39,15 +39,21 @@ function openAudienceDialog(dataset, query, snapshot) {
     };
     const { row_count } = await callApi(formatItemPath(dataset, "audiences", name), request);
     Object.assign(dataset, addTableColumns(await callApi(`datasets/${dataset.name}`, { signal: options.signal })));
-    const source = sequence === undefined ? ` from the newest data, since snapshot ${snapshot} has expired` : "";
-    return `Saved ${formatCount(row_count, "user")}${source}`;
+    return `Saved ${formatCount(row_count, "user")}`;
   };
+  const submit = (options) =>
+    saveAudience(options, snapshot).catch(async (error) => {
+      const isExpired = error.code === "snapshot_expired";
+      if (!isExpired && !isErasureConflict(error)) throw error;
+      const reason = isExpired ? `snapshot ${snapshot} has expired` : `users were erased after snapshot ${snapshot}`;
+      return `${await saveAudience(options, undefined)} from the newest data, since ${reason}`;
+    });
   openPrompt({
     title: "Save as audience",
-    note: `It holds every user behind this number in snapshot ${snapshot}, or in the newest once that has expired. It does not follow later events.`,
+    note: `It holds every user behind this number in snapshot ${snapshot}, or in the newest once that has expired or users were erased. It does not follow later events.`,
     nameInput: createNameInput(),
     knownNames: dataset.tables.map(({ name }) => name),
-    submit: (options) => retryIfExpired(snapshot, (sequence) => saveAudience(options, sequence)),
+    submit,
     onSuccess: showToast,
   });
 }

@@ -27,7 +27,7 @@ function getTypeColor(dataset, eventType) {
 function createEvents(dataset, rows, timezone, focusRow) {
   const events = rows.map((row, index) => ({
     ...row,
-    isFocus: isSameEvent(row, focusRow),
+    isFocus: focusRow !== undefined && isSameEvent(row, focusRow),
     ...getLocalTime(row.timestamp, timezone),
     gap: index > 0 && `+${formatSeconds((Date.parse(row.timestamp) - Date.parse(rows[index - 1].timestamp)) / 1000)}`,
   }));
@@ -96,9 +96,9 @@ export function createTimeline(dataset, userId, { timezone, focus, snapshot }, p
   let [focusRow, currentSnapshot] = [undefined, snapshot];
 
   async function findFocusPage(listing) {
-    const { rows, total_events } = await listing.fetchEvents({ ...focus.fields, limit: 1 });
-    focusRow = focus.isFirstCounted || total_events === 1 ? rows[0] : undefined;
-    return { offset: rows[0] ? Math.max((await listing.findEvent(rows[0])).offset - LEADING_EVENT_COUNT, 0) : 0 };
+    const match = await listing.findFirstMatch(focus.matchers, focus.fields);
+    focusRow = focus.isFirstCounted || match?.isOnlyMatch ? match?.row : undefined;
+    return { offset: match ? Math.max(match.offset - LEADING_EVENT_COUNT, 0) : 0 };
   }
 
   async function createPage(listing, findPage) {
