@@ -18,6 +18,9 @@ of the simulation's random seeds and two scripted tests. The voter now replays i
 **Rejected on paper.** A new voter id for each such start, as after an override: the copy's membership could then be newer than
 the cluster's, which would adopt it.
 
+This fix trusted a matching restart record; see
+[the directory of a moved sole voter](bug-moved-sole-voter-resumes-on-former-machine.md).
+
 **Limit.** A copy with no list, or only removed nodes on it, that no node calls has the same inputs as a real cluster of one
 after a power loss. It must start, and what it acknowledges stays in its directory.
 

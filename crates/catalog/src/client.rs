@@ -15,7 +15,7 @@ use userseq_runtime::{Peer, Request, frame};
 
 use crate::context::Context;
 use crate::raft::{NotLeader, Outcome};
-use crate::{CatalogError, CatalogState, Command, Position, Proposal, commit_rounds, tree};
+use crate::{CatalogError, CatalogState, Command, Position, Proposal, Voters, commit_rounds, raft, tree};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Ends a cycle among nodes whose views of the tree differ.
@@ -27,6 +27,14 @@ const LEADER_POLL_HEARTBEAT_COUNT: u32 = 3;
 #[derive(Clone, Serialize, Deserialize)]
 struct Submit {
     command: Option<Command>,
+    /// The newest committed membership that the originating node knows.
+    voters: Arc<Voters>,
+}
+
+impl Submit {
+    fn new(context: &Context, command: Option<Command>) -> Self {
+        Self { command, voters: context.get_known_voters() }
+    }
 }
 
 impl Request for Submit {
@@ -52,6 +60,7 @@ pub(crate) fn start(context: &Arc<Context>) {
         submit(&context, request, relay_count, Instant::now() + context.config.proposal_timeout).await.ok()
     });
     context.serve(|context, request: Submit| async move {
+        raft::learn_voters(&context, &request.voters).await;
         let voter = context.voter.get_running().map_err(|reason| NotLeader { leader: None, reason })?;
         match request.command {
             Some(command @ Command::CommitSegments(_)) => context.commit_rounds.write(&context, &voter, command).await,
@@ -64,7 +73,7 @@ pub(crate) fn start(context: &Arc<Context>) {
 pub(crate) async fn propose<P: Proposal>(context: &Context, command: P) -> Result<P::Reply, CatalogError> {
     let deadline = Instant::now() + context.config.proposal_timeout;
     let relay_count = if P::IS_RELAYED { MAX_RELAY_COUNT } else { 0 };
-    let outcome = submit(context, Submit { command: Some(command.into()) }, relay_count, deadline).await?;
+    let outcome = submit(context, Submit::new(context, Some(command.into())), relay_count, deadline).await?;
     if P::WAITS_FOR_LOCAL_STATE {
         wait_for_position(context, outcome.position, deadline).await?;
     }
@@ -74,7 +83,7 @@ pub(crate) async fn propose<P: Proposal>(context: &Context, command: P) -> Resul
 
 pub(crate) async fn read_linearizable(context: &Context) -> Result<Arc<CatalogState>, CatalogError> {
     let deadline = Instant::now() + context.config.proposal_timeout;
-    let outcome = submit(context, Submit { command: None }, MAX_RELAY_COUNT, deadline).await?;
+    let outcome = submit(context, Submit::new(context, None), MAX_RELAY_COUNT, deadline).await?;
     context.feed.raise_demand(outcome.position);
     wait_for_position(context, outcome.position, deadline).await
 }
@@ -190,7 +199,7 @@ async fn find_other_leader(context: &Context, silent_peer: &Peer) -> Peer {
     let wait_until_leading = |peer: Peer| async move {
         loop {
             sleep(config.heartbeat_interval * LEADER_POLL_HEARTBEAT_COUNT).await;
-            if let Ok(Ok(_)) = context.rpc.call(&peer, &Submit { command: None }, config.failure_timeout).await {
+            if let Ok(Ok(_)) = context.rpc.call(&peer, &Submit::new(context, None), config.failure_timeout).await {
                 return peer;
             }
         }

@@ -11,7 +11,7 @@ use userseq_runtime::{Request, RpcError};
 
 use crate::context::Context;
 use crate::join::{Discovery, adopt_cluster, describe_cluster};
-use crate::{CatalogState, Voters};
+use crate::{CatalogState, Voters, raft};
 
 #[derive(Serialize, Deserialize)]
 struct ListSeeds;
@@ -43,6 +43,7 @@ impl Request for AnnounceVoters {
 
 pub(crate) fn register_services(context: &Arc<Context>) {
     context.serve(|context, AnnounceVoters(voters)| async move {
+        raft::learn_voters(&context, &voters).await;
         save_voters(&context, &voters).await;
         context.get_known_voters()
     });

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use openraft::EntryPayload;
 use openraft::impls::leader_id_adv::LeaderId;
@@ -36,8 +37,10 @@ pub(crate) struct VoterSlot {
     pub(super) override_id: Mutex<Option<u64>>,
     /// It includes that of the own log, once that is new or confirmed.
     pub(super) lineages: KnownLineages,
-    /// The membership in which this voter last started alone without a restart record; see `sole_voter`.
+    /// The first membership in which this voter restarted alone since it last had another voter; see `sole_voter`.
     pub(super) unverified_position: Mutex<Option<Position>>,
+    /// Whether `sole_voter` has detected a diverged history and is ending this boot.
+    pub(super) has_diverged: AtomicBool,
     /// The addresses of the removed and draining members, which a sole voter does not await.
     pub(super) removed_addresses: Mutex<BTreeSet<String>>,
 }
@@ -170,7 +173,8 @@ async fn follow_membership(context: &Arc<Context>) -> io::Result<Infallible> {
         let voters = context.get_known_voters();
         position = voters.position;
         context.identity.update(|identity| identity.adopt_voters(&voters)).await?;
-        sole_voter::stop_if_diverged(context).await;
+        sole_voter::stop_if_diverged(context, &voters).await;
+        sole_voter::clear_unverified_position(context).await?;
         let role = context.identity.get().voter;
         if role.is_some_and(|role| position > role.since && !voters.nodes.contains_key(&role.id)) {
             delete_log(context).await?;
@@ -219,6 +223,7 @@ pub(super) async fn remove_record(context: &Context, id: VoterId) -> io::Result<
 
 /// Opens the files of voter `id` and runs it in the background.
 pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) -> io::Result<()> {
+    sole_voter::check_divergence_file(context).await?;
     let environment = context.environment().create_child();
     let machine = StateMachine::open(environment.clone(), context.disk.clone(), context.feed.clone()).await?;
     let log = LogStore::open(&environment, context.disk.clone()).await?;
@@ -229,7 +234,10 @@ pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) 
     let (disk, last_log_id) = (context.disk.clone(), log.get_last_log_id().max(machine.get_last_applied()));
     let read =
         move || log_file::check_end(&*disk, last_log_id).and_then(|()| sole_voter::read_unverified_position(&*disk));
-    *context.voter.unverified_position.lock() = environment.run_blocking(read).await?;
+    // A quorum override raises `since`, and makes this log the cluster's history.
+    let since = context.identity.get().voter.map(|role| role.since);
+    *context.voter.unverified_position.lock() =
+        environment.run_blocking(read).await?.filter(|position| Some(*position) >= since);
     log.track_voters(id, machine.get_membership());
     // A crash may come between the installation of a checkpoint and the purge of the entries that it replaces.
     let outdated_log = machine.get_last_applied().filter(|applied| log.get_last_log_id() < Some(*applied));
@@ -238,7 +246,7 @@ pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) 
     }
     let voter = LocalVoter { id, environment: environment.clone(), log: log.clone(), wait_reason: None, running: None };
     *context.voter.current.lock() = Some(voter);
-    sole_voter::check_history(context)?;
+    sole_voter::check_history(context, &context.get_known_voters())?;
     let context = context.clone();
     environment.clone().spawn(async move {
         let Err(error) = run_voter(&context, &environment, id, (log, machine), origin).await;
@@ -255,6 +263,9 @@ async fn run_voter(
     (log, machine): (LogStore, StateMachine),
     origin: Origin,
 ) -> io::Result<Infallible> {
+    if origin != Origin::ThisBoot && log.is_sole_voter() {
+        sole_voter::load_removed_addresses(context, log.clone(), machine.clone()).await?;
+    }
     let is_resumed = origin == Origin::EarlierBoot && resume_lineage(context, id, &log).await?;
     let (mut new_lineage, mut min_log_id) = (None, None);
     if !is_resumed {
@@ -266,7 +277,7 @@ async fn run_voter(
         environment.spawn(exchange_lineages(context.clone()));
     } else {
         if log.is_sole_voter() {
-            sole_voter::prepare_recovery(context, log.clone(), machine.clone()).await?;
+            sole_voter::wait_for_leader_contact(context).await;
         }
         let statuses = collect_all_statuses(context, id).await;
         if statuses.is_sole_voter(context) {
@@ -284,15 +295,20 @@ async fn run_voter(
 
 /// Returns whether the restart record and a majority show that `log` lacks nothing that it acknowledged. Returns `false`
 /// without a usable record, or once every voter has answered.
+///
+/// No other voter can confirm that a copy of a sole voter's disk has not run elsewhere, so it also awaits its learners and
+/// seeds, and its history stays unverified.
 async fn resume_lineage(context: &Context, id: VoterId, log: &LogStore) -> io::Result<bool> {
     let Some(record) = RestartRecord::new(context, id) else { return Ok(false) };
     let (job_record, position) = (record.clone(), log.get_position());
     let Some(lineage) = context.environment().run_blocking(move || job_record.find_lineage(position)).await else {
         return Ok(false);
     };
-    let is_confirmed =
-        |statuses: &VoterStatuses| statuses.is_sole_voter(context) || statuses.is_lineage_confirmed(id, lineage);
-    if !is_confirmed(&collect_statuses(context, id, is_confirmed).await) {
+    let is_confirmed = |statuses: &VoterStatuses| statuses.is_lineage_confirmed(id, lineage);
+    let statuses = collect_statuses(context, id, is_confirmed).await;
+    if statuses.is_sole_voter(context) {
+        sole_voter::save_unverified_position(context, log.get_voters_position()).await?;
+    } else if !is_confirmed(&statuses) {
         return Ok(false);
     }
     context.voter.lineages.insert((id, lineage));

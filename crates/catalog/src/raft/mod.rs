@@ -30,6 +30,7 @@ use userseq_runtime::{NodeId, Peer};
 
 pub(crate) use lifecycle::{VoterSlot, found_cluster, start};
 pub(crate) use quorum_override::override_quorum;
+pub(crate) use sole_voter::learn_voters;
 pub(crate) use voter::{NotLeader, RunningVoter};
 
 use crate::{BootId, Command, Position, Rejection, Voter, VoterId, Voters};

@@ -4,13 +4,15 @@
 //! indexes and sequences of the cluster, and Raft would take the two logs for one.
 //!
 //! Invariants:
-//! - A sole voter that starts without a matching restart record first saves the position of its membership.
-//! - A sole voter appends the next membership itself, before any other node knows it. If it hears of a newer one
-//!   while the saved one is the newest in its log, its history has therefore diverged. It then answers nothing and keeps
-//!   its files.
+//! - A sole voter that restarts first saves the position of its membership, even if its restart record matches: the record
+//!   says nothing about other machines. It keeps the earliest such position until it has another voter.
+//! - A sole voter appends the next membership itself, before any other node knows it. If it hears of one after the saved
+//!   position that it cannot have appended, its history has therefore diverged. It then answers nothing and keeps its files.
+//! - Every request that lets a member use this node's log or state carries the member's voters, for [`learn_voters`].
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use openraft::RaftLogReader;
 use tokio::time::sleep;
@@ -19,17 +21,22 @@ use userseq_runtime::frame;
 
 use super::log_store::LogStore;
 use super::machine::{StateMachine, to_io_error};
-use super::read_file;
+use super::{DIRECTORY, read_file};
 use crate::context::Context;
 use crate::{Lifecycle, Position, Voters, invitation};
 
 const PATH: &str = "catalog/raft/unverified-membership";
-/// How long [`prepare_recovery`] waits for a leader's call, in failure timeouts.
+/// Holds the error message of [`check_history`], once that has failed.
+const DIVERGENCE_PATH: &str = "catalog/raft/diverged";
+/// How long [`wait_for_leader_contact`] waits for a leader's call, in failure timeouts.
 const LEADER_CONTACT_TIMEOUT_FACTOR: f64 = 1.5;
 
-/// Prepares the recovery of a sole voter that has no restart record. It will not await seeds that it has removed from
-/// the cluster. If it has no others, a running leader gets some time to call it.
-pub(super) async fn prepare_recovery(context: &Context, mut log: LogStore, machine: StateMachine) -> io::Result<()> {
+/// Finds the addresses of the nodes that a sole voter has removed from the cluster. It does not await them as seeds.
+pub(super) async fn load_removed_addresses(
+    context: &Context,
+    mut log: LogStore,
+    machine: StateMachine,
+) -> io::Result<()> {
     if context.iter_seeds().next().is_some() {
         let entries = log.try_get_log_entries(..).await?;
         let state = context.environment().run_blocking(move || machine.compute_state(entries)).await;
@@ -39,10 +46,14 @@ pub(super) async fn prepare_recovery(context: &Context, mut log: LogStore, machi
             .filter(|member| matches!(member.lifecycle, Lifecycle::Draining | Lifecycle::Removed));
         *context.voter.removed_addresses.lock() = removed_members.map(|member| member.peer.address.clone()).collect();
     }
+    Ok(())
+}
+
+/// Gives a running leader time to call a sole voter that has no restart record and no seed to await.
+pub(super) async fn wait_for_leader_contact(context: &Context) {
     if context.iter_seeds().all(|seed| context.voter.removed_addresses.lock().contains(seed)) {
         sleep(context.config.failure_timeout.mul_f64(LEADER_CONTACT_TIMEOUT_FACTOR)).await;
     }
-    Ok(())
 }
 
 /// Returns the position that [`save_unverified_position`] has saved, if any. Blocks.
@@ -53,20 +64,39 @@ pub(super) fn read_unverified_position(disk: &dyn Disk) -> io::Result<Option<Pos
     }
 }
 
-/// Records that this voter runs alone in the membership at `position`, without proof that its disk is current.
+/// Records that this voter runs alone in the membership at `position`, without proof that its disk is current. Keeps an
+/// earlier position.
 pub(super) async fn save_unverified_position(context: &Context, position: Position) -> io::Result<()> {
-    if context.voter.unverified_position.lock().replace(position) != Some(position) {
+    if *context.voter.unverified_position.lock().get_or_insert(position) == position {
         let disk = context.disk.clone();
         context.environment().run_blocking(move || disk.write_atomic(PATH, &frame::encode(&position))).await?;
     }
-    check_history(context)
+    check_history(context, &context.get_known_voters())
 }
 
-/// Fails if this voter's history has diverged from that of the cluster.
-pub(super) fn check_history(context: &Context) -> io::Result<()> {
-    let (voters, Some((_, log))) = (context.get_known_voters(), context.voter.get_log()) else { return Ok(()) };
-    let position = log.get_voters_position();
-    if *context.voter.unverified_position.lock() != Some(position) || voters.position <= position {
+/// Removes the saved position once the log has a later membership with another voter.
+pub(super) async fn clear_unverified_position(context: &Context) -> io::Result<()> {
+    let Some((_, log)) = context.voter.get_log().filter(|(_, log)| !log.is_sole_voter()) else { return Ok(()) };
+    let log_position = log.get_voters_position();
+    if context.voter.unverified_position.lock().take_if(|position| *position < log_position).is_none() {
+        return Ok(());
+    }
+    let disk = context.disk.clone();
+    context
+        .environment()
+        .run_blocking(move || disk.remove_file(PATH).and_then(|()| disk.sync_directory(DIRECTORY)))
+        .await
+}
+
+/// Fails if the committed membership `voters` shows that this voter's history has diverged from that of the cluster.
+pub(super) fn check_history(context: &Context, voters: &Voters) -> io::Result<()> {
+    let Some((_, log)) = context.voter.get_log() else { return Ok(()) };
+    let Some(unverified_position) = *context.voter.unverified_position.lock() else { return Ok(()) };
+    let log_position = log.get_voters_position();
+    // The copy may have appended memberships of its own, with a new address or a learner, and in a higher term.
+    let is_foreign = voters.position > log_position || voters.iter_peers().any(|peer| peer.id != context.node_id);
+    let is_unverified = log.is_sole_voter() || log_position == unverified_position;
+    if !(is_unverified && is_foreign && voters.position > unverified_position) {
         return Ok(());
     }
     let addresses = Vec::from_iter(voters.iter_peers().map(|peer| peer.address.as_str())).join(", ");
@@ -76,21 +106,45 @@ pub(super) fn check_history(context: &Context) -> io::Result<()> {
     )))
 }
 
-/// Ends this boot if the history has diverged, since the node's segments and state have the ids of the cluster's.
-pub(super) async fn stop_if_diverged(context: &Context) {
-    if let Err(error) = check_history(context) {
-        context.take_out_of_service(&error.to_string());
-        context.environment().shut_down();
+/// Fails with the error for which [`stop_if_diverged`] ended an earlier boot, if any.
+pub(super) async fn check_divergence_file(context: &Context) -> io::Result<()> {
+    let disk = context.disk.clone();
+    match context.environment().run_blocking(move || read_file(&*disk, DIVERGENCE_PATH)).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        bytes => Err(io::Error::other(String::from_utf8_lossy(&bytes?))),
+    }
+}
+
+/// Ends this boot if `voters` shows a diverged history, since the node's segments and state have the ids of the cluster's.
+pub(super) async fn stop_if_diverged(context: &Context, voters: &Voters) {
+    let has_diverged = &context.voter.has_diverged;
+    if let Err(error) = check_history(context, voters)
+        && !has_diverged.swap(true, Ordering::Relaxed)
+    {
+        let (environment, disk, message) = (context.environment().clone(), context.disk.clone(), error.to_string());
+        context.take_out_of_service(&message);
+        // A separate task, because the handler of a request is cancelled if its caller disconnects.
+        context.environment().spawn(async move {
+            let write = move || disk.write_atomic(DIVERGENCE_PATH, message.as_bytes());
+            if let Err(error) = environment.run_blocking(write).await {
+                tracing::error!(%error, "{DIVERGENCE_PATH} was not written");
+            }
+            environment.shut_down();
+        });
+    }
+    if has_diverged.load(Ordering::Relaxed) {
         std::future::pending().await
     }
 }
 
 /// Tells a sole voter the committed membership that the sender of a request knows. Does not return if that shows a
 /// diverged history.
-pub(super) async fn learn_voters(context: &Context, voters: &Arc<Voters>) {
+pub(crate) async fn learn_voters(context: &Context, voters: &Arc<Voters>) {
+    stop_if_diverged(context, voters).await;
     let known_voters = context.get_known_voters();
     if voters.position > known_voters.position && known_voters.iter_peers().all(|peer| peer.id == context.node_id) {
         invitation::save_voters(context, voters).await;
+        // The voter may have saved its position during that write.
+        stop_if_diverged(context, voters).await;
     }
-    stop_if_diverged(context).await;
 }

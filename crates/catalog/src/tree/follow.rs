@@ -16,7 +16,7 @@ use userseq_runtime::Request;
 use super::transfer::copy_state;
 use super::{AVOIDANCE_FACTOR, avoid_parent, choose_parent, get_call_interval, get_topology};
 use crate::context::Context;
-use crate::{CatalogConfig, CatalogState, Position};
+use crate::{CatalogConfig, CatalogState, Position, Voters, raft};
 
 /// Bounds the calls per child under load; changes that arrive meanwhile travel together.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -30,6 +30,8 @@ struct Follow {
     position: Position,
     /// While this is above `position`, the child also needs deferred changes.
     demand: Position,
+    /// The newest committed membership that the child knows.
+    voters: Arc<Voters>,
 }
 
 impl Request for Follow {
@@ -47,7 +49,8 @@ enum Update {
 }
 
 pub(super) fn start(context: &Arc<Context>) {
-    context.serve(|context, Follow { position, demand }| async move {
+    context.serve(|context, Follow { position, demand, voters }| async move {
+        raft::learn_voters(&context, &voters).await;
         let feed = &context.feed;
         feed.raise_demand(demand);
         let is_due =
@@ -81,7 +84,8 @@ async fn follow_parents(context: Arc<Context>) {
             sleep(if is_fed_by_raft { config.failure_timeout / 4 } else { config.heartbeat_interval }).await;
             continue;
         };
-        let request = Follow { position: state.position, demand: *context.feed.demand.borrow() };
+        let (demand, voters) = (*context.feed.demand.borrow(), context.get_known_voters());
+        let request = Follow { position: state.position, demand, voters };
         let timeout = get_hold_time(config) + config.failure_timeout / 4;
         let response = tokio::select! {
             biased;

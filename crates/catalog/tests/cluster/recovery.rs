@@ -95,13 +95,86 @@ async fn copy_of_a_sole_voter_that_ran_alone_stops_at_its_first_contact_with_the
     assert_eq!((cluster.commit(0, "b").await, cluster.commit(0, "a").await), (Ok(2), Ok(1)));
 }
 
+/// Moves a sole voter to another machine, grows the cluster to `node_count` nodes, commits sequence 1 and stops all nodes.
+/// Returns the disk and the volatile disk that remain on the first machine.
+async fn create_moved_cluster(node_count: usize) -> (Cluster, MemoryDisk, Arc<dyn Disk>) {
+    let volatile_disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+    let config = CatalogConfig { volatile_disk: Some(volatile_disk.clone()), ..CatalogConfig::default() };
+    let mut cluster = Cluster::start_with(1, 50, config).await;
+    cluster.kill(0);
+    let old_disk = cluster.nodes[0].disk.fork();
+    cluster.config.volatile_disk = None;
+    cluster.restart_with_disk(0, old_disk.fork()).await;
+    cluster.add_nodes(node_count - 1).await;
+    cluster.wait_until_settled().await;
+    assert_eq!(cluster.commit(0, "a").await, Ok(1));
+    (0..node_count).for_each(|index| cluster.kill(index));
+    (cluster, old_disk, volatile_disk)
+}
+
 #[tokio::test(start_paused = true)]
-async fn sole_voter_with_a_silent_join_list_needs_its_restart_record_or_an_override() {
+async fn former_directory_of_a_moved_sole_voter_waits_for_its_join_list() {
+    let (mut cluster, old_disk, volatile_disk) = create_moved_cluster(3).await;
+    cluster.config.volatile_disk = Some(volatile_disk);
+    cluster.restart_with_disk(0, old_disk).await;
+    sleep(from_seconds(20)).await;
+    assert!(get_unready_reason(&cluster, 0).contains("remove them from --join"));
+
+    for index in [1, 2] {
+        cluster.restart(index).await;
+    }
+    cluster.wait_until_settled().await;
+    assert_eq!((cluster.commit(0, "b").await, cluster.commit(0, "a").await), (Ok(2), Ok(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_directory_of_a_moved_sole_voter_stops_at_its_first_contact_with_any_member() {
+    for (is_contact_a_voter, has_own_membership) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (mut cluster, old_disk, volatile_disk) = create_moved_cluster(4).await;
+        let voters = cluster.nodes[0].catalog.get_state().voters.clone();
+        let contact = (1..4).find(|index| voters.contains(cluster.get_id(*index)) == is_contact_a_voter).unwrap();
+        let join = std::mem::take(&mut cluster.config.join);
+        cluster.config.volatile_disk = Some(volatile_disk);
+        cluster.restart_with_disk(0, old_disk).await;
+        cluster.wait_until_settled().await;
+        assert_eq!(cluster.commit(0, "diverged").await, Ok(1));
+        if has_own_membership {
+            // Each change of address appends a membership in a higher term.
+            for address_offset in [100, 0] {
+                cluster.address_offset = address_offset;
+                cluster.restart(0).await;
+                cluster.wait_until_settled().await;
+            }
+            assert!(cluster.get_state().voters.position > voters.position);
+        }
+
+        cluster.config.join = join;
+        cluster.restart(contact).await;
+        sleep(from_seconds(10)).await;
+        assert!(cluster.nodes[0].environment.is_shut_down(), "{is_contact_a_voter}, {has_own_membership}");
+        let error = cluster.try_boot(0, cluster.nodes[0].disk.fork()).await.err().unwrap();
+        assert!(error.to_string().contains("is an old copy"), "{error}");
+
+        for index in (1..4).filter(|index| *index != contact) {
+            cluster.restart(index).await;
+        }
+        cluster.restart_with_disk(0, MemoryDisk::new()).await;
+        cluster.wait_until_settled().await;
+        assert_eq!((cluster.commit(0, "b").await, cluster.commit(0, "a").await), (Ok(2), Ok(1)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sole_voter_with_a_silent_join_list_needs_an_override() {
     let config = CatalogConfig { volatile_disk: Some(Arc::new(MemoryDisk::new())), ..CatalogConfig::default() };
     let mut cluster = Cluster::start_with(1, 42, config).await;
-    cluster.config.join = vec![get_address(1)];
     cluster.restart(0).await;
     cluster.wait_until_settled().await;
+
+    cluster.config.join = vec![get_address(1)];
+    cluster.restart(0).await;
+    sleep(from_seconds(20)).await;
+    assert!(get_unready_reason(&cluster, 0).contains("remove them from --join"));
 
     cluster.config.volatile_disk = None;
     cluster.restart(0).await;
