@@ -19,8 +19,9 @@ the dataset has fewer than half of its limit.
 
 **Not chosen.** Counts in the replicas' reports lag behind the feed, and cannot tell a new type from a known one.
 
-**Cost.** One more catalog command for a batch with a new type. A backup with more types than the limit needs a higher
-`--memory-limit` to be restored.
+**Cost.** One more catalog command for a batch with a new type. The first version also refused
+[stored data](bug-backup-with-many-event-types-cannot-be-restored.md) and counted
+[uncommitted types](bug-aborted-load-fills-event-type-limit.md).
 
 **Remaining.** Types that an earlier release committed are not counted, and their descriptors still take memory. A cluster
 that they have exhausted must be started with more memory, once, to drop the dataset. Removing that need takes footers

@@ -9,7 +9,9 @@ use userseq_client::wire::{
 };
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_loader::{LoadError, Loader, group_into_slices};
-use userseq_model::{ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema, Table};
+use userseq_model::{
+    ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, RESTORE_KEY_PREFIX, Schema, Table,
+};
 
 use crate::manifest::verify_sha256;
 use crate::snapshot::{count_events, read_parquet_metadata};
@@ -51,7 +53,7 @@ pub async fn restore_backup(
             restore_offsets(client, dataset, offsets).await?;
         }
     }
-    let load = client.begin_load(dataset, Some(&format!("restore-{}", manifest.plan.pin_id))).await?;
+    let load = client.begin_load(dataset, Some(&format!("{RESTORE_KEY_PREFIX}{}", manifest.plan.pin_id))).await?;
     let loader = Loader { client, dataset, load_id: load.load_id };
     match load.committed {
         Some(commit) if has_events || commit.event_count == 0 => return Ok(commit),
@@ -69,7 +71,7 @@ pub async fn restore_backup(
     }
     for table in iter_restored_tables(manifest) {
         let request = LoadRequest { table: Some(table.to_definition()), ..LoadRequest::default() };
-        let key = format!("restore-{}-{}", manifest.plan.pin_id, table.name);
+        let key = format!("{RESTORE_KEY_PREFIX}{}-{}", manifest.plan.pin_id, table.name);
         let load = client.begin_load_with(dataset, Some(&key), &request).await?;
         if load.committed.is_none() {
             let (loader, table) = (Loader { load_id: load.load_id, ..loader }, table.to_definition().to_table());

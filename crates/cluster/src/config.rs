@@ -29,7 +29,7 @@ const MAX_EXPORT_PAGE_BYTES: u64 = 64 << 20;
 const EXPORT_JOB_PAGE_COUNT: u64 = 3;
 /// The event types that a dataset may have under any memory limit.
 const MIN_EVENT_TYPE_LIMIT: u64 = 10_000;
-/// Each block of each store keeps about 1 KB in memory for every event type that it has.
+/// Each block of each store keeps 1 to 2 KB in memory for every event type that it has.
 const MEMORY_BYTES_PER_EVENT_TYPE: u64 = 500_000;
 
 /// Everything that [`crate::Node::start`] needs besides its network endpoint and disk.

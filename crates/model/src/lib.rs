@@ -68,3 +68,6 @@ pub use time::{
     get_lag_seconds, parse_duration, parse_instant, parse_timestamp,
 };
 pub use value::Value;
+
+/// Starts the idempotency key of a load that restores a backup. The limit on event types does not apply to such a load.
+pub const RESTORE_KEY_PREFIX: &str = "restore-";

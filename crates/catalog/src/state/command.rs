@@ -116,4 +116,6 @@ define_commands![
     RecordLatestTimestamp,
     InheritReplacement,
     AdmitMember,
+    RemoveEventTypes,
+    DisableEventTypeLimit,
 ];

@@ -2,23 +2,141 @@
 //!
 //! Writers record the types of their events as they commit them. Only hashes are kept, so a name costs eight bytes
 //! and no purge has to remove it. Deleting a selection of events, which is how wrong types are removed, clears them.
+//!
+//! Invariant: until a load commits, its types count against that load alone. A dataset may store types that are not
+//! recorded, so [`ExcessEventTypes`] is a refusal only if the replicas lack one of them.
 
 use std::collections::BTreeSet;
 
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{CatalogState, DatasetId, Proposal};
+use super::{CatalogState, DatasetId, LoadId, LoadStatus, Proposal};
 use crate::Rejection;
 
 /// The most new types of a batch that may commit before they are recorded.
 const MAX_DEFERRED_TYPE_COUNT: usize = 16;
+const NO_LIMIT: usize = usize::MAX;
 
-/// Records event types of a dataset, unless that would give it more than `max_count`.
+/// Returns the hash by which the catalog identifies the event type `name`.
+pub fn hash_event_type(name: &str) -> u64 {
+    xxh3_64(name.as_bytes())
+}
+
+/// Identifies one attempt to stage a part of a load.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartAttempt {
+    /// The load.
+    pub load_id: LoadId,
+    /// The number of the part.
+    pub part_number: u32,
+    /// See [`super::LoadPart::attempt`].
+    pub attempt: u64,
+}
+
+/// The new event types of an uncommitted load.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StagedEventTypes {
+    /// Omits the types that the dataset or a finished part had when the attempt staged them.
+    name_hashes: OrdMap<PartAttempt, OrdSet<u64>>,
+    /// The highest limit of the nodes that staged them.
+    max_count: usize,
+}
+
+/// The types of a write that are not recorded, and that would take a dataset past its limit.
+#[derive(Debug)]
+pub struct ExcessEventTypes {
+    /// The dataset.
+    pub dataset_id: DatasetId,
+    /// The hashes of the types.
+    pub name_hashes: BTreeSet<u64>,
+    /// The refusal of the write.
+    pub error: Error,
+}
+
+impl From<ExcessEventTypes> for Rejection {
+    fn from(excess: ExcessEventTypes) -> Self {
+        excess.error.into()
+    }
+}
+
+impl CatalogState {
+    fn count_event_types(&self, dataset_id: DatasetId) -> usize {
+        self.event_type_hashes.get(&dataset_id).map_or(0, OrdSet::len)
+    }
+
+    fn select_unrecorded_types(&self, dataset_id: DatasetId, hashes: impl Iterator<Item = u64>) -> BTreeSet<u64> {
+        let known_hashes = self.event_type_hashes.get(&dataset_id);
+        hashes.filter(|hash| known_hashes.is_none_or(|known_hashes| !known_hashes.contains(hash))).collect()
+    }
+
+    /// Returns the staged types of the finished parts of `load_id`, and of `open_attempt`.
+    fn iter_staged_types(&self, load_id: LoadId, open_attempt: Option<PartAttempt>) -> impl Iterator<Item = u64> {
+        let is_finished = move |key: &PartAttempt| {
+            let part = self.loads.get(&load_id).and_then(|load| load.parts.get(&key.part_number));
+            part.is_some_and(|part| part.attempt == key.attempt)
+        };
+        let attempts = self.staged_event_types.get(&load_id).into_iter().flat_map(|staged| &staged.name_hashes);
+        let attempts = attempts.filter(move |(key, _)| Some(**key) == open_attempt || is_finished(key));
+        attempts.flat_map(|(_, hashes)| hashes.iter().copied())
+    }
+
+    /// Returns those of `hashes` that are not recorded, unless they give the dataset more than `max_count` types.
+    fn check_event_types(
+        &self,
+        dataset_id: DatasetId,
+        hashes: impl Iterator<Item = u64>,
+        max_count: usize,
+    ) -> Result<BTreeSet<u64>, ExcessEventTypes> {
+        let name_hashes = self.select_unrecorded_types(dataset_id, hashes);
+        let type_count = self.count_event_types(dataset_id) + name_hashes.len();
+        if name_hashes.is_empty() || type_count <= max_count {
+            return Ok(name_hashes);
+        }
+        let message = format!(
+            "the dataset would have {type_count} distinct values of event_type, and the limit is {max_count}; check \
+             that the column holds no ids, or raise --memory-limit"
+        );
+        Err(ExcessEventTypes { dataset_id, name_hashes, error: Error::new(ErrorCode::TooLarge, message) })
+    }
+
+    /// Returns the hashes of the types that the commit of `load_id` would record, unless they exceed the limit.
+    pub fn check_load_event_types(&self, load_id: LoadId) -> Result<BTreeSet<u64>, ExcessEventTypes> {
+        let Some((load, staged)) = self.loads.get(&load_id).zip(self.staged_event_types.get(&load_id)) else {
+            return Ok(BTreeSet::new());
+        };
+        self.check_event_types(load.dataset_id, self.iter_staged_types(load_id, None), staged.max_count)
+    }
+
+    /// Moves the types of the finished parts of `load_id` to its dataset.
+    pub(super) fn commit_event_types(&mut self, load_id: LoadId) -> Result<(), Rejection> {
+        let name_hashes = self.check_load_event_types(load_id)?;
+        self.record_event_types(self.get_load(load_id)?.dataset_id, name_hashes);
+        self.staged_event_types.remove(&load_id);
+        Ok(())
+    }
+
+    fn record_event_types(&mut self, dataset_id: DatasetId, name_hashes: BTreeSet<u64>) {
+        if !name_hashes.is_empty() {
+            self.event_type_hashes.entry(dataset_id).or_default().extend(name_hashes);
+        }
+    }
+
+    /// Removes the staged types of the loads that no longer exist.
+    pub(super) fn prune_staged_event_types(&mut self) {
+        let entries = std::mem::take(&mut self.staged_event_types).into_iter();
+        self.staged_event_types = entries.filter(|(load_id, _)| self.loads.contains_key(load_id)).collect();
+    }
+}
+
+/// Records event types of a dataset or of a load, unless that would give the dataset more than `max_count`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AddEventTypes {
     dataset_id: DatasetId,
+    /// `None` for a live batch.
+    part_attempt: Option<PartAttempt>,
     name_hashes: BTreeSet<u64>,
     max_count: usize,
 }
@@ -28,35 +146,49 @@ impl AddEventTypes {
     pub fn plan<'a>(
         state: &CatalogState,
         dataset_id: DatasetId,
+        part_attempt: Option<PartAttempt>,
         names: impl Iterator<Item = &'a str>,
         max_count: usize,
-    ) -> Result<Option<Self>, Error> {
-        let known_hashes = state.event_type_hashes.get(&dataset_id);
-        let is_new = |hash: &u64| known_hashes.is_none_or(|hashes| !hashes.contains(hash));
-        let name_hashes: BTreeSet<u64> = names.map(|name| xxh3_64(name.as_bytes())).filter(is_new).collect();
-        if name_hashes.is_empty() {
+    ) -> Result<Option<Self>, ExcessEventTypes> {
+        let staged = part_attempt.and_then(|key| state.staged_event_types.get(&key.load_id));
+        if staged.is_some_and(|staged| staged.max_count == NO_LIMIT) {
             return Ok(None);
         }
-        check_count(known_hashes.map_or(0, |hashes| hashes.len()) + name_hashes.len(), max_count)?;
-        Ok(Some(Self { dataset_id, name_hashes, max_count }))
+        let name_hashes = state.select_unrecorded_types(dataset_id, names.map(hash_event_type));
+        let mut command = Self { dataset_id, part_attempt, name_hashes, max_count };
+        for hash in command.list_staged_types(state) {
+            command.name_hashes.remove(&hash);
+        }
+        if command.name_hashes.is_empty() {
+            return Ok(None);
+        }
+        command.check_limit(state).map(|()| Some(command))
+    }
+
+    /// Returns the command for types that the replicas of the dataset already store. No limit applies to them.
+    pub fn from_stored_types(dataset_id: DatasetId, name_hashes: BTreeSet<u64>) -> Self {
+        Self { dataset_id, part_attempt: None, name_hashes, max_count: NO_LIMIT }
     }
 
     /// Returns whether the types are so few, and `state` so far below the limit, that their events need not wait.
     pub fn is_deferrable(&self, state: &CatalogState) -> bool {
-        let known_count = state.event_type_hashes.get(&self.dataset_id).map_or(0, |hashes| hashes.len());
+        let known_count = state.count_event_types(self.dataset_id) + self.list_staged_types(state).len();
         self.name_hashes.len() <= MAX_DEFERRED_TYPE_COUNT && known_count < self.max_count / 2
     }
-}
 
-fn check_count(type_count: usize, max_count: usize) -> Result<(), Error> {
-    if type_count <= max_count {
-        return Ok(());
+    /// Returns the command that reverts this one for a live batch.
+    pub fn to_removal(&self) -> RemoveEventTypes {
+        RemoveEventTypes { dataset_id: self.dataset_id, name_hashes: self.name_hashes.clone() }
     }
-    let message = format!(
-        "the dataset would have {type_count} distinct values of event_type, and the limit is {max_count}; check that \
-         the column holds no ids, or raise --memory-limit"
-    );
-    Err(Error::new(ErrorCode::TooLarge, message))
+
+    fn list_staged_types(&self, state: &CatalogState) -> BTreeSet<u64> {
+        self.part_attempt.iter().flat_map(|key| state.iter_staged_types(key.load_id, Some(*key))).collect()
+    }
+
+    fn check_limit(&self, state: &CatalogState) -> Result<(), ExcessEventTypes> {
+        let hashes = self.list_staged_types(state).into_iter().chain(self.name_hashes.iter().copied());
+        state.check_event_types(self.dataset_id, hashes, self.max_count).map(drop)
+    }
 }
 
 impl Proposal for AddEventTypes {
@@ -64,24 +196,75 @@ impl Proposal for AddEventTypes {
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         state.get_dataset_by_id(self.dataset_id)?;
-        let hashes = state.event_type_hashes.entry(self.dataset_id).or_default();
-        let old_count = hashes.len();
-        hashes.extend(self.name_hashes.iter().copied());
-        Ok(check_count(hashes.len(), self.max_count.max(old_count))?)
+        self.check_limit(state)?;
+        let Some(key) = self.part_attempt else {
+            state.record_event_types(self.dataset_id, self.name_hashes.clone());
+            return Ok(());
+        };
+        let staged = state.staged_event_types.entry(key.load_id).or_default();
+        staged.max_count = staged.max_count.max(self.max_count);
+        staged.name_hashes.entry(key).or_default().extend(self.name_hashes.iter().copied());
+        match state.get_load(key.load_id)?.status {
+            // A deferred command may follow the commit.
+            LoadStatus::Committed(_) => state.commit_event_types(key.load_id),
+            LoadStatus::Open | LoadStatus::Sealed => Ok(()),
+        }
+    }
+}
+
+/// Removes the types that a refused live batch recorded. If another batch committed one, its next batch records it again.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RemoveEventTypes {
+    dataset_id: DatasetId,
+    name_hashes: BTreeSet<u64>,
+}
+
+impl Proposal for RemoveEventTypes {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        if let Some(hashes) = state.event_type_hashes.get_mut(&self.dataset_id) {
+            self.name_hashes.iter().for_each(|hash| _ = hashes.remove(hash));
+        }
+        Ok(())
+    }
+}
+
+/// Exempts a load that restores a backup from the limit. Its types are not recorded.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DisableEventTypeLimit {
+    /// The load.
+    pub load_id: LoadId,
+}
+
+impl Proposal for DisableEventTypeLimit {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        if !matches!(state.get_load(self.load_id)?.status, LoadStatus::Committed(_)) {
+            state.staged_event_types.entry(self.load_id).or_default().max_count = NO_LIMIT;
+        }
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::{DropDataset, IdempotencyKey, PutDataset};
+    use super::super::{AbortLoad, BeginLoad, DropDataset, FinishPart, IdempotencyKey, LoadPart, PutDataset};
     use super::*;
+
+    fn create_state() -> (CatalogState, DatasetId) {
+        let mut state = CatalogState::default();
+        let id = state.apply(&PutDataset { name: "ads".into(), properties: Vec::new(), event_order: None }).unwrap().id;
+        (state, id)
+    }
 
     #[test]
     fn concurrent_writers_cannot_exceed_the_limit_and_known_types_stay_accepted() {
-        let mut state = CatalogState::default();
-        let id = state.apply(&PutDataset { name: "ads".into(), properties: Vec::new(), event_order: None }).unwrap().id;
-        let plan = |state: &CatalogState, names: &[&str]| AddEventTypes::plan(state, id, names.iter().copied(), 3);
-        assert_eq!(plan(&state, &["a", "b", "c", "d"]).unwrap_err().code, ErrorCode::TooLarge);
+        let (mut state, id) = create_state();
+        let plan =
+            |state: &CatalogState, names: &[&str]| AddEventTypes::plan(state, id, None, names.iter().copied(), 3);
+        assert_eq!(plan(&state, &["a", "b", "c", "d"]).unwrap_err().error.code, ErrorCode::TooLarge);
         let [first, second] = [["a", "b", "a"], ["b", "c", "d"]].map(|names| plan(&state, &names).unwrap().unwrap());
         assert!(second.is_deferrable(&state));
         state.apply(&first).unwrap();
@@ -95,5 +278,27 @@ mod tests {
         let key = IdempotencyKey::new(id, "drop");
         state.apply(&DropDataset { name: "ads".into(), dataset_id: Some(id), key }).unwrap();
         assert!(state.event_type_hashes.is_empty());
+    }
+
+    #[test]
+    fn only_the_finished_attempts_of_a_load_count_and_an_abort_removes_them() {
+        let (mut state, dataset_id) = create_state();
+        let key = IdempotencyKey::new(dataset_id, "load");
+        let load_id = state.apply(&BeginLoad { dataset_id, key }).unwrap().id;
+        let plan = |state: &CatalogState, part_number, attempt, names: &[&str]| {
+            let part_attempt = Some(PartAttempt { load_id, part_number, attempt });
+            AddEventTypes::plan(state, dataset_id, part_attempt, names.iter().copied(), 3)
+        };
+        state.apply(&plan(&state, 0, 1, &["1", "2", "3"]).unwrap().unwrap()).unwrap();
+        assert!(plan(&state, 0, 1, &["4"]).is_err());
+        state.apply(&plan(&state, 0, 2, &["a", "b"]).unwrap().unwrap()).unwrap();
+        let part = LoadPart { attempt: 2, slice_count: 1, event_count: 2 };
+        state.apply(&FinishPart { load_id, part_number: 0, part }).unwrap();
+        assert!(plan(&state, 1, 1, &["a"]).unwrap().is_none());
+        assert!(plan(&state, 1, 1, &["c", "d"]).is_err());
+        assert_eq!(state.check_load_event_types(load_id).unwrap(), ["a", "b"].map(hash_event_type).into());
+
+        state.apply(&AbortLoad { load_id }).unwrap();
+        assert!(state.event_type_hashes.is_empty() && state.staged_event_types.is_empty());
     }
 }

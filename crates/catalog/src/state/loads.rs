@@ -153,6 +153,7 @@ impl Proposal for BeginLoad {
         let load =
             Arc::new(Load { id, dataset_id, status: LoadStatus::Open, parts: OrdMap::new(), key, last_activity });
         state.loads.insert(id, load.clone());
+        state.prune_staged_event_types();
         Ok(load)
     }
 }
@@ -272,6 +273,7 @@ impl Proposal for CommitLoad {
         }
         let dataset_id = state.get_load(load_id)?.dataset_id;
         state.confirm_dataset(dataset_id)?;
+        state.commit_event_types(load_id)?;
         state.record_latest_timestamp(dataset_id, self.latest_timestamp);
         let sequence = state.allocate_sequence();
         state.touch_load(load_id)?.status = LoadStatus::Committed(sequence);
@@ -298,6 +300,7 @@ impl Proposal for AbortLoad {
             let message = format!("load {} cannot be aborted: it is committed with sequence {sequence}", self.load_id);
             return Err(Error::invalid_request(message).into());
         }
+        state.prune_staged_event_types();
         let dataset = state.get_dataset_by_id(load.dataset_id)?;
         if dataset.is_provisional && state.loads.values().all(|other| other.dataset_id != dataset.id) {
             state.drop_dataset(Dataset::clone(dataset), None);
@@ -319,6 +322,7 @@ impl Proposal for ExpireLoads {
         let mut loads = state.loads.clone();
         remove_where(&mut loads, |load| state.is_load_expired(load, self.timeout));
         state.loads = loads;
+        state.prune_staged_event_types();
         Ok(())
     }
 }

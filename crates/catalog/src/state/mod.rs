@@ -171,6 +171,9 @@ pub struct CatalogState {
     /// What the purge of each deletion covers. Read it with [`Self::get_purge_scope`].
     #[serde(default)]
     purges: Option<Purges>,
+    /// The event types that each uncommitted load would add to `event_type_hashes`.
+    #[serde(default)]
+    staged_event_types: OrdMap<LoadId, StagedEventTypes>,
 }
 
 impl CatalogState {

@@ -14,10 +14,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{
-    AbortLoad, BeginLoad, BeginReplacement, CatalogState, FinishPart, IdempotencyKey, InheritReplacement, Load, LoadId,
-    LoadPart, LoadStatus, Sequence, TouchLoad,
+    AbortLoad, BeginLoad, BeginReplacement, CatalogState, DisableEventTypeLimit, FinishPart, IdempotencyKey,
+    InheritReplacement, Load, LoadId, LoadPart, LoadStatus, Sequence, TouchLoad,
 };
-use userseq_model::{ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, Result, Timestamp};
+use userseq_model::{
+    ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, RESTORE_KEY_PREFIX, Result, Timestamp,
+};
 
 pub(crate) use self::staged::{FetchError, Selection, StagedLoads};
 use crate::Node;
@@ -179,6 +181,9 @@ impl Node {
         if fingerprint.is_some() && !is_replacement && state.find_replacement(load.id).is_some() {
             return Err(create_key_conflict(&load, "which replaces a time range"));
         }
+        if idempotency_key.is_some_and(|key| key.starts_with(RESTORE_KEY_PREFIX)) {
+            self.catalog().propose(DisableEventTypeLimit { load_id: load.id }).await?;
+        }
         Ok(LoadHandle::new(&state, &load))
     }
 
@@ -234,7 +239,22 @@ impl Node {
     /// Commits the finished parts of a load atomically, once the replicas have sorted them. Safe to repeat.
     pub async fn commit_load_with(&self, load_id: u64, options: CommitOptions) -> Result<LoadReceipt> {
         self.catalog().check_ready()?;
-        commit::commit_load(&self.context, LoadId(load_id), options).await
+        let load_id = LoadId(load_id);
+        // Checked before the seal, after which the replicas would build a section for each type.
+        let mut excess = self.catalog().get_state().check_load_event_types(load_id).err();
+        loop {
+            if let Some(excess) = excess.take() {
+                self.context.record_stored_event_types(excess).await?;
+            }
+            let outcome = commit::commit_load(&self.context, load_id, options).await;
+            if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::TooLarge) {
+                // Another writer may have added types since the check.
+                excess = self.catalog().read_linearizable().await?.check_load_event_types(load_id).err();
+            }
+            if excess.is_none() {
+                return outcome;
+            }
+        }
     }
 
     /// Discards a load that is not committed.

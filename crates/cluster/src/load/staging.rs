@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{OptionFuture, join};
-use userseq_catalog::{CatalogState, LoadId, LoadStatus, REPLICA_COUNT, Replacement, TouchLoad};
+use userseq_catalog::{CatalogState, LoadId, LoadStatus, PartAttempt, REPLICA_COUNT, Replacement, TouchLoad};
 use userseq_model::{Error, HashRange, Result, describe_range, format_timestamp};
 use userseq_runtime::NodeId;
 use userseq_storage::{Slice, StorageError};
@@ -63,7 +63,10 @@ pub(crate) async fn stage_slice(
     let slice =
         context.environment().run_blocking(move || Slice::decode(bytes)).await.map_err(|error| describe(&error))?;
     let dataset = widen_dataset(context, dataset, slice.list_properties()).await?;
-    context.add_event_types(dataset.id, slice.get_event_types()).await?;
+    if !is_part_finished {
+        let part_attempt = PartAttempt { load_id, part_number: address.part, attempt: address.attempt };
+        context.add_event_types(dataset.id, Some(part_attempt), slice.get_event_types()).await?;
+    }
     let cut_slice = move || {
         slice.validate(&dataset.schema)?;
         check_replaced_range(&job_state, load_id, &slice)?;

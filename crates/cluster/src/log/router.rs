@@ -10,11 +10,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use userseq_catalog::{DatasetId, IdempotencyKey, Sequence};
+use userseq_catalog::{DatasetId, IdempotencyKey, KEY_CONFLICT, OFFSET_CONFLICT, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Result};
 use userseq_runtime::{NodeId, Request};
 
-use super::admission::{Admission, IngestTicket, list_event_types};
+use super::admission::{Admission, IngestTicket, Permit, list_event_types};
 use super::hedging::{register_probe, wait_until_silent};
 use super::plan::WritePlan;
 use super::writer::Writer;
@@ -83,11 +83,25 @@ impl Log {
     }
 
     /// Commits `batch` and returns its sequence. After an error other than `overloaded` it may still commit.
-    pub async fn append(&self, _: IngestTicket, mut batch: AppendBatch) -> Result<Sequence> {
-        let (start_time, event_count) = (Instant::now(), batch.count_events());
-        let permit = self.admission.admit(event_count)?;
+    pub async fn append(&self, _: IngestTicket, batch: AppendBatch) -> Result<Sequence> {
+        let permit = self.admission.admit(batch.count_events())?;
         let event_types = Vec::from_iter(batch.inputs.iter().flat_map(list_event_types));
-        self.context.add_event_types(batch.dataset_id, &event_types).await?;
+        let removal = self.context.add_event_types(batch.dataset_id, None, &event_types).await?;
+        let outcome = self.route_batch(batch, permit).await;
+        let is_refused = match &outcome {
+            Ok(sequence) => [KEY_CONFLICT, OFFSET_CONFLICT].contains(sequence),
+            Err(error) => error.code == ErrorCode::Overloaded,
+        };
+        if is_refused && let Some(removal) = removal {
+            // The client needs the refusal of its batch, whether or not this succeeds.
+            let _ = self.context.catalog.propose(removal).await;
+        }
+        outcome
+    }
+
+    /// Commits `batch` through a remote writer, or else through this node's.
+    async fn route_batch(&self, mut batch: AppendBatch, permit: Permit) -> Result<Sequence> {
+        let (start_time, event_count) = (Instant::now(), batch.count_events());
         let mut first_error: Option<Error> = None;
         // `overloaded` promises that nothing commits, so it is the answer only if no earlier attempt may commit.
         let choose_error = |first_error: Option<Error>, error: Error| match error.code {

@@ -13,6 +13,7 @@
 
 mod deficits;
 mod directories;
+mod event_types;
 mod expiry;
 mod follower;
 mod idle;
@@ -42,6 +43,8 @@ use userseq_storage::{Snapshot, StorageError, StoreStatistics};
 
 use self::deficits::DeficitReporter;
 use self::directories::Directories;
+use self::event_types::FindEventTypes;
+pub(crate) use self::event_types::has_event_types;
 pub(crate) use self::expiry::PrepareDeletion;
 use self::follower::Follower;
 pub(crate) use self::maintenance::CompactDataset;
@@ -127,6 +130,8 @@ impl Replicas {
         });
         context.register(&replicas, report::serve_progress);
         register_relay::<ReadProgress>(context);
+        context.register(&replicas, event_types::serve_event_types);
+        register_relay::<FindEventTypes>(context);
         let directories = Arc::new(Directories::default());
         let (preparer, maintenance) = (LoadPreparer::start(&replicas, staged.clone()), Maintenance::start(&replicas));
         let supervisor = Supervisor {

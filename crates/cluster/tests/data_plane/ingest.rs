@@ -297,7 +297,7 @@ async fn an_empty_batch_and_an_empty_load_commit() {
 }
 
 /// Returns one event of a type of its own for each id.
-fn create_typed_batch(event_ids: std::ops::Range<i64>) -> EventBatch {
+pub fn create_typed_batch(event_ids: std::ops::Range<i64>) -> EventBatch {
     let events = Vec::from_iter(create_batch(event_ids, 0).iter_events());
     let set_type = |event: Event| Event { event_type: event.event_id.as_id().to_string(), ..event };
     EventBatch::from_events(&create_schema(), &Vec::from_iter(events.into_iter().map(set_type)))

@@ -6,6 +6,7 @@
 mod abandonment;
 mod crashes;
 mod deletions;
+mod event_types;
 mod feed;
 mod harness;
 mod idle;

@@ -1,28 +1,55 @@
 //! Applies the limit on the event types of a dataset before events are logged or staged.
 
-use userseq_catalog::{AddEventTypes, DatasetId};
-use userseq_model::{EventBatch, Result};
+use userseq_catalog::{AddEventTypes, DatasetId, ExcessEventTypes, PartAttempt, RemoveEventTypes};
+use userseq_model::{Error, ErrorCode, EventBatch, Result};
 
 use crate::context::Context;
+use crate::replica::has_event_types;
 
 impl Context {
-    /// Records `names` as event types of a dataset. Fails with `too_large` if that would give it too many.
-    pub(crate) async fn add_event_types(&self, dataset_id: DatasetId, names: &[impl AsRef<str>]) -> Result<()> {
-        let (state, names) = (self.catalog.get_state(), names.iter().map(AsRef::as_ref));
+    /// Records `names` as event types of a live batch, or of `part_attempt`. Fails with `too_large` if that would give
+    /// the dataset too many. Returns the command to propose if the live batch is then refused.
+    pub(crate) async fn add_event_types(
+        &self,
+        dataset_id: DatasetId,
+        part_attempt: Option<PartAttempt>,
+        names: &[impl AsRef<str>],
+    ) -> Result<Option<RemoveEventTypes>> {
+        let (mut state, max_count) = (self.catalog.get_state(), self.config.get_event_type_limit());
         // The rows of a table have one type.
         if state.find_stored_table(dataset_id).is_some() {
-            return Ok(());
+            return Ok(None);
         }
-        match AddEventTypes::plan(&state, dataset_id, names, self.config.get_event_type_limit())? {
-            Some(command) if command.is_deferrable(&state) => {
+        loop {
+            let plan =
+                AddEventTypes::plan(&state, dataset_id, part_attempt, names.iter().map(AsRef::as_ref), max_count);
+            let command = match plan {
+                Ok(Some(command)) => command,
+                Ok(None) => return Ok(None),
+                Err(excess) => return self.record_stored_event_types(excess).await.map(|()| None),
+            };
+            let removal = command.to_removal();
+            if command.is_deferrable(&state) {
                 // If the proposal fails, the next batch with these types repeats it.
                 let catalog = self.catalog.clone();
                 self.environment().spawn(async move { catalog.propose(command).await });
-                Ok(())
+                return Ok(Some(removal));
             }
-            Some(command) => Ok(self.catalog.propose(command).await?),
-            None => Ok(()),
+            match self.catalog.propose(command).await.map_err(Error::from) {
+                // Another writer has added types since `state`.
+                Err(error) if error.code == ErrorCode::TooLarge => state = self.catalog.read_linearizable().await?,
+                outcome => return outcome.map(|()| Some(removal)),
+            }
         }
+    }
+
+    /// Records the types of `excess` if the dataset already stores all of them, and otherwise fails with its error.
+    pub(crate) async fn record_stored_event_types(&self, excess: ExcessEventTypes) -> Result<()> {
+        let ExcessEventTypes { dataset_id, name_hashes, error } = excess;
+        if !has_event_types(self, dataset_id, &name_hashes).await? {
+            return Err(error);
+        }
+        Ok(self.catalog.propose(AddEventTypes::from_stored_types(dataset_id, name_hashes)).await?)
     }
 }
 

@@ -1,0 +1,82 @@
+//! Finds event types in the stored runs of a dataset. The catalog lacks those of earlier releases and of restores, and
+//! those that precede a deletion of selected events.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use userseq_catalog::{DatasetId, Sequence, hash_event_type};
+use userseq_model::{HashRange, Result};
+use userseq_runtime::Request;
+
+use super::Replicas;
+use crate::context::Context;
+use crate::error::ClusterError;
+use crate::multicast::{Multicast, call_storing_nodes};
+
+/// Asks which of `name_hashes` the recipient's runs have in the snapshot `sequence`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FindEventTypes {
+    dataset_id: DatasetId,
+    sequence: Sequence,
+    name_hashes: BTreeSet<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct FoundEventTypes {
+    searched_ranges: Vec<HashRange>,
+    name_hashes: BTreeSet<u64>,
+}
+
+impl Request for FindEventTypes {
+    const SERVICE: &'static str = "replica.find_event_types";
+    type Response = Result<FoundEventTypes>;
+}
+
+impl Multicast for FindEventTypes {
+    const RELAY_SERVICE: &'static str = "replica.find_event_types.relay";
+    type Output = FoundEventTypes;
+}
+
+/// Returns whether a dataset stores each of `name_hashes`. Fails if that depends on a partition that cannot answer.
+pub(crate) async fn has_event_types(
+    context: &Context,
+    dataset_id: DatasetId,
+    name_hashes: &BTreeSet<u64>,
+) -> Result<bool> {
+    let last_sequence = context.catalog.get_state().last_sequence;
+    let publication = context.wait_for(|state| (state.published.sequence >= last_sequence).then_some(state));
+    let state = tokio::time::timeout(context.settings().rpc_timeout, publication)
+        .await
+        .map_err(|_| ClusterError::ReplicaBehind(last_sequence))?;
+    let request = FindEventTypes { dataset_id, sequence: state.published.sequence, name_hashes: name_hashes.clone() };
+    let responses = Vec::from_iter(call_storing_nodes(context, request).await.into_values().flatten());
+    if name_hashes.iter().all(|hash| responses.iter().any(|response| response.name_hashes.contains(hash))) {
+        return Ok(true);
+    }
+    let searched_ranges = Vec::from_iter(responses.iter().flat_map(|response| &response.searched_ranges));
+    let mut partitions = state.placement.partitions.iter();
+    match partitions.all(|partition| searched_ranges.iter().any(|range| range.covers(partition.range))) {
+        true => Ok(false),
+        false => Err(ClusterError::ReplicaBehind(state.published.sequence).into()),
+    }
+}
+
+pub(super) async fn serve_event_types(replicas: Arc<Replicas>, request: FindEventTypes) -> Result<FoundEventTypes> {
+    let (context, FindEventTypes { dataset_id, sequence, name_hashes }) = (&replicas.context, request);
+    let (placement, timeout) = (context.catalog.get_state().placement.clone(), context.settings().retry_interval);
+    let partitions = placement.partitions.iter().filter(|partition| partition.is_stored_on(context.node_id()));
+    let reads = partitions.map(|partition| {
+        let (replicas, range) = (&replicas, partition.range);
+        async move { Some((range, replicas.get_snapshots(dataset_id, range, sequence, timeout).await.ok()?)) }
+    });
+    let (searched_ranges, snapshots): (Vec<_>, Vec<_>) =
+        join_all(Vec::from_iter(reads)).await.into_iter().flatten().unzip();
+    let find_hashes = move || {
+        let runs = snapshots.iter().flatten().flat_map(|(snapshot, _)| snapshot.runs());
+        let stored_hashes = runs.flat_map(|view| view.run().event_types()).map(|name| hash_event_type(name));
+        stored_hashes.filter(|hash| name_hashes.contains(hash)).collect()
+    };
+    Ok(FoundEventTypes { searched_ranges, name_hashes: context.environment().run_blocking(find_hashes).await })
+}
