@@ -36,7 +36,7 @@ def copy_directory(cluster):
 
 def case():
     with ManualCluster(3) as cluster:
-        cluster.start_node(0)
+        cluster.start_node(0, join_indexes=[])
         cluster.initialize(1)
         cluster.create_dataset("ads")
         cluster.send_rows("ads", create_rows("first"))
