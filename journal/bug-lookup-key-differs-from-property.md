@@ -6,7 +6,8 @@ columns.
 **Cause.** The key was read as a `user_id`.
 
 **Fix.** It is read as a value of the key property, and stored in the spelling of that value
-(`formats/src/table_key.rs`).
+(`formats/src/table_key.rs`). At first a key such as `NULL` of a numeric or boolean property became a missing key, which
+refused tables that had loaded; the promise check found that. It keeps its text, and matches no event.
 
 **Cost.** `table put` makes one more request. Tables that were put before keep their keys until they are put again.
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{
-    AbandonNodes, AbandonSegments, CatalogState, DatasetId, LostCommits, LostInterval, RecordLosses, SegmentId,
-    Sequence,
+    AbandonNodes, AbandonSegments, AbortLoad, CatalogState, DatasetId, LoadStatus, LostCommits, LostInterval,
+    RecordLosses, SegmentId, Sequence,
 };
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{NodeId, Request};
@@ -146,7 +146,17 @@ impl Node {
         let request = ListDeficits { placement_version: catalog.get_state().placement.version };
         let reports = call_storing_nodes(&self.context, request).await;
         // Read afterwards, so that no reported range is narrower than a partition.
-        let losses = find_losses(&*catalog.read_linearizable().await?, reports)?;
+        let state = catalog.read_linearizable().await?;
+        let losses = find_losses(&state, reports)?;
+        // A store that skips an interval forgets when its events were committed, and so the base of a replacement.
+        let skips_interval = |dataset_id| {
+            losses.iter().any(|(id, _, commits)| *id == dataset_id && matches!(commits, LostCommits::Interval(_)))
+        };
+        for load in state.loads.values().filter(|load| !matches!(load.status, LoadStatus::Committed(_))) {
+            if state.find_replacement(load.id).is_some() && skips_interval(load.dataset_id) {
+                catalog.propose(AbortLoad { load_id: load.id }).await?;
+            }
+        }
         catalog.propose(RecordLosses { member_version, losses: losses.clone() }).await?;
         for (dataset_id, range, commits) in losses {
             tracing::error!(%dataset_id, %range, ?commits, "acknowledged events are recorded as lost");

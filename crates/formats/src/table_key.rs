@@ -12,7 +12,7 @@ pub fn find_table_key_type(schema: &Schema, key: &str) -> Option<PropertyType> {
 }
 
 /// Returns the spelling of the value that `cell` of the file's `column` has in a property of `key_type`. A cell that
-/// the type cannot hold keeps its text, and matches no event.
+/// the type cannot hold, or reads as null, keeps its text, and matches no event.
 pub(crate) fn format_table_key<'a>(
     cell: Cell<'a>,
     column: &str,
@@ -27,8 +27,7 @@ pub(crate) fn format_table_key<'a>(
         Ok(Some(number)) if key_type == PropertyType::Boolean => Cell::Boolean(number.stored.value != 0).to_text(),
         Ok(Some(number)) if number.is_decimal => Cell::Decimal(number.stored).to_text(),
         Ok(Some(number)) => Cell::Integer(number.stored.value).to_text(),
-        Ok(None) => Ok(None),
-        Err(Problem::WrongType(_) | Problem::DecimalOutOfRange | Problem::NumericCode) => cell.to_text(),
+        Ok(None) | Err(Problem::WrongType(_) | Problem::DecimalOutOfRange | Problem::NumericCode) => cell.to_text(),
         Err(problem) => Err(problem),
     }
 }

@@ -231,5 +231,5 @@ async fn override_after_the_loss_of_a_majority_reuses_no_id() {
     cluster.wait_until_settled().await;
     assert_eq!((cluster.commit(survivor, "kept").await, cluster.commit(survivor, "new").await), (Ok(1), Ok(3)));
     assert!(cluster.get_state().leases.keys().all(|lease_id| lease_id.0 > lost_id));
-    cluster.wait_until("the commit is published", |state| state.published.sequence == Sequence(2)).await;
+    cluster.wait_until("the commit is published", |state| state.published.sequence == Sequence(3)).await;
 }

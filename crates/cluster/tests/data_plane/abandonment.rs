@@ -268,3 +268,12 @@ async fn a_time_to_live_does_not_excuse_a_replica_that_lacks_a_later_cutoff() {
     let error = cluster.node(kept[0]).abandon_data(&[lost[1], lost[2]].map(Cluster::get_address)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::Conflict, "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_does_not_outlast_the_loss_of_an_interval() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    let load_id = cluster.node(0).begin_load_of_input(DATASET, None, None, Some(0..1000)).await.unwrap().load_id;
+    restore_older_replica(&mut cluster, &lost, async |cluster| _ = cluster.ingest(0, 400..500).await).await;
+    abandon_and_check(&mut cluster, kept[0], &lost[1..]).await;
+    assert_eq!(cluster.node(kept[0]).commit_load(load_id).await.unwrap_err().code, ErrorCode::NotFound);
+}

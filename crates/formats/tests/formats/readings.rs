@@ -241,6 +241,7 @@ fn a_lookup_key_is_read_like_its_property() {
         (PropertyType::Decimal, r#"{"code":0.25}"#, "0.25"),
         (PropertyType::Unknown, "code,label\n19.50,a", "19.5"),
         (PropertyType::Integer, "code,label\nother,a", "other"),
+        (PropertyType::Boolean, "code,label\nNULL,a", "NULL"),
         (PropertyType::String, "code,label\n19.50,a", "19.50"),
         (PropertyType::String, "code,label\n13/03/2026,a", "2026-03-13"),
         (PropertyType::String, "code,label\n2.0,a\n2.1.3,b", "2.0"),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -24,6 +25,8 @@ use super::export_budget::ExportPermit;
 
 /// An export whose client reads nothing for this long is aborted if another export waits for its memory.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A client shows progress by taking a chunk, so a row group is sent as several.
+const MAX_CHUNK_BYTES: usize = 256 << 10;
 
 /// Parses the parameter `format`, whose default is Parquet.
 pub(super) fn parse_file_format(name: Option<&str>) -> Result<Format> {
@@ -115,18 +118,20 @@ impl Download {
 
     /// Sends the chunks of the file until it ends, fails or stalls for [`STALL_TIMEOUT`] at the cost of another export.
     async fn send_chunks(mut self, sender: mpsc::Sender<Chunk>) {
+        let mut unsent_bytes = Bytes::new();
         loop {
             let slot = match tokio::time::timeout(STALL_TIMEOUT, sender.reserve()).await {
                 Ok(Ok(slot)) => slot,
                 Err(_) if !self.permit.is_contended() => continue,
                 _ => return,
             };
-            let chunk = self.encode_next_chunk().await;
-            let is_last = !matches!(chunk, Ok(Some(_)));
-            slot.send(chunk);
-            if is_last {
-                return;
+            if unsent_bytes.is_empty() {
+                match self.encode_next_chunk().await {
+                    Ok(Some(bytes)) => unsent_bytes = bytes.into(),
+                    last_chunk => return slot.send(last_chunk),
+                }
             }
+            slot.send(Ok(Some(unsent_bytes.split_to(unsent_bytes.len().min(MAX_CHUNK_BYTES)).into())));
         }
     }
 }

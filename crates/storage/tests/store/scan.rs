@@ -54,6 +54,11 @@ fn check_block_order(run: &RunReader) -> Result<()> {
             assert_eq!((previous.info().user_count, next.info().user_count), (1, 1));
             let previous_end = previous.sections().map(|section| section.time_range().1).max();
             assert!(previous_end <= next.sections().map(|section| section.time_range().0).min());
+            for earlier in previous.sections() {
+                for later in next.sections().filter(|later| later.time_range().0 == earlier.time_range().1) {
+                    assert!(compare_event_ids((earlier, earlier.row_count() - 1), (later, 0))?.is_lt());
+                }
+            }
         }
     }
     Ok(())
