@@ -5,7 +5,11 @@ and erased nothing.
 
 **Cause.** The key covered the dataset's name, not its id.
 
-**Fix.** The proposer adds the id. The command is unchanged, since voters replay it. A key that 0.3.0 stored for the
-same dataset is still recognised, so a retry across the upgrade does not erase later events.
+**Fix.** A key that was used in an earlier dataset of the name gets 409. The proposer checks that; the command is
+unchanged, since voters replay it.
 
-**Test.** `an_erasure_is_repeated_with_its_key_after_a_restore` in `crates/userseq/tests/commands/restore.rs`.
+The first fix added the id to the key, so that the repetition erased. A further test showed that a late copy of the
+first request then erased events of the new dataset. The two requests have the same bytes, so only a refusal is right
+for both.
+
+**Test.** `an_erasure_needs_a_new_key_after_a_restore` in `crates/userseq/tests/commands/restore.rs`.

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use userseq_catalog::{
     Dataset, DatasetId, DeleteEvents, Deletion, DropDataset, IdempotencyKey, RequestedChange, Sequence, SetTimeToLive,
 };
-use userseq_model::{DeletionFilter, Error, Result};
+use userseq_model::{DeletionFilter, Error, ErrorCode, Result};
 use userseq_runtime::{Peer, Request};
 
 use crate::Node;
@@ -58,8 +58,8 @@ pub struct UnpurgedNode {
 impl Node {
     /// Commits the deletion of the matching events of all earlier commits, and returns its sequence.
     ///
-    /// Repeating the call with the same `filter` and `idempotency_key` within a day returns the same sequence, unless
-    /// the dataset was dropped meanwhile.
+    /// Repeating the call with the same `filter` and `idempotency_key` within a day returns the same sequence, or
+    /// fails if the dataset was dropped meanwhile.
     pub async fn delete_events(
         &self,
         dataset_name: &str,
@@ -81,11 +81,12 @@ impl Node {
             }
             filter => self.create_deletion_key(idempotency_key, &(dataset_name, filter)),
         };
-        // Release 0.3.0 used the key as it is, so its deletions are recognised that way. A later dataset of the same name
-        // must not share it.
-        let is_same_request = |deletion: &Deletion| deletion.dataset_id == dataset_id && deletion.has_key(key);
-        let is_repeated = self.catalog().get_state().deletions.values().any(is_same_request);
-        let key = if is_repeated { key } else { IdempotencyKey::hash_request(&(key, dataset_id)) };
+        // A late copy of that request must spare this dataset, and a repetition after a restore must not be skipped.
+        let is_of_dropped_dataset = |deletion: &Deletion| deletion.has_key(key) && deletion.dataset_id != dataset_id;
+        if self.catalog().get_state().deletions.values().any(is_of_dropped_dataset) {
+            let message = format!("this key was used for an earlier dataset named {dataset_name:?}; use a new key");
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
         Ok(self.catalog().propose(DeleteEvents { dataset_id, filter, key }).await?)
     }
 

@@ -9,13 +9,14 @@ use crate::shell::{Shell, assert_contains, format_purchases, wait_for_success};
 
 fn post_request(shell: &Shell, path: &str, header: &str, body: &str) -> Value {
     shell.write_file("body", body);
-    let options = format!("--silent --fail-with-body -H 'Content-Type: text/csv' -H '{header}' --data-binary @body");
+    let options = format!("--silent -H 'Content-Type: text/csv' -H '{header}' --data-binary @body");
     let script = format!("curl {options} $USERSEQ_URL/v1/datasets/{path}");
     serde_json::from_str(&wait_for_success(shell.spawn_script(&script))).unwrap()
 }
 
 fn count_events_after(shell: &Shell, dataset: &str, commit: &Value) -> Value {
-    shell.query_rows(dataset, json!({"type": "count", "min_snapshot": commit["sequence"]}))[0]["events"].take()
+    let sequence = commit["sequence"].as_u64().unwrap_or_else(|| panic!("{commit} is no commit"));
+    shell.query_rows(dataset, json!({"type": "count", "min_snapshot": sequence}))[0]["events"].take()
 }
 
 #[test]
@@ -33,18 +34,17 @@ fn an_offset_source_may_have_any_character_in_its_name() {
 }
 
 #[test]
-fn an_erasure_is_repeated_with_its_key_after_a_restore() {
+fn an_erasure_needs_a_new_key_after_a_restore() {
     let shell = Shell::start_cluster(1);
     shell.write_file("events.csv", "user_id,timestamp,event_type\nana,2026-11-02,click\nben,2026-11-02,click\n");
     shell.run("load ads events.csv");
     shell.run("backup ads backup");
-    let erase_user = || post_request(&shell, "ads/deletions", "Idempotency-Key: ticket", r#"{"user_ids": ["ana"]}"#);
-    assert_eq!(erase_user(), erase_user());
+    let erase_user = |header| post_request(&shell, "ads/deletions", header, r#"{"user_ids": ["ana"]}"#);
+    assert_eq!(erase_user("Idempotency-Key: first"), erase_user("Idempotency-Key: first"));
     shell.run("dataset drop ads --yes");
     shell.run("restore ads backup");
-    let commit = erase_user();
-    assert_eq!(count_events_after(&shell, "ads", &commit), 1);
-    assert_eq!(erase_user(), commit);
+    assert_eq!(erase_user("Idempotency-Key: first")["error"]["code"], "conflict");
+    assert_eq!(count_events_after(&shell, "ads", &erase_user("Idempotency-Key: second")), 1);
 }
 
 #[test]
