@@ -1,8 +1,10 @@
 //! Fetches the events that have given keys, from one replica of each partition and without the queue of queries.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, DatasetId, Sequence};
@@ -13,12 +15,15 @@ use crate::Node;
 use crate::context::Context;
 use crate::download::{Download, FileServer, PinnedFileSet};
 use crate::error::ClusterError;
+use crate::log::hedging::Hedging;
 use crate::replica::Replicas;
 
 const MAX_REQUEST_KEY_COUNT: usize = 16 << 10;
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Limits the memory for keys that very many events share.
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
+/// A silent replica is overdue after two of these intervals.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Encodes the events that have one of `keys`, one file per batch. The keys are sorted, and lie in `range`.
 #[derive(Serialize, Deserialize)]
@@ -99,7 +104,7 @@ impl Node {
     }
 }
 
-/// Sends `request` to each of `replicas` in turn, until one answers.
+/// Sends `request` to each of `replicas` in turn, until one answers. An overdue one races with the next.
 async fn request_events(
     context: &Arc<Context>,
     state: &CatalogState,
@@ -108,10 +113,25 @@ async fn request_events(
 ) -> Result<Vec<EventBatch>> {
     let own_id = Some(context.node_id()).filter(|own_id| replicas.contains(own_id));
     let mut failure = Error::from(ClusterError::TooFewNodes("it has no replica".to_owned()));
-    for node_id in own_id.into_iter().chain(context.order_peers(state, replicas)) {
-        match request_events_from(context, node_id, &request).await {
-            Err(error) if error.code != ErrorCode::TooLarge => failure = error,
-            outcome => return outcome,
+    let mut node_ids = own_id.into_iter().chain(context.order_peers(state, replicas));
+    let (hedging, mut requests) = (Hedging::new(PROBE_INTERVAL), FuturesUnordered::new());
+    loop {
+        let node_id = node_ids.next();
+        if let Some(node_id) = node_id {
+            requests.push(request_events_from(context, node_id, &request));
+        }
+        let wait_until_overdue = async {
+            hedging.wait_until_overdue(context, node_id?).await;
+            Some(())
+        };
+        tokio::select! {
+            biased;
+            response = requests.next() => match response {
+                Some(Err(error)) if error.code != ErrorCode::TooLarge => failure = error,
+                Some(outcome) => return outcome,
+                None => break,
+            },
+            Some(()) = wait_until_overdue => {}
         }
     }
     let message = format!("hash range {} cannot be checked for duplicates: {}", request.range, failure.message);

@@ -52,7 +52,7 @@ pub(super) async fn wait_until_silent(context: &Context, node_id: NodeId, interv
 }
 
 /// The timing of one kind of read. Its probe interval is at least the mean latency of the responses.
-pub(super) struct Hedging {
+pub(crate) struct Hedging {
     min_probe_interval: Duration,
     mean_latency: Mutex<Duration>,
 }

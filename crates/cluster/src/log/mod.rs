@@ -9,7 +9,7 @@
 
 mod admission;
 mod committer;
-mod hedging;
+pub(crate) mod hedging;
 mod holders;
 mod parts;
 mod plan;

@@ -7,10 +7,10 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 use userseq_cluster::{Answer, NodeConfig, TableDefinition};
-use userseq_model::{ErrorCode, Query, Result, compare_results};
+use userseq_model::{ErrorCode, EventKey, Query, Result, compare_results};
 use userseq_reference::Dataset;
 
-use crate::harness::{Cluster, DATASET, create_config, create_schema, wait_until};
+use crate::harness::{Cluster, DATASET, create_batch, create_config, create_schema, wait_until};
 
 const COUNT: &str = r#""type": "count", "breakdown": ["event_type"]"#;
 const PATHS: &str = r#""type": "paths", "anchor": {}, "label": "version", "limit": 2"#;
@@ -192,6 +192,33 @@ async fn a_call_that_hangs_on_a_responsive_replica_is_hedged() {
     assert!(stats.critical_path.failover_seconds > 0.049, "{stats:?}");
     assert!((0.9..=1.0001).contains(&(stats.critical_path.sum_seconds() / stats.elapsed_seconds)), "{stats:?}");
     assert!([0, 1].map(Cluster::get_address).contains(&stats.critical_path.node), "{stats:?}");
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_event_lookup_fails_over_from_silent_replicas() {
+    let cluster = start_cluster(6).await;
+    let events = Vec::from_iter(create_batch(0..600, 0).iter_events());
+    let mut keys = Vec::from_iter(
+        events
+            .iter()
+            .map(|event| EventKey { user_hash: event.user_id.as_id().hash_user(), timestamp: event.timestamp }),
+    );
+    keys.sort();
+    let dataset_id = cluster.get_state().get_dataset(DATASET).unwrap().id;
+    let replicas = find_first_replicas(&cluster);
+    let coordinator = (0..6).find(|index| !replicas.contains(index)).unwrap();
+
+    // The order of the replicas is random, so each in turn is the only one that answers.
+    for responsive_index in &replicas {
+        for index in replicas.iter().filter(|index| *index != responsive_index) {
+            block_link(&cluster, coordinator, *index);
+        }
+        let lookup = timeout(Duration::from_millis(1500), cluster.node(coordinator).find_events(dataset_id, &keys));
+        let batches = lookup.await.expect("the lookup waited for a silent replica").unwrap();
+        assert_eq!(batches.iter().flat_map(|batch| batch.iter_events()).count(), events.len());
+        cluster.network.unblock_links();
+    }
     cluster.shut_down().await;
 }
 
