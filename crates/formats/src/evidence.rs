@@ -113,6 +113,19 @@ impl Evidence {
         self.has(Self::NUMBER)
     }
 
+    pub(crate) fn proves_both_separators(self) -> bool {
+        self.has(Self::POINT_ONLY) && self.has(Self::COMMA_ONLY)
+    }
+
+    /// Returns only the observation that proves a separator, unless another contradicts it.
+    pub(crate) fn get_separator_proof(self) -> Self {
+        if self.proves_both_separators() {
+            Self::default()
+        } else {
+            Self(self.0 & (Self::POINT_ONLY | Self::COMMA_ONLY).0)
+        }
+    }
+
     /// Returns the separator that the column's values prove, else the one that `file` (the evidence of all
     /// numeric columns) proves, else a point where that is the only usual reading. `file` never overrides that point.
     pub(crate) fn get_decimal_separator(self, file: Self, is_semicolon_delimited: bool) -> Option<DecimalSeparator> {

@@ -32,7 +32,9 @@ pub(crate) fn join_surveys_lazily(inputs: &[Input]) -> LazyLoadSurvey {
         // If a survey fails, so does the read of the same bytes, which reports the cause.
         for survey in surveys.iter().filter_map(|survey| (***survey).as_ref().ok()) {
             let new_survey = || Survey { delimiter: survey.delimiter, ..Survey::default() };
-            joined.entry(survey.delimiter).or_insert_with(new_survey).merge(survey.clone());
+            let load_survey = joined.entry(survey.delimiter).or_insert_with(new_survey);
+            load_survey.file_proofs |= survey.join_number_evidence(|_| false).get_separator_proof();
+            load_survey.merge(survey.clone());
         }
         joined
     })))
@@ -59,6 +61,8 @@ pub(crate) struct Survey {
     pub delimiter: Option<u8>,
     /// Whether the column of `user_id` is the key of a lookup table, and so has the values of a property.
     has_property_key: bool,
+    /// In the survey of a load: the decimal separators that its files prove, each by itself.
+    file_proofs: Evidence,
 }
 
 impl Survey {
@@ -112,6 +116,9 @@ impl Survey {
 
     /// `number_evidence` comes from [`Self::join_number_evidence`].
     pub(crate) fn get_decimal_separator(&self, column: &str, number_evidence: Evidence) -> Option<DecimalSeparator> {
+        if self.file_proofs.proves_both_separators() {
+            return None;
+        }
         self.find_column(column)?.evidence.get_decimal_separator(number_evidence, self.delimiter == Some(b';'))
     }
 

@@ -140,6 +140,18 @@ fn all_files_of_a_load_settle_a_value() {
 }
 
 #[test]
+fn files_that_prove_opposite_separators_settle_no_value() {
+    let header = "user_id,timestamp,event_type,price,rate\n";
+    let schema = Schema::with_properties(["price", "rate"].map(|name| (name, PropertyType::Decimal))).unwrap();
+    let read_rate = |rate: &str| {
+        let point_file = ("0.csv", format!("{header}ana,2026-11-02,buy,19.99,{rate}\n"));
+        read_files(&[point_file, ("1.csv", format!("{header}ben,2026-11-02,buy,\"19,99\",\"1,5\"\n"))], &schema)
+    };
+    assert_error(read_rate("1.125"), &["--decimal-separator"]);
+    assert_eq!(list_events(&read_rate("1.5").unwrap()).len(), 2);
+}
+
+#[test]
 fn a_stream_refuses_what_only_its_other_rows_could_settle() {
     let cases = [
         (',', "120.0", PropertyType::String, "--float-labels"),
