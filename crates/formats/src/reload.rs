@@ -55,8 +55,14 @@ pub fn check_reload(batches: &[EventBatch], stored_batches: &[EventBatch]) -> Re
         let old_keys =
             group.iter().filter_map(|(_, (index, row), respelling)| find_old_key(&batches[*index], *row, respelling));
         let keys: BTreeSet<EventKey> = old_keys.chain([group[0].0]).collect();
-        let columns = group.iter().map(|(.., respelling)| respelling.column.as_str()).collect();
-        let stored = StoredEvents::new(keys.into_iter().flat_map(find_stored_rows).copied(), columns);
+        let list_columns = |is_time: bool| {
+            let respellings = group.iter().map(|(.., respelling)| respelling);
+            let respellings =
+                respellings.filter(|respelling| (respelling.old_value == OldValue::SameInstant) == is_time);
+            respellings.map(|respelling| respelling.column.as_str()).collect()
+        };
+        let stored_rows = keys.into_iter().flat_map(find_stored_rows).copied();
+        let stored = StoredEvents::new(stored_rows, list_columns(false), list_columns(true));
         for entries in group.chunk_by(|left, right| left.1 == right.1).filter(|_| !stored.by_stable_values.is_empty()) {
             let (index, row) = entries[0].1;
             stored.check_row(&batches[index], row, &Vec::from_iter(entries.iter().map(|entry| entry.2)))?;
@@ -119,6 +125,8 @@ fn format_millionths(millionths: i128) -> String {
 /// Stored events, indexed by what no respelling changes.
 struct StoredEvents<'a> {
     respelled_columns: BTreeSet<&'a str>,
+    /// The columns whose times may have another spelling. Their instants are stable.
+    time_columns: BTreeSet<&'a str>,
     by_stable_values: HashMap<(EventKey, Identity<'a>), BTreeSet<Identity<'a>>>,
     /// The values that span lines, each with its column. An opening quote may have enclosed the rest of their row.
     multiline_values: HashMap<EventKey, Identity<'a>>,
@@ -128,8 +136,14 @@ impl<'a> StoredEvents<'a> {
     fn new(
         rows: impl Iterator<Item = (EventKey, &'a EventBatch, usize)>,
         respelled_columns: BTreeSet<&'a str>,
+        time_columns: BTreeSet<&'a str>,
     ) -> Self {
-        let mut events = Self { respelled_columns, by_stable_values: HashMap::new(), multiline_values: HashMap::new() };
+        let mut events = Self {
+            respelled_columns,
+            time_columns,
+            by_stable_values: HashMap::new(),
+            multiline_values: HashMap::new(),
+        };
         for (key, batch, row) in rows {
             let identity = get_identity(batch, row);
             for (column, text) in identity.iter().filter(|(_, text)| text.contains('\t') && text.contains('\n')) {
@@ -149,6 +163,11 @@ impl<'a> StoredEvents<'a> {
             !self.respelled_columns.contains(column)
                 && (has_stable_properties || Reserved::find_exact(column).is_some())
         });
+        for (_, text) in values.iter_mut().filter(|(column, _)| self.time_columns.contains(*column)) {
+            if let Some(instant) = parse_instant(text) {
+                *text = format_timestamp(instant);
+            }
+        }
         values
     }
 
