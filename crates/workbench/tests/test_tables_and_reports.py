@@ -24,7 +24,8 @@ def test_an_uploaded_table_gives_properties(workbench: Workbench, dataset: str, 
     workbench.expect_column(4, ["2"])
     with page.expect_download() as download:
         workbench.find_button("Download campaigns").click()
-    assert sorted(download.value.path().read_text().split()) == sorted(path.read_text().split())
+    expected_lines = ['campaign,"advertiser"', 'spring,"acme"', 'summer,"zenith"']
+    assert sorted(download.value.path().read_text().split()) == expected_lines
 
     workbench.open_query(CLICKS, dataset)
     workbench.find_button("Add property").click()
