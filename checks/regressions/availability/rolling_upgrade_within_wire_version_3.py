@@ -13,7 +13,6 @@ Cause: `GetVoterStatus` and `VoterStatus` (crates/catalog/src/raft/recovery.rs:2
 changed too, while `WIRE_VERSION` (crates/runtime/src/rpc.rs:22) stayed 3.
 """
 
-import subprocess
 import time
 
 from harness import IS_CONTROL, Cluster, check, get_binary_path, run_case
@@ -30,12 +29,8 @@ def case():
         deadline = time.monotonic() + 30
         while (readiness := cluster.request("GET", "/v1/ready"))[0] != 200 and time.monotonic() < deadline:
             time.sleep(0.5)
-        versions = {subprocess.check_output([node["argv"][0], "--version"]) for node in cluster.nodes}
-        is_refused_by_name = "version" in str(readiness) + (cluster.directory / "processes.log").read_text()
-        check(
-            readiness[0] == 200 or is_refused_by_name or len(versions) > 1,
-            f"after 30 s the upgraded node reports {readiness}",
-        )
+        is_refused_by_name = "version" in str(readiness) and "override-quorum" not in str(readiness)
+        check(readiness[0] == 200 or is_refused_by_name, f"after 30 s the upgraded node reports {readiness}")
 
 
 run_case(case)

@@ -82,11 +82,13 @@ pub struct CommitOptions {
     pub complete_until: Option<Timestamp>,
     /// What happens if many rows conflict.
     pub on_conflict: ConflictPolicy,
+    /// Whether the rows are those of a dataset that had lost events. Every answer then has a warning.
+    pub is_incomplete: bool,
 }
 
 impl From<ConflictPolicy> for CommitOptions {
     fn from(on_conflict: ConflictPolicy) -> Self {
-        Self { complete_until: None, on_conflict }
+        Self { on_conflict, ..Self::default() }
     }
 }
 

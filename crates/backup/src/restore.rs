@@ -1,5 +1,7 @@
 //! Restores a backup as one bulk load, so that the dataset gets all its events or none.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use userseq_client::Client;
@@ -43,6 +45,9 @@ pub async fn restore_backup(
     if !has_events {
         if let Some(tables) = tables {
             check_no_other_content(dataset, manifest, &tables, &client.list_reports(dataset).await?)?;
+            for table in &tables {
+                check_table_is_restored(client, dataset, manifest, table).await?;
+            }
         }
         let event_order = Some(schema.event_order.clone());
         client
@@ -70,9 +75,7 @@ pub async fn restore_backup(
         None => {}
     }
     for table in iter_restored_tables(manifest) {
-        let request = LoadRequest { table: Some(table.to_definition()), ..LoadRequest::default() };
-        let key = format!("{RESTORE_KEY_PREFIX}{}-{}", manifest.plan.pin_id, table.name);
-        let load = client.begin_load_with(dataset, Some(&key), &request).await?;
+        let load = begin_table_load(client, dataset, manifest, table).await?;
         if load.committed.is_none() {
             let (loader, table) = (Loader { load_id: load.load_id, ..loader }, table.to_definition().to_table());
             restore_parts(&loader, &load, (location, manifest), Some(&table), concurrency, report_progress).await?;
@@ -83,9 +86,43 @@ pub async fn restore_backup(
         restore_report(client, dataset, report.clone()).await?;
     }
     restore_parts(&loader, &load, (location, manifest), None, concurrency, report_progress).await?;
-    let options =
-        CommitOptions { complete_until: manifest.plan.complete_until, on_conflict: ConflictPolicy::KeepFirst };
+    let options = CommitOptions {
+        complete_until: manifest.plan.complete_until,
+        on_conflict: ConflictPolicy::KeepFirst,
+        is_incomplete: manifest.plan.dataset.warning.is_some(),
+    };
     Ok(client.commit_load(dataset, load.load_id, options).await?)
+}
+
+/// Begins the load of `table` of the backup, or returns the one that an earlier run began.
+async fn begin_table_load(client: &Client, dataset: &str, manifest: &Manifest, table: &TableSummary) -> Result<Load> {
+    let request = LoadRequest { table: Some(table.to_definition()), ..LoadRequest::default() };
+    let key = format!("{RESTORE_KEY_PREFIX}{}-{}", manifest.plan.pin_id, table.name);
+    Ok(client.begin_load_with(dataset, Some(&key), &request).await?)
+}
+
+/// Fails unless an earlier run has restored `table`, which `dataset` has. Equal columns do not prove equal rows.
+async fn check_table_is_restored(
+    client: &Client,
+    dataset: &str,
+    manifest: &Manifest,
+    table: &TableSummary,
+) -> Result<()> {
+    if let Some(saved_table) = iter_restored_tables(manifest).find(|saved_table| *saved_table == table) {
+        let load = begin_table_load(client, dataset, manifest, saved_table).await?;
+        if load.committed.is_some() {
+            return Ok(());
+        }
+        client.abort_load(dataset, load.load_id).await?;
+    }
+    Err(create_content_error(dataset, &table.name, "is not that of the backup"))
+}
+
+fn create_content_error(dataset: &str, name: &str, difference: &str) -> BackupError {
+    BackupError::Refused(format!(
+        "dataset {dataset:?} has the table or report {name:?}, which {difference}; drop the dataset, or restore into a \
+         new one"
+    ))
 }
 
 fn iter_restored_tables(manifest: &Manifest) -> impl Iterator<Item = &TableSummary> {
@@ -102,7 +139,8 @@ fn create_schema(manifest: &Manifest) -> Schema {
     schema
 }
 
-/// Fails if `dataset` has one of `tables` or `reports` that the restore would leave in place.
+/// Fails if `dataset` has one of `tables` or `reports` that the restore would leave in place, or a report that it
+/// would change.
 fn check_no_other_content(
     dataset: &str,
     manifest: &Manifest,
@@ -113,12 +151,17 @@ fn check_no_other_content(
     let report_names = reports.iter().map(|report| &report.name);
     let other_tables = table_names.filter(|name| iter_restored_tables(manifest).all(|table| table.name != **name));
     let other_reports = report_names.filter(|name| manifest.plan.reports.iter().all(|report| report.name != **name));
-    other_tables.chain(other_reports).next().map_or(Ok(()), |name| {
-        Err(BackupError::Refused(format!(
-            "dataset {dataset:?} has the table or report {name:?}, which the backup lacks; drop the dataset, or \
-             restore into a new one"
-        )))
-    })
+    if let Some(name) = other_tables.chain(other_reports).next() {
+        return Err(create_content_error(dataset, name, "the backup lacks"));
+    }
+    let get_content = |report: &Report| {
+        (report.name.clone(), report.query.to_string(), report.view.as_ref().map(ToString::to_string))
+    };
+    let saved_contents = BTreeSet::from_iter(manifest.plan.reports.iter().map(get_content));
+    match reports.iter().find(|report| !saved_contents.contains(&get_content(report))) {
+        Some(report) => Err(create_content_error(dataset, &report.name, "is not that of the backup")),
+        None => Ok(()),
+    }
 }
 
 /// The report keeps its owner only if the client has the role `admin`.

@@ -3,6 +3,7 @@
 //! Invariant: only [`found_cluster`] creates a cluster id, and only if every node of the join list answers that it has
 //! none. So a node with an empty disk never starts a second cluster.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,13 +11,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
-use userseq_model::Error;
-use userseq_runtime::{ClusterId, Request};
+use userseq_model::{Error, Timestamp};
+use userseq_runtime::{ClusterId, NodeId, Request};
 
 use crate::context::Context;
 use crate::{
-    AdmitMember, CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Rejection, Voters, client,
-    invitation, raft,
+    AdmitMember, CatalogError, CatalogState, Lifecycle, MarkDown, REPLICA_COUNT, RegisterMember, Rejection, Voters,
+    client, invitation, raft,
 };
 
 /// The number of seeds that a joining node asks per round.
@@ -24,6 +25,8 @@ const SEEDS_PER_ROUND: usize = 4;
 const MAX_CONCURRENT_DISCOVERIES: usize = 64;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A founder whose clock is further ahead of its seeds waits for three nodes.
+const MAX_FOUNDER_CLOCK_LEAD: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct Discover;
@@ -36,7 +39,20 @@ impl Request for Discover {
     type Response = Option<Discovery>;
 }
 
+/// Asks a node without a cluster for its id and wall time. The response is `None` if it has no seed, and so joins none.
+#[derive(Serialize, Deserialize)]
+struct ReadJoiningClock;
+
+impl Request for ReadJoiningClock {
+    const SERVICE: &'static str = "catalog.read_joining_clock";
+    const IS_PUBLIC: bool = true;
+    type Response = Option<(NodeId, Timestamp)>;
+}
+
 pub(crate) fn start(context: &Arc<Context>) {
+    context.serve(|context, _: ReadJoiningClock| async move {
+        context.iter_seeds().next().map(|_| (context.node_id, context.environment().get_wall_time()))
+    });
     context.serve(|context, _: Discover| async move { describe_cluster(&context) });
     invitation::register_services(context);
     let context = context.clone();
@@ -75,9 +91,25 @@ pub(crate) async fn found_cluster(context: Arc<Context>, node_count: usize) -> R
         }
         (Err(error), _) => return Err(reject_request(error.to_string())),
     }
+    // The watermark never falls, and follows the founder's clock alone in a cluster of fewer than three nodes.
+    let needs_more_clocks = node_count < REPLICA_COUNT && is_clock_ahead_of_seeds(&context).await;
+    let node_count = if needs_more_clocks { REPLICA_COUNT } else { node_count };
     let is_founded = raft::found_cluster(&context, node_count).await?;
     context.rpc.set_identity(context.identity.wait_for_cluster_id().await, context.node_id);
     Ok(is_founded)
+}
+
+/// Returns whether the wall clocks of two other nodes that are about to join are behind this node's.
+async fn is_clock_ahead_of_seeds(context: &Context) -> bool {
+    let min_time = context.environment().get_wall_time() - MAX_FOUNDER_CLOCK_LEAD.as_micros() as Timestamp;
+    let read_clock = |seed: String| async move {
+        context.rpc.call_address(&seed, &ReadJoiningClock, context.config.failure_timeout).await.ok().flatten()
+    };
+    let seeds = Vec::from_iter(context.iter_seeds().cloned());
+    let readings: Vec<_> =
+        futures::stream::iter(seeds).map(read_clock).buffer_unordered(MAX_CONCURRENT_DISCOVERIES).collect().await;
+    let slower_nodes = readings.into_iter().flatten().filter(|(_, wall_time)| *wall_time < min_time);
+    BTreeSet::from_iter(slower_nodes.map(|(node_id, _)| node_id)).len() >= REPLICA_COUNT - 1
 }
 
 pub(crate) fn reject_request(message: String) -> CatalogError {

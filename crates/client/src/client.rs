@@ -124,13 +124,13 @@ impl Client {
 
     /// Creates a dataset or adds properties to it.
     pub async fn put_dataset(&self, dataset: &str, definition: &DatasetDefinition) -> Result<Dataset> {
-        self.fetch((Method::PUT, &["datasets", dataset]), |request| request.json(definition)).await
+        self.fetch_once((Method::PUT, &["datasets", dataset]), |request| request.json(definition)).await
     }
 
     /// Like [`Self::put_dataset`], without the properties that the dataset has in another spelling.
     pub async fn add_columns(&self, dataset: &str, definition: &DatasetDefinition) -> Result<Dataset> {
         let customize = |request: RequestBuilder| request.query(&[("add_columns", true)]).json(definition);
-        self.fetch((Method::PUT, &["datasets", dataset]), customize).await
+        self.fetch_once((Method::PUT, &["datasets", dataset]), customize).await
     }
 
     /// Commits one live batch. Without `idempotency_key`, a random one covers the retries of this call.
@@ -222,7 +222,9 @@ impl Client {
             ["complete_until", "min_complete_until"].map(|name| (name, options.complete_until.map(format_timestamp)));
         let segments = ["datasets", dataset, "loads", &load_id.to_string(), "commit"];
         let on_conflict = [("on_conflict", options.on_conflict)];
-        self.fetch((Method::POST, &segments), |request| request.query(&complete_until).query(&on_conflict)).await
+        let incomplete = [("incomplete", options.is_incomplete.then_some(true))];
+        let customize = |request: RequestBuilder| request.query(&complete_until).query(&on_conflict).query(&incomplete);
+        self.fetch((Method::POST, &segments), customize).await
     }
 
     /// Discards an uncommitted load.

@@ -229,7 +229,12 @@ fn find_losses(
 
 /// Returns the warning that accompanies every read of a dataset that has lost events.
 pub fn describe_losses(state: &CatalogState, dataset_id: DatasetId) -> Option<String> {
-    let sequence = state.get_losses(dataset_id).last()?.sequence;
+    let loss = state.iter_effective_losses(dataset_id).next_back()?;
+    if loss.is_inherited() {
+        let cause = "it was restored from the backup of one in which an operator had abandoned events";
+        return Some(format!("the dataset is incomplete: {cause}"));
+    }
+    let sequence = loss.sequence;
     Some(format!(
         "the dataset is incomplete: an operator abandoned events that were acknowledged before sequence {sequence}; \
          `userseq status` lists them"

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use userseq_catalog::{
-    Catalog, CatalogState, Dataset, DrainMember, ExtendDataset, IdempotencyKey, KEY_CONFLICT, Lifecycle, LoadStatus,
-    OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, Sequence,
+    Catalog, CatalogState, Dataset, DrainMember, ExtendDataset, KEY_CONFLICT, Lifecycle, LoadStatus, OFFSET_CONFLICT,
+    Progress, PublishedSnapshot, PutDataset, Sequence,
 };
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, Result, fingerprint_events};
 use userseq_runtime::{Rpc, Traffic};
@@ -242,12 +242,15 @@ impl Node {
         let properties = batches.iter().flat_map(EventBatch::iter_properties).collect();
         let dataset = widen_dataset(&self.context, dataset, properties).await?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
-        let key = key.map(|key| IdempotencyKey::new(dataset.id, &key.text).with_fingerprint(key.fingerprint));
+        let key = key.map(|key| self.catalog().get_state().create_batch_key(&dataset, &key.text, key.fingerprint));
         let conflict =
             match self.log.append(ticket, AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets }).await?
             {
                 OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",
-                KEY_CONFLICT => "the Idempotency-Key was used for other events within the last hour; use a new key",
+                KEY_CONFLICT => {
+                    "the Idempotency-Key was used for other events within the last hour, or in a dropped dataset of \
+                     this name; use a new key"
+                }
                 sequence => return Ok(CommitReceipt { sequence, event_count }),
             };
         Err(Error::new(ErrorCode::Conflict, conflict))

@@ -1,6 +1,10 @@
 //! Commits the changes that a client may send several times, through several nodes.
 
-use userseq_catalog::{ApplyOnce, DatasetId, IdempotencyKey, RequestedChange, Sequence};
+use std::sync::Arc;
+
+use userseq_catalog::{
+    ApplyOnce, CatalogError, Dataset, DatasetId, ExtendDataset, IdempotencyKey, RequestedChange, Sequence,
+};
 use userseq_model::{ErrorCode, Result};
 
 use crate::Node;
@@ -19,5 +23,29 @@ impl Node {
         };
         let key = key.unwrap_or_else(|| self.context.generate_idempotency_key(DatasetId(0)));
         self.catalog().propose(ApplyOnce { key, change }).await?.map_err(|error| own_error.unwrap_or(error))
+    }
+
+    /// Like [`Self::refresh_dataset`], for a request with `key`. If that is `not_found`, so is each copy of the request
+    /// within an hour, although a dataset has taken the name since.
+    pub async fn resolve_request_target(&self, name: &str, key: Option<IdempotencyKey>) -> Result<Arc<Dataset>> {
+        match (self.refresh_dataset(name).await, key) {
+            (Ok(dataset), Some(key)) => self.catalog().get_state().check_request_target(key).map(|()| dataset),
+            (Err(error), Some(_)) => self.apply_once(key, Err(error.clone())).await.and(Err(error)),
+            (outcome, None) => outcome,
+        }
+    }
+
+    /// Proposes `command`, unless a request had `key` within the last hour. Returns the dataset of its name.
+    pub async fn extend_dataset_once(
+        &self,
+        key: Option<IdempotencyKey>,
+        command: ExtendDataset,
+    ) -> std::result::Result<Arc<Dataset>, CatalogError> {
+        let Some(key) = key else { return self.catalog().propose(command).await };
+        let name = command.definition.name.clone();
+        let outcome =
+            self.catalog().propose(ApplyOnce { key, change: RequestedChange::ExtendDataset(command) }).await?;
+        let dataset = outcome.and_then(|_| self.catalog().get_state().get_dataset(&name).cloned());
+        dataset.map_err(|error| CatalogError::Rejected(error.into()))
     }
 }

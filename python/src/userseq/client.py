@@ -128,7 +128,8 @@ class Client:
     ) -> Dataset:
         """Create the dataset, or add properties to it."""
         body = {"properties": properties} | ({} if event_order is None else {"event_order": event_order})
-        return _parse_dataset(self._request("PUT", _get_path(dataset), encode_json(body).encode()))
+        headers = _build_key_header(None)
+        return _parse_dataset(self._request("PUT", _get_path(dataset), encode_json(body).encode(), headers=headers))
 
     def query(self, dataset: str, query: Query | Mapping[str, Any]) -> Result:
         """Run `query`. Unless it names a snapshot, it sees every commit that this client has waited for."""

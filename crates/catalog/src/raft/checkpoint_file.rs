@@ -29,6 +29,8 @@ const VERSION_1_STATE_FIELD_COUNT: usize = 24;
 const VERSION_2_STATE_FIELD_COUNT: usize = 27;
 const VERSION_4_STATE_FIELD_COUNT: usize = 29;
 const VERSION_5_STATE_FIELD_COUNT: usize = 32;
+/// Builds of version 6 before its release wrote this many fields.
+const PRERELEASE_STATE_FIELD_COUNT: usize = 37;
 
 /// The result of the applied entries. A clone takes constant time.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -91,7 +93,8 @@ impl Content {
             2 => Self::decode_leading_fields::<VERSION_2_STATE_FIELD_COUNT>(payload),
             4 => Self::decode_leading_fields::<VERSION_4_STATE_FIELD_COUNT>(payload),
             5 => Self::decode_leading_fields::<VERSION_5_STATE_FIELD_COUNT>(payload),
-            _ => decode_with_sealing_times(payload),
+            _ => decode_with_sealing_times(payload)
+                .or_else(|error| Self::decode_leading_fields::<PRERELEASE_STATE_FIELD_COUNT>(payload).or(Err(error))),
         });
         decoded.map_err(|error| to_io_error(PATH, error))
     }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use userseq_runtime::frame::FrameError;
 use userseq_runtime::{NodeId, Peer, Request, RpcError};
 
 use super::restart_record::Lineage;
@@ -183,6 +184,14 @@ impl VoterStatuses {
 
     /// Tells the operator how to end the wait for `addresses`, unless there are none.
     pub fn describe_wait(&self, context: &Context, addresses: &[String]) -> Option<String> {
+        for address in addresses {
+            if let Some(Err(RpcError::Frame(FrameError::Version { found, supported }))) = self.responses.get(address) {
+                return Some(format!(
+                    "this voter has protocol version {supported} and waits for {address}, which has version {found}; \
+                     run the same release on every node"
+                ));
+            }
+        }
         let (addresses, is_sole_voter) = (addresses.join(", "), self.is_sole_voter(context));
         let remedy = if is_sole_voter { "remove them from --join or run" } else { "run" };
         (!addresses.is_empty()).then(|| {

@@ -118,4 +118,5 @@ define_commands![
     AdmitMember,
     RemoveEventTypes,
     DisableEventTypeLimit,
+    InheritLoss,
 ];

@@ -31,6 +31,13 @@ pub struct Loss {
     pub commits: LostCommits,
 }
 
+impl Loss {
+    /// Returns whether [`InheritLoss`] recorded it. It then names no commit of this cluster.
+    pub fn is_inherited(&self) -> bool {
+        matches!(&self.commits, LostCommits::Only(sequences) if sequences.is_empty())
+    }
+}
+
 /// Some of the commits before a [`Loss`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LostCommits {
@@ -57,6 +64,18 @@ impl CatalogState {
     /// Returns the losses of a dataset, oldest first.
     pub fn get_losses(&self, dataset_id: DatasetId) -> &[Loss] {
         self.losses.get(&dataset_id).map_or(&[], |losses| losses)
+    }
+
+    /// Returns the losses that may have cost a dataset events. An interval after a table's last commit costs it none.
+    pub fn iter_effective_losses(&self, dataset_id: DatasetId) -> impl DoubleEndedIterator<Item = &Loss> {
+        let load_sequence = self.find_stored_table(dataset_id).and_then(|table| Some(table.sequences.as_ref()?.start));
+        self.get_losses(dataset_id).iter().filter(move |loss| match (&loss.commits, load_sequence) {
+            // A later snapshot than `after` is of a lost history, and may lack the users that this one has erased.
+            (LostCommits::Interval(LostInterval { after, source: Some((_, snapshot)), .. }), Some(load_sequence)) => {
+                load_sequence > *after || snapshot != after
+            }
+            _ => true,
+        })
     }
 
     /// Returns the sequence up to which `range` of a dataset has lost all its events, or 0.
@@ -110,6 +129,28 @@ impl CatalogState {
         let commits = self.iter_commits(self.log_floor, self.last_sequence);
         let last_unreadable = commits.filter(|(_, commit)| self.is_unreadable(*commit, dataset_id, range)).last();
         last_unreadable.map_or(self.log_floor, |(sequence, _)| sequence)
+    }
+}
+
+/// Records that a dataset is restored from one that had lost events.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct InheritLoss {
+    /// The restored dataset.
+    pub dataset_id: DatasetId,
+}
+
+impl Proposal for InheritLoss {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        state.get_dataset_by_id(self.dataset_id)?;
+        let losses = Arc::make_mut(state.losses.entry(self.dataset_id).or_default());
+        // No snapshot precedes sequence 0, so replicas and queries omit nothing for this loss.
+        let loss = Loss { sequence: Sequence::ZERO, range: HashRange::FULL, commits: LostCommits::Only(Vec::new()) };
+        if !losses.contains(&loss) {
+            losses.insert(0, loss);
+        }
+        Ok(())
     }
 }
 

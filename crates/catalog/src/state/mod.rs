@@ -174,6 +174,9 @@ pub struct CatalogState {
     /// The event types that each uncommitted load would add to `event_type_hashes`.
     #[serde(default)]
     staged_event_types: OrdMap<LoadId, StagedEventTypes>,
+    /// The key scopes of dropped datasets, by the hash of the name, which a purge must not leave on disk.
+    #[serde(default)]
+    key_scopes: OrdMap<IdempotencyKey, KeyScope>,
 }
 
 impl CatalogState {

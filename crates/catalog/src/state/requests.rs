@@ -3,16 +3,19 @@
 //! Each node chooses the version that its command replaces when the request arrives, so the versions alone would let a
 //! late copy of a request undo what the client did after its retry.
 //!
-//! Invariant: within [`REQUEST_RETENTION`], only the first command with a key has an effect, even if that one failed.
+//! Invariants:
+//! - Within [`REQUEST_RETENTION`], only the first command with a key has an effect, even if that one failed.
+//! - The [`KeyScope`] of a dataset never changes while that dataset exists.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode};
 
 use super::{
-    CatalogState, ChangeReport, CommitLoad, DatasetId, DropDataset, DropTable, IdempotencyKey, Proposal, Sequence,
-    SetTimeToLive, remove_where,
+    CatalogState, ChangeReport, CommitLoad, Dataset, DatasetId, DropDataset, DropTable, ExtendDataset, IdempotencyKey,
+    Proposal, Sequence, SetTimeToLive, remove_where,
 };
 use crate::Rejection;
 
@@ -33,6 +36,28 @@ enum Refusal {
     Conflict,
 }
 
+impl Refusal {
+    fn create_error(self) -> Error {
+        let (code, reason) = match self {
+            Self::NotFound => (ErrorCode::NotFound, "its target did not exist"),
+            Self::Conflict => (ErrorCode::Conflict, "it conflicted with another change"),
+        };
+        Error::new(code, format!("the first request with this Idempotency-Key failed because {reason}"))
+    }
+}
+
+/// The namespace of batch keys that a dropped dataset passes on to the next dataset of its name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct KeyScope {
+    /// The id with which the keys are hashed.
+    dataset_id: DatasetId,
+    dropped_at: Duration,
+}
+
+fn hash_name(dataset: &Dataset) -> IdempotencyKey {
+    IdempotencyKey::hash_request(&dataset.name)
+}
+
 /// What a request changes. The index of a variant is its tag on disk: append only.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum RequestedChange {
@@ -50,6 +75,10 @@ pub enum RequestedChange {
     ChangeReport(ChangeReport),
     /// Like [`Self::CommitLoad`], but a load that would replace a table is a `conflict`.
     CommitNewTable(CommitLoad),
+    /// See [`ExtendDataset`].
+    ExtendDataset(ExtendDataset),
+    /// Like [`Self::DropDataset`], and the batch keys of the dataset stay used in the next dataset of its name.
+    DropDatasetKeepingKeys(DropDataset),
 }
 
 impl RequestedChange {
@@ -65,11 +94,52 @@ impl RequestedChange {
                 state.check_table_is_new(state.get_load(command.load_id)?.dataset_id)?;
                 state.apply(command)
             }
+            Self::ExtendDataset(command) => state.apply(command).map(|_| state.last_sequence),
+            Self::DropDatasetKeepingKeys(command) => {
+                let dataset = state.datasets.get(&command.name).cloned();
+                let sequence = state.apply(command)?;
+                if let Some(dataset) = dataset.filter(|_| !state.datasets.contains_key(&command.name)) {
+                    state.record_key_scope(&dataset);
+                }
+                Ok(sequence)
+            }
         }
     }
 }
 
 impl CatalogState {
+    /// Returns the key of a live batch of `dataset` that has the client's key `text` and events with `fingerprint`. It
+    /// conflicts with every use of `text` in a dropped dataset of the same name, of which it may be a late copy.
+    pub fn create_batch_key(&self, dataset: &Dataset, text: &str, fingerprint: u32) -> IdempotencyKey {
+        let scope_id = self.get_key_scope_id(dataset);
+        IdempotencyKey::new(scope_id, text).with_fingerprint(fingerprint ^ dataset.id.0.abs_diff(scope_id.0) as u32)
+    }
+
+    fn get_key_scope_id(&self, dataset: &Dataset) -> DatasetId {
+        self.key_scopes.get(&hash_name(dataset)).map_or(dataset.id, |scope| scope.dataset_id)
+    }
+
+    /// Records the scope of `dataset`, which was just dropped. Removes the expired scopes that no dataset has.
+    fn record_key_scope(&mut self, dataset: &Dataset) {
+        let scope = KeyScope { dataset_id: self.get_key_scope_id(dataset), dropped_at: self.clock };
+        self.key_scopes.insert(hash_name(dataset), scope);
+        let used_hashes = BTreeSet::from_iter(self.datasets.values().map(|dataset| hash_name(dataset)));
+        for (hash, scope) in &self.key_scopes.clone() {
+            if self.clock > scope.dropped_at + REQUEST_RETENTION && !used_hashes.contains(hash) {
+                self.key_scopes.remove(hash);
+            }
+        }
+    }
+
+    /// Fails with `not_found` if the first request with `key` did so within [`REQUEST_RETENTION`].
+    pub fn check_request_target(&self, key: IdempotencyKey) -> Result<(), Error> {
+        let record = self.requests.get(&key).filter(|record| self.clock <= record.applied_at + REQUEST_RETENTION);
+        match record.map(|record| record.outcome) {
+            Some(Err(refusal @ Refusal::NotFound)) => Err(refusal.create_error()),
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if the uncommitted table in `storage_id` has the name of a current one.
     fn check_table_is_new(&self, storage_id: DatasetId) -> Result<(), Error> {
         let Some(table) = self.find_stored_table(storage_id).filter(|table| table.sequences.is_none()) else {
@@ -99,13 +169,7 @@ impl Proposal for ApplyOnce {
         let clock = state.clock;
         remove_where(&mut state.requests, |record| clock > record.applied_at + REQUEST_RETENTION);
         if let Some(record) = state.requests.get(&self.key) {
-            return Ok(record.outcome.map_err(|refusal| {
-                let (code, reason) = match refusal {
-                    Refusal::NotFound => (ErrorCode::NotFound, "its target did not exist"),
-                    Refusal::Conflict => (ErrorCode::Conflict, "it conflicted with another change"),
-                };
-                Error::new(code, format!("the first request with this Idempotency-Key failed because {reason}"))
-            }));
+            return Ok(record.outcome.map_err(Refusal::create_error));
         }
         let (reply, outcome) = match self.change.apply(state) {
             Ok(sequence) => (Ok(sequence), Ok(sequence)),
@@ -140,5 +204,35 @@ mod tests {
         state.clock += 2 * REQUEST_RETENTION;
         assert_eq!(drop_dataset(&mut state, "third"), Ok(Sequence(2)));
         assert_eq!(state.requests.len(), 1);
+    }
+
+    #[test]
+    fn a_batch_key_is_constant_within_a_dataset_and_conflicts_in_its_successors() {
+        let mut state = CatalogState::default();
+        let create_key = |state: &mut CatalogState, name: &str| {
+            let command = PutDataset { name: name.into(), properties: Vec::new(), event_order: None };
+            let dataset = state.apply(&command).unwrap();
+            state.create_batch_key(&dataset, "monday", 7)
+        };
+        let drop_dataset = |state: &mut CatalogState, name: &str| {
+            let (key, dataset_id) = (IdempotencyKey::hash_request(&state.last_id), Some(state.datasets[name].id));
+            let change = RequestedChange::DropDatasetKeepingKeys(DropDataset { name: name.into(), dataset_id, key });
+            state.apply(&ApplyOnce { key, change }).unwrap().unwrap();
+        };
+        let mut keys = vec![create_key(&mut state, "ads")];
+        assert_eq!(keys[0], IdempotencyKey::new(state.datasets["ads"].id, "monday").with_fingerprint(7));
+        for _ in 0..2 {
+            drop_dataset(&mut state, "ads");
+            let key = create_key(&mut state, "ads");
+            assert!(keys.iter().all(|earlier| key.get_name_range().contains(earlier) && key.conflicts_with(*earlier)));
+            keys.push(key);
+        }
+        for name in ["first", "second"] {
+            state.clock += 2 * REQUEST_RETENTION;
+            create_key(&mut state, name);
+            drop_dataset(&mut state, name);
+        }
+        assert_eq!(create_key(&mut state, "ads"), keys[2]);
+        assert_eq!(state.key_scopes.len(), 2);
     }
 }

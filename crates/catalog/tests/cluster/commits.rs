@@ -128,6 +128,20 @@ async fn watermark_ignores_the_fast_clock_of_a_founder_or_of_a_sole_survivor() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn watermark_ignores_the_fast_clock_of_a_founder_that_expects_one_node() {
+    let config = CatalogConfig { join: (0..3).map(get_address).collect(), ..CatalogConfig::default() };
+    let mut cluster = Cluster { network: MemoryNetwork::new(5), nodes: Vec::new(), config, address_offset: 0 };
+    cluster.add_nodes(3).await;
+    cluster.nodes[0].host.set_clock_offset(86_400_000_000);
+    assert_eq!(cluster.nodes[0].catalog.init(1).await, Ok(true));
+    cluster.nodes[1..].iter().for_each(|node| node.host.pause());
+    sleep(from_seconds(5)).await;
+    cluster.nodes[1..].iter().for_each(|node| node.host.resume());
+    cluster.wait_until_settled().await;
+    assert!((0..1_500_000).contains(&get_watermark_lag(&cluster, 1)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_first_commit_without_a_timestamp_does_not_make_a_new_cluster_an_upgraded_one() {
     let cluster = Cluster::start(3, 5).await;
     cluster.commit(0, "a").await.unwrap();

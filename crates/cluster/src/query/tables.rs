@@ -64,7 +64,7 @@ impl TableReader {
         let mut table_rows = Vec::new();
         for table in request.tables() {
             let storage_id = DatasetId(table.version.storage_id);
-            if !self.context.catalog.get_state().get_losses(storage_id).is_empty() {
+            if self.context.catalog.get_state().iter_effective_losses(storage_id).next().is_some() {
                 let message =
                     format!("table {:?} has lost rows with the nodes that held them; put it again", table.name);
                 return Err(Failure::Final(Error::invalid_request(message)));

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use userseq_catalog::{Loss, LostCommits, LostInterval};
-use userseq_model::{DeletionFilter, ErrorCode, Event, EventBatch, HashRange, Sequence};
+use userseq_cluster::CommitOptions;
+use userseq_model::{ConflictPolicy, DeletionFilter, ErrorCode, Event, EventBatch, HashRange, Sequence};
 use userseq_storage::{Disk, MemoryDisk};
 
 use crate::harness::*;
@@ -204,6 +205,26 @@ async fn a_replica_below_the_log_floor_loses_only_the_commits_that_it_lacks() {
     cluster.cut_power(lost[0]).await;
     cluster.start_node(lost[0]).await;
     cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_below_the_log_floor_keeps_the_tables_that_it_has() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    let save_audience = async |cluster: &Cluster, name| {
+        let options = CommitOptions::new(ConflictPolicy::Fail);
+        cluster.node(0).save_audience(DATASET, name, r#"{"type": "users"}"#, options).await.unwrap();
+    };
+    cluster.load(0, 400..500).await;
+    cluster.wait_until_log_is_truncated().await;
+    save_audience(&cluster, "earlier").await;
+    restore_older_replica(&mut cluster, &lost, async |cluster| save_audience(cluster, "later").await).await;
+    abandon_and_check(&mut cluster, kept[0], &lost[1..]).await;
+    let count_members = async |name| {
+        let query_json = format!(r#"{{"type": "count", "breakdown": ["{name}.is_member"]}}"#);
+        cluster.node(kept[0]).query(DATASET, &query_json).await.map(drop)
+    };
+    assert_eq!(count_members("earlier").await, Ok(()));
+    assert!(count_members("later").await.unwrap_err().message.contains("has lost rows"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -60,7 +60,7 @@ pub(super) async fn get_cluster(State(api): ApiState, Extension(claims): Caller)
 fn list_losses(state: &CatalogState, is_readable: impl Fn(&str) -> bool) -> Vec<Loss> {
     let datasets = state.datasets.values().filter(|dataset| is_readable(&dataset.name));
     let losses = datasets.flat_map(|dataset| {
-        state.get_losses(dataset.id).iter().map(|loss| Loss {
+        state.iter_effective_losses(dataset.id).filter(|loss| !loss.is_inherited()).map(|loss| Loss {
             dataset: dataset.name.clone(),
             sequence: loss.sequence.0,
             range: loss.range.to_string(),

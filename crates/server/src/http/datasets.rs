@@ -5,13 +5,13 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::{Extension, Json};
 use userseq_api::{Dataset, DatasetDefinition, DatasetList, Empty};
-use userseq_catalog::PutDataset;
-use userseq_model::{ErrorCode, Property, Result};
+use userseq_catalog::{ExtendDataset, PutDataset};
+use userseq_model::{Error, ErrorCode, Property, Result};
 
 use super::access::{Caller, DatasetAccess};
 use super::error::ApiResult;
 use super::events::{self, EventParameters};
-use super::extract::{JsonBody, QueryString};
+use super::extract::{JsonBody, QueryString, RequestKey};
 use super::{Api, ApiState};
 use crate::security::Role;
 
@@ -42,7 +42,7 @@ pub(super) async fn read_dataset(api: &Api, name: &str) -> Result<Arc<userseq_ca
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}",
-    params(EventParameters),
+    params(EventParameters, ("Idempotency-Key" = Option<String>, Header)),
     request_body = DatasetDefinition,
     responses((status = OK, body = Dataset))
 )]
@@ -50,12 +50,18 @@ pub(super) async fn put_dataset(
     State(api): ApiState,
     access: DatasetAccess,
     QueryString(EventParameters { add_columns }): QueryString<EventParameters>,
+    key: RequestKey,
     JsonBody(definition): JsonBody<DatasetDefinition>,
 ) -> ApiResult<Json<Dataset>> {
     let definition = convert_definition(access.authorize(Role::Write)?, definition);
+    let key = key.bind(&definition);
     let dataset = match add_columns {
-        true => events::add_columns(&api, definition, false).await?,
-        false => api.node.put_dataset(&definition.name, definition.properties, definition.event_order).await?,
+        true => events::add_columns(&api, definition, false, key).await?,
+        false => {
+            api.node.catalog().check_ready()?;
+            let command = ExtendDataset { definition, is_provisional: false, known_names: None };
+            api.node.extend_dataset_once(key, command).await.map_err(Error::from)?
+        }
     };
     Ok(Json(describe_dataset(&api, &dataset)))
 }

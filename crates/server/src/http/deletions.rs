@@ -31,10 +31,11 @@ pub(super) async fn delete_events(
     State(api): ApiState,
     access: DatasetAccess,
     IdempotencyKey(key): IdempotencyKey,
+    request_key: RequestKey,
     JsonBody(request): JsonBody<DeletionRequest>,
 ) -> ApiResult<Json<DeletionCommit>> {
     let (dataset, caller) = (access.authorize(Role::Admin)?, access.claims.name.as_str());
-    let filter = request.into_filter(&api.node.refresh_dataset(dataset).await?.schema)?;
+    let filter = request.into_filter(&api.node.resolve_request_target(dataset, request_key.bind(&())).await?.schema)?;
     let description = format!("{filter:?}");
     let sequence = api.node.delete_events(dataset, filter, key.as_deref()).await?;
     tracing::info!(target: AUDIT_TARGET, caller, dataset, sequence = sequence.0, "deleted {description}");

@@ -86,12 +86,17 @@ async fn add_new_columns(api: &Api, name: &str, format: Format, bytes: Bytes) ->
         Ok(schema.properties.split_off(old_count))
     };
     let properties = api.environment.run_blocking_at(JobPriority::Feed, list_new_properties).await?;
-    add_columns(api, PutDataset { name: name.to_owned(), properties, event_order: None }, false).await
+    add_columns(api, PutDataset { name: name.to_owned(), properties, event_order: None }, false, None).await
 }
 
 /// Puts `definition`, without the properties that the dataset has under another spelling, even if a concurrent request
-/// has just added them.
-pub(super) async fn add_columns(api: &Api, definition: PutDataset, is_provisional: bool) -> Result<Arc<Dataset>> {
+/// has just added them. Of the requests with one `request_key`, only the first has an effect.
+pub(super) async fn add_columns(
+    api: &Api,
+    definition: PutDataset,
+    is_provisional: bool,
+    request_key: Option<userseq_catalog::IdempotencyKey>,
+) -> Result<Arc<Dataset>> {
     let catalog = api.node.catalog();
     catalog.check_ready()?;
     loop {
@@ -105,7 +110,8 @@ pub(super) async fn add_columns(api: &Api, definition: PutDataset, is_provisiona
             Ok(definition)
         };
         let definition = api.environment.run_blocking_at(JobPriority::Feed, choose_names).await?;
-        match catalog.propose(ExtendDataset { definition, is_provisional, known_names }).await {
+        match api.node.extend_dataset_once(request_key, ExtendDataset { definition, is_provisional, known_names }).await
+        {
             // The local state now has the properties that were added meanwhile.
             Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
             outcome => return Ok(outcome?),

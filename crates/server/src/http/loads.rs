@@ -11,7 +11,7 @@ use userseq_api::{
     Empty, FinishedPart, Load, LoadCommit, LoadCounts, LoadList, LoadRequest, LoadSummary, ReadReport,
     SLICE_CONTENT_TYPE, StagedSlice, parse_range,
 };
-use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart, LoadStatus, Replacement};
+use userseq_catalog::{CatalogState, Dataset, InheritLoss, LoadId, LoadPart, LoadStatus, Replacement};
 use userseq_cluster::{CommitOptions, LoadReceipt, SliceAddress};
 use userseq_model::{
     ConflictPolicy, Error, ErrorCode, EventBatch, LoadReport, MAX_TIMESTAMP, Result, describe_range, parse_timestamp,
@@ -55,6 +55,9 @@ pub(super) struct CommitParameters {
     #[serde(default)]
     #[param(value_type = Option<String>)]
     on_conflict: ConflictPolicy,
+    /// The rows are those of a dataset that had lost events, so every answer of this one gets a warning too.
+    #[serde(default)]
+    incomplete: bool,
 }
 
 #[derive(Deserialize)]
@@ -127,7 +130,7 @@ pub(super) async fn begin_load(
             let replaced_range = replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
             let replaced_range = replaced_range.map_err(|error| error.with_context("replace"))?;
             if let Some(definition) = dataset {
-                add_columns(&api, convert_definition(name, definition), true).await?;
+                add_columns(&api, convert_definition(name, definition), true, None).await?;
             }
             api.node.begin_load_with_base(name, key.as_deref(), fingerprint, replaced_range, base_load_id).await?
         }
@@ -201,8 +204,9 @@ pub(super) async fn commit_load(
     State(api): ApiState,
     access: DatasetAccess,
     Path(LoadPath { load_id }): Path<LoadPath>,
-    QueryString(CommitParameters { complete_until, min_complete_until, on_conflict }): QueryString<CommitParameters>,
+    QueryString(parameters): QueryString<CommitParameters>,
 ) -> ApiResult<Json<LoadCommit>> {
+    let CommitParameters { complete_until, min_complete_until, on_conflict, incomplete } = parameters;
     let dataset = authorize_load(&api, &access, load_id).await?;
     let replacement = api.node.catalog().get_state().find_replacement(LoadId(load_id)).cloned();
     if replacement.is_some() {
@@ -211,6 +215,10 @@ pub(super) async fn commit_load(
     let complete_until = complete_until.as_deref().map_or(Ok(MAX_TIMESTAMP), parse_timestamp)?;
     let min_complete_until = min_complete_until.as_deref().map(parse_timestamp).transpose()?;
     let options = CommitOptions { complete_until, min_complete_until, ..CommitOptions::new(on_conflict) };
+    if incomplete {
+        // First, so that no snapshot has the rows without the warning.
+        api.node.catalog().propose(InheritLoss { dataset_id: dataset.id }).await.map_err(Error::from)?;
+    }
     let receipt = api.node.commit_load_with(load_id, options).await?;
     if let Some(Replacement { range, .. }) = replacement {
         let (caller, dataset, sequence) = (access.claims.name.as_str(), dataset.name.as_str(), receipt.sequence);

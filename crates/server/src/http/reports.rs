@@ -16,7 +16,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use userseq_api::{Empty, ReportDefinition, ReportList};
-use userseq_catalog::{CatalogState, ChangeReport, DatasetId, Report, ReportLink, RequestedChange};
+use userseq_catalog::{CatalogState, ChangeReport, DatasetId, IdempotencyKey, Report, ReportLink, RequestedChange};
 use userseq_model::query::QueryType;
 use userseq_model::{Error, ErrorCode, Result, format_timestamp};
 use utoipa::IntoParams;
@@ -68,9 +68,14 @@ fn describe_report(api: &Api, revocations: &Revocations, name: &str, report: &Re
 }
 
 /// Returns the id of the dataset, and the report `name` or the error of its absence. Fails unless the caller may
-/// change that report.
-async fn open_report(api: &Api, access: &DatasetAccess, name: &str) -> Result<(DatasetId, Result<Arc<Report>>)> {
-    let dataset_id = api.node.refresh_dataset(access.authorize(Role::Read)?).await?.id;
+/// change that report. `key` is that of the request.
+async fn open_report(
+    api: &Api,
+    access: &DatasetAccess,
+    key: Option<IdempotencyKey>,
+    name: &str,
+) -> Result<(DatasetId, Result<Arc<Report>>)> {
+    let dataset_id = api.node.resolve_request_target(access.authorize(Role::Read)?, key).await?.id;
     let report = api.node.catalog().get_state().get_report(dataset_id, name).cloned();
     if let Some(Report { owner, .. }) = report.as_deref().ok().filter(|report| report.owner != access.claims.name) {
         access
@@ -97,7 +102,7 @@ async fn store_link(
     link: Option<ReportLink>,
     is_protected: impl Fn(&ReportLink) -> bool,
 ) -> Result<DatasetId> {
-    let (dataset_id, report) = open_report(api, access, name).await?;
+    let (dataset_id, report) = open_report(api, access, key.bind(&()), name).await?;
     // The change names the version that is checked here.
     if report.as_ref().is_ok_and(|report| report.link.as_ref().is_some_and(&is_protected)) {
         return Err(Error::new(ErrorCode::Conflict, format!("a link of report {name:?} already exists")));
@@ -161,7 +166,7 @@ pub(super) async fn put_report(
     JsonBody(ReportDefinition { query, view, owner, is_unchecked }): JsonBody<ReportDefinition>,
 ) -> ApiResult<Json<userseq_api::Report>> {
     let key = key.bind(&(query.get(), view.as_deref().map(RawValue::get), &owner, is_create_only));
-    let (dataset_id, previous) = open_report(&api, &access, &name).await?;
+    let (dataset_id, previous) = open_report(&api, &access, key, &name).await?;
     if owner.as_ref().is_some_and(|owner| *owner != access.claims.name) {
         access.authorize(Role::Admin)?;
     }
@@ -205,7 +210,7 @@ pub(super) async fn delete_report(
     key: RequestKey,
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
 ) -> ApiResult<Json<Empty>> {
-    let (dataset_id, report) = open_report(&api, &access, &name).await?;
+    let (dataset_id, report) = open_report(&api, &access, key.bind(&()), &name).await?;
     let command =
         report.map(|report| ChangeReport { dataset_id, name, replaced_version: Some(report.version), report: None });
     api.node.apply_once(key.bind(&()), command.map(RequestedChange::ChangeReport)).await?;

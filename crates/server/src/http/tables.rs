@@ -79,7 +79,8 @@ async fn summarize_table(api: &Api, table: &Table, snapshot: Sequence) -> Result
     let query_json = format!(r#"{{"type": "count", "snapshot": {snapshot}}}"#);
     let row_count = api.node.query(&get_storage_name(table), &query_json).await?.stats.event_count;
     let TableDefinition { name, key, columns } = table.into();
-    let has_losses = !api.node.catalog().get_state().get_losses(DatasetId(table.version.storage_id)).is_empty();
+    let has_losses =
+        api.node.catalog().get_state().iter_effective_losses(DatasetId(table.version.storage_id)).next().is_some();
     let warning = has_losses.then(|| format!("table {name:?} is incomplete: an operator abandoned some of its rows"));
     Ok(TableSummary { name, key, columns, row_count, warning })
 }
@@ -119,14 +120,15 @@ pub(super) async fn put_table(
     let dataset = access.authorize(Role::Write)?;
     let format = Format::from_content_type(get_content_type(&headers));
     let (bytes, _reservation) = api.uploads.read_body(body).await?;
-    let key_type = find_table_key_type(&api.node.refresh_dataset(dataset).await?.schema, &key);
+    let content = (bytes.clone(), is_create_only);
+    let request_key = api.environment.run_blocking(move || request_key.bind(&content)).await;
+    let key_type = find_table_key_type(&api.node.resolve_request_target(dataset, request_key).await?.schema, &key);
     let (slot, key_column) = (Arc::clone(&api.parser_slots).acquire_owned().await, key.clone());
     let parse = move || {
         let _slot = slot;
-        (request_key.bind(&(&bytes, is_create_only)), read_table_body(bytes, format, (&key_column, key_type), None))
+        read_table_body(bytes, format, (&key_column, key_type), None)
     };
-    let (request_key, outcome) = api.environment.run_blocking(parse).await;
-    let (schema, body) = outcome.map_err(Error::from)?;
+    let (schema, body) = api.environment.run_blocking(parse).await.map_err(Error::from)?;
     let table = userseq_cluster::TableDefinition { name, key, columns: schema.properties };
     let options = create_commit_options(request_key, is_create_only);
     Ok(Json(convert_receipt(api.node.put_table(dataset, table, body.batches, options).await?).into()))
@@ -149,12 +151,14 @@ pub(super) async fn save_audience(
     body: Body,
 ) -> ApiResult<Json<TableCommit>> {
     let (dataset, query_json) = (access.authorize(Role::Write)?, read_text(body).await?);
+    let key = key.bind(&(&query_json, is_create_only));
+    api.node.resolve_request_target(dataset, key).await?;
     let (tables, _) = api.node.list_tables(dataset, None).await?;
     if let Ok(table) = Table::find(&tables, &table) {
         TableDefinition::from(&**table).check_audience()?;
     }
     audit_query(&access.claims.name, dataset, None, &query_json);
-    let options = create_commit_options(key.bind(&(&query_json, is_create_only)), is_create_only);
+    let options = create_commit_options(key, is_create_only);
     let commit = convert_receipt(api.node.save_audience(dataset, &table, &query_json, options).await?).into();
     let state = api.node.catalog().get_state();
     let warning =

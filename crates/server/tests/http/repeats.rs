@@ -70,3 +70,39 @@ async fn a_repeated_deletion_succeeds_and_another_request_with_its_key_is_applie
         assert_eq!(send_with_key(&cluster, "other", &deletion).await.status, 404);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_copy_spares_a_dataset_that_was_created_after_its_first_request() {
+    let cluster = TestCluster::start_single_node().await;
+    let (create_dataset, drop_dataset) = ((Method::PUT, "", "{}"), (Method::DELETE, "", ""));
+    let send_batch = async || {
+        let request = cluster.build_request(0, Method::POST, &format!("/v1/datasets/{DATASET}/events"));
+        let request = request.header("idempotency-key", "batch").header("content-type", "text/csv");
+        Reply::receive(request.body("user_id,timestamp,event_type\nana,2026-11-01,click\n")).await
+    };
+    let definitions =
+        ["", "?add_columns=true"].map(|path| (Method::PUT, path, r#"{"properties": {"zip": "integer"}}"#));
+    let requests_without_target = [
+        (Method::PUT, "/tables/crm?key=user_id", "user_id,tier\nana,gold\n"),
+        (Method::PUT, "/audiences/all", r#"{"type": "users"}"#),
+        (Method::PUT, "/reports/daily", r#"{"query": {"type": "count"}}"#),
+        (Method::POST, "/deletions", r#"{"user_ids": ["ana"]}"#),
+    ];
+    send_batch().await.expect_json();
+    for definition in &definitions {
+        send_with_key(&cluster, "first", definition).await.expect_json();
+    }
+    send_with_key(&cluster, "drop", &drop_dataset).await.expect_json();
+    for request in &requests_without_target {
+        assert_eq!(send_with_key(&cluster, "first", request).await.status, 404, "{request:?}");
+    }
+    let expected = send_with_key(&cluster, "create", &create_dataset).await.expect_json();
+
+    send_batch().await.expect_error(409, "conflict", "dropped dataset");
+    for request in &requests_without_target {
+        assert_eq!(send_with_key(&cluster, "first", request).await.status, 404, "{request:?}");
+    }
+    for definition in &definitions {
+        assert_eq!(send_with_key(&cluster, "first", definition).await.expect_json(), expected);
+    }
+}

@@ -151,4 +151,7 @@ fn abandon_data_resumes_queries_and_every_read_reports_the_loss() {
     let backup = shell.spawn("backup ads saved").wait_with_output().unwrap();
     assert!(backup.status.success());
     assert_contains(&String::from_utf8_lossy(&backup.stderr), &["the dataset is incomplete"]);
+    shell.run("restore copy saved");
+    assert_contains(&shell.run("query copy count.json"), &["the dataset is incomplete: it was restored"]);
+    assert!(!shell.run("status").contains("LOST from copy"));
 }

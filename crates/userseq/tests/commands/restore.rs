@@ -179,3 +179,22 @@ fn identical_events_keep_their_numbers() {
     assert_eq!(send_clicks("copy", &[1, 4]), 2);
     assert_eq!(send_clicks("copy", &[0, 2]), 4);
 }
+
+#[test]
+fn a_restore_replaces_no_table_or_report_of_the_same_name() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("saved.csv", "user_id,city\nana,Oslo\n");
+    shell.write_file("other.csv", "user_id,city\nana,Bern\n");
+    for dataset in ["ads", "with-table", "with-report"] {
+        shell.run(&format!("dataset put {dataset}"));
+    }
+    shell.run("table put ads geo saved.csv --key user_id");
+    shell.run(r#"report save ads daily {"type":"count"}"#);
+    shell.run("table put with-table geo other.csv --key user_id");
+    shell.run(r#"report save with-report daily {"type":"users"}"#);
+    shell.run("backup ads backup");
+    for (dataset, name) in [("with-table", "geo"), ("with-report", "daily")] {
+        assert_contains(&shell.run_failing(&format!("restore {dataset} backup")), &[name, "not that of the backup"]);
+    }
+    assert_eq!(shell.run_json("restore copy backup"), shell.run_json("restore copy backup"));
+}

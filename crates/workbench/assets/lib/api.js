@@ -29,6 +29,18 @@ export function setToken(token) {
   else sessionStorage.setItem(TOKEN_KEY, token);
 }
 
+/** The last PUT or DELETE, while no response has confirmed it. It may still arrive. */
+let unconfirmedWrite = null;
+
+/** Returns the Idempotency-Key of a write. A repetition of the unconfirmed write has its key, so only one applies. */
+function chooseIdempotencyKey(method, path, body) {
+  const request = [method, path, body];
+  if (!unconfirmedWrite?.request.every((field, index) => field === request[index])) {
+    unconfirmedWrite = { request, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  }
+  return unconfirmedWrite.key;
+}
+
 /**
  * Aborting `signal` closes the request, which stops a query on every node. A `body` that is no Blob is sent as JSON.
  * With `isFile`, the result is a Blob. With `isCreateOnly`, the server refuses to replace an item. `remedies` has the
@@ -42,13 +54,16 @@ export async function callApi(
   const timeout = AbortSignal.timeout(timeoutSeconds * 1000);
   const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
   if (isCreateOnly) headers["If-None-Match"] = "*";
+  const payload = body instanceof Blob ? body : JSON.stringify(body);
+  const key = ["PUT", "DELETE"].includes(method) ? chooseIdempotencyKey(method, path, payload) : null;
+  if (key) headers["Idempotency-Key"] = key;
   let response, content;
   try {
     response = await fetch(`v1/${path}`, {
       method,
       headers,
       signal: AbortSignal.any([timeout, signal ?? timeout]),
-      body: body instanceof Blob ? body : JSON.stringify(body),
+      body: payload,
     });
     content = isFile && response.ok ? await response.blob() : parseJson(await response.text());
   } catch (error) {
@@ -58,6 +73,7 @@ export async function callApi(
       : `sent no valid response: ${error.message}`;
     throw new ApiError("unreachable", `${location.host} ${problem}`);
   }
+  if (response.status < 500 && unconfirmedWrite?.key === key) unconfirmedWrite = null;
   if (response.ok) return content;
   const { code, message = `status ${response.status}` } = content.error ?? {};
   throw new ApiError(code, message, remedies?.[code]);
