@@ -1,4 +1,5 @@
-//! Fetches the events that have given keys, from one replica of each partition and without the queue of queries.
+//! Fetches the events that have given keys, from one replica of each partition and from the log above the published
+//! snapshot, without the queue of queries.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,12 +11,14 @@ use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, DatasetId, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, EventKey, HashRange, Result};
 use userseq_runtime::{NodeId, Request, frame};
+use userseq_storage::Snapshot;
 
 use crate::Node;
 use crate::context::Context;
 use crate::download::{Download, FileServer, PinnedFileSet};
 use crate::error::ClusterError;
 use crate::log::hedging::Hedging;
+use crate::log::{LiveStep, plan_unpublished_step};
 use crate::replica::Replicas;
 
 const MAX_REQUEST_KEY_COUNT: usize = 16 << 10;
@@ -84,11 +87,55 @@ impl EventLookupService {
 }
 
 impl Node {
-    /// Returns the events of the newest snapshot that have one of `keys`, which must be sorted and distinct.
+    /// Returns the events that have one of `keys`, which must be sorted and distinct, of all commits that were
+    /// acknowledged before the call. An event that was sent twice may be returned twice.
     pub async fn find_events(&self, dataset_id: DatasetId, keys: &[EventKey]) -> Result<Vec<EventBatch>> {
-        let state = self.context.catalog.get_state();
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (catalog, mut step) = (&self.context.catalog, None);
+        let last_sequence = catalog.read_linearizable().await?.last_sequence;
+        let publication = catalog.wait_until(|state| {
+            step = plan_unpublished_step(state, dataset_id, last_sequence);
+            step.is_some()
+        });
+        let state = tokio::time::timeout(self.context.settings().rpc_timeout, publication).await.ok();
+        let (state, step) = state.zip(step).ok_or(ClusterError::ReplicaBehind(last_sequence))?;
+        let (mut batches, unpublished_batches) = futures::try_join!(
+            self.find_published_events(&state, dataset_id, keys),
+            self.find_unpublished_events(&state, dataset_id, &step, keys)
+        )?;
+        batches.extend(unpublished_batches);
+        Ok(batches)
+    }
+
+    async fn find_unpublished_events(
+        &self,
+        state: &CatalogState,
+        dataset_id: DatasetId,
+        step: &LiveStep,
+        keys: &[EventKey],
+    ) -> Result<Vec<EventBatch>> {
+        if step.segments.is_empty() {
+            return Ok(Vec::new());
+        }
+        let range = HashRange::new(keys[0].user_hash, keys[keys.len() - 1].user_hash);
+        let inputs = self.replicas.log_reader.read_step_once(step, range).await?;
+        let (dataset, keys) = (state.get_dataset_by_id(dataset_id)?.clone(), keys.to_vec());
+        let select_events = move || {
+            let selection = Snapshot::from_live_inputs(&dataset.schema, &inputs)?.select_keys(&keys)?;
+            selection.read_batches(range).take_while(|_| !selection.runs().is_empty()).collect::<Result<_, _>>()
+        };
+        Ok(self.context.environment().run_blocking(select_events).await?)
+    }
+
+    async fn find_published_events(
+        &self,
+        state: &CatalogState,
+        dataset_id: DatasetId,
+        keys: &[EventKey],
+    ) -> Result<Vec<EventBatch>> {
         let sequence = state.published.sequence;
-        // A dataset that this node has yet to learn of is newer than its snapshot too.
         if !state.get_dataset_by_id(dataset_id).is_ok_and(|dataset| dataset.created_sequence <= sequence) {
             return Ok(Vec::new());
         }
@@ -97,7 +144,7 @@ impl Node {
             for keys in EventKey::find_range(keys, partition.range).chunks(MAX_REQUEST_KEY_COUNT) {
                 let range = HashRange::new(keys[0].user_hash, keys[keys.len() - 1].user_hash);
                 let request = FindEvents { dataset_id, sequence, range, keys: keys.to_vec() };
-                lookups.push(request_events(&self.context, &state, partition.replicas.to_vec(), request));
+                lookups.push(request_events(&self.context, state, partition.replicas.to_vec(), request));
             }
         }
         stream::iter(lookups).buffered(CONCURRENT_REQUEST_COUNT).try_concat().await

@@ -93,7 +93,15 @@ impl Snapshot {
     pub fn from_batches(schema: &Schema, batches: &[EventBatch]) -> Result<Self> {
         let slices: Vec<Slice> = batches.chunks(1).map(Slice::from_batches).collect::<Result<_>>()?;
         let inputs = MergeInput::from_slices(&slices);
-        let plan = BuildPlan::for_load(schema, &inputs);
+        Self::from_plan(&BuildPlan::for_load(schema, &inputs))
+    }
+
+    /// Builds an in-memory snapshot from `inputs`, read as live commits.
+    pub fn from_live_inputs(schema: &Schema, inputs: &[MergeInput]) -> Result<Self> {
+        Self::from_plan(&BuildPlan::for_live_commits(schema, inputs))
+    }
+
+    fn from_plan(plan: &BuildPlan) -> Result<Self> {
         let runs = plan.build_runs(HashRange::FULL, &StoreOptions::default(), None)?;
         Ok(Self::new(Sequence(1), HashRange::FULL, runs.into_iter().map(|(view, _)| view).collect()))
     }

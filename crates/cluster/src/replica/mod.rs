@@ -106,6 +106,7 @@ pub(crate) struct Replicas {
     /// Notifies of every change of the table or of a replica's store, sequences or prepared loads.
     changes: Notify,
     pub warm_up_requests: WarmUpRequests,
+    pub log_reader: Arc<LogReader>,
     /// As of the last progress report.
     totals: Mutex<StoreTotals>,
     /// The snapshot and the expiry time of each pin, by dataset and pin id.
@@ -125,6 +126,7 @@ impl Replicas {
             table: Mutex::default(),
             changes: Notify::new(),
             warm_up_requests: WarmUpRequests::default(),
+            log_reader: LogReader::start(context, files.clone()),
             totals: Mutex::default(),
             pins: Mutex::default(),
         });
@@ -137,7 +139,7 @@ impl Replicas {
         let supervisor = Supervisor {
             replicas: replicas.clone(),
             recovery: Recovery::start(&replicas, directories.clone(), file_server, throttle),
-            follower: Follower::new(&replicas, LogReader::start(context, files.clone()), maintenance.clone()),
+            follower: Follower::new(&replicas, replicas.log_reader.clone(), maintenance.clone()),
             preparer,
             maintenance,
         };

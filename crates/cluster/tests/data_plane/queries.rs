@@ -223,6 +223,21 @@ async fn an_event_lookup_fails_over_from_silent_replicas() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_event_lookup_finds_every_acknowledged_commit() {
+    let mut cluster = Cluster::start(6, create_config()).await;
+    let dataset_id = cluster.get_state().get_dataset(DATASET).unwrap().id;
+    for index in 0..12 {
+        let event_ids = index as i64 * 10..index as i64 * 10 + 10;
+        let event = create_batch(event_ids.clone(), index as i64).get_event(3);
+        let keys = [EventKey { user_hash: event.user_id.as_id().hash_user(), timestamp: event.timestamp }];
+        cluster.ingest(0, event_ids).await;
+        let batches = cluster.node(index % 6).find_events(dataset_id, &keys).await.unwrap();
+        assert_eq!(Vec::from_iter(batches.iter().flat_map(|batch| batch.iter_events())), [event]);
+    }
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_returned_snapshot_is_readable_on_any_node_until_it_expires() {
     let mut cluster = start_cluster(3).await;
     let snapshot = run_query(&cluster, 0, COUNT).await.unwrap().snapshot;
