@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, encode_live_body};
+use userseq_loader::{LoadError, check_reload};
 use userseq_model::{ErrorCode, EventBatch, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
 
 use super::Consumer;
@@ -120,7 +121,7 @@ impl Worker {
             }
         }
         for ranges in list_advances(stored_positions, positions).chunks(OffsetUpdate::MAX_PARTITION_COUNT) {
-            self.commit_events(&[], ranges).await?;
+            self.commit_events(Vec::new(), ranges).await?;
             stored_positions.extend(ranges.iter().map(|range| (range.partition, positions[&range.partition])));
         }
         Ok(())
@@ -147,9 +148,10 @@ impl Worker {
                 return Ok(false);
             }
             self.reject_messages(&invalid_messages, dead_letters).await?;
-            let Err(error) = self.commit_events(&batches, ranges).await else { return Ok(true) };
+            let is_empty = batches.iter().all(EventBatch::is_empty);
+            let Err(error) = self.commit_events(batches, ranges).await else { return Ok(true) };
             let is_refusal = matches!(get_error_code(&error), Some(ErrorCode::InvalidRequest | ErrorCode::TooLarge));
-            if !is_refusal || batches.iter().all(EventBatch::is_empty) {
+            if !is_refusal || is_empty {
                 return Err(error);
             }
             // Another writer may have given a property its type meanwhile.
@@ -168,10 +170,11 @@ impl Worker {
         Ok(self.client.get_dataset(&self.consumer.dataset).await?.to_schema())
     }
 
-    async fn commit_events(&self, batches: &[EventBatch], ranges: &[OffsetRange]) -> Result<()> {
+    async fn commit_events(&self, batches: Vec<EventBatch>, ranges: &[OffsetRange]) -> Result<()> {
         let Consumer { dataset, source, summary, .. } = &*self.consumer;
+        let batches = check_reload(&self.client, dataset, None, batches).await?;
         // The explicit occurrence keeps an event's identity independent of where the batch was cut.
-        let body = tokio::task::block_in_place(|| encode_live_body(batches))?.into();
+        let body = tokio::task::block_in_place(|| encode_live_body(&batches))?.into();
         let update = OffsetUpdate { source: source.clone(), partitions: ranges.to_vec() };
         let commit = self.client.send_events_with_offsets(dataset, Format::Arrow.content_type(), body, &update).await?;
         let mut summary = summary.lock();
@@ -217,7 +220,11 @@ async fn read_batches(
 }
 
 fn get_error_code(error: &anyhow::Error) -> Option<ErrorCode> {
-    error.downcast_ref().and_then(ClientError::code)
+    match error.downcast_ref() {
+        Some(LoadError::Request(cause)) => cause.code(),
+        Some(LoadError::Reload(cause)) => Some(cause.code),
+        _ => error.downcast_ref().and_then(ClientError::code),
+    }
 }
 
 /// Returns the size of the Arrow body of `batches` in cells. Each row has one for every property that any row uses.

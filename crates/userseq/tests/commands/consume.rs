@@ -249,6 +249,22 @@ fn invalid_messages_stop_the_consumer_or_go_to_the_dead_letter_topic() {
 }
 
 #[test]
+fn a_message_that_is_stored_under_another_reading_is_invalid() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    let format_row = |event_type: &str, due: &str| {
+        format!(r#"{{"user_id": "ana", "timestamp": "2026-11-01", "event_type": {event_type}, "due": "{due}"}}"#)
+    };
+    let stored_rows = [format_row("\"101.0\"", "soon"), format_row("7", "2026-03-01T10:00:00Z")];
+    shell.write_file("stored.ndjson", stored_rows.join("\n"));
+    shell.run("load ads stored.ndjson --add-columns");
+    let rows = [format_row("101.0", "soon"), format_row("7", "2026-03-01 10:00:00"), format_row("8", "2026-03-01")];
+    broker.produce(rows.map(|row| (0, row)));
+    assert_contains(&shell.run_failing(&broker.format_command("--until-end")), &["offset 0", "would duplicate"]);
+    let summary = shell.run_json(&broker.format_command("--until-end --dead-letter-topic invalid"));
+    assert_eq!((&summary["dead_letter_count"], &summary["event_count"]), (&json!(2), &json!(1)));
+}
+
+#[test]
 fn an_offset_that_the_topic_lacks_is_an_error() {
     let (shell, broker, recreated_broker) = (start_cluster(1), Broker::start(), Broker::start());
     broker.produce_events(0..30);
