@@ -2,7 +2,7 @@
 
 Steps: the dataset exists, and the 50 rows have no `event_id`.
 1. `country=de/a.csv` is loaded while the dataset lacks `country`. The load is repeated with `--add-columns`.
-2. `a.csv` has the country `NA` while `country` is `unknown`. It is declared `string`, and the load is repeated.
+2. `a.csv` has the country `N/A` while `country` is `unknown`. It is declared `string`, and the load is repeated.
 Got: exit status 0 and 100 events in both cases. The same files from a local directory are refused, and 50 events stay.
 Expected: 50 events. docs/loading.md: "loading a file twice adds nothing, in whatever format and after any widening",
 and "The same lookup refuses a file whose `NA` was null, once its property has become a `string`."
@@ -31,7 +31,7 @@ def run_checked_command(cluster, *arguments):
 
 
 def case():
-    scenarios = [("directory", "country=de/a.csv", "", "", ""), ("null_word", "a.csv", ",country", ",NA", ",")]
+    scenarios = [("directory", "country=de/a.csv", "", "", ""), ("null_word", "a.csv", ",country", ",N/A", ",")]
     with S3Server() as server, Cluster(node_options=["--allow-location", BUCKET_URL]) as cluster:
         problems = []
         for dataset, key, header_suffix, row_suffix, first_suffix in scenarios:

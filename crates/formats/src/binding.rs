@@ -209,7 +209,7 @@ impl Binding {
 
 /// Returns the index of the property that is called `spelling` or `name`, or else of the only one with a similar name.
 pub(crate) fn find_property(schema: &Schema, name: &str, spelling: &str) -> Option<usize> {
-    let exact = [spelling, name, &name.replace('.', "_")].into_iter().find_map(|name| schema.find_property(name));
+    let exact = [spelling, name].into_iter().find_map(|name| schema.find_property(name));
     exact.map(|(index, _)| index).or_else(|| {
         let mut similar =
             (0..schema.properties.len()).filter(|&index| is_same_name(&schema.properties[index].name, name));

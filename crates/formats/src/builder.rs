@@ -8,7 +8,7 @@ use crate::binding::{Binding, Target};
 use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::error::RowProblem;
 use crate::names::{Reserved, describe_missing_columns};
-use crate::parse::{Cell, IdValue, Number, Problem, is_null_marker};
+use crate::parse::{Cell, IdValue, Number, Problem, is_null_marker, is_null_name};
 use crate::respellings::RespellingLog;
 use crate::table_key::format_table_key;
 
@@ -173,7 +173,10 @@ impl<'a> BatchBuilder<'a> {
         if builder.numbers.property_type == PropertyType::Unknown {
             builder.numbers.property_type = self.binding.infer_type(index, cell);
             let is_null_word = matches!(cell, Cell::Bare(text) if is_null_marker(text.trim_ascii()));
-            if is_null_word && self.binding.inferred_schema.is_none() {
+            let may_be_text = builder.numbers.property_type == PropertyType::Unknown
+                && !self.binding.conventions.has_quoted_header
+                && matches!(cell, Cell::Bare(text) if is_null_name(text.trim_ascii()));
+            if may_be_text || (is_null_word && self.binding.inferred_schema.is_none()) {
                 return Err(Problem::AmbiguousNullWord);
             }
         }

@@ -5,7 +5,7 @@ use std::ops::{BitOr, BitOrAssign};
 use userseq_model::PropertyType;
 
 use crate::DecimalSeparator;
-use crate::parse::{Cell, Number, NumberReadings, is_null_marker};
+use crate::parse::{Cell, Number, NumberReadings, is_null_marker, is_null_name};
 
 /// A set of observations. It is a union over values, so no order or division of the rows changes it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,7 +18,9 @@ impl Evidence {
     const NUMBER: Self = Self(1 << 2);
     /// A word such as `NA`, which is null beside numbers and text beside text.
     const NULL_MARKER: Self = Self(1 << 3);
-    const QUOTED_NULL_MARKER: Self = Self(1 << 9);
+    pub(crate) const QUOTED_NULL_MARKER: Self = Self(1 << 9);
+    /// An unquoted null marker that is also an ordinary value. See [`is_null_name`].
+    const NULL_NAME: Self = Self(1 << 10);
     /// A number that is valid under one separator only.
     const POINT_ONLY: Self = Self(1 << 4);
     const COMMA_ONLY: Self = Self(1 << 5);
@@ -61,6 +63,7 @@ impl Evidence {
         let NumberReadings { point, comma } = NumberReadings::parse(text);
         let has_comma = || text.contains(',');
         let evidence = match (&point, &comma) {
+            (None, None) if is_null_name(text) => return Self::NULL_MARKER | Self::NULL_NAME,
             (None, None) if is_null_marker(text) => return Self::NULL_MARKER,
             (None, None) if ["true", "false"].iter().any(|word| word.eq_ignore_ascii_case(text)) => {
                 return Self::BOOLEAN;
@@ -105,8 +108,13 @@ impl Evidence {
         self.has(Self::TEXT)
     }
 
+    /// Returns whether the column has null markers, and none that is an error while it has no type.
     pub(crate) fn has_null_marker(self) -> bool {
-        self.has(Self::NULL_MARKER)
+        self.has(Self::NULL_MARKER) && !self.has(Self::NULL_NAME)
+    }
+
+    pub(crate) fn replace_null_name(self, replacement: Self) -> Self {
+        if self.has(Self::NULL_NAME) { Self(self.0 & !Self::NULL_NAME.0) | replacement } else { self }
     }
 
     pub(crate) fn has_number(self) -> bool {
@@ -150,8 +158,16 @@ impl Evidence {
                 (Self::POINT_FRACTION | Self::COMMA_FRACTION, self.has(Self::POINT_ONLY) && self.has(Self::COMMA_ONLY))
             }
         };
-        let kept =
-            Self(self.0 & (Self::TEXT | Self::BOOLEAN | Self::NUMBER | Self::NULL_MARKER | Self::QUOTED_NULL_MARKER).0);
+        let kept = Self(
+            self.0
+                & (Self::TEXT
+                    | Self::BOOLEAN
+                    | Self::NUMBER
+                    | Self::NULL_MARKER
+                    | Self::QUOTED_NULL_MARKER
+                    | Self::NULL_NAME)
+                    .0,
+        );
         match (conflict, self.has(fraction)) {
             (true, _) => kept | Self::TEXT,
             (false, true) => kept | Self::from_type(PropertyType::Decimal),

@@ -31,9 +31,10 @@ pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
 /// Like [`infer_schema`], with a note for the user on each column that has numbers and is nevertheless a `string`.
 pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)> {
     let mut schema = Schema::default();
-    let mut properties: Vec<Candidate> = Vec::new();
+    let (mut properties, mut is_blank) = (Vec::<Candidate>::new(), true);
     for input in inputs {
         let layout = input.open_reader()?.layout;
+        is_blank &= layout.is_blank();
         if let Layout::Arrow(arrow_schema) = &layout
             && let Some(json) = arrow_schema.metadata().get(EVENT_ORDER_KEY)
         {
@@ -50,6 +51,12 @@ pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)
                 None => properties.push(candidate),
             }
         }
+    }
+    // No rows and no columns would replace the table.
+    if let Some(input) = inputs.first().filter(|_| is_blank)
+        && let Some(key) = &input.descriptor.options.table_key
+    {
+        return Err(Error::from_input(input.name(), format!("the file is empty, but a table needs the column {key}")));
     }
     // An object that is null in some rows is no property beside its members.
     let names: Vec<String> = properties.iter().map(|candidate| candidate.name.clone()).collect();
@@ -81,7 +88,7 @@ pub fn find_earlier_name<'a>(
     index.or_else(|| earlier_names.position(|other| is_same_name(other, name) && !input_names.contains(other)))
 }
 
-/// Returns a note on each property that `schema` has no type for, and for which `inputs` have only words such as `NA`.
+/// Returns a note on each property that `schema` has no type for, and for which `inputs` have only words such as `NULL`.
 pub fn describe_null_words(inputs: &[Input], schema: &Schema) -> Result<Vec<String>> {
     let is_untyped = |property: &Property| property.property_type == PropertyType::Unknown;
     let mut evidence = vec![Evidence::default(); schema.properties.len()];
@@ -98,14 +105,17 @@ pub fn describe_null_words(inputs: &[Input], schema: &Schema) -> Result<Vec<Stri
 }
 
 fn describe_null_column(name: &str) -> String {
-    format!("column {name:?} has only words such as NA, which are read as null; declare it a string to keep them")
+    format!("column {name:?} has only words such as NULL, which are read as null; declare it a string to keep them")
 }
 
 /// Adds to `schema` the properties of `inferred` that it lacks under every spelling of their names.
 pub fn add_new_properties(schema: &mut Schema, inferred: &[Property]) -> userseq_model::Result<()> {
-    for Property { name, .. } in inferred {
-        let existing = find_property(schema, name, name).map(|index| &schema.properties[index].name);
-        if let Some(existing) = existing.filter(|existing| !is_same_name(existing, name)) {
+    // Release 0.3.0 loaded `a.b` into `a_b`, so adding it would duplicate the events of a file that is loaded again.
+    for Property { name, .. } in
+        inferred.iter().filter(|Property { name, .. }| find_property(schema, name, name).is_none())
+    {
+        let existing = name.replace('.', "_");
+        if schema.find_property(&existing).is_some() && inferred.iter().all(|other| other.name != existing) {
             return Err(userseq_model::Error::invalid_request(format!(
                 "column {name:?} may be the property {existing:?} or a new one; map it with --rename, or declare it"
             )));
@@ -145,7 +155,7 @@ fn list_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
     if layout.is_fixed() {
         check_header(input.name(), &header, options)?;
     }
-    let Layout::Arrow(schema) = layout else { return list_surveyed_candidates(input) };
+    let Layout::Arrow(schema) = layout else { return list_surveyed_candidates(input, layout) };
     let names = ColumnNames::new(&header, options);
     // An export declares the types of its dataset. Other writers give an empty column an arbitrary type.
     let empty_columns = if layout.is_export() { Vec::new() } else { input.open_reader()?.list_empty_columns()? };
@@ -190,7 +200,7 @@ fn add_partition_candidates(input: &Input, layout: &Layout, candidates: &mut Vec
     }
 }
 
-fn list_surveyed_candidates(input: &Input) -> Result<Vec<Candidate>> {
+fn list_surveyed_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
     let survey = get_survey(input)?;
     let mut roles = HashMap::new();
     for column in &survey.columns {
@@ -210,10 +220,16 @@ fn list_surveyed_candidates(input: &Input) -> Result<Vec<Candidate>> {
                 .options
                 .decimal_separator
                 .or_else(|| load_survey.get_decimal_separator(&column.name, number_evidence));
+            // The type of a table's column cannot be declared, and no later write depends on it, so there the text stays.
+            let evidence = match (layout.has_quoted_header(), &input.descriptor.options.table_key) {
+                (true, _) => column.evidence.replace_null_name(Evidence::default()),
+                (false, Some(_)) => column.evidence.replace_null_name(Evidence::QUOTED_NULL_MARKER),
+                (false, None) => column.evidence,
+            };
             Some(Candidate {
                 name: name.clone(),
                 input: input.name().to_owned(),
-                evidence: column.evidence.resolve(separator),
+                evidence: evidence.resolve(separator),
                 first_text: column
                     .first_text
                     .as_ref()

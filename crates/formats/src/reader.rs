@@ -56,6 +56,16 @@ impl Layout {
         matches!(self, Self::Arrow(schema) if schema.metadata().contains_key(EVENT_ORDER_KEY))
     }
 
+    /// Returns whether the input is text without a header or a row.
+    pub(crate) fn is_blank(&self) -> bool {
+        matches!(self, Self::Text(syntax) if matches!(**syntax, Syntax::Ndjson { is_blank: true, .. }))
+    }
+
+    /// Returns whether the input is CSV from a writer that quotes text, as R does.
+    pub(crate) fn has_quoted_header(&self) -> bool {
+        matches!(self, Self::Text(syntax) if matches!(**syntax, Syntax::Csv { dialect, .. } if dialect.has_quoted_header))
+    }
+
     /// Returns the delimiter, if the input is CSV.
     pub(crate) fn get_delimiter(&self) -> Option<u8> {
         if let Self::Text(syntax) = self { syntax.delimiter() } else { None }

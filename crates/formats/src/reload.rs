@@ -8,7 +8,7 @@ use userseq_model::{Amount, Error, EventBatch, EventKey, Id, OldValue, Respellin
 use userseq_model::{format_timestamp, parse_fixed_point};
 
 use crate::names::Reserved;
-use crate::parse::parse_instant;
+use crate::parse::{format_instant_key, is_same_instant};
 
 /// The decimal places that count towards the identity of an event.
 const IDENTITY_PLACE_COUNT: u32 = 6;
@@ -164,8 +164,8 @@ impl<'a> StoredEvents<'a> {
                 && (has_stable_properties || Reserved::find_exact(column).is_some())
         });
         for (_, text) in values.iter_mut().filter(|(column, _)| self.time_columns.contains(*column)) {
-            if let Some(instant) = parse_instant(text) {
-                *text = format_timestamp(instant);
+            if let Some(key) = format_instant_key(text) {
+                *text = key;
             }
         }
         values
@@ -229,7 +229,6 @@ fn is_old_value(
         (OldValue::Text(text), Some(stored_text)) if is_number => parse_fixed_point(text, IDENTITY_PLACE_COUNT)
             .is_some_and(|number| format_millionths(number) == *stored_text),
         (OldValue::Text(text), Some(stored_text)) => text == stored_text,
-        (OldValue::SameInstant, Some(stored_text)) => parse_instant(stored_text)
-            .is_some_and(|instant| new_text.and_then(|text| parse_instant(text)) == Some(instant)),
+        (OldValue::SameInstant, Some(stored_text)) => new_text.is_some_and(|text| is_same_instant(text, stored_text)),
     }
 }

@@ -4,7 +4,8 @@
 use userseq_model::{OldValue, Respelling};
 
 use crate::binding::{Binding, Target};
-use crate::parse::{Cell, Number, is_null_marker, starts_with_iso_date};
+use crate::formula::unescape_formula;
+use crate::parse::{Cell, Number, is_null_marker, may_be_instant};
 
 /// Collects the respellings of one batch.
 #[derive(Default)]
@@ -52,8 +53,12 @@ impl RespellingLog {
         match cell {
             Cell::Timestamp(_) | Cell::LocalTimestamp(_) | Cell::Date(_) => add(OldValue::SameInstant),
             _ if is_respelled => add(OldValue::Text(cell.format_value().unwrap_or_default().into_owned())),
-            Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text) if is_property && starts_with_iso_date(text) => {
+            Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text) if is_property && may_be_instant(text) => {
                 add(OldValue::SameInstant);
+            }
+            // A program that saves an export again keeps the escape of a formula, and drops the mark of its header.
+            Cell::Bare(text) | Cell::Quoted(text) if unescape_formula(text).len() < text.len() => {
+                add(OldValue::Text(unescape_formula(text).to_owned()));
             }
             // Such a word was null while the property had no type.
             Cell::Bare(text) if is_property && text.len() <= "<NA>".len() && is_null_marker(text) => {

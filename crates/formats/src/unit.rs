@@ -54,6 +54,7 @@ impl Units {
             options,
             survey,
             delimiter: reader.layout.get_delimiter(),
+            has_quoted_header: reader.layout.has_quoted_header(),
             may_spell_null: matches!(reader.layout, Layout::Arrow(_)) && !reader.layout.is_export(),
             string_properties,
             ..Conventions::default()

@@ -14,7 +14,7 @@ use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
 use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::names::Reserved;
-use crate::parse::{Cell, IdValue, Problem, check_timestamp};
+use crate::parse::{Cell, IdValue, Problem, check_timestamp, may_be_instant};
 use crate::respellings::RespellingLog;
 use crate::{Error, Result};
 
@@ -252,6 +252,16 @@ impl Converter<'_> {
         Ok(Some(numbers.finish(batch)))
     }
 
+    /// Records the dates and times among `strings`, which are the values of `rows` and were copied in bulk.
+    fn add_time_respellings(&self, target: Target, strings: &DictionaryColumn, rows: impl Iterator<Item = usize>) {
+        let is_time = Vec::from_iter(std::iter::once(false).chain(strings.dictionary.iter().map(may_be_instant)));
+        if matches!(target, Target::Property(_)) && is_time.contains(&true) {
+            for (row, _) in rows.zip(&strings.codes).filter(|(_, code)| is_time[**code as usize]) {
+                self.respellings.borrow_mut().add(self.binding, target, row, OldValue::SameInstant);
+            }
+        }
+    }
+
     fn convert_strings(
         &self,
         target: Target,
@@ -259,11 +269,13 @@ impl Converter<'_> {
         rows: impl ExactSizeIterator<Item = usize> + Clone,
     ) -> Result<DictionaryColumn, Problem> {
         if let ArrowColumn::Dictionary(array) = column {
-            return copy_dictionary(array, rows);
+            return copy_dictionary(array, rows.clone())
+                .inspect(|strings| self.add_time_respellings(target, strings, rows));
         } else if let ArrowColumn::String(array) = column
             && rows.len() == array.len()
             && let Some(strings) = copy_distinct_strings(array)
         {
+            self.add_time_respellings(target, &strings, rows);
             return Ok(strings);
         }
         let (mut strings, mut codes) = (StringBuilder::default(), Vec::with_capacity(rows.len()));

@@ -226,11 +226,18 @@ pub(crate) fn is_null_marker(text: &str) -> bool {
         && NULL_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
 }
 
-/// Returns whether `text` is a postal code such as `02134` or a phone number such as `+4915100`. Shorter ones, such as
-/// the month `03` or the offset `+120`, are ordinary numbers.
+/// Returns whether `text` is a null marker that is also an ordinary value: Namibia or North America, or no plan.
+#[inline]
+pub(crate) fn is_null_name(text: &str) -> bool {
+    ["na", "none"].iter().any(|name| name.eq_ignore_ascii_case(text))
+}
+
+/// Returns whether `text` is a code such as `007` or `02134`, or a phone number such as `+4915100`. The month `03`,
+/// the time `0930` and the offset `+120` are ordinary numbers.
 #[inline]
 fn is_numeric_code(text: &str) -> bool {
-    matches!(text.as_bytes(), [b'0', _, _, _, ..] | [b'+', _, _, _, _, _, _, _, ..])
+    matches!(text.as_bytes(), [b'0', _, _, ..] | [b'+', _, _, _, _, _, _, _, ..])
+        && !matches!(text.as_bytes(), [b'0', _, b'0'..=b'5', _])
         && text.bytes().skip(1).all(|byte| byte.is_ascii_digit())
 }
 

@@ -20,6 +20,8 @@ pub(crate) struct Conventions {
     pub survey: Option<LazyLoadSurvey>,
     /// The delimiter, if the input is CSV.
     pub delimiter: Option<u8>,
+    /// Whether the input is CSV whose writer quotes text, so that an unquoted `NA` alone in its column is null.
+    pub has_quoted_header: bool,
     /// Whether the input is Parquet or Arrow from another program, where a cast to text turns null into `nan` or `None`.
     pub may_spell_null: bool,
     /// The dataset's `string` properties. They have no numbers, whatever their values look like.

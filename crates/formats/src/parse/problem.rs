@@ -34,7 +34,7 @@ pub(crate) enum Problem {
     )]
     AmbiguousDateLabel,
     #[error(
-        "a stream cannot show whether this word is null or text; declare the type of the property with dataset put"
+        "this word is null in a numeric property and text in a string; declare the type with dataset put, and pass --add-columns for any columns that you do not declare"
     )]
     AmbiguousNullWord,
     #[error(
@@ -42,7 +42,7 @@ pub(crate) enum Problem {
     )]
     AmbiguousQuoting,
     #[error(
-        "this looks like a code, which would lose its leading zero or + in a numeric property; load it into a string property with --rename, or pass --decimal-separator if it is a number"
+        "this looks like a code, which would lose its leading zero or + in a numeric property; load it into a string property with --rename, or, if it is a number, write it without that or pass --decimal-separator"
     )]
     NumericCode,
     #[error("this is a date and hour, or an epoch number after 2032; write it like 2026-03-02T10:00:00Z")]
@@ -89,6 +89,8 @@ pub(crate) enum Problem {
     UnnamedField(usize),
     #[error("expected one JSON object per line; convert a JSON array with jq -c '.[]'")]
     NotJsonObject,
+    #[error("the string has half of a UTF-16 surrogate pair, as cutting an emoji leaves; remove that escape")]
+    UnpairedSurrogate,
     #[error("invalid JSON ({0}); each line must be one complete object")]
     InvalidJson(Box<str>),
 }

@@ -176,7 +176,7 @@ fn respell_bare_label<'a>(text: &'a str, column: &str, conventions: &Conventions
 }
 
 #[inline]
-pub(crate) fn starts_with_iso_date(text: &str) -> bool {
+pub(super) fn starts_with_iso_date(text: &str) -> bool {
     matches!(text.as_bytes(), [b'0'..=b'9', _, _, _, b'-', _, _, b'-', _, _, ..])
 }
 

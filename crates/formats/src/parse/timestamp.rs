@@ -6,7 +6,9 @@ use userseq_model::{MAX_TIMESTAMP, MIN_TIMESTAMP, Timestamp, parse_fixed_point};
 
 use super::date::{DateReadings, Scanner};
 use super::number::is_plain_number;
+use super::respell::starts_with_iso_date;
 use super::{Conventions, Problem};
+use crate::{DateOrder, ReadOptions};
 
 /// The years 1980 to 2100. An epoch number outside them is more probably cut off or in another unit.
 const EPOCH_RANGE: std::ops::Range<Timestamp> = 315_532_800_000_000..4_133_980_800_000_000;
@@ -14,6 +16,8 @@ const EPOCH_RANGE: std::ops::Range<Timestamp> = 315_532_800_000_000..4_133_980_8
 const SPREADSHEET_SERIAL_RANGE: std::ops::Range<i64> = 29_221..73_416;
 
 const MAX_OFFSET_HOURS: i32 = 18;
+/// The lengths of a date or a time, from `1/2/26` to one with a weekday and a zone name.
+const INSTANT_LENGTHS: std::ops::Range<usize> = 6..80;
 
 pub(crate) fn parse_timestamp(text: &str, conventions: &Conventions) -> Result<Timestamp, Problem> {
     if let Ok(number) = text.parse() {
@@ -41,9 +45,42 @@ pub(crate) fn parse_timestamp(text: &str, conventions: &Conventions) -> Result<T
     convert_local_time(datetime, Some(&timezone))
 }
 
-/// Returns the instant of a property's `text`, if that is an unambiguous date or time. One without a zone is in UTC.
-pub(crate) fn parse_instant(text: &str) -> Option<Timestamp> {
-    parse_timestamp(text, &Conventions::default()).ok().filter(|_| !is_plain_number(text))
+/// Returns the instant of a property's `text` with the day first and with the month first, if it is a date or a time.
+/// Both are the same unless it is ambiguous. One without a zone is in UTC.
+fn parse_instants(text: &str) -> Option<[Timestamp; 2]> {
+    // `1.2.10` is a version.
+    if is_plain_number(text) || (DateReadings::parse(text)?.has_short_year && !text.contains(['/', ':'])) {
+        return None;
+    }
+    let [day_first, month_first] = [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| {
+        let options = ReadOptions { date_order: Some(order), ..ReadOptions::default() };
+        parse_timestamp(text, &Conventions { options, ..Conventions::default() }).ok()
+    });
+    Some([day_first.or(month_first)?, month_first.or(day_first)?])
+}
+
+/// Returns `true` for each `text` of a property that is a date or a time, and for few others.
+#[inline]
+pub(crate) fn may_be_instant(text: &str) -> bool {
+    // The letters are the initials of months and weekdays.
+    let has_date_start = text.starts_with(|first: char| first.is_ascii_digit() || "ADFJMNOSTW".contains(first));
+    has_date_start
+        && INSTANT_LENGTHS.contains(&text.len())
+        && (starts_with_iso_date(text) || parse_instants(text).is_some())
+}
+
+/// Returns whether two texts of a property are the same date or time under one order of day and month.
+pub(crate) fn is_same_instant(left: &str, right: &str) -> bool {
+    parse_instants(left)
+        .zip(parse_instants(right))
+        .is_some_and(|(left, right)| left[0] == right[0] || left[1] == right[1])
+}
+
+/// Returns a key that the spellings of the date or time `text` share, whatever their order of day and month.
+pub(crate) fn format_instant_key(text: &str) -> Option<String> {
+    let datetime = to_datetime(parse_instants(text)?[0]).ok()?;
+    let (month, day) = (datetime.month(), datetime.day());
+    Some(format!("{} {} {} {}", datetime.year(), month.min(day), month.max(day), datetime.time()))
 }
 
 /// Reads `number` as seconds, milliseconds, microseconds or nanoseconds since 1970, by its magnitude.

@@ -6,9 +6,10 @@
 use memchr::{memchr, memchr_iter, memchr2};
 
 use super::chunk::{Chunk, count_lines, skip_line_end};
+use super::export_header::convert_quoted_fields;
 use super::quoting::is_row_ambiguous;
 use super::row::{Field, FieldKind, Fields, Record, Row, build_row_problem, decode_row};
-use super::table_csv::{QuoteStyle, TableDialect, has_enclosed_table_row};
+use super::table_csv::{TableDialect, has_enclosed_table_row};
 use crate::error::RowProblem;
 use crate::parse::{DateReadings, Problem};
 use crate::{Quoting, Result};
@@ -21,6 +22,8 @@ pub(crate) struct Dialect {
     pub is_padded: bool,
     /// Whether the header starts with a quote, which shows that the writer quotes fields.
     pub has_quoted_header: bool,
+    /// Whether the header has the mark of an export, whose quoting is standard and marks the strings.
+    pub is_export: bool,
     pub quoting: Quoting,
     /// Whether the input is a stream without a declared quoting. A row that depends on the quoting is then invalid.
     pub is_quoting_assumed: bool,
@@ -40,16 +43,12 @@ impl Dialect {
             is_padded: false,
             is_quoting_assumed: false,
             has_quoted_header: false,
+            is_export: false,
             quoting: quoting.unwrap_or(Quoting::Standard),
             timestamp_index: None,
             is_quoting_declared: quoting.is_some(),
             table: None,
         }
-    }
-
-    /// Returns whether the file is the export of a table, whose quoting is standard and marks the strings.
-    pub(super) fn quotes_strings(&self) -> bool {
-        self.table.is_some_and(|table| table.quote_style == QuoteStyle::Strings)
     }
 
     pub(super) fn has_quotes(&self) -> bool {
@@ -85,7 +84,7 @@ pub(super) fn visit_records(
     while !rest.is_empty() {
         let bytes = splitter.split_row(rest);
         let inner_line_count = if splitter.may_span_lines { count_lines(bytes) } else { 0 };
-        if inner_line_count > 0 && dialect.has_enclosed_row(bytes, header.len()) {
+        if inner_line_count > 0 && !dialect.is_export && dialect.has_enclosed_row(bytes, header.len()) {
             splitter.problem.get_or_insert(Problem::QuotedRows);
         }
         if dialect.is_quoting_assumed && is_row_ambiguous(bytes, dialect, header.len()) {
@@ -93,12 +92,16 @@ pub(super) fn visit_records(
         }
         if splitter.has_value() {
             let row = splitter.finish_row(bytes).and_then(|text| {
-                if let Some(table) = dialect.table {
+                if dialect.is_export {
+                    convert_quoted_fields(&mut splitter.fields, text);
+                } else if let Some(table) = dialect.table {
+                    // Where rows end with CRLF, a lone LF ends none.
+                    let is_crlf_row = rest[bytes.len()..].starts_with(b"\r\n");
                     let may_have_stray_quotes =
-                        dialect.has_quotes() && !dialect.is_quoting_declared && !dialect.quotes_strings();
+                        dialect.has_quotes() && !dialect.is_quoting_declared && (!is_crlf_row || text.contains('\r'));
                     if inner_line_count > 0
                         && may_have_stray_quotes
-                        && has_enclosed_table_row(&splitter.fields, text, dialect.delimiter, header.len())
+                        && has_enclosed_table_row(&splitter.fields, text, dialect, header.len())
                     {
                         return Err(build_row_problem(bytes, Problem::QuotedRows));
                     }
@@ -267,7 +270,7 @@ impl RowSplitter {
         if is_escaped {
             range = self.fields.store_unescaped(&unescape_field(&bytes[range], self.dialect.quoting));
         }
-        let kind = if range.is_empty() && !self.dialect.quotes_strings() { FieldKind::Null } else { FieldKind::Quoted };
+        let kind = if range.is_empty() && !self.dialect.is_export { FieldKind::Null } else { FieldKind::Quoted };
         self.fields.fields.push(Field { column_index: self.fields.fields.len(), kind, range, is_escaped });
         end
     }

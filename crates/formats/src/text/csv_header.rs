@@ -35,7 +35,7 @@ pub(super) fn read_header(input: &str, chunker: &mut Chunker, options: &ReadOpti
         let has_quoted_header = line.starts_with(b"\"");
         chunker.skip_bytes(line_length);
         for (delimiter, fields) in candidates {
-            let quote_style = QuoteStyle::detect(&fields, delimiter);
+            let quote_style = QuoteStyle::detect(&fields, delimiter, options);
             let header = read_names(&fields, quote_style, options);
             let missing_count = find_missing_columns(&header, options).len();
             if missing_count == 0 {
@@ -59,9 +59,8 @@ pub(super) fn read_header(input: &str, chunker: &mut Chunker, options: &ReadOpti
 
 fn read_names(fields: &[(String, bool)], quote_style: QuoteStyle, options: &ReadOptions) -> Vec<String> {
     let names = fields.iter().map(|(field, _)| field.trim());
-    names
-        .map(|name| if options.table_key.is_some() { quote_style.unescape_text(name) } else { name }.to_owned())
-        .collect()
+    let may_be_escaped = options.table_key.is_some() || quote_style == QuoteStyle::Strings;
+    names.map(|name| if may_be_escaped { quote_style.unescape_text(name) } else { name }.to_owned()).collect()
 }
 
 /// Returns whether `header` has only the key of a table, and a line below it has the key and other columns.
@@ -73,7 +72,7 @@ fn is_table_title(header: &[String], chunker: &mut Chunker, options: &ReadOption
     let lines = chunker.peek_bytes(LOOKAHEAD_BYTES)?.split(|byte| b"\r\n".contains(byte));
     let lines = lines.filter(|line| !line.trim_ascii().is_empty()).take(MAX_TITLE_LINE_COUNT);
     Ok(lines.flat_map(|line| split_by_each_delimiter(line, options)).any(|(delimiter, fields)| {
-        let header = read_names(&fields, QuoteStyle::detect(&fields, delimiter), options);
+        let header = read_names(&fields, QuoteStyle::detect(&fields, delimiter, options), options);
         has_several_names(&header) && find_missing_columns(&header, options).is_empty()
     }))
 }
@@ -89,7 +88,8 @@ fn create_dialect(
     let timestamp_index = header.iter().position(|name| names.get_role(name) == Role::Reserved(Reserved::Timestamp));
     let timestamp_index = timestamp_index.filter(|_| options.quoting.is_none());
     let table = options.table_key.is_some().then(|| TableDialect::new(quote_style, header, options));
-    Dialect { is_padded, timestamp_index, table, ..Dialect::new(delimiter, options.quoting) }
+    let is_export = quote_style == QuoteStyle::Strings;
+    Dialect { is_padded, is_export, timestamp_index, table, ..Dialect::new(delimiter, options.quoting) }
 }
 
 fn split_by_each_delimiter(line: &[u8], options: &ReadOptions) -> impl Iterator<Item = (u8, Vec<(String, bool)>)> {

@@ -3,6 +3,7 @@
 mod chunk;
 mod csv;
 mod csv_header;
+mod export_header;
 mod ndjson;
 mod quoting;
 mod row;
@@ -13,6 +14,7 @@ use std::io;
 pub(crate) use chunk::Chunk;
 use chunk::Chunker;
 use csv::Dialect;
+pub(crate) use export_header::find_unquoted_index;
 use row::Record;
 
 use crate::names::ColumnNames;
@@ -24,7 +26,7 @@ use crate::{Error, Format, ReadOptions, Result};
 #[derive(Clone, Debug)]
 pub(crate) enum Syntax {
     Csv { dialect: Dialect, header: Vec<String> },
-    Ndjson { first_keys: Vec<String>, names: ColumnNames },
+    Ndjson { first_keys: Vec<String>, names: ColumnNames, is_blank: bool },
 }
 
 impl Syntax {
@@ -72,7 +74,7 @@ impl TextReader {
         };
         let syntax = if is_ndjson || line.is_empty() {
             let names = ColumnNames::new(&[], options);
-            Syntax::Ndjson { first_keys: ndjson::read_keys(line, &names), names }
+            Syntax::Ndjson { first_keys: ndjson::read_keys(line, &names), names, is_blank: line.is_empty() }
         } else {
             let (dialect, header) = csv_header::read_header(input, &mut chunker, options)?;
             Syntax::Csv { dialect, header }
@@ -92,13 +94,13 @@ impl TextReader {
                 let Syntax::Csv { dialect, header } = &self.syntax else { return Ok(None) };
                 if let Some(source) = &source
                     && quoting.is_none()
-                    && !dialect.quotes_strings()
+                    && !dialect.is_export
                     && quoting::is_quoting_relevant(lines, dialect.delimiter)
                 {
                     let open = || reopen_rows(&descriptor, source);
                     quoting = Some(quoting::Rows { open: &open, dialect: *dialect, header }.detect_quoting()?);
                 }
-                let is_quoting_assumed = quoting.is_none() && source.is_none();
+                let is_quoting_assumed = quoting.is_none() && source.is_none() && !dialect.is_export;
                 Ok(Some(Dialect { quoting: quoting.unwrap_or(dialect.quoting), is_quoting_assumed, ..*dialect }))
             };
             let chunk = self.chunker.read_chunk(descriptor.min_chunk_bytes, get_dialect);

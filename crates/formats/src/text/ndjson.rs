@@ -16,7 +16,7 @@ use super::row::{Field, FieldKind, Fields, Record, Row, build_row_problem, decod
 use crate::Result;
 use crate::error::RowProblem;
 use crate::limits::MAX_COLUMN_COUNT;
-use crate::names::ColumnNames;
+use crate::names::{ColumnNames, Role};
 use crate::parse::Problem;
 
 /// The most levels of objects in a row.
@@ -60,11 +60,13 @@ struct ObjectSplitter<'n> {
     fields: Fields,
     /// The dotted name of the current member.
     path: String,
+    /// The first value of the current row that is valid JSON, but no Unicode text.
+    invalid_value: Option<Box<RowProblem>>,
 }
 
 impl<'n> ObjectSplitter<'n> {
     fn new(names: &'n ColumnNames) -> Self {
-        Self { names, keys: Keys::default(), fields: Fields::default(), path: String::new() }
+        Self { names, keys: Keys::default(), fields: Fields::default(), path: String::new(), invalid_value: None }
     }
 
     fn split_object<'a>(&mut self, bytes: &'a [u8]) -> Result<&'a str, Box<RowProblem>> {
@@ -80,10 +82,11 @@ impl<'n> ObjectSplitter<'n> {
             self.path.clear();
             self.split_members(json, Origin { json, text }, 1)
         };
-        split(text).or_else(|_| split(&mask_non_finite_literals(text))).map(|()| text).map_err(|error| {
+        split(text).or_else(|_| split(&mask_non_finite_literals(text))).map_err(|error| {
             let message = error.to_string().replace("line 1 column", "byte");
             build_row_problem(bytes, Problem::InvalidJson(message.into()))
-        })
+        })?;
+        self.invalid_value.take().map_or(Ok(text), Err)
     }
 
     /// Adds the members of `object`, which is part of the row `origin` and has the dotted name `path`.
@@ -99,7 +102,14 @@ impl<'n> ObjectSplitter<'n> {
             // The value borrows from the row's JSON, so the difference of the addresses is its offset.
             let (column_index, start) =
                 (self.keys.intern(&self.path)?, raw.as_ptr().addr() - origin.json.as_ptr().addr());
-            return self.push_field(column_index, &origin.text[start..start + raw.len()], start);
+            let raw = &origin.text[start..start + raw.len()];
+            // The syntax of `raw` is valid, so only an unpaired surrogate fails here.
+            if self.push_field(column_index, raw, start).is_err() && self.names.get_role(&self.path) != Role::Dropped {
+                let problem =
+                    RowProblem::new(Some(&self.path), Some(raw.trim_matches('"')), Problem::UnpairedSurrogate);
+                self.invalid_value.get_or_insert(problem);
+            }
+            return Ok(());
         } else if self.names.is_object_dropped(&self.path) {
             return Ok(());
         } else if depth == MAX_DEPTH {
@@ -112,6 +122,7 @@ impl<'n> ObjectSplitter<'n> {
     fn start_object(&mut self) {
         self.fields.clear();
         self.keys.previous_index = None;
+        self.invalid_value = None;
     }
 
     /// The fast path: a flat object without escapes whose keys were all seen before. It returns `None` for any other

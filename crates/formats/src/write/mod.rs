@@ -21,8 +21,6 @@ pub struct WriteOptions {
 }
 
 /// Writes batches that follow one schema. The output is complete only after [`Self::finish`].
-///
-/// CSV cannot tell an empty string from null; the other formats are lossless.
 pub struct EventWriter<W: Write + Send>(Encoder<W>);
 
 enum Encoder<W: Write + Send> {

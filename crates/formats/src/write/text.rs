@@ -10,6 +10,7 @@ use crate::Format;
 use crate::formula::escape_formula;
 use crate::names::Reserved;
 use crate::parse::is_null_key;
+use crate::text::find_unquoted_index;
 
 /// The bytes gathered before one write to the output.
 const BUFFER_BYTES: usize = 256 << 10;
@@ -25,16 +26,23 @@ pub(super) enum Field<'a> {
     Boolean(bool),
 }
 
-/// What the rows of a file are. All but events have explicit nulls in NDJSON, and escaped formulas in CSV.
+/// What the rows of a file are. All but events have explicit nulls in NDJSON.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum RowKind {
     Event,
     FlatResult,
-    /// The key is the first column. If another one is a `string`, CSV quotes all other names and all their strings,
-    /// which is how a reader tells `"1.10"` from a number.
+    /// The key is the first column, and `has_string_column` is about the others.
     Table {
         has_string_column: bool,
     },
+}
+
+impl RowKind {
+    /// Returns whether CSV has the header of an export and quotes all strings after the first column, which is how a
+    /// reader tells `"1.10"` from a number and `""` from null.
+    fn quotes_strings(self) -> bool {
+        matches!(self, Self::Event | Self::Table { has_string_column: true })
+    }
 }
 
 /// Writes a header and rows of fields.
@@ -44,20 +52,26 @@ pub(super) struct LineWriter<W> {
     row_kind: RowKind,
     /// The `"name":` of each column.
     json_keys: Vec<String>,
+    /// The number of unnamed, empty CSV columns that follow, if the names cannot carry the mark of an export.
+    padding_count: usize,
 }
 
 impl<W: Write> LineWriter<W> {
     pub(super) fn new(output: W, format: Format, row_kind: RowKind, header: &[&str]) -> io::Result<Self> {
         let json_keys = header.iter().map(|&name| format!("{}:", serde_json::Value::from(name))).collect();
-        let mut writer = Self { output, is_csv: format == Format::Csv, row_kind, json_keys };
-        if writer.is_csv
-            && let RowKind::Table { has_string_column } = row_kind
-        {
-            let mut buffer = Vec::new();
-            for (index, name) in header.iter().enumerate() {
+        let mut writer = Self { output, is_csv: format == Format::Csv, row_kind, json_keys, padding_count: 0 };
+        if writer.is_csv && row_kind != RowKind::FlatResult {
+            let mut names = Vec::from_iter(header.iter().map(|name| escape_formula(name)));
+            while row_kind.quotes_strings() && find_unquoted_index(&names).is_none() {
+                names.push("".into());
+                writer.padding_count += 1;
+            }
+            let (mut buffer, unquoted_index) = (Vec::new(), find_unquoted_index(&names));
+            for (index, name) in names.iter().enumerate() {
                 buffer.extend((index > 0).then_some(b','));
-                let is_quoted = (index > 0 && has_string_column) || name.contains([',', '"', '\r', '\n']);
-                write_csv_text(&mut buffer, &escape_formula(name), is_quoted)?;
+                let is_quoted = (row_kind.quotes_strings() && Some(index) != unquoted_index)
+                    || name.contains([',', '"', '\r', '\n']);
+                write_csv_text(&mut buffer, name, is_quoted)?;
             }
             buffer.push(b'\n');
             writer.output.write_all(&buffer)?;
@@ -74,7 +88,7 @@ impl<W: Write> LineWriter<W> {
         let mut buffer = Vec::new();
         for fields in rows {
             if self.is_csv {
-                write_csv_row(&mut buffer, self.row_kind, fields)?
+                write_csv_row(&mut buffer, self.row_kind, fields.chain(std::iter::repeat_n(None, self.padding_count)))?
             } else {
                 write_json_row(&mut buffer, self.row_kind, &self.json_keys, fields)?
             }
@@ -152,9 +166,9 @@ fn write_csv_row<'a>(
         buffer.extend((index > 0).then_some(b','));
         match field {
             Some(Field::Text(text)) => {
-                let text = if row_kind == RowKind::Event { text.into() } else { escape_formula(text) };
+                let text = escape_formula(text);
                 // Quotes also protect what a reader interprets in a bare field: outer spaces, nulls, floats and dates.
-                let is_quoted = (index > 0 && row_kind == RowKind::Table { has_string_column: true })
+                let is_quoted = (index > 0 && row_kind.quotes_strings())
                     || text.bytes().any(|byte| matches!(byte, 0..=b' ' | b'"' | b',' | b'\\' | b'+'))
                     || text.starts_with(|first: char| first.is_ascii_digit() || first == '-' || first == '\'')
                     || is_null_key(&text);

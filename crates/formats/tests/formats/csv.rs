@@ -127,7 +127,7 @@ fn declared_types_accept_the_usual_spellings() {
         get_values(&read_typed(build_value_csv(',', fields).replace("value", "Value"), property_type).unwrap())
     };
     assert_eq!(
-        read(&["007", "12.0", "NULL"], PropertyType::Integer),
+        read(&["07", "12.0", "NULL"], PropertyType::Integer),
         [Value::Integer(7), Value::Integer(12), Value::Null]
     );
     assert_eq!(read(&["TRUE", "0", "yes"], PropertyType::Boolean), [true, false, true].map(Value::Boolean));

@@ -212,11 +212,11 @@ fn a_float_id_beside_text_ids_needs_an_option() {
 
 #[test]
 fn a_code_does_not_become_a_number() {
-    for field in ["02134", "+4915100"] {
+    for field in ["02134", "007", "0999", "+4915100"] {
         assert_error(read_typed(build_value_csv(',', &[field]), PropertyType::Integer), &[field, "leading zero"]);
     }
-    let events = read_typed(build_value_csv(',', &["03", "+120"]), PropertyType::Integer).unwrap();
-    assert_eq!(get_values(&events), [3, 120].map(Value::Integer));
+    let events = read_typed(build_value_csv(',', &["03", "+120", "0930"]), PropertyType::Integer).unwrap();
+    assert_eq!(get_values(&events), [3, 120, 930].map(Value::Integer));
 }
 
 #[test]
@@ -274,6 +274,39 @@ fn words_that_stay_null_are_reported() {
         let input = open_bytes(build_value_csv(',', fields), &ReadOptions::default());
         userseq_formats::describe_null_words(&[input], &create_schema(property_type)).unwrap().len()
     };
-    assert_eq!(count_notes(&["NA", ""], PropertyType::Unknown), 1);
+    assert_eq!(count_notes(&["NULL", ""], PropertyType::Unknown), 1);
     assert_eq!((count_notes(&["NA", "EU"], PropertyType::Unknown), count_notes(&["NA"], PropertyType::String)), (0, 0));
+}
+
+#[test]
+fn an_untyped_column_of_words_that_may_be_text_needs_a_type() {
+    for word in ["NA", "None"] {
+        let text = build_value_csv(',', &[word, ""]);
+        assert_error(load(&text), &["value", word, "dataset put"]);
+        assert_error(read_typed(&text, PropertyType::Unknown), &["value", word, "dataset put"]);
+        assert_eq!(get_values(&read_typed(&text, PropertyType::Integer).unwrap()), [Value::Null, Value::Null]);
+    }
+    let quoted_text = format!("\"user_id\",\"timestamp\",\"event_type\",\"value\"\n{KEYS},NA\n");
+    for text in [quoted_text, build_value_csv(',', &["NULL"])] {
+        assert_eq!(get_values(&load(text).unwrap().1), [Value::Null]);
+    }
+}
+
+#[test]
+fn a_nested_column_is_not_the_property_with_an_underscore() {
+    let schema = Schema::with_properties([("order_total", PropertyType::Integer)]).unwrap();
+    let text = r#"{"user_id":"u","timestamp":1800000000,"event_type":"buy","order":{"total":700}}"#;
+    assert_error(read_files(&[("0", text)], &schema), &["order.total", "--rename"]);
+    let options = ReadOptions { renames: vec![("order.total".into(), "order_total".into())], ..ReadOptions::default() };
+    let events = collect_events(open_bytes(text, &options).read_batches(&schema).unwrap()).unwrap();
+    assert_eq!(events[0].properties["order_total"], Value::Integer(700));
+}
+
+#[test]
+fn an_unpaired_surrogate_is_reported_with_its_column() {
+    let text = r#"{"user_id":"u","timestamp":1800000000,"event_type":"buy","page":{"title":"hi \ud83d"}}"#;
+    let schema = Schema::with_properties([("page.title", PropertyType::String)]).unwrap();
+    assert_error(read_files(&[("0", text)], &schema), &["column \"page.title\"", "surrogate"]);
+    let options = ReadOptions { renames: vec![("page.title".into(), String::new())], ..ReadOptions::default() };
+    assert_eq!(load_with(text, &options).unwrap().1.len(), 1);
 }

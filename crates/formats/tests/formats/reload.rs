@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow_array::{Float32Array, TimestampSecondArray};
+use arrow_array::types::Int32Type;
+use arrow_array::{ArrayRef, DictionaryArray, Float32Array, StringArray, TimestampSecondArray};
 use userseq_formats::{check_reload, list_reload_keys};
 use userseq_model::{Event, EventBatch, EventKey, OwnedId, PropertyType, Schema, Value};
 
@@ -41,6 +42,11 @@ fn every_other_reading_of_a_value_is_found() {
         ("0", encode_csv(&["2026-03-01 02:00:00+01:00"]), String, "2026-03-01T01:00:00Z".into()),
         ("0", encode_time(MARCH_FIRST + 3600), String, "2026-03-01 01:00:00".into()),
         ("0", encode_time(MARCH_FIRST), String, "2026-03-01T00:00:00Z".into()),
+        ("0", encode_csv(&["3/13/2026 10:00"]), String, "2026-03-13T10:00:00Z".into()),
+        ("0", encode_csv(&["3/1/2026 1:00"]), String, "2026-03-01T01:00:00Z".into()),
+        ("0", encode_csv(&["\"Mar 1, 2026\""]), String, "2026-03-01".into()),
+        ("0", encode_time(MARCH_FIRST + 3600), String, "01.03.2026 01:00".into()),
+        ("0", encode_csv(&["'=1+1"]), String, "=1+1".into()),
         ("0", encode_csv(&["1.125"]), Decimal, Value::from_millionths(1_125_000_000)),
         ("0", encode_tie, Decimal, Value::from_millionths(18_101_563)),
         ("value=de/0", encode_csv(&[""]), String, "de".into()),
@@ -80,4 +86,31 @@ fn a_row_whose_quote_enclosed_the_next_rows_is_found() {
         read_files(&[("0", format!("user_id\ttimestamp\tevent_type\tvalue\tsize\n{rows}"))], &schema).unwrap();
     let old_event = set_property(&batches[0].get_event(0), "value", "red\ts\nv\t1800000000\tclick\t55".into());
     assert!(is_refused(&batches, &schema, &[set_property(&old_event, "size", "l".into())]));
+}
+
+#[test]
+fn a_time_in_an_arrow_string_is_found_in_every_encoding() {
+    let texts = Vec::from_iter((0..2_000).map(|index| format!("2026-03-13 10:{:02}:{:02}", index / 60, index % 60)));
+    let distinct_texts = || std::iter::once(None).chain(texts.iter().map(|text| Some(text.as_str())));
+    let arrays: [ArrayRef; 3] = [
+        Arc::new(StringArray::from_iter(distinct_texts())),
+        Arc::new(DictionaryArray::<Int32Type>::from_iter(distinct_texts())),
+        Arc::new(DictionaryArray::<Int32Type>::from_iter(distinct_texts().take(2).chain([None; 100]))),
+    ];
+    let schema = create_schema(PropertyType::String);
+    for array in arrays {
+        let batches = read_files(&[("0", encode_arrow(vec![("value", array)]))], &schema).unwrap();
+        let create_event = |text: &str| set_property(&batches[0].get_event(1), "value", text.into());
+        assert!(is_refused(&batches, &schema, &[create_event("2026-03-13T10:00:00Z")]));
+        assert!(!is_refused(&batches, &schema, &[create_event("2026-03-13T11:00:00Z")]));
+    }
+}
+
+#[test]
+fn dates_with_exchanged_day_and_month_are_distinct() {
+    let schema = create_schema(PropertyType::String);
+    for (text, stored_text) in [("3/4/2026 10:00", "4/3/2026 10:00"), ("2026-03-04", "2026-04-03")] {
+        let batches = read_files(&[("0", build_value_csv(',', &[text]))], &schema).unwrap();
+        assert!(!is_refused(&batches, &schema, &[set_property(&batches[0].get_event(0), "value", stored_text.into())]));
+    }
 }

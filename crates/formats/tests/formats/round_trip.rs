@@ -25,7 +25,7 @@ pub fn build_schema() -> Schema {
 }
 
 pub fn generate_events(max_count: usize) -> impl Strategy<Value = Vec<Event>> {
-    let text = || r#"[ab07 ,;"\\\r\n\té-]{1,4}|\\N|1E\+18|null"#;
+    let text = || r#"[ab07 ,;"'=\\\r\n\té-]{1,4}|\\N|1E\+18|null"#;
     let id = || {
         prop_oneof![
             text().prop_map(|text| OwnedId::parse(&text)),
@@ -35,7 +35,8 @@ pub fn generate_events(max_count: usize) -> impl Strategy<Value = Vec<Event>> {
     let number = || {
         prop::option::of(prop_oneof![any::<i64>(), (-2_000_i64..2_000).prop_map(|value| value * 1_000), Just(i64::MIN)])
     };
-    let values = (prop::option::of(text()), number(), number(), any::<Option<bool>>());
+    let values =
+        (prop::option::of(prop_oneof![text(), Just(String::new())]), number(), number(), any::<Option<bool>>());
     let event_id = prop_oneof![id(), any::<u32>().prop_map(OwnedId::Derived)];
     let event = (id(), MIN_TIMESTAMP..=MAX_TIMESTAMP, text(), event_id, values).prop_map(
         |(user_id, timestamp, event_type, event_id, values)| {
@@ -123,5 +124,42 @@ fn row_numbers_do_not_depend_on_how_a_stream_is_cut() {
         let reader = SlowReader(io::Cursor::new(text.clone().into_bytes()), read_size);
         let units = read_stream("stream", Box::new(reader), &ReadOptions::default(), &schema).unwrap();
         assert_error(collect_events(units.into_batches()), &["stream: row 7"]);
+    }
+}
+
+#[test]
+fn a_csv_export_has_no_formula_and_keeps_its_strings_without_a_schema() {
+    let schema = Schema::with_properties([("@value", PropertyType::String)]).unwrap();
+    for text in ["=1+1", "'=1+1", "-42", "", "1.10", "true", "NA"] {
+        let event = Event {
+            user_id: OwnedId::parse("+1555"),
+            timestamp: 0,
+            event_type: "=click".into(),
+            event_id: OwnedId::parse("-1"),
+            properties: [("@value".to_owned(), text.into())].into(),
+        };
+        let batch = EventBatch::from_events(&schema, std::slice::from_ref(&event));
+        let bytes = encode_batches(&[batch], Format::Csv, &schema, WriteOptions::default()).unwrap();
+        let file = String::from_utf8(bytes).unwrap();
+        assert!(
+            !file.split([',', '\n']).any(|field| field.trim_matches('"').starts_with(['=', '+', '-', '@'])),
+            "{file}"
+        );
+        let options =
+            ReadOptions { table_key: Some("user_id".into()), drops_properties: true, ..ReadOptions::default() };
+        assert_eq!(load_with(&file, &options).unwrap().1[0].user_id, event.user_id);
+        assert_eq!(load(&file).unwrap(), (schema.clone(), vec![event]));
+    }
+}
+
+#[test]
+fn the_csv_of_another_writer_keeps_its_apostrophes_and_nulls() {
+    for header in [
+        "user_id,timestamp,event_type,event_id,value",
+        r#""user_id","timestamp","event_type","event_id","value""#,
+        r#"user_id,"timestamp","event_type","Event ID","value""#,
+    ] {
+        let text = format!("{header}\nu,1800000000,click,,\"'=1\"\nu,1800000000,click,,\"\"\n");
+        assert_eq!(get_values(&load(text).unwrap().1), ["'=1".into(), Value::Null], "{header}");
     }
 }

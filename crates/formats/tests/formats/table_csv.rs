@@ -1,6 +1,6 @@
 //! The files of tables, audiences and flat results.
 
-use userseq_formats::{Format, ReadOptions, Result, RowWriter};
+use userseq_formats::{Format, ReadOptions, Result, RowWriter, read_table_body};
 use userseq_model::{Amount, Property, PropertyType, Schema, Value};
 
 use crate::support::{assert_error, load, load_with};
@@ -124,7 +124,14 @@ fn an_audience_has_the_ids_of_the_same_file_of_events() {
 
 #[test]
 fn quoted_numbers_of_other_writers_stay_numbers() {
-    for text in ["\"sku\",\"price\"\n\"a\",\"1234\"\n", "sku,price\na,\"1234\"\n", "sku,\"price, net\"\na,\"1234\"\n"] {
+    for text in [
+        "\"sku\",\"price\"\n\"a\",\"1234\"\n",
+        "sku,price\na,\"1234\"\n",
+        "sku,\"price, net\"\na,\"1234\"\n",
+        "sku,\"Total Spend\"\na,\"1234\"\n",
+        "sku,\"Größe\"\na,\"1234\"\n",
+        "\"sku\",price\na,\"1234\"\n",
+    ] {
         assert_eq!(read_table(text, "sku").unwrap().1[0][1], Value::Integer(1234), "{text}");
     }
 }
@@ -138,4 +145,45 @@ fn ndjson_has_the_columns_that_are_null_in_every_row() {
         assert_eq!(file, "{\"sku\":\"a\",\"owner\":null}\n");
         assert_eq!(read_table(file, "sku").unwrap().0.properties, columns[1..]);
     }
+}
+
+#[test]
+fn an_export_keeps_its_strings_whatever_its_column_names_are() {
+    let names = ["plan", "Total Spend", "Version, major", "Größe", "5\" disk", "=sum"];
+    let rows = [create_strings(["a", "1.1"]), create_strings(["b", "1.10"])];
+    for key in names {
+        for name in names.into_iter().filter(|name| *name != key) {
+            let columns = [key, name].map(|name| create_column(name, PropertyType::String));
+            let file = finish_file(RowWriter::for_table(Vec::new(), Format::Csv, columns.to_vec()), &rows);
+            let (schema, actual_rows) = read_table(&file, key).unwrap();
+            assert_eq!((&schema.properties[..], &actual_rows[..]), (&columns[1..], &rows[..]), "{file}");
+        }
+    }
+}
+
+#[test]
+fn a_quoted_address_may_have_several_lines() {
+    for (address, line_end) in [
+        ("1 Main St\nBerlin, DE", "\n"),
+        ("Acme\r\n1 Main St, Apt 2\r\nBerlin, DE", "\r\n"),
+        ("1 Main St\nBerlin,DE", "\r\n"),
+    ] {
+        let text = format!("user_id,address{line_end}ana,\"{address}\"{line_end}");
+        assert_eq!(read_table(text, "user_id").unwrap().1, [create_strings(["ana", address])]);
+    }
+    assert_error(read_table("sku, title\na, \"red shoes\nc, tv 55\"\n", "sku"), &["row 2", "--quoting"]);
+}
+
+#[test]
+fn a_blank_file_is_no_table_in_any_encoding() {
+    for bytes in [&b" \n"[..], b"\xef\xbb\xbf", b"\xff\xfe", b"\xff\xfe\r\0\n\0", b"\xfe\xff\0\n"] {
+        assert_error(read_table(bytes, "sku"), &["the file is empty", "sku"]);
+        assert_error(read_table_body(bytes.into(), None, ("sku", None), None), &["the file is empty", "sku"]);
+    }
+}
+
+#[test]
+fn a_column_of_only_na_is_text_unless_the_writer_quotes_text() {
+    assert_eq!(read_table("sku,region\na,NA\n", "sku").unwrap().1, [create_strings(["a", "NA"])]);
+    assert_eq!(read_table("\"sku\",\"region\"\n\"a\",NA\n", "sku").unwrap().1, [["a".into(), Value::Null]]);
 }

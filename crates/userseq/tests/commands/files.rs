@@ -288,7 +288,7 @@ fn types_widen_and_decimals_stay_exact() {
 #[test]
 fn words_for_null_give_no_type_and_are_not_loaded_again_as_text() {
     let shell = Shell::start_cluster(1);
-    shell.write_file("1.csv", expand_text("H,v,w\nR,NA,NULL"));
+    shell.write_file("1.csv", expand_text("H,v,w\nR,N/A,NULL"));
     shell.write_file("2.csv", expand_text("H,v,w\nu,2026-03-02,buy,19.99,brand"));
     for file in ["1.csv", "1.csv", "2.csv"] {
         shell.run(&format!("load ads {file}"));

@@ -9,8 +9,8 @@ const HEADER: &str = "user_id,timestamp,event_type";
 #[test]
 fn every_path_finds_one_old_row_and_a_replacement_corrects_it() {
     let shell = Shell::start_cluster(3);
-    let format_rows = |count| String::from_iter((0..count).map(|user| format!("u{user},2026-03-01,buy,NA\n")));
-    shell.write_file("old.csv", format!("{HEADER},country\nu77,2026-03-01,buy,NA\n"));
+    let format_rows = |count| String::from_iter((0..count).map(|user| format!("u{user},2026-03-01,buy,N/A\n")));
+    shell.write_file("old.csv", format!("{HEADER},country\nu77,2026-03-01,buy,N/A\n"));
     shell.write_file("new.csv", format!("{HEADER},country\n{}", format_rows(100)));
     shell.run("load ads old.csv");
     shell.run("dataset put ads country=string");
