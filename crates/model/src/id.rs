@@ -151,7 +151,7 @@ impl IdColumn {
     /// Marks a word that holds an occurrence number.
     pub const DERIVED_TAG: u64 = 0b11 << 62;
     /// Marks an occurrence number that a bulk load keeps. It numbers the other identical rows itself, from 0.
-    const KEPT_OCCURRENCE_FLAG: u64 = 1 << 31;
+    pub const KEPT_OCCURRENCE_FLAG: u64 = 1 << 31;
 
     /// Makes a bulk load keep the occurrence numbers of these rows.
     pub fn keep_occurrences(&mut self) {

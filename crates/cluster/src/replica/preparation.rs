@@ -132,8 +132,13 @@ impl LoadPreparer {
             let (staged, rows, replacement) = (self.staged.clone(), selection.clone(), replacement.clone());
             let preparation = store.run_job_at(&self.context, JobPriority::Low, move |store| {
                 let read_inputs = |range| staged.read_inputs(&rows, range);
-                let mut load =
-                    store.prepare_load_in_jobs(&dataset.schema, job_count.next_power_of_two() as usize, read_inputs)?;
+                let outcome =
+                    store.prepare_load_in_jobs(&dataset.schema, job_count.next_power_of_two() as usize, read_inputs);
+                // The build itself reads the slices that stay in their files.
+                if outcome.as_ref().is_err_and(StorageError::is_corruption) && !rows.is_damaged() {
+                    rows.verify_parts(store.hash_range());
+                }
+                let mut load = outcome?;
                 if let Some(Replacement { range, base_sequence }) = replacement {
                     store.add_replaced_range(&mut load, base_sequence, &range)?;
                 }

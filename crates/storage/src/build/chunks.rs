@@ -2,11 +2,11 @@
 
 use userseq_model::HashRange;
 
-use super::BuildPlan;
 use super::large_user::{SAMPLES_PER_PART, TimeSlice};
 use super::source::Source;
 use super::source_reader::SourceReader;
 use super::table::Table;
+use super::{BuildPlan, DuplicatePolicy};
 use crate::Result;
 
 /// A part of the input.
@@ -40,7 +40,7 @@ enum Chunk {
 }
 
 impl BuildPlan<'_> {
-    /// Fills `table` with each chunk of `part` in turn and calls `visit`. Chunks ascend by user and then by time, and
+    /// Fills `table` with each chunk of `part` in turn and calls `visit` with both. Chunks ascend by user and then by time, and
     /// most have fewer than `block_rows` rows.
     pub(super) fn visit_chunks(
         &self,
@@ -48,11 +48,11 @@ impl BuildPlan<'_> {
         block_rows: usize,
         readers: &mut [SourceReader],
         table: &mut Table,
-        mut visit: impl FnMut(&mut Table) -> Result<()>,
+        mut visit: impl FnMut(&Part, &mut Table) -> Result<()>,
     ) -> Result<()> {
         let row_count = self.estimate_part_rows(part)?;
         table.reserve_rows(row_count.min(block_rows));
-        let mut visit_part = |part: &Part| part.read_rows(readers, table).and_then(|()| visit(table));
+        let mut visit_part = |part: &Part| part.read_rows(readers, table).and_then(|()| visit(part, table));
         let Part::Users(range) = part else { return self.visit_parts(part, block_rows, &mut visit_part) };
         for chunk in self.plan_chunks(range.split(count_chunks(row_count, block_rows)), block_rows)? {
             let part = match chunk {
@@ -103,16 +103,25 @@ impl BuildPlan<'_> {
     }
 
     /// Returns at least two ascending parts that have all rows of `part`: about `part_count` of equal row counts, and
-    /// one for each user that has as many. It returns nothing if `part` cannot be divided.
+    /// one for each user that has as many. It returns nothing if `part` cannot be divided. In a load it may instead
+    /// return one part whose copies of an event it has resolved.
     pub(super) fn split_part<'a>(&'a self, part: &Part<'a>, part_count: usize) -> Result<Option<Vec<Part<'a>>>> {
-        let slices = match part {
+        let user_rows;
+        let slice = match part {
             Part::Users(range) if range.width() > 1 => {
                 return Ok(Some(self.split_users(*range, part_count)?.into_iter().map(Part::Users).collect()));
             }
-            Part::Users(range) => self.list_user_rows(range.first)?.split(part_count)?,
-            Part::TimeSlice(slice) => slice.split(part_count)?,
+            Part::Users(range) => {
+                user_rows = self.list_user_rows(range.first)?;
+                &user_rows
+            }
+            Part::TimeSlice(slice) => slice,
         };
-        Ok((slices.len() > 1).then(|| slices.into_iter().map(Part::TimeSlice).collect()))
+        let slices = match Some(slice.split(part_count)?).filter(|slices| slices.len() > 1) {
+            None if self.duplicate_policy == DuplicatePolicy::RenumberDerived => slice.split_copies()?,
+            slices => slices,
+        };
+        Ok(slices.map(|slices| slices.into_iter().map(Part::TimeSlice).collect()))
     }
 
     /// Tiles `range` at the quantiles of a sample of its rows.

@@ -1,11 +1,14 @@
 //! Divides a large user into time slices, so that a bot of any size needs the memory of one block.
 //!
-//! Invariant: slices are ranges of [`EventKey`]s, so the rows of one identity are always in one slice.
+//! Invariant: slices are ranges of [`EventKey`]s, so the rows of one identity are always in one slice. A load
+//! first resolves the [copies](super::copies) of an event that would exceed a slice.
 
+use std::cmp::Ordering;
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{HashRange, OwnedId};
+use userseq_model::{DuplicateCounts, HashRange, OwnedId};
 
 use super::source::{Entry, RowGroup, Source};
 use super::{BuildPlan, DuplicatePolicy};
@@ -29,36 +32,81 @@ pub(super) struct EventKey {
 
 /// Ascending row numbers.
 #[derive(Clone)]
-enum RowSet {
+pub(super) enum RowSet {
     /// Rows of a section, whose keys ascend too. Some may be hidden.
     Sorted(Range<usize>),
     /// Visible rows of a slice.
     Unsorted(Vec<u32>),
+    /// The same, if they have no gap.
+    Consecutive(Range<usize>),
+}
+
+impl RowSet {
+    pub fn from_unsorted(mut rows: Vec<u32>) -> Self {
+        match rows[..] {
+            [first, .., last] if (last - first) as usize + 1 == rows.len() => {
+                Self::Consecutive(first as usize..last as usize + 1)
+            }
+            _ => {
+                rows.shrink_to_fit();
+                Self::Unsorted(rows)
+            }
+        }
+    }
+}
+
+/// The occurrences that a load has given to the copies of one event in one slice.
+struct Occurrences {
+    rows: RowSet,
+    /// One for each of `rows`.
+    numbers: Vec<u32>,
 }
 
 /// Rows of one user in one section or slice. It keeps no column in memory.
 pub(super) struct UserRows<'a> {
-    source: &'a Source<'a>,
+    pub source: &'a Source<'a>,
     pub id: OwnedId,
     entry: Entry<'a>,
-    rows: RowSet,
+    pub rows: RowSet,
+    /// They replace the stored occurrences, and are set only if all rows have the same values.
+    occurrences: Option<Arc<Occurrences>>,
     /// A load numbers identical rows itself, so their stored occurrences must not separate them.
     ignores_occurrences: bool,
 }
 
 impl UserRows<'_> {
-    fn count_rows(&self) -> usize {
+    pub fn count_rows(&self) -> usize {
         match &self.rows {
-            RowSet::Sorted(rows) => rows.len(),
+            RowSet::Sorted(rows) | RowSet::Consecutive(rows) => rows.len(),
             RowSet::Unsorted(rows) => rows.len(),
         }
     }
 
-    fn get_row(&self, index: usize) -> usize {
+    pub fn get_row(&self, index: usize) -> usize {
         match &self.rows {
-            RowSet::Sorted(rows) => rows.start + index,
+            RowSet::Sorted(rows) | RowSet::Consecutive(rows) => rows.start + index,
             RowSet::Unsorted(rows) => rows[index] as usize,
         }
+    }
+
+    /// Returns the rows from the first to the last.
+    pub fn get_bounds(&self) -> Range<usize> {
+        self.get_row(0)..self.get_row(self.count_rows() - 1) + 1
+    }
+
+    /// Gives each row the corresponding one of `numbers` as its occurrence.
+    pub fn set_occurrences(&mut self, numbers: Vec<u32>) {
+        self.occurrences = Some(Arc::new(Occurrences { rows: self.rows.clone(), numbers }));
+    }
+
+    /// Returns the occurrence of `row`, if one was set.
+    pub fn find_occurrence(&self, row: usize) -> Option<u32> {
+        let Occurrences { rows, numbers } = self.occurrences.as_deref()?;
+        let index = match rows {
+            RowSet::Sorted(rows) | RowSet::Consecutive(rows) => row - rows.start,
+            RowSet::Unsorted(rows) => rows.partition_point(|&other| (other as usize) < row),
+        };
+        Some(numbers[index])
     }
 
     /// Calls `visit` like [`Source::visit_row_groups`]. The other rows of a slice count as hidden.
@@ -66,8 +114,7 @@ impl UserRows<'_> {
         &self,
         visit: impl FnOnce(RowGroup, Range<usize>, Option<PackedColumn>) -> Result<()>,
     ) -> Result<()> {
-        let (container, bounds) =
-            (self.source.open_container(), self.get_row(0)..self.get_row(self.count_rows() - 1) + 1);
+        let (container, bounds) = (self.source.open_container(), self.get_bounds());
         let RowSet::Unsorted(rows) = &self.rows else {
             return visit(self.get_group(&container), bounds, self.source.get_hidden_rows(&self.entry));
         };
@@ -84,9 +131,9 @@ impl UserRows<'_> {
     }
 
     /// Returns the source's type code of each row.
-    pub fn read_type_codes(&self) -> Result<PackedColumn<'_>> {
+    pub fn read_type_codes<'b>(&self, container: &'b Container) -> Result<PackedColumn<'b>> {
         match (self.source, self.entry.section) {
-            (Source::Slice { slice, .. }, _) => slice.container.read_column(&slice.footer.type_codes),
+            (Source::Slice { slice, .. }, _) => container.read_column(&slice.footer.type_codes),
             (Source::Run { .. }, section) => {
                 let type_code = section.map_or(0, |(_, type_code)| type_code);
                 Ok(PackedColumn::constant(self.entry.columns.row_count(), type_code.into()))
@@ -100,6 +147,10 @@ impl UserRows<'_> {
     }
 
     fn read_key(&self, container: &Container, row: usize, has_id: impl Fn(i64) -> bool) -> Result<EventKey> {
+        if let Some(occurrence) = self.find_occurrence(row) {
+            // Only the copies of one event are compared with each other.
+            return Ok(EventKey { timestamp: occurrence.into(), id: None });
+        }
         let Entry { columns, entry_offsets, .. } = self.entry;
         let timestamp = container.read_value(&columns.timestamps, row)?;
         let read_id = || IdKey::read(container, self.source.dictionaries(), (columns, entry_offsets), row);
@@ -137,14 +188,19 @@ impl UserRows<'_> {
                 row_sets.push(RowSet::Sorted(start..rows.end));
                 Ok(row_sets)
             }
-            RowSet::Unsorted(rows) => {
-                let mut row_lists = vec![Vec::new(); bounds.len() + 1];
-                for &row in rows {
-                    row_lists[self.count_bounds_up_to(&container, row as usize, bounds)?].push(row);
-                }
-                Ok(row_lists.into_iter().map(RowSet::Unsorted).collect())
+            RowSet::Unsorted(_) | RowSet::Consecutive(_) => {
+                self.distribute_rows(bounds.len() + 1, |row| self.count_bounds_up_to(&container, row, bounds))
             }
         }
+    }
+
+    /// Divides the rows of a slice into `set_count` sets. `find_set` returns the index of a row's set.
+    fn distribute_rows(&self, set_count: usize, find_set: impl Fn(usize) -> Result<usize>) -> Result<Vec<RowSet>> {
+        let mut row_lists = vec![Vec::new(); set_count];
+        for row in (0..self.count_rows()).map(|index| self.get_row(index)) {
+            row_lists[find_set(row)?].push(row as u32);
+        }
+        Ok(row_lists.into_iter().map(RowSet::from_unsorted).collect())
     }
 }
 
@@ -154,7 +210,9 @@ pub(super) struct TimeSlice<'a> {
     /// The first key of the range, unless that begins before all events.
     pub start: Option<EventKey>,
     /// In the order of their sources. None is empty.
-    parts: Vec<UserRows<'a>>,
+    pub parts: Vec<UserRows<'a>>,
+    /// Set if the rows are the resolved copies of one event: the counts of those that were left out.
+    pub skipped_counts: Option<DuplicateCounts>,
 }
 
 impl BuildPlan<'_> {
@@ -166,17 +224,18 @@ impl BuildPlan<'_> {
                 let rows = match *source {
                     Source::Run { .. } => RowSet::Sorted(entry.rows.clone()),
                     Source::Slice { slice, excluded_origins, .. } => {
-                        let origins = slice.container.read_column(&entry.columns.origins)?;
+                        let container = slice.container.reopen();
+                        let origins = container.read_column(&entry.columns.origins)?;
                         let is_visible = |&row: &usize| !excluded_origins.contains(&(origins.get(row) as u32));
-                        RowSet::Unsorted(entry.rows.clone().filter(is_visible).map(|row| row as u32).collect())
+                        RowSet::from_unsorted(entry.rows.clone().filter(is_visible).map(|row| row as u32).collect())
                     }
                 };
-                parts.push(UserRows { source, id: id.into(), entry, rows, ignores_occurrences });
+                parts.push(UserRows { source, id: id.into(), entry, rows, occurrences: None, ignores_occurrences });
                 Ok(())
             })?;
         }
         parts.retain(|part| part.count_rows() > 0);
-        Ok(TimeSlice { hash, start: None, parts })
+        Ok(TimeSlice { hash, start: None, parts, skipped_counts: None })
     }
 }
 
@@ -194,20 +253,62 @@ impl<'a> TimeSlice<'a> {
     /// Returns up to `part_count` ascending slices of about equal size, none of which is empty. There is only one if
     /// nearly all rows have one identity, or if several users share the hash, because their slices must not interleave.
     pub fn split(&self, part_count: usize) -> Result<Vec<Self>> {
-        let is_one_user = self.parts.windows(2).all(|pair| pair[0].id == pair[1].id);
-        let part_count = if is_one_user { part_count.min(MAX_PART_COUNT) } else { 1 };
+        let part_count = if self.is_one_user() { part_count.min(MAX_PART_COUNT) } else { 1 };
         let mut slices = self.split_at(self.choose_bounds(part_count)?)?;
         slices.retain(|slice| !slice.parts.is_empty());
         Ok(slices)
     }
 
+    fn is_one_user(&self) -> bool {
+        self.parts.windows(2).all(|pair| pair[0].id == pair[1].id)
+    }
+
+    /// For a slice of a load that [`Self::split`] cannot divide, returns the rows before its most frequent event, the
+    /// resolved copies of that, and the rows after it. None is empty. It returns nothing if that would change nothing.
+    pub fn split_copies(&self) -> Result<Option<Vec<Self>>> {
+        if self.skipped_counts.is_some() || !self.is_one_user() {
+            return Ok(None);
+        }
+        let mut samples = self.sample_keys((self.count_rows() / SAMPLES_PER_PART).max(1), |_| true)?;
+        let Some(key) = (!samples.is_empty()).then(|| samples.swap_remove(samples.len() / 2)) else { return Ok(None) };
+        let mut slices = self.distribute_parts([None, None, None], |part| {
+            let container = part.source.open_container();
+            part.distribute_rows(3, |row| {
+                Ok(match part.read_key(&container, row, |timestamp| timestamp == key.timestamp)?.cmp(&key) {
+                    Ordering::Less => 0,
+                    Ordering::Equal => 1,
+                    Ordering::Greater => 2,
+                })
+            })
+        })?;
+        let copies = slices.remove(1);
+        let is_derived = matches!(key.id, Some(IdKey::Derived(..)));
+        slices.insert(1, if is_derived { copies.number_copies()? } else { copies.skip_copies()? });
+        slices.retain(|slice| !slice.parts.is_empty());
+        Ok(Some(slices))
+    }
+
     /// Returns the slice before the first of the ascending `bounds`, and the slice from each to the next.
     pub fn split_at(&self, bounds: Vec<EventKey>) -> Result<Vec<Self>> {
         let starts = [self.start.clone()].into_iter().chain(bounds.iter().cloned().map(Some));
-        let mut slices = Vec::from_iter(starts.map(|start| Self { hash: self.hash, start, parts: Vec::new() }));
+        self.distribute_parts(starts, |part| part.split_rows(&bounds))
+    }
+
+    /// Returns one slice for each of `starts`. `split_rows` returns the rows of a part for each.
+    fn distribute_parts(
+        &self,
+        starts: impl IntoIterator<Item = Option<EventKey>>,
+        split_rows: impl Fn(&UserRows) -> Result<Vec<RowSet>>,
+    ) -> Result<Vec<Self>> {
+        // Only numbered copies are ever divided again, and none of those was left out.
+        let skipped_counts = self.skipped_counts.as_ref().map(|_| DuplicateCounts::default());
+        let create_slice =
+            |start| Self { hash: self.hash, start, parts: Vec::new(), skipped_counts: skipped_counts.clone() };
+        let mut slices = Vec::from_iter(starts.into_iter().map(create_slice));
         for part in &self.parts {
-            for (slice, rows) in slices.iter_mut().zip(part.split_rows(&bounds)?) {
-                let part = UserRows { id: part.id.clone(), entry: part.entry.clone(), rows, ..*part };
+            for (slice, rows) in slices.iter_mut().zip(split_rows(part)?) {
+                let (id, entry, occurrences) = (part.id.clone(), part.entry.clone(), part.occurrences.clone());
+                let part = UserRows { id, entry, rows, occurrences, ..*part };
                 slice.parts.extend((part.count_rows() > 0).then_some(part));
             }
         }

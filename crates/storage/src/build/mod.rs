@@ -7,6 +7,7 @@
 
 mod block_builder;
 mod chunks;
+mod copies;
 mod dropped_rows;
 mod export;
 mod index_builder;
@@ -137,7 +138,7 @@ impl<'a> BuildPlan<'a> {
         max_dictionary_bytes: usize,
         options: &StoreOptions,
         directory: Option<&Directory>,
-        counts: Option<&mut DuplicateCounts>,
+        mut counts: Option<&mut DuplicateCounts>,
     ) -> Result<JobOutcome> {
         let mut writer = DictionaryWriter::new(directory, self.estimate_part_rows(job)?)?;
         let write_dictionary = |texts| writer.write(&texts).map(|()| 0);
@@ -154,7 +155,12 @@ impl<'a> BuildPlan<'a> {
         let max_block_rows = MAX_DECODED_PROPERTY_BYTES / table.count_property_bytes_per_row().max(1);
         let block_rows = options.block_rows.min(max_block_rows).max(1);
         let mut writer = writer.start_blocks(&table, options, self.duplicate_policy);
-        self.visit_chunks(job, block_rows, &mut readers, &mut table, |table| writer.write_table(table, block_rows))?;
+        self.visit_chunks(job, block_rows, &mut readers, &mut table, |part, table| {
+            if let (Part::TimeSlice(slice), Some(counts)) = (part, &mut counts) {
+                counts.add(slice.skipped_counts.clone().unwrap_or_default());
+            }
+            writer.write_table(table, block_rows)
+        })?;
         drop(readers);
         let dropped_rows = writer.block.take_dropped_rows();
         let Some((run, file)) = writer.finish(&table)? else { return Ok(JobOutcome::Built(None)) };

@@ -37,8 +37,9 @@ pub(super) struct Entry<'a> {
 }
 
 impl<'a> RowGroup<'a> {
-    pub fn from_slice(slice: &'a Slice) -> Self {
-        Self { container: &slice.container, columns: &slice.footer.rows, entry_offsets: &slice.footer.user_offsets }
+    /// `container` is a reader of `slice`. The slice's own would keep the columns of a file in memory.
+    pub fn from_slice(slice: &'a Slice, container: &'a Container) -> Self {
+        Self { container, columns: &slice.footer.rows, entry_offsets: &slice.footer.user_offsets }
     }
 
     pub fn from_section(section: crate::Section<'a>) -> Self {
@@ -85,6 +86,18 @@ impl<'a> Source<'a> {
         }
     }
 
+    /// Returns the origin that the build gives to a row whose stored origin is `origin`.
+    #[inline]
+    pub fn map_origin(&self, origin: i64) -> u32 {
+        let origins: &[u32] = match *self {
+            Self::Slice { origins: Origins::Stored, .. } => return origin as u32,
+            Self::Slice { origins: Origins::Fixed(origin), .. } => return *origin,
+            Self::Slice { origins: Origins::Mapped(origins), .. } => origins,
+            Self::Run { origins, .. } => origins,
+        };
+        origins.get(origin as usize).copied().unwrap_or(0)
+    }
+
     /// Returns a column in which 1 marks a hidden row of the section of `entry`, if a mask hides any.
     pub fn get_hidden_rows(&self, entry: &Entry) -> Option<PackedColumn<'a>> {
         let (Self::Run { view, .. }, Some((block_index, type_code))) = (self, entry.section) else { return None };
@@ -100,7 +113,7 @@ impl<'a> Source<'a> {
         let Some(range) = range.intersect(self.hash_range()) else { return Ok(()) };
         match *self {
             Self::Slice { slice, .. } => {
-                let (users, group) = (slice.read_users()?, RowGroup::from_slice(slice));
+                let (users, group) = (slice.read_users()?, RowGroup::from_slice(slice, &slice.container));
                 users.find(range).try_for_each(|user| {
                     let ((hash, id), rows) = (users.get(user), group.find_rows(user..user + 1)?);
                     visit(
@@ -149,12 +162,13 @@ impl<'a> Source<'a> {
         let Some(range) = range.intersect(self.hash_range()) else { return Ok(()) };
         match *self {
             Self::Slice { slice, excluded_origins, .. } => {
-                let group = RowGroup::from_slice(slice);
+                let container = self.open_container();
+                let group = RowGroup::from_slice(slice, &container);
                 let rows = group.find_rows(slice.read_users()?.find(range))?;
                 if excluded_origins.is_empty() {
                     return visit(group, rows, None);
                 }
-                let origins = slice.container.read_column(&group.columns.origins)?;
+                let origins = container.read_column(&group.columns.origins)?;
                 let mut hidden = OwnedColumn::zeroed(Packing { len: rows.end, base: 0, scale: 1, width: 1 });
                 let excluded_rows = rows.clone().filter(|&row| excluded_origins.contains(&(origins.get(row) as u32)));
                 excluded_rows.for_each(|row| hidden.fill(row..row + 1, 1));

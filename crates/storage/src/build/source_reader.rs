@@ -59,14 +59,15 @@ impl<'a> SourceReader<'a> {
         excluded_origins: &[u32],
         table: &mut Table,
     ) -> Result<()> {
-        let (group, users) = (RowGroup::from_slice(slice), slice.read_users()?);
-        let origins = slice.container.read_column(&group.columns.origins)?;
+        let container = self.source.open_container();
+        let (group, users) = (RowGroup::from_slice(slice, &container), slice.read_users()?);
+        let origins = container.read_column(&group.columns.origins)?;
         let is_excluded = |row: usize| excluded_origins.contains(&(origins.get(row) as u32));
         let create_user = |entry, table: &mut Table| {
             let (hash, id) = users.get(entry);
             Some(table.users.create_user(hash, id))
         };
-        let (type_codes, entries) = (slice.container.read_column(&slice.footer.type_codes)?, users.find(range));
+        let (type_codes, entries) = (container.read_column(&slice.footer.type_codes)?, users.find(range));
         let is_excluded = (!excluded_origins.is_empty()).then_some(is_excluded);
         self.read_entries(group, entries, type_codes, is_excluded, create_user, table)
     }
@@ -130,8 +131,13 @@ impl<'a> SourceReader<'a> {
         let (rows, container) = (part.list_visible_rows(), self.source.open_container());
         let (user, first_row) = (table.users.create_user(hash, part.id.as_id().into()), table.timestamps.len());
         table.users.push(user, first_row..first_row + rows.len());
-        self.read_rows(part.get_group(&container), part.read_type_codes()?, &rows[..], table)?;
-        self.last_container = Some(container);
+        self.read_rows(part.get_group(&container), part.read_type_codes(&container)?, &rows[..], table)?;
+        let occurrences = rows.iter().map_while(|&row| part.find_occurrence(row));
+        for (word, occurrence) in table.event_ids[first_row..].iter_mut().zip(occurrences) {
+            *word = IdColumn::DERIVED_TAG | IdColumn::KEPT_OCCURRENCE_FLAG | u64::from(occurrence);
+        }
+        // A time slice may have rows of every slice of a load, which together exceed memory.
+        self.last_container = matches!(self.source, Source::Run { .. }).then_some(container);
         Ok(())
     }
 
@@ -191,16 +197,9 @@ impl<'a> SourceReader<'a> {
         }
         output.resize(table_rows.start, 0);
         let stored = group.container.read_column(&group.columns.origins)?;
-        let map_origin = |origins: &[u32], origin| origins.get(origin as usize).copied().unwrap_or(0);
         match *self.source {
             Source::Slice { origins: Origins::Fixed(origin), .. } => output.resize(table_rows.end, *origin),
-            Source::Slice { origins: Origins::Stored, .. } => {
-                rows.append_values(stored, output, |origin| origin as u32)
-            }
-            Source::Slice { origins: Origins::Mapped(origins), .. } => {
-                rows.append_values(stored, output, |origin| map_origin(origins, origin));
-            }
-            Source::Run { origins, .. } => rows.append_values(stored, output, |origin| map_origin(origins, origin)),
+            _ => rows.append_values(stored, output, |origin| self.source.map_origin(origin)),
         }
         Ok(())
     }

@@ -16,11 +16,11 @@ use userseq_model::{
 };
 
 use self::encode::encode_batches;
-use crate::Result;
 use crate::format::{
     ColumnDescriptor, Container, ContainerWriter, Dictionaries, IdsDescriptor, Magic, Retention, RowColumns,
     StoredContainer,
 };
+use crate::{DiskReader, Result};
 
 /// The most rows of one slice.
 pub const MAX_SLICE_ROWS: usize = 1 << 25;
@@ -65,7 +65,18 @@ impl Slice {
         Ok(slice)
     }
 
-    /// Returns the encoded form.
+    /// Opens the slice in `file` as the input of a load, which reads and verifies each column when it needs it. Only
+    /// the users stay in memory. `path` appears in errors.
+    pub fn open_file(file: Arc<dyn DiskReader>, path: &str) -> Result<Self> {
+        Self::new(StoredContainer::open_file(file, &Arc::default(), path, SLICE_MAGIC)?, Retention::Transient)
+    }
+
+    /// Returns the number of users.
+    pub fn user_count(&self) -> usize {
+        self.footer.user_offsets.packing.len.saturating_sub(1)
+    }
+
+    /// Returns the encoded form. The slice must not be from [`Self::open_file`].
     pub fn as_bytes(&self) -> &Bytes {
         self.container.get_memory_bytes().expect("a slice is in memory")
     }
@@ -120,8 +131,11 @@ impl Slice {
     }
 
     fn open(bytes: Bytes) -> Result<Self> {
-        let (stored, footer) = StoredContainer::open::<SliceFooter>(bytes, "a slice", SLICE_MAGIC)?;
-        let container = Container::new(Arc::new(stored), Retention::Cached);
+        Self::new(StoredContainer::open(bytes, "a slice", SLICE_MAGIC)?, Retention::Cached)
+    }
+
+    fn new((stored, footer): (StoredContainer, SliceFooter), retention: Retention) -> Result<Self> {
+        let container = Container::new(Arc::new(stored), retention);
         let is_consistent = footer.rows.is_valid(&footer.dictionaries)
             && footer.dictionaries.is_valid(container.byte_count())
             && footer.rows.row_count() <= MAX_SLICE_ROWS

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Sequence, Value};
-use userseq_storage::{MemoryDisk, PageLimits, ReadPosition, Slice, Snapshot, Store, StoreOptions};
+use userseq_storage::{
+    MemoryDisk, MergeInput, Origins, PageLimits, ReadPosition, Slice, Snapshot, Store, StoreOptions,
+};
 
 use crate::model::DIRECTORY;
 use crate::scan::scan_with_schema;
@@ -106,6 +108,69 @@ fn loads_bound_the_blocks_and_dictionaries_of_one_user() -> Result<()> {
         assert_bounded_runs(&store, MAX_DICTIONARY_BYTES, &Vec::from_iter(events.iter().cloned().chain(repeats)))?;
     }
     Ok(())
+}
+
+/// Returns copies of one event of each of two types, and a few other events. Two in three copies have the first URL.
+fn create_copies(event_id: &OwnedId, url_count: u64) -> Vec<Event> {
+    let create_event = |index: u64| Event {
+        user_id: OwnedId::Integer(0),
+        timestamp: if index % 1000 == 999 { index as i64 } else { 3000 },
+        event_type: if index.is_multiple_of(7) { "view" } else { "click" }.into(),
+        event_id: event_id.clone(),
+        properties: [("url".to_owned(), format!("{:0URL_BYTES$}", index % 3 / 2 * index % url_count).as_str().into())]
+            .into(),
+    };
+    (0..EVENT_COUNT).map(create_event).collect()
+}
+
+/// Asserts that a load of `slices` in small blocks, in memory or from files, equals the load in one block.
+fn assert_same_load_as_one_block(slices: &[Slice]) -> Result<()> {
+    let load_slices = |store: &Store, slices: &[Slice]| -> Result<_> {
+        // The input order is that of the origins, which is the reverse of that of the inputs.
+        let inputs = slices.iter().zip(0..).map(|(slice, index)| MergeInput::new(slice.clone(), Origins::Fixed(index)));
+        let inputs = Vec::from_iter(Vec::from_iter(inputs).into_iter().rev());
+        let load = store.prepare_load_in_jobs(&create_schema()?, 1, |_| Ok(inputs.clone()))?;
+        let counts = load.get_counts().clone();
+        store.apply_load(store.applied_sequence().next(), load)?;
+        Ok(counts)
+    };
+    let large_store = Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, StoreOptions::default())?;
+    let expected_counts = load_slices(&large_store, slices)?;
+    let expected = scan_with_schema(&large_store.snapshot(Sequence(1))?, &create_schema()?)?;
+    let open_file = |slice: &Slice| Slice::open_file(Arc::new(slice.as_bytes().clone()), "file");
+    let stored_slices = slices.iter().map(open_file).collect::<Result<Vec<_>, _>>()?;
+    for max_dictionary_bytes in [MAX_DICTIONARY_BYTES, 1 << 30] {
+        let store = open_store(&MemoryDisk::new(), max_dictionary_bytes)?;
+        for slices in [slices, &stored_slices] {
+            assert_eq!(load_slices(&store, slices)?, expected_counts);
+            assert_bounded_runs(&store, max_dictionary_bytes, &expected)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn loads_divide_the_copies_of_one_event() -> Result<()> {
+    for event_id in [OwnedId::Derived(0), OwnedId::Integer(7), OwnedId::parse("id")] {
+        for url_count in [1, EVENT_COUNT] {
+            assert_same_load_as_one_block(&create_slices(&create_copies(&event_id, url_count))?)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn loads_divide_the_copies_that_keep_their_occurrences() -> Result<()> {
+    let mut events = create_copies(&OwnedId::Derived(0), 1);
+    events.iter_mut().zip(0..).for_each(|(event, index)| event.event_id = OwnedId::Derived(index * 7919 % 4000 * 2));
+    let create_slice = |(events, index): (&[Event], u32)| {
+        let mut batch = EventBatch::from_events(&create_schema()?, events);
+        if !index.is_multiple_of(5) {
+            batch.event_ids.keep_occurrences();
+        }
+        Ok(Slice::from_batches(&[batch])?)
+    };
+    assert_same_load_as_one_block(&events.chunks(100).zip(0..).map(create_slice).collect::<Result<Vec<_>>>()?)
 }
 
 /// Returns the batches of each page. The pages come from each of `snapshots` in turn.

@@ -20,6 +20,8 @@ use crate::multicast::Multicast;
 const RESPONSE_BYTES: usize = 16 << 20;
 /// The number of slices that are looked for before any has been found.
 const INITIAL_ADDRESS_COUNT: usize = 4096;
+/// About the most memory of one user of a slice that stays in its file.
+const RESIDENT_USER_BYTES: usize = 24;
 
 /// Returns intact rows in `range` of some of the ascending `addresses`, and none only if the recipient has none.
 #[derive(Serialize, Deserialize)]
@@ -147,10 +149,21 @@ impl StagedLoads {
         self.context.environment().run_blocking(read_rows).await
     }
 
-    /// Reads the rows of `selection` in `range`, and perhaps others, into memory. Blocks.
+    /// Returns the rows of `selection` in `range`, and perhaps others. No hash range divides a large user, so the slices
+    /// that exceed the memory of a job stay in their files. Blocks.
     pub fn read_inputs(&self, selection: &Selection, range: HashRange) -> Result<Vec<MergeInput>, StorageError> {
         self.was_used.store(true, Ordering::Relaxed);
-        selection.read_inputs(range, |set, part| self.read_part(set, part, range, false))
+        let mut available_bytes = self.context.config.get_load_job_bytes() as usize;
+        selection.read_inputs(range, |set, part| {
+            let Some(slice) = self.read_part(set, part, range, false)? else { return Ok(None) };
+            let byte_count = if part.shared_slice.lock().is_some() { 0 } else { slice.as_bytes().len() };
+            if let Some(remaining_bytes) = available_bytes.checked_sub(byte_count) {
+                available_bytes = remaining_bytes;
+                return Ok(Some(slice));
+            }
+            let stored_slice = set.open_part(part)?;
+            Ok(Some(if stored_slice.user_count() * RESIDENT_USER_BYTES < byte_count { stored_slice } else { slice }))
+        })
     }
 
     /// Keeps a slice that was not cut in memory while there is room, since the job of every partition will read it.

@@ -7,6 +7,7 @@
 //! The frame carries the index's checksum, and each slice its own. The index stays in memory. A slice is read and
 //! verified when it is needed.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -92,6 +93,30 @@ impl StoredRowSet {
                 tracing::warn!("a part of {} will be read from another node: {error}", self.path);
             }
         })
+    }
+
+    /// Opens `part`, one of this set's, without reading its columns. Blocks.
+    pub fn open_part(&self, part: &StoredPart) -> Result<Slice, StorageError> {
+        let reader = PartReader { file: self.reader.clone(), offset: part.offset, byte_count: part.byte_count };
+        Slice::open_file(Arc::new(reader), &self.path)
+    }
+}
+
+/// The bytes of one slice of a file.
+#[derive(Debug)]
+struct PartReader {
+    file: Arc<dyn DiskReader>,
+    offset: usize,
+    byte_count: usize,
+}
+
+impl DiskReader for PartReader {
+    fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
+        self.file.read_exact_at(buffer, self.offset + offset)
     }
 }
 

@@ -41,6 +41,12 @@ impl Selection {
         self.sources.iter().any(|(set, _)| set.is_damaged())
     }
 
+    /// Reads every part that overlaps `range`, so that [`Self::is_damaged`] is current. Blocks.
+    pub fn verify_parts(&self, range: HashRange) {
+        // A failure has marked its row set.
+        let _ = self.read_inputs(range, |set, part| set.read_part(part).map(|_| None));
+    }
+
     /// Estimates the encoded size of the rows in `range`.
     pub fn estimate_bytes(&self, range: HashRange) -> u64 {
         let estimate_part = |part: &StoredPart| {
