@@ -69,5 +69,5 @@ pub use time::{
 };
 pub use value::Value;
 
-/// Starts the idempotency key of a load that restores a backup. The limit on event types does not apply to such a load.
+/// Starts the idempotency key of a load that restores a backup. Such a load has a higher limit on event types.
 pub const RESTORE_KEY_PREFIX: &str = "restore-";

@@ -19,6 +19,8 @@ use crate::Rejection;
 /// The most new types of a batch that may commit before they are recorded.
 const MAX_DEFERRED_TYPE_COUNT: usize = 16;
 const NO_LIMIT: usize = usize::MAX;
+/// A restore records one in this many of its types, which raises its limit by this factor and keeps the catalog small.
+const RESTORE_SAMPLE_INTERVAL: u64 = 256;
 
 /// Returns the hash by which the catalog identifies the event type `name`.
 pub fn hash_event_type(name: &str) -> u64 {
@@ -151,10 +153,10 @@ impl AddEventTypes {
         max_count: usize,
     ) -> Result<Option<Self>, ExcessEventTypes> {
         let staged = part_attempt.and_then(|key| state.staged_event_types.get(&key.load_id));
-        if staged.is_some_and(|staged| staged.max_count == NO_LIMIT) {
-            return Ok(None);
-        }
-        let name_hashes = state.select_unrecorded_types(dataset_id, names.map(hash_event_type));
+        let is_restore = staged.is_some_and(|staged| staged.max_count == NO_LIMIT);
+        let hashes =
+            names.map(hash_event_type).filter(|hash| !is_restore || hash.is_multiple_of(RESTORE_SAMPLE_INTERVAL));
+        let name_hashes = state.select_unrecorded_types(dataset_id, hashes);
         let mut command = Self { dataset_id, part_attempt, name_hashes, max_count };
         for hash in command.list_staged_types(state) {
             command.name_hashes.remove(&hash);
@@ -162,7 +164,16 @@ impl AddEventTypes {
         if command.name_hashes.is_empty() {
             return Ok(None);
         }
-        command.check_limit(state).map(|()| Some(command))
+        command.check_limit(state).map(|()| Some(command)).map_err(|mut excess| {
+            if is_restore {
+                let max_count = max_count.saturating_mul(RESTORE_SAMPLE_INTERVAL as usize);
+                excess.error.message = format!(
+                    "the dataset would have over about {max_count} distinct values of event_type, the limit of a \
+                     restore; raise --memory-limit"
+                );
+            }
+            excess
+        })
     }
 
     /// Returns the command for types that the replicas of the dataset already store. No limit applies to them.
@@ -230,7 +241,7 @@ impl Proposal for RemoveEventTypes {
     }
 }
 
-/// Exempts a load that restores a backup from the limit. Its types are not recorded.
+/// Marks a load that restores a backup. Only a sample of its types is recorded and counts against the limit.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DisableEventTypeLimit {
     /// The load.
@@ -278,6 +289,21 @@ mod tests {
         let key = IdempotencyKey::new(id, "drop");
         state.apply(&DropDataset { name: "ads".into(), dataset_id: Some(id), key }).unwrap();
         assert!(state.event_type_hashes.is_empty());
+    }
+
+    #[test]
+    fn a_restore_has_a_higher_limit() {
+        let (mut state, dataset_id) = create_state();
+        let load_id = state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "load") }).unwrap().id;
+        state.apply(&DisableEventTypeLimit { load_id }).unwrap();
+        let plan = |state: &CatalogState, numbers: std::ops::Range<u32>| {
+            let names = Vec::from_iter(numbers.map(|number| number.to_string()));
+            let part_attempt = Some(PartAttempt { load_id, part_number: 0, attempt: 1 });
+            AddEventTypes::plan(state, dataset_id, part_attempt, names.iter().map(String::as_str), 100)
+        };
+        state.apply(&plan(&state, 0..18_000).unwrap().unwrap()).unwrap();
+        let error = plan(&state, 18_000..36_000).unwrap_err().error;
+        assert!(error.code == ErrorCode::TooLarge && error.message.contains("25600"), "{error}");
     }
 
     #[test]

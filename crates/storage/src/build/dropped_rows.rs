@@ -20,7 +20,7 @@ struct Conflict {
 #[derive(Default)]
 pub(super) struct DroppedRows {
     counts: TypeCounts,
-    first_conflict: Option<Conflict>,
+    first_conflict: Option<Box<Conflict>>,
 }
 
 impl DroppedRows {
@@ -37,11 +37,13 @@ impl DroppedRows {
             return self.counts.duplicate_count += 1;
         }
         self.counts.conflict_count += 1;
-        self.first_conflict.get_or_insert_with(|| Conflict {
-            user_id: table.users.get_id(user).into(),
-            timestamp: table.timestamps[kept_row as usize],
-            event_id: table.get_event_id(kept_row).into(),
-            cells: [kept_row, dropped_row].map(|row| iter_cells(row).collect()),
+        self.first_conflict.get_or_insert_with(|| {
+            Box::new(Conflict {
+                user_id: table.users.get_id(user).into(),
+                timestamp: table.timestamps[kept_row as usize],
+                event_id: table.get_event_id(kept_row).into(),
+                cells: [kept_row, dropped_row].map(|row| iter_cells(row).collect()),
+            })
         });
     }
 }
@@ -62,7 +64,7 @@ pub(super) fn add_counts(dropped_rows: Vec<DroppedRows>, run: &RunReader, counts
         };
         counts.extend([(
             event_type.clone(),
-            TypeCounts { conflict: first_conflict.map(describe).transpose()?, ..type_counts },
+            TypeCounts { conflict: first_conflict.map(|conflict| describe(*conflict)).transpose()?, ..type_counts },
         )]);
     }
     Ok(())

@@ -132,18 +132,18 @@ impl UserRows<'_> {
 
     /// Returns the source's type code of each row.
     pub fn read_type_codes<'b>(&self, container: &'b Container) -> Result<PackedColumn<'b>> {
-        match (self.source, self.entry.section) {
+        match (self.source, self.entry.get_section()) {
             (Source::Slice { slice, .. }, _) => container.read_column(&slice.footer.type_codes),
             (Source::Run { .. }, section) => {
                 let type_code = section.map_or(0, |(_, type_code)| type_code);
-                Ok(PackedColumn::constant(self.entry.columns.row_count(), type_code.into()))
+                Ok(PackedColumn::constant(self.get_group(container).columns.row_count(), type_code.into()))
             }
         }
     }
 
     /// Returns the columns of the rows. `container` is that of the source.
     pub fn get_group<'b>(&'b self, container: &'b Container) -> RowGroup<'b> {
-        RowGroup { container, columns: self.entry.columns, entry_offsets: self.entry.entry_offsets }
+        self.entry.get_group(container)
     }
 
     fn read_key(&self, container: &Container, row: usize, has_id: impl Fn(i64) -> bool) -> Result<EventKey> {
@@ -151,7 +151,7 @@ impl UserRows<'_> {
             // Only the copies of one event are compared with each other.
             return Ok(EventKey { timestamp: occurrence.into(), id: None });
         }
-        let Entry { columns, entry_offsets, .. } = self.entry;
+        let RowGroup { columns, entry_offsets, .. } = self.get_group(container);
         let timestamp = container.read_value(&columns.timestamps, row)?;
         let read_id = || IdKey::read(container, self.source.dictionaries(), (columns, entry_offsets), row);
         let id = has_id(timestamp).then(read_id).transpose()?;
@@ -225,7 +225,7 @@ impl BuildPlan<'_> {
                     Source::Run { .. } => RowSet::Sorted(entry.rows.clone()),
                     Source::Slice { slice, excluded_origins, .. } => {
                         let container = slice.container.reopen();
-                        let origins = container.read_column(&entry.columns.origins)?;
+                        let origins = container.read_column(&entry.get_group(&container).columns.origins)?;
                         let is_visible = |&row: &usize| !excluded_origins.contains(&(origins.get(row) as u32));
                         RowSet::from_unsorted(entry.rows.clone().filter(is_visible).map(|row| row as u32).collect())
                     }

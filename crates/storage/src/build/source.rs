@@ -6,6 +6,7 @@ use userseq_model::HashRange;
 
 use crate::format::{ColumnDescriptor, Container, Dictionaries, RowColumns};
 use crate::packed::{OwnedColumn, Packing};
+use crate::run::SharedSection;
 use crate::{Origins, PackedColumn, Result, RunView, Slice, StoredId};
 
 /// A slice or a run.
@@ -25,15 +26,36 @@ pub(super) struct RowGroup<'a> {
     pub entry_offsets: &'a ColumnDescriptor,
 }
 
+/// The slice or the section of an [`Entry`].
+#[derive(Clone)]
+pub(super) enum EntryLocation<'a> {
+    Slice(&'a Slice),
+    Section { block_index: usize, descriptor: SharedSection },
+}
+
 /// The rows of one user in a slice or a section.
 #[derive(Clone)]
 pub(super) struct Entry<'a> {
-    pub columns: &'a RowColumns,
-    /// See [`RowGroup::entry_offsets`].
-    pub entry_offsets: &'a ColumnDescriptor,
-    /// The block index and the type code of the section.
-    pub section: Option<(usize, u32)>,
+    location: EntryLocation<'a>,
     pub rows: Range<usize>,
+}
+
+impl Entry<'_> {
+    /// Returns the columns of the rows. `container` is a reader of the source.
+    pub fn get_group<'b>(&'b self, container: &'b Container) -> RowGroup<'b> {
+        match &self.location {
+            EntryLocation::Slice(slice) => RowGroup::from_slice(slice, container),
+            EntryLocation::Section { descriptor, .. } => {
+                RowGroup { container, columns: &descriptor.rows, entry_offsets: &descriptor.user_offsets }
+            }
+        }
+    }
+
+    /// Returns the block index and the type code of the section.
+    pub fn get_section(&self) -> Option<(usize, u32)> {
+        let EntryLocation::Section { block_index, descriptor } = &self.location else { return None };
+        Some((*block_index, descriptor.type_code))
+    }
 }
 
 impl<'a> RowGroup<'a> {
@@ -100,7 +122,7 @@ impl<'a> Source<'a> {
 
     /// Returns a column in which 1 marks a hidden row of the section of `entry`, if a mask hides any.
     pub fn get_hidden_rows(&self, entry: &Entry) -> Option<PackedColumn<'a>> {
-        let (Self::Run { view, .. }, Some((block_index, type_code))) = (self, entry.section) else { return None };
+        let (Self::Run { view, .. }, Some((block_index, type_code))) = (self, entry.get_section()) else { return None };
         view.hidden_rows(block_index, type_code)
     }
 
@@ -116,31 +138,25 @@ impl<'a> Source<'a> {
                 let (users, group) = (slice.read_users()?, RowGroup::from_slice(slice, &slice.container));
                 users.find(range).try_for_each(|user| {
                     let ((hash, id), rows) = (users.get(user), group.find_rows(user..user + 1)?);
-                    visit(
-                        hash,
-                        id,
-                        Entry { columns: group.columns, entry_offsets: group.entry_offsets, section: None, rows },
-                    )
+                    visit(hash, id, Entry { location: EntryLocation::Slice(slice), rows })
                 })
             }
             Self::Run { view, .. } => view.run.find_block_indexes(range).try_for_each(|block_index| {
                 let reader = view.run.open_transient_reader();
                 let block = reader.read_block(block_index)?;
                 let (users, hashes, ids) = (block.find_users(range)?, block.user_hashes()?, block.user_ids()?);
-                for (section, descriptor) in block.sections().zip(&view.run.footer.blocks[block_index].sections) {
+                block.visit_sections(|section, descriptor| {
                     let (user_indexes, group) = (section.user_indexes()?, RowGroup::from_section(section));
                     for index in section.find_entries(users.clone())? {
                         let entry = Entry {
-                            columns: &descriptor.rows,
-                            entry_offsets: &descriptor.user_offsets,
-                            section: Some((block_index, descriptor.type_code)),
+                            location: EntryLocation::Section { block_index, descriptor: descriptor.clone() },
                             rows: group.find_rows(index..index + 1)?,
                         };
                         let user = user_indexes.get(index) as usize;
                         visit(hashes.get(user) as u64, ids.get(user), entry)?;
                     }
-                }
-                Ok(())
+                    Ok(())
+                })
             }),
         }
     }
@@ -178,7 +194,7 @@ impl<'a> Source<'a> {
                 let reader = view.run.open_transient_reader();
                 let block = reader.read_block(block_index)?;
                 let users = block.find_users(range)?;
-                block.sections().try_for_each(|section| {
+                block.visit_sections(|section, _| {
                     let group = RowGroup::from_section(section);
                     let rows = group.find_rows(section.find_entries(users.clone())?)?;
                     visit(group, rows, view.hidden_rows(block_index, section.type_code()))

@@ -77,7 +77,7 @@ impl<'a> SourceReader<'a> {
         let users = hashes.find_hashes(range);
         let table_users: Vec<User> =
             users.clone().map(|user| table.users.create_user(hashes.get(user) as u64, ids.get(user))).collect();
-        for section in block.sections() {
+        block.visit_sections(|section, _| {
             let (user_indexes, entries) = (section.user_indexes()?, section.find_entries(users.clone())?);
             let find_user = |entry, _: &mut Table| {
                 table_users.get((user_indexes.get(entry) as usize).wrapping_sub(users.start)).copied()
@@ -85,9 +85,8 @@ impl<'a> SourceReader<'a> {
             let hidden = view.hidden_rows(block.index(), section.type_code());
             let is_hidden = hidden.map(|hidden| move |row: usize| hidden.get_raw(row) != 0);
             let type_codes = PackedColumn::constant(section.row_count(), section.type_code().into());
-            self.read_entries(RowGroup::from_section(section), entries, type_codes, is_hidden, find_user, table)?;
-        }
-        Ok(())
+            self.read_entries(RowGroup::from_section(section), entries, type_codes, is_hidden, find_user, table)
+        })
     }
 
     /// Appends the rows of `entries`, except those that satisfy `is_excluded`.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use userseq_model::HashRange;
 
-use super::{BlockDescriptor, BlockInfo, RunReader, SectionDescriptor};
+use super::{BlockDescriptor, BlockInfo, RunReader, SectionDescriptor, SharedSection};
 use crate::{PackedColumn, Result, StoredId, StoredIds};
 
 /// The events of consecutive users.
@@ -54,13 +54,25 @@ impl<'a> Block<'a> {
     #[inline]
     pub fn sections(&self) -> impl Iterator<Item = Section<'a>> + use<'a> {
         let run = self.run;
-        self.descriptor.sections.iter().map(move |descriptor| Section { run, descriptor })
+        self.descriptor.sections.read_all(&run.container).map(move |descriptor| Section { run, descriptor })
+    }
+
+    /// Calls `visit` with each section and its descriptor. Unlike [`Self::sections`], it keeps only one page of a long
+    /// list, and the columns of that page, in memory.
+    pub(crate) fn visit_sections(&self, mut visit: impl FnMut(Section, &SharedSection) -> Result<()>) -> Result<()> {
+        let (sections, mut page_reader) = (&self.descriptor.sections, None);
+        sections.iter().try_for_each(|descriptor| {
+            if sections.is_compressed() && descriptor.is_first_of_page() {
+                page_reader = Some(self.run.reopen_transient());
+            }
+            visit(Section { run: page_reader.as_ref().unwrap_or(self.run), descriptor: &descriptor }, &descriptor)
+        })
     }
 
     /// Returns the section of `type_code`, if the block has events of that type.
     #[inline]
     pub fn find_section(&self, type_code: u32) -> Option<Section<'a>> {
-        Some(Section { run: self.run, descriptor: self.descriptor.find_section(type_code)? })
+        Some(Section { run: self.run, descriptor: self.descriptor.sections.find(&self.run.container, type_code)? })
     }
 
     /// Returns the indexes of the users whose hash is in `range`.

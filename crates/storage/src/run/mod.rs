@@ -6,6 +6,7 @@ mod entry_dictionaries;
 mod index;
 mod read_ahead;
 mod reader;
+mod section_list;
 #[cfg(test)]
 mod tests;
 mod user_links;
@@ -24,6 +25,7 @@ pub(crate) use entry_dictionaries::OwnedEntryDictionaries;
 pub use index::Candidates;
 pub(crate) use index::{IndexDescriptor, KeyMap};
 pub use reader::RunReader;
+pub(crate) use section_list::{SectionList, SharedSection};
 use serde::{Deserialize, Serialize};
 use user_links::LinkSlots;
 pub use user_links::UserLinks;
@@ -32,7 +34,9 @@ pub use values::StoredValue;
 
 use crate::derived::DerivedColumns;
 use crate::duplicates::RecentFilters;
-use crate::format::{ColumnDescriptor, Dictionaries, IdsDescriptor, Magic, RowColumns, StoredContainer};
+use crate::format::{
+    ColumnDescriptor, Dictionaries, IdsDescriptor, Magic, PropertyDescriptor, RowColumns, StoredContainer,
+};
 use crate::{CacheSlot, ColumnCache, DiskReader, Result};
 
 pub(crate) const RUN_MAGIC: Magic = *b"USQR";
@@ -70,15 +74,7 @@ pub(crate) struct BlockDescriptor {
     pub user_hashes: ColumnDescriptor,
     pub user_ids: IdsDescriptor,
     /// Sorted by type code; none is empty.
-    pub sections: Vec<SectionDescriptor>,
-}
-
-impl BlockDescriptor {
-    #[inline]
-    fn find_section(&self, type_code: u32) -> Option<&SectionDescriptor> {
-        let index = self.sections.binary_search_by_key(&type_code, |section| section.type_code).ok()?;
-        Some(&self.sections[index])
-    }
+    pub sections: SectionList,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -113,6 +109,8 @@ pub struct Run {
     /// The index of the block that a reader last found uncached.
     last_missed_block: AtomicUsize,
     link_slots: LinkSlots,
+    /// Whether the sections of some block are [compressed](SectionList::is_compressed).
+    has_compressed_sections: bool,
     pub(crate) derived: DerivedColumns,
 }
 
@@ -128,29 +126,24 @@ impl Run {
     }
 
     fn new((stored, mut footer): (StoredContainer, RunFooter)) -> Result<Self> {
-        let mut entry_count = 0usize;
-        for section in footer.blocks.iter_mut().flat_map(|block| &mut block.sections) {
-            section.first_entry = entry_count;
-            entry_count = entry_count.saturating_add(section.user_indexes.packing.len);
-        }
-        let sections = || footer.blocks.iter().flat_map(|block| &block.sections);
-        let is_consistent = footer.block_infos.len() == footer.blocks.len()
+        let entry_count = footer.blocks.iter_mut().fold(0, |count, block| block.sections.number_entries(count));
+        let mut is_consistent = footer.block_infos.len() == footer.blocks.len()
             && u32::try_from(entry_count).is_ok()
             && footer.dictionaries.is_valid(stored.byte_count())
             && footer.indexes.iter().all(|index| index.postings.is_valid())
-            && footer.block_infos.iter().all(|info| info.first_hash <= info.last_hash)
-            && sections().all(|section| {
-                (section.type_code as usize) < footer.dictionaries.event_types.len()
-                    && section.rows.is_valid(&footer.dictionaries)
-            });
+            && footer.block_infos.iter().all(|info| info.first_hash <= info.last_hash);
+        let (mut time_range, mut event_count) = ((i64::MAX, i64::MIN), 0usize);
+        for section in footer.blocks.iter().flat_map(|block| block.sections.iter()) {
+            is_consistent &= (section.type_code as usize) < footer.dictionaries.event_types.len()
+                && section.rows.is_valid(&footer.dictionaries);
+            time_range = (time_range.0.min(section.time_range.0), time_range.1.max(section.time_range.1));
+            event_count = event_count.saturating_add(section.rows.row_count());
+        }
         stored.require(is_consistent, "the block directory is inconsistent")?;
-        let time_range = sections().fold((i64::MAX, i64::MIN), |(min, max), section| {
-            (min.min(section.time_range.0), max.max(section.time_range.1))
-        });
-        let event_count = sections().map(|section| section.rows.row_count()).sum();
         let legacy_properties = footer.dictionaries.properties.iter().filter(|_| stored.trailer.is_legacy());
         let legacy_orders = legacy_properties.map(|_| CacheSlot::default()).collect();
         Ok(Self {
+            has_compressed_sections: footer.blocks.iter().any(|block| block.sections.is_compressed()),
             stored: Arc::new(stored),
             footer: Arc::new(footer),
             time_range,
@@ -218,12 +211,12 @@ impl Run {
             return column.has_extensions;
         }
         let is_integer = self.footer.dictionaries.get_stored_type(property_index) == PropertyType::Integer;
-        let sections = self.footer.blocks.iter().flat_map(|block| &block.sections);
-        let mut descriptors =
-            sections.filter_map(|section| section.rows.properties.iter().find(|other| other.index == property_index));
-        descriptors.any(|descriptor| match is_integer {
+        let has_extensions = |descriptor: &PropertyDescriptor| match is_integer {
             true => descriptor.values.packing.multiply(DECIMAL_SCALE).is_none(),
             false => descriptor.validity.packing.get_bounds().is_none_or(|bounds| *bounds.end() > 1),
+        };
+        self.footer.blocks.iter().flat_map(|block| block.sections.iter()).any(|section| {
+            section.rows.properties.iter().find(|other| other.index == property_index).is_some_and(has_extensions)
         })
     }
 
@@ -243,7 +236,7 @@ impl Run {
     /// Returns the number of rows of a section, or `None` if the run has no such section.
     #[inline]
     pub(crate) fn count_section_rows(&self, block_index: usize, type_code: u32) -> Option<usize> {
-        Some(self.footer.blocks.get(block_index)?.find_section(type_code)?.rows.row_count())
+        self.footer.blocks.get(block_index)?.sections.count_rows(type_code)
     }
 
     /// Estimates the number of rows in `range`. It is exact if no block straddles an end of the range. Otherwise it

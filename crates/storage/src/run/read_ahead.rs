@@ -36,7 +36,7 @@ fn list_extents(block: &BlockDescriptor) -> Vec<Extent<'_>> {
     let describe =
         |key, column| Extent { key, byte_range: ColumnDescriptor::get_byte_range(column), column, property: None };
     let mut extents = vec![describe(ColumnKey::UserHashes, &block.user_hashes)];
-    for section in &block.sections {
+    for section in block.sections.get_decoded_sections() {
         let (type_code, rows) = (section.type_code, &section.rows);
         let columns = [
             &section.user_indexes,

@@ -10,16 +10,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use userseq_model::{EventBatch, HashRange, PropertyType, Schema, Sequence};
+use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Sequence};
 use userseq_testkit::mutation::mutate_bytes;
 use userseq_testkit::random::{Domain, Random, create_random};
 use userseq_testkit::scenario::{ScenarioSize, list_seeds};
 
-use super::{RUN_MAGIC, Run, RunFooter, RunReader};
+use super::{RUN_MAGIC, Run, RunFooter, RunReader, SectionDescriptor};
 use crate::format::ContainerWriter;
 use crate::{
-    DiskReader, EntryDictionaries, MemoryDisk, PackedColumn, PropertyView, Result, Slice, Store, StoreOptions,
-    StoredIds, StoredValue, TextBuffer,
+    DiskReader, EntryDictionaries, MemoryDisk, PackedColumn, PropertyView, Result, Slice, Snapshot, Store,
+    StoreOptions, StoredIds, StoredValue, TextBuffer,
 };
 
 const MUTATIONS_PER_SEED: usize = 1_000;
@@ -223,5 +223,31 @@ fn a_mutated_run_is_rejected_or_readable() -> Result<()> {
         }
     }
     assert!(outcome_counts.iter().all(|count| *count > 0), "rejected and readable runs: {outcome_counts:?}");
+    Ok(())
+}
+
+#[test]
+fn a_long_list_of_sections_stays_compressed_and_is_stored_unchanged() -> Result<()> {
+    let create_event = |index: u64| Event {
+        user_id: OwnedId::Integer(index % 100),
+        timestamp: 0,
+        event_type: index.to_string(),
+        event_id: OwnedId::Integer(index),
+        properties: Default::default(),
+    };
+    let (schema, events) = (Schema::default(), Vec::from_iter((0..1300).map(create_event)));
+    let snapshot = Snapshot::from_batches(&schema, &[EventBatch::from_events(&schema, &events)])?;
+    let run = snapshot.runs()[0].run();
+    let sections = &run.footer.blocks[0].sections;
+    assert!(sections.get_decoded_sections().is_empty());
+    assert!(sections.iter().map(|section| (section.type_code as usize, section.first_entry)).eq((0..1300).zip(0..)));
+    let encoded = postcard::to_vec(sections).unwrap();
+    let descriptors: Vec<SectionDescriptor> = postcard::from_bytes_exact(&encoded).unwrap();
+    assert_eq!((descriptors.len(), postcard::to_vec(&descriptors).unwrap()), (1300, encoded));
+
+    let reader = run.open_reader();
+    let timestamps = &reader.read_block(0)?.find_section(700).unwrap().descriptor.rows.timestamps;
+    assert_eq!(timestamps.packing.len, 1);
+    assert!(reader.read_block(0)?.find_section(1300).is_none());
     Ok(())
 }

@@ -54,7 +54,7 @@ impl CacheProfile {
         for LayerRun { run, .. } in layer.iter().flat_map(|layer| &layer.runs) {
             for (info, block) in run.blocks().iter().zip(&run.footer.blocks) {
                 let is_used = |section: &&SectionDescriptor| section.user_offsets.slot.was_used_since(min_use_time);
-                let sections = Vec::from_iter(block.sections.iter().filter(is_used));
+                let sections = Vec::from_iter(block.sections.get_decoded_sections().iter().filter(is_used));
                 profile.ranges.extend(sections.first().map(|_| info.hash_range()));
                 for section in sections {
                     let properties =

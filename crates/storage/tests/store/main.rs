@@ -6,6 +6,7 @@ mod concurrency;
 mod corruption;
 mod crashes;
 mod deletions;
+mod event_types;
 mod histories;
 mod key_selection;
 mod large_users;
