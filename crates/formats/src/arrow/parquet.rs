@@ -14,7 +14,7 @@ use parquet::file::reader::ChunkReader;
 
 use super::flatten::{flatten_batch, flatten_schema};
 use super::get_dictionary_type;
-use super::page_limit::PageLimit;
+use super::page_limit::{check_pages, count_page_bytes};
 use super::panic_guard::run_decoder;
 use crate::limits::MAX_BODY_BYTES;
 use crate::source::Source;
@@ -49,8 +49,17 @@ impl ParquetFile {
         self.metadata.metadata().row_groups()
     }
 
+    /// Returns the size that the footer declares or, if the file is in memory and that is more, its page headers.
     pub(crate) fn count_decompressed_bytes(&self) -> u64 {
-        count_decompressed_bytes(self.row_groups())
+        let count_group_bytes = |group| match &self.source {
+            // Reading the row group reports a failure.
+            Source::Memory(bytes) => {
+                run_decoder(|| count_page_bytes(bytes, group, get_max_page_bytes(group))).unwrap_or(0)
+            }
+            Source::File(_) => 0,
+        };
+        let byte_counts = self.row_groups().iter().map(|group| count_footer_bytes(group).max(count_group_bytes(group)));
+        byte_counts.fold(0, u64::saturating_add)
     }
 
     /// Returns whether the statistics show that `column` is null in every row.
@@ -73,8 +82,9 @@ impl ParquetFile {
                 File::open(&**path).map_err(Into::into).and_then(|file| self.build_reader(file, index, batch_row_count))
             }
             Source::Memory(bytes) => {
-                let max_page_bytes = count_decompressed_bytes(&self.row_groups()[index..=index]).max(MAX_BODY_BYTES);
-                self.build_reader(PageLimit { bytes: bytes.clone(), max_page_bytes }, index, batch_row_count)
+                let group = &self.row_groups()[index];
+                check_pages(bytes, group, get_max_page_bytes(group))?;
+                self.build_reader(bytes.clone(), index, batch_row_count)
             }
         });
         let input = self.input.clone();
@@ -109,9 +119,13 @@ impl ParquetFile {
     }
 }
 
-fn count_decompressed_bytes(row_groups: &[RowGroupMetaData]) -> u64 {
-    let chunks = row_groups.iter().flat_map(RowGroupMetaData::columns);
-    chunks.map(|chunk| chunk.uncompressed_size().unsigned_abs()).fold(0, u64::saturating_add)
+/// Some writers understate the size in the footer.
+fn get_max_page_bytes(row_group: &RowGroupMetaData) -> u64 {
+    count_footer_bytes(row_group).saturating_mul(2).max(MAX_BODY_BYTES)
+}
+
+fn count_footer_bytes(row_group: &RowGroupMetaData) -> u64 {
+    row_group.columns().iter().map(|chunk| chunk.uncompressed_size().unsigned_abs()).fold(0, u64::saturating_add)
 }
 
 fn read_footer(reader: &impl ChunkReader) -> Result<ArrowReaderMetadata, ParquetError> {

@@ -4,6 +4,9 @@ use std::io::Write;
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch};
 use arrow_ipc::writer::{IpcWriteOptions, StreamWriter};
+use parquet::arrow::ArrowWriter;
+use parquet::basic::{Compression, Encoding};
+use parquet::file::properties::{WriterProperties, WriterVersion};
 use proptest::prelude::*;
 use userseq_formats::{Error, Format, read_body};
 
@@ -79,4 +82,34 @@ fn a_page_header_cannot_declare_more_than_the_body_limit() {
     bytes[7..12].copy_from_slice(&[0xfe, 0xff, 0xff, 0xff, 0x0f]);
     let error = read_body(bytes.into(), Format::Parquet, &build_schema()).unwrap_err().to_string();
     assert!(error.contains("a page declares 2147483647 bytes"), "{error}");
+}
+
+/// Returns a Parquet file of `row_count` equal events, with one page for each column.
+fn encode_compressed_pages(row_count: usize, compression: Compression, version: WriterVersion) -> Vec<u8> {
+    let numbers: ArrayRef = std::sync::Arc::new(Int64Array::from(vec![1_780_000_000; row_count]));
+    let columns = ["user_id", "timestamp", "event_type"].map(|name| (name, numbers.clone()));
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let properties = WriterProperties::builder()
+        .set_compression(compression)
+        .set_writer_version(version)
+        .set_dictionary_enabled(false)
+        .set_encoding(Encoding::PLAIN)
+        .set_write_page_header_statistics(true);
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build())).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn a_page_is_not_decompressed_past_its_declared_size() {
+    for version in [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0] {
+        for compression in [Compression::GZIP(Default::default()), Compression::BROTLI(Default::default())] {
+            let mut bytes = encode_compressed_pages(1000, compression, version);
+            read_body(bytes.clone().into(), Format::Parquet, &build_schema()).unwrap();
+            // After the file's magic, the first page's type and the tag of its size: 64 as a zigzag varint.
+            bytes[7..9].copy_from_slice(&[0x80, 0x01]);
+            let error = read_body(bytes.into(), Format::Parquet, &build_schema()).unwrap_err().to_string();
+            assert!(error.contains("a page expands beyond its declared 64 bytes"), "{error}");
+        }
+    }
 }
