@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryError};
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
+use tokio::sync::{Mutex, watch};
 use userseq_api::StoredObject;
 use userseq_formats::{TABLE_LOGS, describe_table_format, is_hidden_name};
 use userseq_model::{Error, ErrorCode, Result};
@@ -28,12 +29,74 @@ const CONCURRENT_RANGE_COUNT: usize = 4;
 pub(crate) struct ObjectReader {
     locations: Vec<(S3Url, AmazonS3)>,
     download_directory: PathBuf,
+    disk_budget: DiskBudget,
+}
+
+/// Keeps the copies of all objects together within half of the free space.
+#[derive(Default)]
+struct DiskBudget {
+    reserved_bytes: watch::Sender<u64>,
+    /// Admits copies in the order of their requests.
+    queue: Mutex<()>,
+}
+
+/// The share of one copy in a [`DiskBudget`].
+struct DiskReservation {
+    reserved_bytes: watch::Sender<u64>,
+    byte_count: u64,
+}
+
+impl Drop for DiskReservation {
+    fn drop(&mut self) {
+        self.reserved_bytes.send_modify(|reserved_bytes| *reserved_bytes -= self.byte_count);
+    }
+}
+
+impl DiskBudget {
+    /// Waits until the other copies leave room for `byte_count` bytes of `url`. Fails if it has no room even alone.
+    async fn reserve_bytes<F: Future<Output = Result<u64>>>(
+        &self,
+        url: &S3Url,
+        byte_count: u64,
+        read_available_bytes: impl Fn() -> F,
+    ) -> Result<DiskReservation> {
+        let (_turn, mut changes) = (self.queue.lock().await, self.reserved_bytes.subscribe());
+        loop {
+            let reserved_bytes = *changes.borrow_and_update();
+            let available_bytes = read_available_bytes().await?;
+            if reserved_bytes.saturating_add(byte_count) <= available_bytes / 2 {
+                self.reserved_bytes.send_modify(|reserved_bytes| *reserved_bytes += byte_count);
+                return Ok(DiskReservation { reserved_bytes: self.reserved_bytes.clone(), byte_count });
+            }
+            if reserved_bytes == 0 {
+                let message = format!("{url} has {byte_count} bytes, and this node's disk has {available_bytes} free");
+                return Err(Error::new(ErrorCode::TooLarge, message));
+            }
+            changes.changed().await.expect("self holds a sender");
+        }
+    }
+}
+
+/// The mapped copy of an object. Its space is free before its reservation ends.
+struct ObjectCopy {
+    mapping: memmap2::Mmap,
+    _reservation: DiskReservation,
+}
+
+impl AsRef<[u8]> for ObjectCopy {
+    fn as_ref(&self) -> &[u8] {
+        &self.mapping
+    }
 }
 
 impl ObjectReader {
     pub fn new(allowed_locations: &[S3Url], download_directory: PathBuf) -> Result<Self, S3Error> {
         let locations = allowed_locations.iter().map(|url| Ok((url.clone(), url.open_bucket(RETRY_TIMEOUT)?)));
-        Ok(Self { locations: locations.collect::<Result<_, S3Error>>()?, download_directory })
+        Ok(Self {
+            locations: locations.collect::<Result<_, S3Error>>()?,
+            download_directory,
+            disk_budget: DiskBudget::default(),
+        })
     }
 
     fn authorize_url(&self, text: &str) -> Result<(S3Url, &AmazonS3)> {
@@ -98,15 +161,17 @@ impl ObjectReader {
     }
 
     /// Copies `object` to a file without a name, which not even a crash leaves behind, and maps that file.
-    /// Fails if the object has changed since it was listed, or would take more than half of `available_bytes`.
+    /// Fails if the object has changed since it was listed, or would take more than half of the free space.
     /// A `first_byte` above 0 is for the footer of a Parquet file: all before it is zero, but for the magic number.
-    pub async fn download_object(&self, object: &StoredObject, first_byte: u64, available_bytes: u64) -> Result<Bytes> {
+    pub async fn download_object<F: Future<Output = Result<u64>>>(
+        &self,
+        object: &StoredObject,
+        first_byte: u64,
+        read_available_bytes: impl Fn() -> F,
+    ) -> Result<Bytes> {
         let (url, bucket) = self.authorize_url(&object.url)?;
         let StoredObject { byte_count, etag, .. } = object;
-        if *byte_count > available_bytes / 2 {
-            let message = format!("{url} has {byte_count} bytes, and this node's disk has {available_bytes} free");
-            return Err(Error::new(ErrorCode::TooLarge, message));
-        }
+        let reservation = self.disk_budget.reserve_bytes(&url, *byte_count, read_available_bytes).await?;
         let read_range = async |start: u64| {
             let range = start..(start + RANGE_BYTES).min(*byte_count);
             let options = GetOptions { if_match: etag.clone(), range: Some(range.into()), ..GetOptions::default() };
@@ -127,7 +192,8 @@ impl ObjectReader {
         }
         file.flush().await.map_err(report)?;
         // SAFETY: the file has no name and its only descriptor closes here, so nothing can change it.
-        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file) }.map_err(report)?))
+        let mapping = unsafe { memmap2::Mmap::map(&file) }.map_err(report)?;
+        Ok(Bytes::from_owner(ObjectCopy { mapping, _reservation: reservation }))
     }
 }
 
@@ -157,4 +223,28 @@ fn convert_error(url: &S3Url, error: object_store::Error) -> Error {
         _ => ErrorCode::Internal,
     };
     Error::new(code, format!("cannot read {url}: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_copy_waits_until_the_others_leave_room() -> Result<()> {
+        let (budget, url) = (DiskBudget::default(), "s3://logs/a.csv".parse().expect("the URL is valid"));
+        let reserve_bytes = |byte_count| budget.reserve_bytes(&url, byte_count, || async { Ok(400) });
+        let (first, second) = (reserve_bytes(140).await?, reserve_bytes(60).await?);
+        let mut third = pin!(reserve_bytes(140));
+        assert!(third.as_mut().now_or_never().is_none());
+        drop(second);
+        assert!(third.as_mut().now_or_never().is_none());
+        drop(first);
+        drop(third.await?);
+        assert_eq!(reserve_bytes(201).await.err().map(|error| error.code), Some(ErrorCode::TooLarge));
+        Ok(())
+    }
 }

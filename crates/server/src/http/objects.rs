@@ -107,8 +107,8 @@ pub(super) async fn load_object(
 
 async fn open_object(api: &Api, ObjectInput { object, settings }: ObjectInput, first_byte: u64) -> Result<Input> {
     let options = parse_settings(settings).map_err(Error::invalid_request)?;
-    let bytes =
-        api.objects.download_object(&object, first_byte, api.node.read_progress().await?.available_bytes).await?;
+    let read_available_bytes = || async { Ok(api.node.read_progress().await?.available_bytes) };
+    let bytes = api.objects.download_object(&object, first_byte, read_available_bytes).await?;
     Ok(Input::from_named_bytes(&object.url, bytes, &options)?)
 }
 
