@@ -4,7 +4,7 @@
 
 use std::convert::Infallible;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Dataset, DatasetId, Deletion, LoadId, Sequence};
@@ -47,6 +47,8 @@ pub(super) struct Follower {
     log_reader: Arc<LogReader>,
     maintenance: Arc<Maintenance>,
     permits: Semaphore,
+    /// The snapshot that was published when the node started.
+    initial_sequence: OnceLock<Sequence>,
 }
 
 impl Follower {
@@ -58,10 +60,12 @@ impl Follower {
             log_reader,
             maintenance,
             permits: Semaphore::new(2 * context.config.get_job_limit()),
+            initial_sequence: OnceLock::new(),
         }
     }
 
     pub async fn follow_log(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<Infallible, Interruption> {
+        self.get_initial_sequence();
         let mut cursor = LogCursor::new(replica.key.dataset_id, replica.key.range);
         loop {
             let change = store.catalog_change.notified();
@@ -97,6 +101,11 @@ impl Follower {
                 }
             }
         }
+    }
+
+    /// The first call, which needs a catalog that is ready, determines the result.
+    fn get_initial_sequence(&self) -> Sequence {
+        *self.initial_sequence.get_or_init(|| self.context.catalog.get_state().published.sequence)
     }
 
     /// Applies `step`, or pauses and applies nothing if its segments cannot be read or stored now.
@@ -145,7 +154,10 @@ impl Follower {
         step: &LiveStep,
         cursor: &mut LogCursor,
     ) -> Result<Vec<MergeInput>> {
-        self.context.check_flush_space().inspect_err(|error| store.handle_full_disk(&self.context, error))?;
+        // A restart loses the unflushed commits of that snapshot. If all disks are nearly full, no replica could serve it.
+        if store.applied_sequence() >= self.get_initial_sequence() {
+            self.context.check_flush_space().inspect_err(|error| store.handle_full_disk(&self.context, error))?;
+        }
         let list_ranges = |applied_sequences: Range<Sequence>| {
             let table = self.replicas.get_table();
             let replicas = table.iter_replicas(store.key().dataset_id, HashRange::FULL);

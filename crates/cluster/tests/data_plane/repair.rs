@@ -154,6 +154,23 @@ async fn a_cluster_grows_from_one_node_and_shrinks_again_under_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nodes_with_nearly_full_disks_replay_the_published_snapshot() {
+    let mut config = create_config();
+    (config.settings.reserved_disk_bytes, config.settings.flush_interval) = (200_000, Duration::from_secs(3600));
+    let mut cluster = Cluster::start(3, config).await;
+    cluster.ingest(0, 0..100).await;
+    cluster.check_events().await;
+    for index in 0..3 {
+        cluster.cut_power(index).await;
+        cluster.disks[index].set_capacity(Some(cluster.disks[index].used_bytes() + 75_000));
+    }
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_feed_that_fills_every_disk_is_refused_and_queries_continue() {
     let mut config = create_config();
     config.settings.reserved_disk_bytes = 200_000;
