@@ -47,7 +47,7 @@ impl Change {
         match &self.effect {
             Effect::None => {}
             Effect::Command(command) => return command.apply(state),
-            Effect::Voters(voters) => state.voters = voters.clone(),
+            Effect::Voters(voters) => state.set_voters(voters.clone()),
         }
         Ok(Bytes::new())
     }

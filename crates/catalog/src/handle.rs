@@ -8,7 +8,10 @@ use userseq_runtime::{ClusterId, NodeId, Rpc};
 
 use crate::context::{AddressBook, Context};
 use crate::identity::IdentityFile;
-use crate::{BootId, CatalogConfig, CatalogError, CatalogState, Progress, Proposal, client, join, leader, raft, tree};
+use crate::{
+    BootId, CatalogConfig, CatalogError, CatalogState, Progress, Proposal, branch_file, client, join, leader, raft,
+    tree,
+};
 
 /// The catalog as seen from one node. Cheap to clone. It runs until the node's environment shuts down.
 #[derive(Clone)]
@@ -40,6 +43,7 @@ impl Catalog {
         if context.identity.get().cluster_id.is_none() {
             context.save_address().await?;
         }
+        branch_file::start(&context).await?;
         raft::start(&context).await?;
         leader::register_services(&context);
         client::start(&context);

@@ -11,6 +11,7 @@
 //! | `raft` | 1 to 5 voters | order the commands |
 //! | `leader` | the Raft leader | close epochs, publish snapshots, detect failures, choose voters and placement |
 
+mod branch_file;
 mod client;
 mod commit_rounds;
 mod config;

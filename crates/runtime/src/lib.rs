@@ -16,6 +16,6 @@ mod transport;
 pub use environment::{Cancelled, Environment, Task};
 pub use host::{Host, JobPriority, SystemHost};
 pub use identity::{ClusterId, NodeId, Peer};
-pub use rpc::{Request, Rpc, RpcError, WIRE_VERSION};
+pub use rpc::{BranchId, Request, Rpc, RpcError, WIRE_VERSION};
 pub use traffic::{Traffic, Volume};
 pub use transport::{Transport, TransportError};

@@ -1,8 +1,8 @@
 //! Typed request and response over a [`Transport`].
 //!
 //! A request is a [`frame`] of (recipient, request); a response is a frame of `Result<Response, RpcError>`.
-//! Invariant: a handler runs only if the request names this node and this cluster, or its type is
-//! [`Request::IS_PUBLIC`].
+//! Invariant: a handler runs only if the request names this node and this cluster, and its sender has no other branch,
+//! or if its type is [`Request::IS_PUBLIC`].
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -54,10 +54,15 @@ pub enum RpcError {
     Frame(#[from] FrameError),
 }
 
+/// Distinguishes clusters that have grown from copies of one disk, and so have one [`ClusterId`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchId(pub u64);
+
 #[derive(Serialize, Deserialize)]
 struct Recipient {
     cluster_id: Option<ClusterId>,
     node_id: Option<NodeId>,
+    branch_ids: Vec<BranchId>,
 }
 
 type Handler = Arc<dyn Fn(&Rpc, &[u8]) -> Result<BoxFuture<'static, Bytes>, RpcError> + Send + Sync>;
@@ -71,6 +76,7 @@ struct Shared {
     transport: Arc<dyn Transport>,
     address: String,
     identity: OnceLock<(ClusterId, NodeId)>,
+    branch_ids: RwLock<Vec<BranchId>>,
     handlers: RwLock<BTreeMap<&'static str, Handler>>,
     traffic: Mutex<BTreeMap<&'static str, Traffic>>,
 }
@@ -79,8 +85,8 @@ impl Rpc {
     /// Creates the endpoint of the node that advertises `address`. Calls to that address bypass `transport`.
     pub fn new(environment: Environment, transport: Arc<dyn Transport>, address: impl Into<String>) -> Self {
         let (address, identity, handlers) = (address.into(), OnceLock::new(), RwLock::default());
-        let rpc =
-            Self(Arc::new(Shared { environment, transport, address, identity, handlers, traffic: Mutex::default() }));
+        let (branch_ids, traffic) = Default::default();
+        let rpc = Self(Arc::new(Shared { environment, transport, address, identity, branch_ids, handlers, traffic }));
         // Handlers hold clones of the endpoint. Dropping them at shutdown breaks the reference cycle.
         let guard = HandlerGuard(rpc.clone());
         rpc.environment().spawn(async move {
@@ -103,6 +109,11 @@ impl Rpc {
     /// Sets the ids that requests carry and must match. Only the first call has an effect.
     pub fn set_identity(&self, cluster_id: ClusterId, node_id: NodeId) {
         self.0.identity.get_or_init(|| (cluster_id, node_id));
+    }
+
+    /// Sets the branches of this node's history, oldest first. Those of a request's sender must be a prefix or an extension.
+    pub fn set_branch_ids(&self, branch_ids: &[BranchId]) {
+        *self.0.branch_ids.write() = branch_ids.to_vec();
     }
 
     /// Serves requests of type `R`. Each runs as a task, which is **cancelled if the caller abandons the call**:
@@ -183,7 +194,8 @@ impl Rpc {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Response, RpcError> {
-        let recipient = Recipient { cluster_id: self.0.identity.get().map(|identity| identity.0), node_id };
+        let branch_ids = self.0.branch_ids.read().clone();
+        let recipient = Recipient { cluster_id: self.0.identity.get().map(|identity| identity.0), node_id, branch_ids };
         let request = encode_message(&(recipient, request));
         let exchange = async {
             if address == self.address() {
@@ -209,6 +221,9 @@ impl Rpc {
             (None, _) => format!("{address} has not joined a cluster"),
             (Some((cluster_id, _)), _) if recipient.cluster_id != Some(*cluster_id) => {
                 format!("{address} belongs to another cluster, {cluster_id}")
+            }
+            _ if self.0.branch_ids.read().iter().zip(&recipient.branch_ids).any(|(own_id, id)| own_id != id) => {
+                format!("{address} belongs to another cluster, which has grown from a copy of the same data directory")
             }
             (Some((_, node_id)), Some(expected)) if expected != *node_id => {
                 format!("{address} is node {node_id}, expected node {expected}")

@@ -19,13 +19,14 @@ use std::time::Duration;
 use futures::future::join;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
+use userseq_runtime::BranchId;
 
 pub(crate) use failure_detector::register_services;
 
 use self::retirement::Retirements;
 use crate::context::Context;
 use crate::raft::RunningVoter;
-use crate::{CatalogState, Command, ExpireEvents, ExpireLoads, RecordUpgrade, RetireMember};
+use crate::{CatalogState, Command, ExpireEvents, ExpireLoads, RecordBranch, RecordUpgrade, RetireMember};
 
 /// Planning reads every partition, so a larger cluster plans less often and spends the same share of a core on it.
 const PLANNED_PARTITIONS_PER_INTERVAL: usize = 512;
@@ -87,6 +88,7 @@ impl Leader<'_> {
             self.monitor_reachability(),
             self.invite_emptied_nodes(),
             self.maintain_voters(),
+            self.record_branches(),
             self.maintain_placement(),
         );
     }
@@ -138,6 +140,13 @@ impl Leader<'_> {
         let partitions = &self.get_state().placement.partitions;
         partitions.len() <= MAX_PROMPTLY_PLANNED_PARTITIONS
             && partitions.iter().any(|partition| !partition.incoming.is_empty())
+    }
+
+    async fn record_branches(&self) {
+        loop {
+            self.context.feed.wait_until(CatalogState::needs_branch_id).await;
+            self.propose(RecordBranch { id: BranchId(self.context.environment().generate_random()) }).await;
+        }
     }
 
     async fn expire_events(&self) {

@@ -79,7 +79,7 @@ impl Outcome {
 }
 
 /// Reads `path`. An unreadable sector is `InvalidData`, like any other corruption. Blocks.
-fn read_file(disk: &dyn Disk, path: &str) -> io::Result<Bytes> {
+pub(crate) fn read_file(disk: &dyn Disk, path: &str) -> io::Result<Bytes> {
     disk.read(path).map_err(|error| {
         let kind = if is_device_error(&error) { io::ErrorKind::InvalidData } else { error.kind() };
         io::Error::new(kind, format!("{path}: {error}"))

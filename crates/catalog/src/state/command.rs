@@ -119,4 +119,5 @@ define_commands![
     RemoveEventTypes,
     DisableEventTypeLimit,
     InheritLoss,
+    RecordBranch,
 ];

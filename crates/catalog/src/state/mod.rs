@@ -8,6 +8,7 @@
 //! - Collections are persistent, so a clone takes constant time.
 
 mod anchors;
+mod branches;
 mod command;
 mod completeness;
 mod datasets;
@@ -43,6 +44,8 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use userseq_runtime::NodeId;
 
+use branches::Branches;
+pub use branches::RecordBranch;
 pub use command::{Command, Proposal};
 use completeness::LatestTimestamps;
 pub use completeness::{Completeness, RecordUpgrade};
@@ -177,6 +180,9 @@ pub struct CatalogState {
     /// The key scopes of dropped datasets, by the hash of the name, which a purge must not leave on disk.
     #[serde(default)]
     key_scopes: OrdMap<IdempotencyKey, KeyScope>,
+    /// Read them with [`Self::get_branch_ids`].
+    #[serde(default)]
+    branches: Branches,
 }
 
 impl CatalogState {

@@ -1,6 +1,7 @@
 //! Whole catalogs of many nodes on a paused runtime, with an in-memory network and disks.
 #![expect(clippy::disallowed_methods, reason = "the tests are not protocol code")]
 
+mod branches;
 mod commits;
 mod faults;
 mod format;
