@@ -17,7 +17,7 @@ it without naming its voters, and any membership that the copy appended, as for 
 
 **Limit.** A directory with a matching record and no seed to await skips the 3 s wait for a leader's call, which would delay every
 restart of every single node. It can acknowledge writes until its first contact. A copy that gains voters of its own before any
-contact is not detected: memberships carry no identifier of their history.
+contact has [another fix](bug-grown-copy-of-sole-voter-mixes-histories.md).
 
 **Cost.** The process of a cluster of one waits while a learner or half of its join list is silent. A copy from the time as sole
 voter must be emptied by hand if the node had restarted in that time, now also if only its process had. Proposals and polls carry

@@ -1,0 +1,26 @@
+# A late copy of a write changed a re-created dataset
+
+**Found by** an independent model test of the earlier fix for late requests.
+
+**How it showed.** After a drop and a re-creation, the delayed first copy of an acknowledged batch added its events to the new
+dataset, and that of a `PUT` its properties.
+
+**Cause.** A batch's key was hashed with the id that the name had on arrival. `PUT` of a dataset ignored its key.
+
+**Fix.** A dropped dataset passes its *key scope*, the id with which its keys are hashed, to the next dataset of its name. There
+the fingerprint also covers the new id, so a key of the dropped dataset gets 409. `PUT` goes through `ApplyOnce`, and the Rust and
+Python clients send a key with it. The workbench sends one with every `PUT` and `DELETE`, and reuses it when the user repeats a
+write that got no answer. The Kafka consumer's keys were random already.
+
+**Failed attempt.** The scopes were first stored by name, which left the name of a dropped dataset in the checkpoint after its
+purge. They are stored by a hash.
+
+**Not chosen.** Hashing every key with the name would forget the keys of the hour before an upgrade.
+
+**Cost.** For an hour after a drop, its batch keys cannot be reused in a dataset of that name: a rerun has the same bytes as a late copy.
+
+**Limit.** A late batch commits no event, but can still add columns or [widen a type](bug-failed-write-leaves-widened-type.md). So
+can the late begin of a load that has a definition: a load's key must work again after a drop or an abort.
+
+**Tests.** `a_late_copy_spares_a_dataset_that_was_created_after_its_first_request` in `crates/server/tests/http/repeats.rs`, and
+the tests in `crates/catalog/src/state/requests.rs`.
