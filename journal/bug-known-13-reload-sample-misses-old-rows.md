@@ -16,8 +16,8 @@ follows the dataset and not the write. Adopting the stored spelling would avoid 
 without a word.
 
 **Cost.** A write with such rows waits for one lookup, and fails with 503 while a partition of them has no readable
-replica. A reload fetches those events. The lookup reads the newest published snapshot, so it misses commits of about
-the last second. Kafka consumers send Arrow text, and are not checked.
+replica. A reload fetches those events. Later fixes added [unpublished commits](bug-reload-check-misses-acknowledged-batch.md)
+and [Kafka consumers](bug-kafka-consumer-skips-reload-check.md).
 
 In a development build on a busy machine, one run each, 3 million such rows took 2.6 s to load and 11.1 s to load again,
 against 1.4 s and 3.7 s for rows without a second reading.

@@ -8,14 +8,6 @@ import pytest
 from harness import Workbench
 
 
-@pytest.mark.xfail(strict=True, reason="read_table_body checks for emptiness before it decodes UTF-16")
-def test_an_empty_utf16_file_replaces_no_table(workbench: Workbench, dataset: str) -> None:
-    request, url = workbench.page.request, f"{workbench.url}/v1/datasets/{dataset}/tables"
-    assert request.put(f"{url}/plans?key=user_id", data="user_id,plan\na,free\nb,paid\n").ok
-    request.put(f"{url}/plans?key=user_id", data="\r\n".encode("utf-16"))
-    assert [table["row_count"] for table in request.get(url).json()["tables"]] == [2]
-
-
 @pytest.mark.xfail(strict=False, reason="a request that is dropped while its load begins has no guard that aborts it")
 def test_an_upload_that_is_cancelled_at_any_time_leaves_no_load(workbench: Workbench, dataset: str) -> None:
     address, body = workbench.url.removeprefix("http://"), "user_id,plan\na,free\n"

@@ -133,3 +133,10 @@ def test_trends_have_hours_statistics_and_first_times(workbench: Workbench) -> N
     assert len(workbench.list_sample(page.locator("tbody").get_by_role("button", name="4", exact=True).first)) == 4
     page.get_by_label("First time ever").check()
     workbench.expect_column(1, ["12"])
+
+
+def test_an_empty_utf16_file_replaces_no_table(workbench: Workbench, dataset: str) -> None:
+    request, url = workbench.page.request, f"{workbench.url}/v1/datasets/{dataset}/tables"
+    assert request.put(f"{url}/plans?key=user_id", data="user_id,plan\na,free\nb,paid\n").ok
+    request.put(f"{url}/plans?key=user_id", data="\r\n".encode("utf-16"))
+    assert [table["row_count"] for table in request.get(url).json()["tables"]] == [2]

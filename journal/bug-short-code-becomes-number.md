@@ -1,0 +1,13 @@
+# `007` became a number, and `0930` was refused
+
+**Found by** an independent model tester. `007` was stored as 7 in an `integer`. The time `0930`, which release 0.3.0 accepted, got 400.
+
+**Cause.** The [check for codes](bug-leading-zero-lost-in-later-load.md) began at four digits.
+
+**Fix.** Digits with a leading zero are a code, except two of them and a time `HHMM`, which are padded by convention. Only a
+declared type could settle every case, and a dataset does not record whether its type was declared or inferred.
+
+**Cost.** A padded number such as the day `007`, which 0.3.0 accepted, needs `--decimal-separator`, and over HTTP no padding. A
+postcode such as `0800` still becomes 800 once its property is an `integer`.
+
+**Test.** `a_code_does_not_become_a_number`.
