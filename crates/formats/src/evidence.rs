@@ -2,13 +2,14 @@
 
 use std::ops::{BitOr, BitOrAssign};
 
+use serde::{Deserialize, Serialize};
 use userseq_model::PropertyType;
 
 use crate::DecimalSeparator;
 use crate::parse::{Cell, Number, NumberReadings, is_null_marker, is_null_name};
 
 /// A set of observations. It is a union over values, so no order or division of the rows changes it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Evidence(u16);
 
 impl Evidence {
@@ -29,6 +30,8 @@ impl Evidence {
     const COMMA_FRACTION: Self = Self(1 << 7);
     /// A number that contains a comma.
     const COMMA_CHARACTER: Self = Self(1 << 8);
+    /// A number such as `1.234`, whose value depends on the separator.
+    const AMBIGUOUS_NUMBER: Self = Self(1 << 11);
 
     pub(crate) fn from_type(property_type: PropertyType) -> Self {
         match property_type {
@@ -75,6 +78,7 @@ impl Evidence {
             (None, Some(_)) if !is_semicolon_delimited && !has_comma() => return Self::TEXT,
             (None, Some(_)) => Self::COMMA_ONLY,
             (Some(_), None) => Self::POINT_ONLY,
+            (Some(point), Some(comma)) if point != comma => Self::AMBIGUOUS_NUMBER,
             (Some(_), Some(_)) => Self::default(),
         };
         let observe = |plain: Option<&str>, fraction| {
@@ -125,15 +129,6 @@ impl Evidence {
         self.has(Self::POINT_ONLY) && self.has(Self::COMMA_ONLY)
     }
 
-    /// Returns only the observation that proves a separator, unless another contradicts it.
-    pub(crate) fn get_separator_proof(self) -> Self {
-        if self.proves_both_separators() {
-            Self::default()
-        } else {
-            Self(self.0 & (Self::POINT_ONLY | Self::COMMA_ONLY).0)
-        }
-    }
-
     /// Returns the separator that the column's values prove, else the one that `file` (the evidence of all
     /// numeric columns) proves, else a point where that is the only usual reading. `file` never overrides that point.
     pub(crate) fn get_decimal_separator(self, file: Self, is_semicolon_delimited: bool) -> Option<DecimalSeparator> {
@@ -146,6 +141,16 @@ impl Evidence {
             (false, false) if is_point_usual => Some(DecimalSeparator::Point),
             _ => None,
         }
+    }
+
+    /// Returns a comma if the column proves it, and a point if the column has an ambiguous number and neither it nor
+    /// `file` proves a separator.
+    pub(crate) fn find_exclusive_separator(self, file: Self) -> Option<DecimalSeparator> {
+        if self.has(Self::COMMA_ONLY) && !self.has(Self::POINT_ONLY) {
+            return Some(DecimalSeparator::Comma);
+        }
+        let has_proof = (self | file).has(Self::POINT_ONLY | Self::COMMA_ONLY);
+        (self.has(Self::AMBIGUOUS_NUMBER) && !has_proof).then_some(DecimalSeparator::Point)
     }
 
     /// Replaces the observations that depend on the separator, so that the evidence of several files can be joined.

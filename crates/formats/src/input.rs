@@ -1,5 +1,7 @@
 //! Files, which can be read many times, and streams, which can be read once.
 
+mod parts;
+
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read};

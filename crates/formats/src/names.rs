@@ -1,6 +1,7 @@
 //! Maps the column names of a file to the event model's: renames first, then other spellings of the same name.
 
 use heck::ToSnakeCase;
+use serde::{Deserialize, Serialize};
 
 use crate::ReadOptions;
 
@@ -8,7 +9,7 @@ use crate::ReadOptions;
 const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
 
 /// A column that is not a property.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Reserved {
     UserId,
     Timestamp,
@@ -40,7 +41,7 @@ impl Reserved {
 }
 
 /// What a column of a file holds.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Role {
     Reserved(Reserved),
     /// `name` is what a new dataset calls the property, and `spelling` what the file calls it after renames.

@@ -62,8 +62,18 @@ pub fn check_reload(batches: &[EventBatch], stored_batches: &[EventBatch]) -> Re
             respellings.map(|respelling| respelling.column.as_str()).collect()
         };
         let stored_rows = keys.into_iter().flat_map(find_stored_rows).copied();
-        let stored = StoredEvents::new(stored_rows, list_columns(false), list_columns(true));
-        for entries in group.chunk_by(|left, right| left.1 == right.1).filter(|_| !stored.by_stable_values.is_empty()) {
+        let mut stored = StoredEvents {
+            respelled_columns: list_columns(false),
+            time_columns: list_columns(true),
+            ..StoredEvents::default()
+        };
+        let mut stored_rows = stored_rows.peekable();
+        if stored_rows.peek().is_none() {
+            continue;
+        }
+        group.iter().for_each(|(_, (index, row), respelling)| stored.link_readings(&batches[*index], *row, respelling));
+        stored.add_rows(stored_rows);
+        for entries in group.chunk_by(|left, right| left.1 == right.1) {
             let (index, row) = entries[0].1;
             stored.check_row(&batches[index], row, &Vec::from_iter(entries.iter().map(|entry| entry.2)))?;
         }
@@ -123,52 +133,66 @@ fn format_millionths(millionths: i128) -> String {
 }
 
 /// Stored events, indexed by what no respelling changes.
+#[derive(Default)]
 struct StoredEvents<'a> {
     respelled_columns: BTreeSet<&'a str>,
     /// The columns whose times may have another spelling. Their instants are stable.
     time_columns: BTreeSet<&'a str>,
+    /// A disjoint-set forest in which the readings of one value of a property share a root, which is the least of them.
+    parent_values: HashMap<(&'a str, String), Option<String>>,
     by_stable_values: HashMap<(EventKey, Identity<'a>), BTreeSet<Identity<'a>>>,
     /// The values that span lines, each with its column. An opening quote may have enclosed the rest of their row.
     multiline_values: HashMap<EventKey, Identity<'a>>,
 }
 
 impl<'a> StoredEvents<'a> {
-    fn new(
-        rows: impl Iterator<Item = (EventKey, &'a EventBatch, usize)>,
-        respelled_columns: BTreeSet<&'a str>,
-        time_columns: BTreeSet<&'a str>,
-    ) -> Self {
-        let mut events = Self {
-            respelled_columns,
-            time_columns,
-            by_stable_values: HashMap::new(),
-            multiline_values: HashMap::new(),
+    /// Gives the value of `row` and its old value under `respelling` one stable value. Call it before [`Self::add_rows`].
+    fn link_readings(&mut self, batch: &EventBatch, row: usize, respelling: &'a Respelling) {
+        let column = respelling.column.as_str();
+        let value = batch.find_property(column).map_or(Value::Null, |values| values.get(row));
+        let old_text = match &respelling.old_value {
+            OldValue::SameInstant => return,
+            OldValue::Null => None,
+            OldValue::Text(text) => format_old_text(text, value.to_amount().is_some()),
         };
+        let mut roots = [old_text, format_value(value)].map(|text| self.find_stable_value(column, text?));
+        roots.sort();
+        if let [root, Some(child)] = roots
+            && root.as_ref() != Some(&child)
+        {
+            self.parent_values.insert((column, child), root);
+        }
+    }
+
+    /// Returns what all readings of `text`, a value of the property `column`, have in common; `None` if one is null.
+    fn find_stable_value(&self, column: &'a str, text: String) -> Option<String> {
+        let time_key = self.time_columns.contains(column).then(|| format_instant_key(&text)).flatten();
+        let mut key = (column, time_key.unwrap_or(text));
+        while let Some(parent) = self.parent_values.get(&key) {
+            key.1 = parent.clone()?;
+        }
+        Some(key.1)
+    }
+
+    fn add_rows(&mut self, rows: impl Iterator<Item = (EventKey, &'a EventBatch, usize)>) {
         for (key, batch, row) in rows {
             let identity = get_identity(batch, row);
             for (column, text) in identity.iter().filter(|(_, text)| text.contains('\t') && text.contains('\n')) {
-                events.multiline_values.entry(key).or_default().insert(column, text.clone());
+                self.multiline_values.entry(key).or_default().insert(column, text.clone());
             }
-            let stable_values = events.get_stable_values(&identity);
-            events.by_stable_values.entry((key, stable_values)).or_default().insert(identity);
+            let stable_values = self.get_stable_values(&identity);
+            self.by_stable_values.entry((key, stable_values)).or_default().insert(identity);
         }
-        events
     }
 
     fn get_stable_values(&self, identity: &Identity<'a>) -> Identity<'a> {
         // Under another reading of `event_id`, the properties may not be part of the identity.
         let has_stable_properties = !self.respelled_columns.contains(Reserved::EventId.name());
-        let mut values = identity.clone();
-        values.retain(|column, _| {
-            !self.respelled_columns.contains(column)
-                && (has_stable_properties || Reserved::find_exact(column).is_some())
-        });
-        for (_, text) in values.iter_mut().filter(|(column, _)| self.time_columns.contains(*column)) {
-            if let Some(key) = format_instant_key(text) {
-                *text = key;
-            }
-        }
-        values
+        let find_value = |column, text: &String| match Reserved::find_exact(column) {
+            Some(_) => (!self.respelled_columns.contains(column)).then(|| text.clone()),
+            None => has_stable_properties.then(|| self.find_stable_value(column, text.clone()))?,
+        };
+        identity.iter().filter_map(|(column, text)| Some((*column, find_value(*column, text)?))).collect()
     }
 
     /// `respellings` are those of `row`.
@@ -217,6 +241,11 @@ impl<'a> StoredEvents<'a> {
     }
 }
 
+/// Returns the text of an [`OldValue::Text`] as an identity has it.
+fn format_old_text(text: &str, is_number: bool) -> Option<String> {
+    if is_number { parse_fixed_point(text, IDENTITY_PLACE_COUNT).map(format_millionths) } else { Some(text.to_owned()) }
+}
+
 fn is_old_value(
     old_value: &OldValue,
     stored_text: Option<&String>,
@@ -226,9 +255,7 @@ fn is_old_value(
     match (old_value, stored_text) {
         (OldValue::Null, stored_text) => stored_text.is_none(),
         (_, None) => false,
-        (OldValue::Text(text), Some(stored_text)) if is_number => parse_fixed_point(text, IDENTITY_PLACE_COUNT)
-            .is_some_and(|number| format_millionths(number) == *stored_text),
-        (OldValue::Text(text), Some(stored_text)) => text == stored_text,
+        (OldValue::Text(text), Some(_)) => format_old_text(text, is_number).as_ref() == stored_text,
         (OldValue::SameInstant, Some(stored_text)) => new_text.is_some_and(|text| is_same_instant(text, stored_text)),
     }
 }

@@ -5,6 +5,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
+use serde::{Deserialize, Serialize};
+
 use crate::arrow::{ArrowColumn, get_header};
 use crate::error::shorten_text;
 use crate::evidence::Evidence;
@@ -23,24 +25,27 @@ pub(crate) type LazySurvey = Arc<LazyLock<Result<Survey>, Box<dyn FnOnce() -> Re
 /// The joined surveys of the inputs of one load, which run on first use. Files with another delimiter have another
 /// writer, so each delimiter has its own.
 pub(crate) type LazyLoadSurvey = Arc<LazyLock<LoadSurvey, Box<dyn FnOnce() -> LoadSurvey + Send>>>;
-type LoadSurvey = BTreeMap<Option<u8>, Survey>;
+pub(crate) type LoadSurvey = BTreeMap<Option<u8>, Survey>;
 
 pub(crate) fn join_surveys_lazily(inputs: &[Input]) -> LazyLoadSurvey {
     let surveys = Vec::from_iter(inputs.iter().map(|input| input.survey.clone()));
     Arc::new(LazyLock::new(Box::new(move || {
-        let mut joined = LoadSurvey::new();
         // If a survey fails, so does the read of the same bytes, which reports the cause.
-        for survey in surveys.iter().filter_map(|survey| (***survey).as_ref().ok()) {
-            let new_survey = || Survey { delimiter: survey.delimiter, ..Survey::default() };
-            let load_survey = joined.entry(survey.delimiter).or_insert_with(new_survey);
-            load_survey.file_proofs |= survey.join_number_evidence(|_| false).get_separator_proof();
-            load_survey.merge(survey.clone());
-        }
-        joined
+        join_surveys(surveys.iter().filter_map(|survey| (***survey).as_ref().ok()))
     })))
 }
 
-#[derive(Clone)]
+/// Joins the `surveys` of single files.
+pub(crate) fn join_surveys<'a>(surveys: impl Iterator<Item = &'a Survey>) -> LoadSurvey {
+    let mut joined = LoadSurvey::new();
+    for survey in surveys {
+        let new_survey = || Survey { delimiter: survey.delimiter, ..Survey::default() };
+        joined.entry(survey.delimiter).or_insert_with(new_survey).merge(survey.clone());
+    }
+    joined
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ColumnSurvey {
     /// The column's name in the file.
     pub name: String,
@@ -48,21 +53,20 @@ pub(crate) struct ColumnSurvey {
     pub evidence: Evidence,
     pub label_evidence: LabelEvidence,
     /// The row number and the start of the first value that only a `string` can hold.
+    #[serde(skip)]
     pub first_text: Option<(u64, String)>,
     /// Whether some date is valid only in this order.
     has_day_first_date: bool,
     has_month_first_date: bool,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Survey {
     /// In order of first appearance.
     pub columns: Vec<ColumnSurvey>,
     pub delimiter: Option<u8>,
     /// Whether the column of `user_id` is the key of a lookup table, and so has the values of a property.
     has_property_key: bool,
-    /// In the survey of a load: the decimal separators that its files prove, each by itself.
-    file_proofs: Evidence,
 }
 
 impl Survey {
@@ -88,6 +92,11 @@ impl Survey {
             }
         }
         Ok(survey)
+    }
+
+    pub(crate) fn proves_both_date_orders(&self) -> bool {
+        self.columns.iter().any(|column| column.has_day_first_date)
+            && self.columns.iter().any(|column| column.has_month_first_date)
     }
 
     /// Returns the order that the timestamps prove, or else the one that the dates in properties do.
@@ -116,9 +125,6 @@ impl Survey {
 
     /// `number_evidence` comes from [`Self::join_number_evidence`].
     pub(crate) fn get_decimal_separator(&self, column: &str, number_evidence: Evidence) -> Option<DecimalSeparator> {
-        if self.file_proofs.proves_both_separators() {
-            return None;
-        }
         self.find_column(column)?.evidence.get_decimal_separator(number_evidence, self.delimiter == Some(b';'))
     }
 

@@ -53,6 +53,7 @@ impl Units {
         let conventions = Conventions {
             options,
             survey,
+            file_survey: input.map(|input| input.survey.clone()),
             delimiter: reader.layout.get_delimiter(),
             has_quoted_header: reader.layout.has_quoted_header(),
             may_spell_null: matches!(reader.layout, Layout::Arrow(_)) && !reader.layout.is_export(),

@@ -120,4 +120,5 @@ define_commands![
     DisableEventTypeLimit,
     InheritLoss,
     RecordBranch,
+    RecordLoadReadings,
 ];

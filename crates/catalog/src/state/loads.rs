@@ -154,6 +154,7 @@ impl Proposal for BeginLoad {
             Arc::new(Load { id, dataset_id, status: LoadStatus::Open, parts: OrdMap::new(), key, last_activity });
         state.loads.insert(id, load.clone());
         state.prune_staged_event_types();
+        state.prune_load_readings();
         Ok(load)
     }
 }
@@ -301,6 +302,7 @@ impl Proposal for AbortLoad {
             return Err(Error::invalid_request(message).into());
         }
         state.prune_staged_event_types();
+        state.prune_load_readings();
         let dataset = state.get_dataset_by_id(load.dataset_id)?;
         if dataset.is_provisional && state.loads.values().all(|other| other.dataset_id != dataset.id) {
             state.drop_dataset(Dataset::clone(dataset), None);
@@ -323,6 +325,7 @@ impl Proposal for ExpireLoads {
         remove_where(&mut loads, |load| state.is_load_expired(load, self.timeout));
         state.loads = loads;
         state.prune_staged_event_types();
+        state.prune_load_readings();
         Ok(())
     }
 }

@@ -28,6 +28,7 @@ mod overrides;
 mod placement;
 mod properties;
 mod purges;
+mod readings;
 mod replacements;
 mod reports;
 mod requests;
@@ -66,6 +67,7 @@ pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
 pub use properties::*;
 pub use purges::*;
+pub use readings::RecordLoadReadings;
 pub use replacements::*;
 pub use reports::*;
 pub use requests::*;
@@ -183,6 +185,9 @@ pub struct CatalogState {
     /// Read them with [`Self::get_branch_ids`].
     #[serde(default)]
     branches: Branches,
+    /// What [`RecordLoadReadings`] has recorded for each open load.
+    #[serde(default)]
+    load_readings: OrdMap<LoadId, OrdMap<String, String>>,
 }
 
 impl CatalogState {

@@ -1,4 +1,6 @@
 //! Settles the values that can be read in two ways: by the user's options, or else by the other rows of the load.
+//!
+//! A load that proves both conventions may have several writers. It settles a value only as the value's own file does.
 
 use std::sync::OnceLock;
 
@@ -9,7 +11,7 @@ use super::{LabelEvidence, Problem};
 use crate::binding::find_property;
 use crate::evidence::Evidence;
 use crate::names::Role;
-use crate::survey::{LazyLoadSurvey, Survey};
+use crate::survey::{LazyLoadSurvey, LazySurvey, Survey};
 use crate::{DateOrder, DecimalSeparator, ReadOptions};
 
 /// The date and number conventions of one input.
@@ -18,6 +20,8 @@ pub(crate) struct Conventions {
     pub options: ReadOptions,
     /// Runs on the first ambiguous value. A stream, which cannot be read twice, has none.
     pub survey: Option<LazyLoadSurvey>,
+    /// The survey of this input alone.
+    pub file_survey: Option<LazySurvey>,
     /// The delimiter, if the input is CSV.
     pub delimiter: Option<u8>,
     /// Whether the input is CSV whose writer quotes text, so that an unquoted `NA` alone in its column is null.
@@ -28,6 +32,8 @@ pub(crate) struct Conventions {
     pub string_properties: Schema,
     /// What the numbers of the other columns prove.
     pub number_evidence: OnceLock<Evidence>,
+    /// Like `number_evidence`, for this input alone.
+    pub file_number_evidence: OnceLock<Evidence>,
 }
 
 impl Conventions {
@@ -47,7 +53,10 @@ impl Conventions {
     }
 
     pub(super) fn detect_date_order(&self) -> Option<DateOrder> {
-        self.get_survey()?.get_date_order()
+        let survey = self.get_survey()?;
+        survey.get_date_order().filter(|order| {
+            !survey.proves_both_date_orders() || self.get_file_survey().and_then(Survey::get_date_order) == Some(*order)
+        })
     }
 
     /// Returns the separator of `text`, a number of `column` such as `1.234` or `1,234`.
@@ -56,8 +65,17 @@ impl Conventions {
             return (self.delimiter != Some(b';') && !text.contains(',')).then_some(DecimalSeparator::Point);
         };
         let is_string = |role: &Role| matches!(role, Role::Property { name, spelling } if find_property(&self.string_properties, name, spelling).is_some());
+        let evidence = *self.number_evidence.get_or_init(|| survey.join_number_evidence(is_string));
+        let detect_in_file = || {
+            let survey = self.get_file_survey()?;
+            survey.get_decimal_separator(
+                column,
+                *self.file_number_evidence.get_or_init(|| survey.join_number_evidence(is_string)),
+            )
+        };
         survey
-            .get_decimal_separator(column, *self.number_evidence.get_or_init(|| survey.join_number_evidence(is_string)))
+            .get_decimal_separator(column, evidence)
+            .filter(|separator| !evidence.proves_both_separators() || detect_in_file() == Some(*separator))
     }
 
     /// Returns what the values of `column` prove; `None` in a stream.
@@ -70,6 +88,10 @@ impl Conventions {
         let surveyed = self.get_survey().and_then(|survey| survey.find_column(column));
         let separator = self.options.decimal_separator.or_else(|| self.detect_decimal_separator(column, ""));
         surveyed.map_or(PropertyType::Unknown, |column| column.evidence.resolve(separator).get_property_type())
+    }
+
+    fn get_file_survey(&self) -> Option<&Survey> {
+        (***self.file_survey.as_ref()?).as_ref().ok()
     }
 
     fn get_survey(&self) -> Option<&Survey> {

@@ -1,6 +1,7 @@
 //! Gives ids and labels the spelling that they have in a clean file, whatever their writer did to them.
 
 use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
 use userseq_model::{MICROS_PER_DAY, Timestamp};
 
 use super::cell::{MAX_EXACT_FLOAT, is_spreadsheet_exponent};
@@ -20,12 +21,15 @@ pub(crate) const MAX_NUMBER_LENGTH: usize = 32;
 const MIN_ID_DIGIT_COUNT: usize = 3;
 
 /// What the unquoted CSV fields of a column prove about its labels. It is a union over values.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LabelEvidence {
     has_null: bool,
     /// A value such as `1.10` or `2.0.1`, beside which `2.0` is a version.
     has_dotted_text: bool,
+    has_whole_float: bool,
     has_long_whole_float: bool,
+    /// A date that is not spelled as in ISO 8601.
+    has_respelled_date: bool,
     has_non_date: bool,
     /// An id such as `07` or `1.10`, which has not passed through a float.
     has_text_id: bool,
@@ -39,10 +43,13 @@ impl LabelEvidence {
             Cell::Bare(text) => {
                 let (text, whole) = (text.trim_ascii(), strip_zero_fraction(text.trim_ascii()));
                 let starts_with_digit = text.starts_with(|first: char| first.is_ascii_digit());
+                self.has_whole_float |= whole.is_some();
                 self.has_long_whole_float |= whole.is_some_and(|whole| whole.len() >= MIN_ID_DIGIT_COUNT);
                 self.has_dotted_text = self.has_dotted_text
                     || (whole.is_none() && text.len() <= MAX_NUMBER_LENGTH && starts_with_digit && text.contains('.'));
-                self.has_non_date = self.has_non_date || (parse_plain_date(text).is_none() && !is_null_key(text));
+                let is_date = parse_plain_date(text).is_some();
+                self.has_respelled_date |= is_date && !starts_with_iso_date(text);
+                self.has_non_date = self.has_non_date || (!is_date && !is_null_key(text));
             }
             _ => self.has_non_date = true,
         }
@@ -53,15 +60,33 @@ impl LabelEvidence {
         let Cell::Bare(text) = cell else { return };
         let is_padded = matches!(text.as_bytes(), [b'0', _, ..]) && text.bytes().all(|byte| byte.is_ascii_digit());
         let is_dotted = || text.contains('.') && text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
+        self.has_whole_float = self.has_whole_float || is_float_spelling(text);
         self.has_text_id = self.has_text_id || is_padded || (is_dotted() && !is_float_spelling(text));
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
         self.has_null |= other.has_null;
         self.has_dotted_text |= other.has_dotted_text;
+        self.has_whole_float |= other.has_whole_float;
+        self.has_respelled_date |= other.has_respelled_date;
         self.has_long_whole_float |= other.has_long_whole_float;
         self.has_non_date |= other.has_non_date;
         self.has_text_id |= other.has_text_id;
+    }
+
+    /// Returns the reading of labels such as `7.0`, if the column has one or proves that they are text.
+    pub(crate) fn find_label_reading(self) -> Option<FloatLabels> {
+        self.read_float_labels().ok().filter(|_| self.has_whole_float || self.has_dotted_text)
+    }
+
+    /// Like [`Self::find_label_reading`], for a column of ids.
+    pub(crate) fn find_id_reading(self) -> Option<FloatLabels> {
+        if self.has_text_id { Some(FloatLabels::Text) } else { self.has_whole_float.then_some(FloatLabels::Integer) }
+    }
+
+    /// Returns whether dates such as `13/03/2026` stay text, if the column has one.
+    pub(crate) fn are_dates_text(self) -> Option<bool> {
+        self.has_respelled_date.then_some(self.has_non_date)
     }
 
     /// pandas turns integers into floats where a column has nulls, so short values are ambiguous only there.

@@ -310,3 +310,77 @@ fn an_unpaired_surrogate_is_reported_with_its_column() {
     let options = ReadOptions { renames: vec![("page.title".into(), String::new())], ..ReadOptions::default() };
     assert_eq!(load_with(text, &options).unwrap().1.len(), 1);
 }
+
+/// A type, a field, and another field of the same column that changes its reading.
+const OVERTURNED_READINGS: [(PropertyType, &str, &str); 3] = [
+    (PropertyType::String, "120.0", "119.0.1"),
+    (PropertyType::String, "13/03/2026", "soon"),
+    (PropertyType::Decimal, "1.250", "\"3,5\""),
+];
+
+#[test]
+fn a_joined_survey_gives_separate_readers_the_readings_of_one_load() {
+    for (property_type, field, other_field) in OVERTURNED_READINGS {
+        let (schema, texts) =
+            (create_schema(property_type), [field, other_field].map(|field| build_value_csv(',', &[field])));
+        let expected = list_events(&read_files(&[("0", &texts[0]), ("1", &texts[1])], &schema).unwrap());
+        let mut inputs = texts.map(|text| open_bytes(text, &ReadOptions::default()));
+        let load_survey =
+            Input::join_part_surveys(inputs.iter().map(|input| input.encode_survey().unwrap()).collect()).unwrap();
+        for ((input, expected_event), expected_use) in inputs.iter_mut().zip(expected).zip([true, false]) {
+            let is_survey_used = input.detect_survey_use();
+            input.read_batches(&schema).unwrap().for_each(drop);
+            assert_eq!(is_survey_used.load(std::sync::atomic::Ordering::Relaxed), expected_use, "{field}");
+            input.set_load_survey(load_survey.clone()).unwrap();
+            assert_eq!(collect_events(input.read_batches(&schema).unwrap()).unwrap(), [expected_event]);
+        }
+    }
+}
+
+#[test]
+fn parts_conflict_only_if_one_overturns_a_reading_of_the_other() {
+    let has_conflict = |property_type, parts: [&[&str]; 2], options: &ReadOptions| {
+        let [left, right] = parts.map(|fields| {
+            Input::list_part_readings(
+                &[open_bytes(build_value_csv(',', fields), options)],
+                &create_schema(property_type),
+            )
+            .unwrap()
+        });
+        left.iter().any(|(key, reading)| right.get(key).is_some_and(|other| other != reading))
+    };
+    let default_options = ReadOptions::default();
+    for (property_type, field, other_field) in OVERTURNED_READINGS {
+        assert!(has_conflict(property_type, [&[field], &[field, other_field]], &default_options), "{field}");
+        assert!(!has_conflict(property_type, [&[field], &[field, ""]], &default_options), "{field}");
+    }
+    for parts in [[&["120.0"][..], &["17.2"]], [&["1.250", "0.5"], &["\"3,5\""]], [&["1.250"], &["2"]]] {
+        assert!(!has_conflict(PropertyType::Decimal, parts, &default_options), "{parts:?}");
+    }
+    let options = ReadOptions { float_labels: "text".parse().ok(), ..ReadOptions::default() };
+    assert!(has_conflict(PropertyType::String, [&["120.0"], &["119.0.1"]], &default_options));
+    assert!(!has_conflict(PropertyType::String, [&["120.0"], &["119.0.1"]], &options));
+}
+
+#[test]
+fn a_string_column_neither_hides_nor_causes_a_conflict_between_files() {
+    use PropertyType::{Decimal, String};
+    let schema = Schema::with_properties([("label", String), ("price", Decimal), ("value", Decimal)]).unwrap();
+    let read = |rows: [&str; 2]| {
+        let [first, second] = rows.map(|row| format!("{HEADER},label,price,value\n{KEYS},{row}\n"));
+        read_files(&[("0", first), ("1", second)], &schema).map(|batches| get_values(&list_events(&batches)))
+    };
+    assert_error(read(["2.1,19.99,1.125", "2.1,\"19,99\",\"1,5\""]), &["1.125", "--decimal-separator"]);
+    assert_eq!(read(["42,2.5,1.125", "\"38,40\",3,3"]).unwrap()[0], Value::from_millionths(1_125_000));
+}
+
+#[test]
+fn a_file_never_overrides_the_date_order_that_another_proves() {
+    let read = |first_date: &str| {
+        let rows = [format!("03/04/2026 10:00,buy,{first_date}"), "25/03/2026 10:00,buy,26/03/2026".to_owned()];
+        let [first, second] = rows.map(|row| format!("{HEADER},value\nu,{row}\n"));
+        read_files(&[("0", first), ("1", second)], &create_schema(PropertyType::String))
+    };
+    assert_error(read("03/25/2026"), &["03/04/2026", "--date-order"]);
+    assert_eq!(read("").unwrap()[0].timestamps, [(MARCH_FIRST + 33 * 86_400 + 36_000) * 1_000_000]);
+}
