@@ -46,3 +46,4 @@ pub use node::{BatchKey, CommitReceipt, Node};
 pub use query::Answer;
 pub use status::{ClusterStatus, NodeStatus};
 pub use tables::TableDefinition;
+pub use userseq_engine::{Evictor, MemoryPool};

@@ -52,6 +52,7 @@ struct State {
     reservation: Mutex<Reservation>,
     cpu_nanos: AtomicU64,
     is_cancelled: AtomicBool,
+    is_sequential: AtomicBool,
     arrival_time: OnceLock<Duration>,
     pool_usage: Mutex<PoolUsage>,
     tail: Mutex<Tail>,
@@ -78,6 +79,7 @@ impl ScanControl {
             reservation,
             cpu_nanos,
             is_cancelled,
+            is_sequential: false.into(),
             arrival_time,
             pool_usage,
             tail,
@@ -88,6 +90,16 @@ impl ScanControl {
     pub fn with_arrival_time(self, arrival_time: Duration) -> Self {
         self.0.arrival_time.get_or_init(|| arrival_time);
         self
+    }
+
+    /// Makes the scan run one task at a time, with the state of one thread. That takes the least memory.
+    pub fn with_sequential_tasks(self) -> Self {
+        self.0.is_sequential.store(true, Ordering::Relaxed);
+        self
+    }
+
+    pub(crate) fn is_sequential(&self) -> bool {
+        self.0.is_sequential.load(Ordering::Relaxed)
     }
 
     /// Returns the time that [`Self::with_arrival_time`] has set, or zero.
@@ -104,7 +116,7 @@ impl ScanControl {
         update(&mut self.0.pool_usage.lock());
     }
 
-    /// Stops the scan after the work units that are running.
+    /// Stops the scan, also within the events of one user.
     pub fn cancel(&self) {
         self.0.is_cancelled.store(true, Ordering::Relaxed);
     }
@@ -135,8 +147,13 @@ impl ScanControl {
         self.0.memory_bytes.load(Ordering::Relaxed)
     }
 
+    #[inline]
+    pub(crate) fn is_cancelled(&self) -> bool {
+        self.0.is_cancelled.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn check_cancelled(&self) -> Result<(), ScanError> {
-        if self.0.is_cancelled.load(Ordering::Relaxed) { Err(ScanError::Cancelled) } else { Ok(()) }
+        if self.is_cancelled() { Err(ScanError::Cancelled) } else { Ok(()) }
     }
 
     /// Counts `byte_count` more bytes against the budget.

@@ -17,13 +17,14 @@ use crate::scan::Plan;
 use crate::scan_output::ScanOutput;
 use crate::tasks::Tasks;
 use crate::top_groups::GroupRound;
-use crate::{MemoryPool, Partial, Reservation, ScanControl, ScanError, ScanRequest};
+use crate::{Evictor, MemoryPool, Partial, Reservation, ScanControl, ScanError, ScanRequest};
 
 /// The scan threads and caches of one node.
 pub struct Engine {
     pool: Pool,
     dictionaries: DictionaryCache,
-    outputs: RoundCache<KeptOutput>,
+    outputs: Arc<RoundCache<KeptOutput>>,
+    _output_evictor: Option<Arc<Evictor>>,
     memory: MemoryPool,
     max_dictionary_bytes: usize,
     dictionary_memory: Mutex<Reservation>,
@@ -41,7 +42,8 @@ impl Engine {
         Self {
             pool: Pool::new(thread_count),
             dictionaries: DictionaryCache::default(),
-            outputs: RoundCache::new(usize::MAX),
+            outputs: Arc::new(RoundCache::new(usize::MAX)),
+            _output_evictor: None,
             memory: MemoryPool::default(),
             max_dictionary_bytes: usize::MAX,
             dictionary_memory: Mutex::default(),
@@ -49,10 +51,12 @@ impl Engine {
     }
 
     /// Limits the memory of all queries together. The dictionaries may keep a quarter of it, and so may the scan
-    /// outputs for later rounds, though the newest is kept in any case.
+    /// outputs for later rounds, though the newest is kept until a query needs its memory.
     pub fn with_memory_limit(self, byte_count: usize) -> Self {
-        let (outputs, memory) = (RoundCache::new(byte_count / 4), MemoryPool::new(byte_count));
-        Self { outputs, memory, max_dictionary_bytes: byte_count / 4, ..self }
+        let (outputs, memory) = (Arc::new(RoundCache::new(byte_count / 4)), MemoryPool::new(byte_count));
+        let evicted_outputs = Arc::clone(&outputs);
+        let _output_evictor = Some(memory.register_evictor(move || evicted_outputs.evict_oldest_entry()));
+        Self { outputs, _output_evictor, memory, max_dictionary_bytes: byte_count / 4, ..self }
     }
 
     /// Returns the memory that scans, aggregates and results share.
@@ -88,7 +92,9 @@ impl Engine {
 
     fn trim_dictionaries(&self) {
         let mut memory = self.dictionary_memory.lock();
-        let byte_count = self.dictionaries.trim(self.max_dictionary_bytes);
+        let max_bytes =
+            self.max_dictionary_bytes.min(memory.byte_count().saturating_add(self.memory.count_free_bytes()));
+        let byte_count = self.dictionaries.trim(max_bytes);
         memory.shrink_to(byte_count);
         match self.memory.reserve(byte_count - memory.byte_count()) {
             Ok(growth) => memory.merge(growth),
@@ -145,7 +151,7 @@ impl Engine {
         let query = request.parse_query()?;
         let analysis = get_analysis(query);
         let reads = analysis.describe_reads(query);
-        let inputs = &derive_fields(Tasks { pool: &self.pool, control }, request, inputs)?;
+        let (inputs, _mapping_readers) = &derive_fields(Tasks { pool: &self.pool, control }, request, inputs)?;
         let plan = Tasks { pool: &self.pool, control }
             .run_charged(|| Plan::new(query, &request.schema, reads, inputs, &self.dictionaries));
         let plan = Arc::new(plan??);

@@ -30,7 +30,7 @@ mod top_groups;
 pub use control::{PoolUsage, ScanControl, ScanError};
 pub use derived::{LookupTable, TableRows};
 pub use engine::Engine;
-pub use memory::{MemoryPool, Reservation};
+pub use memory::{Evictor, MemoryPool, Reservation};
 pub use partial::Partial;
 pub use request::{Outcome, ScanRequest};
 pub use tail::ScanProgress;

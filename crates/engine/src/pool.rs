@@ -7,11 +7,14 @@
 //!
 //! Each thread that joins a job is woken, builds its own state and starts with cold caches. So a job starts on few
 //! threads, and gets more as its progress shows that they have enough to do (`journal/scan-pruning.md`).
+//!
+//! A task cannot be preempted, and that of a bot may take minutes. While all threads are in such tasks, the pool is
+//! *stalled*, and a short job runs on an extra thread of its own.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::RecvTimeoutError;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -25,12 +28,13 @@ const DELAY_RATES: [(Range<Duration>, u32); 3] = [
     // Look-ups end in this range, and so overtake the scans of the last two seconds.
     (Duration::from_millis(2)..Duration::from_millis(4), 1000),
     // Ordinary scans end before this one. Interleaving them lengthens all (`journal/query-balancing.md`).
-    (Duration::from_millis(800)..LONG_JOB_SERVICE, 4),
+    (ORDINARY_JOB_SERVICE..LONG_JOB_SERVICE, 4),
     // While others wait, a long scan gets 1/16 of the time, which leaves enough for a node that was already busy.
     (LONG_JOB_SERVICE..Duration::MAX, 16),
 ];
 /// On a busy core, heartbeats, the log and the merging of replies get three times the time of a scan thread.
 const NICENESS: i32 = 5;
+const ORDINARY_JOB_SERVICE: Duration = Duration::from_millis(800);
 const LONG_JOB_SERVICE: Duration = Duration::from_secs(2);
 const FIRST_THREAD_LIMIT: usize = 2;
 /// The ages of a job at which its thread limit is raised. At the last one it is lifted.
@@ -38,6 +42,11 @@ const THREAD_LIMIT_AGES: [Duration; 3] =
     [Duration::from_millis(1), Duration::from_millis(6), Duration::from_millis(14)];
 /// A job gets enough threads for its remaining tasks to take this long.
 const TARGET_DURATION: Duration = Duration::from_millis(6);
+/// The pool is stalled while the task of every thread is at least this old.
+const STALLED_TASK_AGE: Duration = Duration::from_millis(250);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// The thread index that the tasks on an extra thread see. The thread with that index skips their job meanwhile.
+const EXTRA_THREAD_INDEX: usize = 0;
 
 /// Runs the task with the given index on the thread with the given index.
 type Task = dyn Fn(usize, usize) + Send + Sync;
@@ -56,6 +65,8 @@ struct Shared {
 #[derive(Default)]
 struct Queue {
     jobs: Vec<QueuedJob>,
+    /// Per thread: when its task began, if it has one.
+    task_start_times: Vec<Option<Instant>>,
     is_closed: bool,
 }
 
@@ -73,12 +84,14 @@ struct Job {
     thread_limit: AtomicUsize,
     running_count: AtomicUsize,
     finished_count: AtomicUsize,
+    has_extra_thread: AtomicBool,
 }
 
 impl Pool {
     /// Starts `thread_count` threads. With none, jobs run on the caller's thread.
     pub fn new(thread_count: usize) -> Self {
         let shared = Arc::<Shared>::default();
+        shared.queue.lock().task_start_times.resize(thread_count, None);
         for thread_index in 0..thread_count {
             let shared = shared.clone();
             let builder = std::thread::Builder::new().name(format!("scan-{thread_index}"));
@@ -111,7 +124,8 @@ impl Pool {
             return catch_panic(|| (0..task_count).for_each(|task_index| task(task_index, 0)));
         }
         let (panics, panic_receiver) = mpsc::channel();
-        let (start, max_limit) = (Instant::now(), task_count.min(self.thread_count));
+        let (start, max_limit) =
+            (Instant::now(), if control.is_sequential() { 1 } else { task_count.min(self.thread_count) });
         let mut limit = FIRST_THREAD_LIMIT.min(max_limit);
         let job = Arc::new(Job::new(Box::new(task), control, panics, limit));
         let weak_job = Arc::downgrade(&job);
@@ -131,7 +145,37 @@ impl Pool {
             drop(queue);
             self.wake_threads(new_limit - std::mem::replace(&mut limit, new_limit));
         }
-        panic_receiver.recv().map_or(Ok(()), Err)
+        loop {
+            match panic_receiver.recv_timeout(STALL_CHECK_INTERVAL) {
+                Err(RecvTimeoutError::Timeout) => self.run_starved_tasks(&weak_job),
+                outcome => return outcome.map_or(Ok(()), Err),
+            }
+        }
+    }
+
+    /// Runs tasks of `job` on an extra thread for as long as it is [starved](Queue::find_starved_job).
+    fn run_starved_tasks(&self, job: &Weak<Job>) {
+        if self.shared.queue.lock().find_starved_job(job).is_none() {
+            return;
+        }
+        let run_thread = || {
+            let _ = rustix::process::nice(NICENESS);
+            let mut queue = self.shared.queue.lock();
+            while let Some(index) = queue.find_starved_job(job) {
+                let (job, task_index) = queue.take_job_task(index);
+                job.has_extra_thread.store(true, Ordering::Relaxed);
+                MutexGuard::unlocked(&mut queue, || {
+                    job.run_task(task_index, EXTRA_THREAD_INDEX, self.thread_count as u32)
+                });
+                job.has_extra_thread.store(false, Ordering::Relaxed);
+                self.shared.has_work.notify_all();
+                MutexGuard::unlocked(&mut queue, || drop(job));
+            }
+        };
+        // If no thread can be started, the job waits for the pool.
+        std::thread::scope(|scope| {
+            _ = std::thread::Builder::new().name("scan-extra".into()).spawn_scoped(scope, run_thread)
+        });
     }
 
     fn wake_threads(&self, count: usize) {
@@ -156,26 +200,15 @@ impl Shared {
     fn run_tasks(&self, thread_index: usize, thread_count: u32) {
         let mut queue = self.queue.lock();
         while !queue.is_closed {
-            let Some((job, task_index)) = queue.take_task() else {
+            let Some((job, task_index)) = queue.take_task(thread_index) else {
                 self.has_work.wait(&mut queue);
                 continue;
             };
             let job_address = Arc::as_ptr(&job);
-            let service_time = MutexGuard::unlocked(&mut queue, move || {
-                let (start, start_read_time) = (Instant::now(), get_thread_read_time());
-                if let Err(error) = catch_panic(|| (job.task)(task_index, thread_index)) {
-                    // The caller stops listening after the first panic.
-                    job.panics.send(error).ok();
-                }
-                job.finished_count.fetch_add(1, Ordering::Relaxed);
-                job.running_count.fetch_sub(1, Ordering::Relaxed);
-                let service_time = start.elapsed() / thread_count;
-                job.control.update_pool_usage(|usage| {
-                    usage.service_time += service_time;
-                    usage.disk_time += (get_thread_read_time() - start_read_time) / thread_count;
-                });
-                service_time
-            });
+            queue.task_start_times[thread_index] = Some(Instant::now());
+            let service_time =
+                MutexGuard::unlocked(&mut queue, move || job.run_task(task_index, thread_index, thread_count));
+            queue.task_start_times[thread_index] = None;
             for other in queue.jobs.iter().filter(|other| Arc::as_ptr(&other.job) != job_address) {
                 other.job.control.update_pool_usage(|usage| usage.queue_time += service_time);
             }
@@ -185,7 +218,7 @@ impl Shared {
 
 impl Job {
     fn new(task: Box<Task>, control: &ScanControl, panics: mpsc::Sender<Error>, thread_limit: usize) -> Self {
-        let (running_count, finished_count) = Default::default();
+        let (running_count, finished_count, has_extra_thread) = Default::default();
         Self {
             task,
             control: control.clone(),
@@ -193,14 +226,38 @@ impl Job {
             thread_limit: thread_limit.into(),
             running_count,
             finished_count,
+            has_extra_thread,
         }
     }
 
-    fn accepts_thread(&self) -> bool {
+    fn accepts_thread(&self, thread_index: usize) -> bool {
         self.running_count.load(Ordering::Relaxed) < self.thread_limit.load(Ordering::Relaxed)
+            && !(thread_index == EXTRA_THREAD_INDEX && self.has_extra_thread.load(Ordering::Relaxed))
     }
 
+    /// Returns the service time of the task.
+    fn run_task(&self, task_index: usize, thread_index: usize, thread_count: u32) -> Duration {
+        let (start, start_read_time) = (Instant::now(), get_thread_read_time());
+        let thread_index = if self.control.is_sequential() { 0 } else { thread_index };
+        if let Err(error) = catch_panic(|| (self.task)(task_index, thread_index)) {
+            // The caller stops listening after the first panic.
+            self.panics.send(error).ok();
+        }
+        self.finished_count.fetch_add(1, Ordering::Relaxed);
+        self.running_count.fetch_sub(1, Ordering::Relaxed);
+        let service_time = start.elapsed() / thread_count;
+        self.control.update_pool_usage(|usage| {
+            usage.service_time += service_time;
+            usage.disk_time += (get_thread_read_time() - start_read_time) / thread_count;
+        });
+        service_time
+    }
+
+    /// The tasks of a cancelled scan go first: they return at once, and it holds its memory until they have.
     fn get_priority(&self) -> Duration {
+        if self.control.is_cancelled() {
+            return Duration::ZERO;
+        }
         let service_time = self.control.get_pool_usage().service_time;
         let delays = DELAY_RATES.map(|(range, rate)| service_time.min(range.end).saturating_sub(range.start) * rate);
         self.control.get_arrival_time() + delays.iter().sum::<Duration>()
@@ -208,20 +265,35 @@ impl Job {
 }
 
 impl Queue {
-    fn take_task(&mut self) -> Option<(Arc<Job>, usize)> {
-        let open_jobs = self.jobs.iter_mut().enumerate().filter(|(_, queued)| queued.job.accepts_thread());
-        let (index, queued) = open_jobs.min_by_key(|(_, queued)| queued.job.get_priority())?;
-        let task_index = queued.remaining_tasks.next()?;
+    fn take_task(&mut self, thread_index: usize) -> Option<(Arc<Job>, usize)> {
+        let open_jobs = self.jobs.iter().enumerate().filter(|(_, queued)| queued.job.accepts_thread(thread_index));
+        let (index, _) = open_jobs.min_by_key(|(_, queued)| queued.job.get_priority())?;
+        Some(self.take_job_task(index))
+    }
+
+    /// Returns the index of `job` if the pool is stalled, none of its tasks runs, and it is short so far or cancelled.
+    fn find_starved_job(&self, job: &Weak<Job>) -> Option<usize> {
+        let is_stalled =
+            self.task_start_times.iter().all(|time| time.is_some_and(|time| time.elapsed() >= STALLED_TASK_AGE));
+        self.jobs.iter().position(|QueuedJob { job: other, .. }| {
+            is_stalled
+                && Arc::as_ptr(other) == job.as_ptr()
+                && other.running_count.load(Ordering::Relaxed) == 0
+                && (other.control.is_cancelled() || other.control.get_pool_usage().service_time < ORDINARY_JOB_SERVICE)
+        })
+    }
+
+    fn take_job_task(&mut self, index: usize) -> (Arc<Job>, usize) {
+        let queued = &mut self.jobs[index];
+        let task_index = queued.remaining_tasks.next().expect("a queued job has a task");
         queued.job.running_count.fetch_add(1, Ordering::Relaxed);
         let job = if queued.remaining_tasks.is_empty() { self.jobs.remove(index).job } else { queued.job.clone() };
-        Some((job, task_index))
+        (job, task_index)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicBool;
-
     use super::*;
 
     fn create_control() -> ScanControl {
@@ -238,7 +310,7 @@ mod tests {
     fn jobs_start_in_the_order_of_their_queries_and_not_of_their_own_arrival() {
         let mut queue = Queue::default();
         [3, 1, 2].into_iter().for_each(|seconds| add_job(&mut queue, Duration::from_secs(seconds), 1));
-        let jobs = std::iter::from_fn(|| queue.take_task());
+        let jobs = std::iter::from_fn(|| queue.take_task(0));
         assert_eq!(Vec::from_iter(jobs.map(|(job, _)| job.control.get_arrival_time().as_secs())), [1, 2, 3]);
     }
 
@@ -247,7 +319,7 @@ mod tests {
         let mut queue = Queue::default();
         [0, 1].into_iter().for_each(|seconds| add_job(&mut queue, Duration::from_secs(seconds), 100));
         let mut order = Vec::new();
-        while let Some((job, _)) = queue.take_task() {
+        while let Some((job, _)) = queue.take_task(0) {
             job.control.update_pool_usage(|usage| usage.service_time += Duration::from_millis(3));
             order.push(job.control.get_arrival_time().as_secs());
         }
@@ -280,6 +352,40 @@ mod tests {
     }
 
     #[test]
+    fn the_tasks_of_a_cancelled_scan_go_first() {
+        let mut queue = Queue::default();
+        [1, 2].into_iter().for_each(|seconds| add_job(&mut queue, Duration::from_secs(seconds), 1));
+        queue.jobs[1].job.control.cancel();
+        assert!(queue.take_task(0).unwrap().0.control.is_cancelled());
+    }
+
+    #[test]
+    fn a_short_job_runs_while_a_long_task_occupies_every_thread() {
+        let (pool, (started, start_receiver)) = (Pool::new(1), mpsc::channel());
+        let (finished, finish_receiver) = mpsc::channel();
+        let finish_receiver = Mutex::new(finish_receiver);
+        std::thread::scope(|scope| {
+            let long_job = scope.spawn(|| {
+                pool.run(&create_control(), 1, move |_, _| {
+                    started.send(()).unwrap();
+                    finish_receiver.lock().recv_timeout(Duration::from_secs(60)).unwrap();
+                })
+            });
+            start_receiver.recv().unwrap();
+            pool.run(&create_control(), 3, |_, _| ()).unwrap();
+            finished.send(()).unwrap();
+            assert_eq!(long_job.join().unwrap(), Ok(()));
+        });
+    }
+
+    #[test]
+    fn sequential_tasks_never_overlap_and_see_one_thread_index() {
+        let lock = Mutex::new(());
+        let task = move |_, thread_index| assert!(thread_index == 0 && lock.try_lock().is_some());
+        assert_eq!(Pool::new(4).run(&create_control().with_sequential_tasks(), 10_000, task), Ok(()));
+    }
+
+    #[test]
     fn a_panic_fails_only_its_job() {
         let pool = Pool::new(1);
         assert!(pool.run(&create_control(), 3, |index, _| assert_ne!(index, 1)).is_err());
@@ -296,7 +402,7 @@ mod tests {
             if step % 10 != 0 {
                 add_job(&mut queue, task_time * step, 1);
             }
-            let (job, _) = queue.take_task().unwrap();
+            let (job, _) = queue.take_task(0).unwrap();
             job.control.update_pool_usage(|usage| usage.service_time += task_time);
             assert!(queue.jobs.len() < 12, "{} jobs wait at step {step}", queue.jobs.len());
         }

@@ -67,6 +67,12 @@ impl<T> RoundCache<T> {
         self.entries.lock().retain(|entry| !entry.is_finished);
     }
 
+    /// Drops the least recently used entry that has a value. Returns whether there was one.
+    pub fn evict_oldest_entry(&self) -> bool {
+        let mut entries = self.entries.lock();
+        entries.iter().position(|entry| entry.byte_count > 0).and_then(|index| entries.remove(index)).is_some()
+    }
+
     /// Drops the entries that were not used since the previous call.
     pub fn evict_idle_entries(&self) {
         self.entries.lock().retain_mut(|entry| std::mem::take(&mut entry.is_recently_used));

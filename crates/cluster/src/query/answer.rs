@@ -44,6 +44,11 @@ impl Answer {
         Ok(Bytes::from_owner(buffer))
     }
 
+    /// Returns the node's memory for queries.
+    pub fn get_memory_pool(&self) -> &MemoryPool {
+        self.memory.pool()
+    }
+
     pub(super) fn encode(&self) -> Result<EncodedAnswer> {
         Ok(EncodedAnswer { json: self.encode_json()?, memory_bytes: self.memory.byte_count() })
     }

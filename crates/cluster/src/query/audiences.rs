@@ -7,15 +7,18 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, stream};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use tokio::time::{Instant, timeout_at};
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_engine::{Outcome, ScanRequest};
 use userseq_model::query::QueryType;
-use userseq_model::{Error, ErrorCode, HashRange, QueryResult, Result, UserRow};
+use userseq_model::{Error, ErrorCode, HashRange, Query, QueryResult, Result, UserRow};
 
-use super::Coordinator;
 use super::plan::Share;
 use super::protocol::Round;
 use super::scan_slots::Priority;
+use super::{Coordinator, describe_timeout};
 use crate::error::ClusterError;
 use crate::pins::PinGuard;
 
@@ -33,25 +36,46 @@ pub(crate) struct UserListing {
     pub sequence: Sequence,
     request: Arc<ScanRequest>,
     page_count: u64,
+    /// The end of the timeout, if the query names one.
+    deadline: Option<Instant>,
     _pin: PinGuard,
+}
+
+#[derive(Deserialize)]
+struct TimeoutField {
+    timeout: Option<IgnoredAny>,
+}
+
+/// Runs one step of a listing until `deadline`. Without one, each step has the default timeout of `query`, since a
+/// listing of billions of users takes longer as a whole.
+async fn run_with_timeout<T>(
+    query: &Query,
+    deadline: Option<Instant>,
+    step: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let outcome = timeout_at(deadline.unwrap_or_else(|| Instant::now() + query.timeout), step).await;
+    outcome.map_err(|_| describe_timeout(query, "the listing of its users did not finish"))?
 }
 
 impl Coordinator {
     /// Validates `query_json`, which must be of the type `users` or have a `sample`, and pins its snapshot.
     pub async fn list_users(self: &Arc<Self>, dataset: &str, query_json: &str) -> Result<UserListing> {
-        let pinned = self.pin_query(dataset, query_json, tokio::time::Instant::now()).await?;
+        let start = Instant::now();
+        let pinned = self.pin_query(dataset, query_json, start).await?;
         let (dataset_id, sequence, query) = (pinned.dataset_id, pinned.snapshot.sequence, pinned.first_request.query());
         if query.query_type() != QueryType::Users {
             return Err(Error::invalid_request("the query of an audience must have the type users, or a sample"));
         }
         let pin = PinGuard::acquire(self.context.clone(), dataset_id, sequence).await;
-        let count =
-            self.query(dataset, &format!(r#"{{"type": "count", "snapshot": {sequence}, "timeout": "1h"}}"#)).await?;
+        let has_timeout = serde_json::from_str::<TimeoutField>(query_json).is_ok_and(|field| field.timeout.is_some());
+        let deadline = has_timeout.then(|| start + query.timeout);
+        let count_json = format!(r#"{{"type": "count", "snapshot": {sequence}, "timeout": "1h"}}"#);
+        let count = run_with_timeout(query, deadline, self.query(dataset, &count_json)).await?;
         let QueryResult::Count { rows, .. } = &count.result else { unreachable!("the query is a count") };
         let page_count =
             rows[0].users.div_ceil(if query.sample.is_some() { SAMPLE_PAGE_USER_COUNT } else { PAGE_USER_COUNT });
         let request = Arc::new(ScanRequest::clone(&pinned.first_request).with_all_users());
-        Ok(UserListing { coordinator: self.clone(), dataset_id, sequence, request, page_count, _pin: pin })
+        Ok(UserListing { coordinator: self.clone(), dataset_id, sequence, request, page_count, deadline, _pin: pin })
     }
 }
 
@@ -64,9 +88,10 @@ impl UserListing {
             // The pages of a round lie far apart, and so on different nodes.
             let pages = (round..self.page_count).step_by(round_count as usize);
             let permit = self.coordinator.executor.admission.create_permit(None, false);
-            permit.run_when_admitted(move |grant| {
+            let pages = permit.run_when_admitted(move |grant| {
                 try_join_all(pages.map(|page| self.read_page(page, grant.arrival_time)))
-            })
+            });
+            run_with_timeout(self.request.query(), self.deadline, pages)
         })
     }
 

@@ -159,9 +159,10 @@ impl View<'_> {
     }
 }
 
-/// Explains why no replica of `range` answered.
+/// Explains why no replica of `range` answered. One that merely lacked memory shows that the partition is available.
 fn describe_exhaustion(range: HashRange, exclusions: &Exclusions) -> Error {
     let reasons: Vec<&str> = exclusions.values().map(|error| error.message.as_str()).collect();
     let message = format!("no replica of hash range {range} can answer ({})", reasons.join("; "));
-    Error::new(ErrorCode::PartitionUnavailable, message)
+    let is_overloaded = exclusions.values().any(|error| error.code == ErrorCode::Overloaded);
+    Error::new(if is_overloaded { ErrorCode::Overloaded } else { ErrorCode::PartitionUnavailable }, message)
 }

@@ -1,20 +1,25 @@
-//! Limits the scans that run on this node at a time. The others wait in order of arrival.
+//! Limits the scans that run on this node at a time. The others wait in order of arrival, but not for long scans:
+//! while no slot changes hands, they run without one, and the scan threads serve the short ones first.
 //!
 //! A node refuses only hedges: the query was [admitted](super::admission), and other nodes are already scanning for it.
 
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
 use userseq_model::{Error, ErrorCode, Result};
 
-/// Enough that a few long scans do not block short ones; few enough that each has a useful share of memory.
+/// Enough to keep the scan threads busy; few enough that each has a useful share of memory.
 pub(super) const MAX_RUNNING_SCANS: usize = 8;
 /// A node refuses a hedge that this many scans would precede. It would rarely win, and would lengthen the queue that
 /// caused it.
 const BUSY_SCAN_COUNT: usize = 2;
+/// A scan stops waiting once no slot has been acquired for this long.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// How a scan is treated on a busy node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +36,7 @@ pub(super) enum Priority {
 
 pub(super) struct ScanSlots {
     permits: Arc<Semaphore>,
+    last_acquisition_time: Mutex<Instant>,
     /// The arrival time of the query of each running scan.
     arrival_times: Mutex<Vec<Weak<Duration>>>,
 }
@@ -43,7 +49,11 @@ pub(super) struct Slot {
 
 impl ScanSlots {
     pub fn new() -> Self {
-        Self { permits: Semaphore::new(MAX_RUNNING_SCANS).into(), arrival_times: Mutex::default() }
+        Self {
+            permits: Semaphore::new(MAX_RUNNING_SCANS).into(),
+            last_acquisition_time: Instant::now().into(),
+            arrival_times: Mutex::default(),
+        }
     }
 
     pub fn count_running_scans(&self) -> usize {
@@ -62,13 +72,29 @@ impl ScanSlots {
             Priority::Hedge if self.count_scans_until(arrival_time) >= BUSY_SCAN_COUNT => {
                 return Err(Error::new(ErrorCode::Overloaded, "the node is too busy for a hedge"));
             }
-            Priority::FirstRound => permits.acquire_owned().await.ok(),
+            Priority::FirstRound => self.wait_for_permit().await,
             Priority::Hedge | Priority::LaterRound | Priority::Takeover => permits.try_acquire_owned().ok(),
         };
+        if permit.is_some() {
+            *self.last_acquisition_time.lock() = Instant::now();
+        }
         let (arrival_time, mut arrival_times) = (Arc::new(arrival_time), self.arrival_times.lock());
         arrival_times.retain(|time| time.strong_count() > 0);
         arrival_times.push(Arc::downgrade(&arrival_time));
         Ok(Slot { _permit: permit, _arrival_time: arrival_time })
+    }
+
+    /// Returns `None` if long scans hold all permits.
+    async fn wait_for_permit(&self) -> Option<OwnedSemaphorePermit> {
+        let mut acquisition = pin!(Arc::clone(&self.permits).acquire_owned());
+        let get_deadline = || *self.last_acquisition_time.lock() + STALL_TIMEOUT;
+        loop {
+            match timeout_at(get_deadline(), &mut acquisition).await {
+                Ok(permit) => return permit.ok(),
+                Err(_) if get_deadline() <= Instant::now() => return None,
+                Err(_) => {}
+            }
+        }
     }
 }
 
@@ -79,7 +105,18 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
+    async fn a_scan_does_not_wait_for_long_scans() {
+        let (slots, start) = (ScanSlots::new(), Instant::now());
+        let take_slot = || slots.acquire_slot(Priority::FirstRound, Duration::ZERO);
+        let _long_scans = try_join_all((0..MAX_RUNNING_SCANS).map(|_| take_slot())).await.unwrap();
+        for _ in 0..2 {
+            assert!(tokio::time::timeout(10 * STALL_TIMEOUT, take_slot()).await.is_ok());
+            assert_eq!(start.elapsed(), STALL_TIMEOUT);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn priority_decides_on_a_busy_node() {
         let (slots, arrival_time) = (ScanSlots::new(), Duration::from_secs(1));
         let take_slots = |count, priority| try_join_all((0..count).map(|_| slots.acquire_slot(priority, arrival_time)));

@@ -2,8 +2,8 @@
 //!
 //! Cancellation: dropping the future of a scan stops the engine. The scan keeps its slot until the engine has returned.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use userseq_storage::Snapshot;
 use super::helping::{FinishedScan, Offer, ScanHistory};
 use super::plan::{Share, coalesce_ranges, subtract_ranges};
 use super::protocol::{Aggregate, Cost, Failure, Round, ScanRecord, ShortenScan};
-use super::scan_slots::{MAX_RUNNING_SCANS, Priority, ScanSlots};
+use super::scan_slots::{MAX_RUNNING_SCANS, Priority, ScanSlots, Slot};
 use super::scan_table::{ListedScan, ScanTable};
 use super::tables::TableReader;
 use crate::context::Context;
@@ -112,19 +112,7 @@ impl Scanner {
         let snapshot_time = start.elapsed();
         let slot = self.slots.acquire_slot(round.priority, round.arrival_time).await.map_err(Failure::Node)?;
         let slot_time = start.elapsed() - snapshot_time;
-        let large_budget = self.memory_bytes / 2;
-        let (large_scan_slot, was_slot_taken) = (Arc::clone(&self.large_scan_slot), Arc::new(AtomicBool::new(false)));
-        let is_slot_taken = Arc::clone(&was_slot_taken);
-        let control = ScanControl::with_extension(large_budget / MAX_RUNNING_SCANS, move || {
-            let large_slot = large_scan_slot.try_acquire_owned();
-            is_slot_taken.store(large_slot.is_err(), Ordering::Relaxed);
-            Some((large_budget, large_slot.ok()?))
-        });
-        let mut outcome = self.run_engine(round, &mut listed, &mut sources, control, slot).await;
-        if outcome.is_err() && was_slot_taken.load(Ordering::Relaxed) {
-            let slot = Arc::clone(&self.large_scan_slot).acquire_owned().await;
-            outcome = self.run_engine(round, &mut listed, &mut sources, ScanControl::new(large_budget), slot).await;
-        }
+        let outcome = self.run_within_budget(round, &mut listed, &mut sources, slot).await;
         let (partial, cpu_seconds, usage) = outcome.map_err(|error| self.handle_scan_error(round, ranges, error))?;
         let mut critical_path = CriticalPath {
             node: self.context.rpc.address().to_owned(),
@@ -159,6 +147,41 @@ impl Scanner {
         let cost =
             Cost { cpu_seconds, scans: vec![ScanRecord { share, busy_seconds }], critical_path, ..Cost::default() };
         Ok(Aggregate { partial, ranges, cost })
+    }
+
+    /// Like [`Self::run_engine`], but starts a scan that exceeds its budget again: with the large budget once that is
+    /// free, and then on one thread.
+    async fn run_within_budget(
+        &self,
+        round: &Round,
+        listed: &mut ListedScan<'_>,
+        sources: &mut Sources,
+        slot: Slot,
+    ) -> Result<(Partial, f64, PoolUsage), ScanError> {
+        let (large_budget, large_scan_slot) = (self.memory_bytes / 2, Arc::clone(&self.large_scan_slot));
+        // All attempts share the permit of the large budget.
+        let (large_permit, was_slot_taken) = (Arc::new(OnceLock::new()), Arc::new(AtomicBool::new(false)));
+        let (extension_permit, is_slot_taken) = (Arc::clone(&large_permit), Arc::clone(&was_slot_taken));
+        let control = ScanControl::with_extension(large_budget / MAX_RUNNING_SCANS, move || {
+            let permit = large_scan_slot.try_acquire_owned();
+            is_slot_taken.store(permit.is_err(), Ordering::Relaxed);
+            extension_permit.set(permit.ok()?).ok()?;
+            Some((large_budget, extension_permit))
+        });
+        let mut outcome = self.run_engine(round, listed, sources, control, slot).await;
+        if outcome.is_err() && was_slot_taken.load(Ordering::Relaxed) {
+            let permit = Arc::clone(&self.large_scan_slot).acquire_owned().await;
+            large_permit.get_or_init(|| permit.expect("the semaphore is never closed"));
+            outcome =
+                self.run_engine(round, listed, sources, ScanControl::new(large_budget), large_permit.clone()).await;
+        }
+        // Each thread has its own groups and its own buffers for a bot, so one thread may fit where several do not.
+        let is_too_large = matches!(&outcome, Err(ScanError::Query(error)) if error.code == ErrorCode::TooLarge);
+        if is_too_large && large_permit.get().is_some() && self.context.config.thread_count > 1 {
+            let control = ScanControl::new(large_budget).with_sequential_tasks();
+            outcome = self.run_engine(round, listed, sources, control, large_permit).await;
+        }
+        outcome
     }
 
     /// Refuses runs that the types of the request cannot read. The coordinator then restarts with the wider types.
@@ -214,6 +237,7 @@ impl Scanner {
         match error {
             // A panic may depend on how this replica's runs are laid out.
             ScanError::Query(error) if error.code == ErrorCode::Internal => Failure::Node(error),
+            ScanError::Query(error) if error.code == ErrorCode::Overloaded => Failure::Node(error),
             ScanError::Query(error) => Failure::Final(error),
             ScanError::Storage(error) => {
                 tracing::warn!(dataset_id = %round.dataset_id, %error, "a scan could not read a replica");

@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use userseq_catalog::{DatasetId, Sequence};
-use userseq_engine::{LookupTable, MemoryPool, ScanRequest, TableRows};
+use userseq_engine::{Evictor, LookupTable, MemoryPool, ScanRequest, TableRows};
 use userseq_model::{Error, ErrorCode, HashRange, Result, Table};
 use userseq_storage::Snapshot;
 
@@ -29,17 +29,23 @@ const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
 /// It runs as a task of its own, so a query that is cancelled does not waste it.
 type Fetch = Shared<BoxFuture<'static, Result<Arc<LookupTable>>>>;
 
+/// The lookup tables, and when each was last used.
+type LookupTables = Mutex<BTreeMap<DatasetId, (Fetch, Instant)>>;
+
 pub(super) struct TableReader {
     context: Arc<Context>,
     replicas: Arc<Replicas>,
     memory: MemoryPool,
-    /// The lookup tables, and when each was last used.
-    lookup_tables: Mutex<BTreeMap<DatasetId, (Fetch, Instant)>>,
+    lookup_tables: Arc<LookupTables>,
+    _evictor: Arc<Evictor>,
 }
 
 impl TableReader {
     pub fn start(context: &Arc<Context>, replicas: Arc<Replicas>, memory: MemoryPool) -> Arc<Self> {
-        let reader = Arc::new(Self { context: context.clone(), replicas, memory, lookup_tables: Mutex::default() });
+        let lookup_tables = Arc::<LookupTables>::default();
+        let evicted_tables = Arc::clone(&lookup_tables);
+        let _evictor = memory.register_evictor(move || evict_unused_table(&evicted_tables));
+        let reader = Arc::new(Self { context: context.clone(), replicas, memory, lookup_tables, _evictor });
         let task_reader = reader.clone();
         context.environment().spawn(async move {
             loop {
@@ -121,6 +127,19 @@ impl TableReader {
     }
 }
 
+/// Drops the least recently used of the `tables` that no scan holds. Returns whether there was one.
+fn evict_unused_table(tables: &LookupTables) -> bool {
+    let is_unused = |fetch: &Fetch| {
+        // A fetch whose queries were all cancelled has no result until it is polled.
+        let is_fetched = fetch.clone().now_or_never().is_some();
+        is_fetched && matches!(fetch.peek(), Some(Ok(table)) if Arc::strong_count(table) == 1)
+    };
+    let mut tables = tables.lock();
+    let unused_tables = tables.iter().filter(|(_, (fetch, _))| is_unused(fetch));
+    let oldest = unused_tables.min_by_key(|(_, (_, last_use))| *last_use).map(|(storage_id, _)| *storage_id);
+    oldest.and_then(|storage_id| tables.remove(&storage_id)).is_some()
+}
+
 fn has_failed(fetch: &Fetch) -> bool {
     fetch.clone().now_or_never().is_some_and(|outcome| outcome.is_err())
 }
@@ -139,4 +158,21 @@ async fn fetch_table(
         rows = context.environment().run_blocking(move || rows.add_rows(batch).map(|()| rows)).await?;
     }
     context.environment().run_blocking(move || rows.build_index().map(|()| Arc::new(rows))).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_table_that_no_scan_holds_is_evicted() -> Result<()> {
+        let (tables, pool) = (LookupTables::default(), MemoryPool::default());
+        let used_table = Arc::new(LookupTable::new(&[], &pool)?);
+        for (table, storage_id) in [used_table.clone(), LookupTable::new(&[], &pool)?.into()].into_iter().zip(1..) {
+            tables.lock().insert(DatasetId(storage_id), (async { Ok(table) }.boxed().shared(), Instant::now()));
+        }
+        assert!(evict_unused_table(&tables) && !evict_unused_table(&tables));
+        assert_eq!(Vec::from_iter(tables.lock().keys().copied()), [DatasetId(1)]);
+        Ok(())
+    }
 }

@@ -417,3 +417,16 @@ async fn a_restarted_node_caches_the_columns_of_earlier_queries_by_itself() {
     // The query adds little besides the values that it derives from the columns.
     assert!(warmed_bytes > cache.get_statistics().byte_count / 4 * 3, "{warmed_bytes} bytes of {cache:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_exceeds_the_budget_on_one_thread_too_is_refused() {
+    let config = NodeConfig { memory_limit: Some(16_000_000), thread_count: 2, ..create_config() };
+    let cluster = Cluster::start(1, config).await;
+    let batches = Vec::from_iter((0..2_000).map(|version| create_batch(version..version + 1, version)));
+    let sequence = cluster.node(0).ingest(DATASET, batches, None).await.unwrap().sequence;
+    let query_json = format!(
+        r#"{{"type": "frequency", "max_frequency": 1000, "breakdown": "version", "min_snapshot": {sequence}}}"#
+    );
+    assert_eq!(cluster.node(0).query(DATASET, &query_json).await.unwrap_err().code, ErrorCode::TooLarge);
+    cluster.shut_down().await;
+}

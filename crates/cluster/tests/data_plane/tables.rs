@@ -40,3 +40,17 @@ async fn a_cancelled_request_leaves_no_load() {
     assert!(state.list_tables(state.get_dataset(DATASET).unwrap().id, state.last_sequence).is_empty());
     cluster.shut_down().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn saving_an_audience_ends_at_the_timeout_of_its_query() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    let sequence = cluster.ingest(0, 0..100).await;
+    cluster.check_events().await;
+    let query_json = format!(r#"{{"type": "users", "timeout": "2s", "min_snapshot": {sequence}}}"#);
+    let options = CommitOptions::new(ConflictPolicy::Fail);
+    let mut suspended = Box::pin(cluster.node(0).save_audience(DATASET, "all", &query_json, options));
+    assert!(futures::poll!(&mut suspended).is_pending());
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_eq!(suspended.await.unwrap_err().code, ErrorCode::Timeout);
+    cluster.shut_down().await;
+}

@@ -47,4 +47,8 @@ impl ValueFunction for Buckets {
         let Scalar::Number(amount) = input else { return Scalar::Null };
         Scalar::Text(&self.labels[self.bounds.partition_point(|bound| *bound <= amount)])
     }
+
+    fn get_breakpoints(&self) -> Option<&[Amount]> {
+        Some(&self.bounds)
+    }
 }

@@ -7,11 +7,14 @@ use std::sync::Arc;
 
 use userseq_model::query::{Derivation, DerivedField, FIRST_DERIVED_INDEX, Field};
 use userseq_model::{Error, ErrorCode, HashRange, Table};
-use userseq_storage::{DerivedProperty, DerivedSource, FunctionInput, Snapshot, ValueFunction};
+use userseq_storage::{
+    DerivedProperty, DerivedSource, FunctionInput, RunReader, Snapshot, StorageError, ValueFunction,
+};
 
 use self::functions::{Buckets, Extract};
 use self::lookup_table::LookupColumn;
 pub use self::lookup_table::LookupTable;
+use crate::memory::{TemporaryCharge, charge_growth, charge_shared_growth};
 use crate::tasks::Tasks;
 use crate::{ScanError, ScanRequest};
 
@@ -24,29 +27,43 @@ pub enum TableRows {
     Users(Vec<Snapshot>),
 }
 
-/// Returns `inputs` with the derived fields of `request`.
+type Inputs = Vec<(Snapshot, HashRange)>;
+
+/// Returns `inputs` with the derived fields of `request`, and readers that keep their mappings in memory. Those stay
+/// charged until the scan ends.
 pub(crate) fn derive_fields(
     tasks: Tasks,
     request: &ScanRequest,
     inputs: &[(Snapshot, HashRange)],
-) -> Result<Vec<(Snapshot, HashRange)>, ScanError> {
+) -> Result<(Inputs, Vec<RunReader>), ScanError> {
     let mut properties = Vec::new();
     for derived in &request.parse_query()?.derived_fields {
         properties.push((derived.field.name.as_str(), Arc::new(define_property(derived, request, &properties)?)));
     }
     if properties.is_empty() {
-        return Ok(inputs.to_vec());
+        return Ok((inputs.to_vec(), Vec::new()));
     }
     let inputs =
         Vec::from_iter(inputs.iter().map(|(snapshot, range)| (snapshot.derive_properties(&properties), *range)));
     let views = inputs.iter().flat_map(|(snapshot, range)| {
         snapshot.runs().iter().filter(|view| view.hash_range().intersect(*range).is_some())
     });
-    let runs = Vec::from_iter(views.map(|view| view.run().clone()).filter(|run| run.has_unprepared_properties()));
-    let (indexes, is_parallel) = (0..runs.len(), runs.len() > 1);
-    let outcomes = tasks.map_indexes(indexes, is_parallel, move |index| runs[index].prepare_derived_properties())?;
-    outcomes.into_iter().collect::<Result<(), _>>()?;
-    Ok(inputs)
+    let mut addresses = foldhash::HashSet::default();
+    let runs = Vec::from_iter(views.map(|view| view.run().clone()).filter(|run| addresses.insert(Arc::as_ptr(run))));
+    let (indexes, property_count) = (0..runs.len(), properties.len());
+    let is_parallel = runs.iter().filter(|run| run.has_unprepared_properties()).count() > 1;
+    let prepare_run = move |index: usize| -> Result<_, StorageError> {
+        let reader = runs[index].open_reader();
+        for offset in 0..property_count {
+            let build_charge = TemporaryCharge::begin();
+            let byte_count = reader.prepare_derived_property(offset)?;
+            drop(build_charge);
+            charge_shared_growth(byte_count);
+        }
+        Ok(reader)
+    };
+    let readers = tasks.map_indexes(indexes, is_parallel, prepare_run)?.into_iter().collect::<Result<_, _>>()?;
+    Ok((inputs, readers))
 }
 
 /// `earlier_properties` are those of the query's earlier derived fields.
@@ -88,7 +105,7 @@ fn define_property(
         }
         _ => unreachable!("the rows of a table are of its kind"),
     };
-    Ok(DerivedProperty { id, property_type: field.property_type, has_extensions, source })
+    Ok(DerivedProperty { id, property_type: field.property_type, has_extensions, source, charge_memory: charge_growth })
 }
 
 fn find_rows<'a>(request: &'a ScanRequest, table: &Arc<Table>) -> Result<&'a TableRows, Error> {

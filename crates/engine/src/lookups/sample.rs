@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use userseq_model::query::Sample;
-use userseq_model::{Amount, QueryResult, Value};
+use userseq_model::{Amount, Error, ErrorCode, QueryResult, Value};
 
 use super::ranking::UserRanking;
 use crate::analysis::{Conclusion, Scan, get_analysis};
 use crate::group_key::GroupValue;
-use crate::memory::MemoryAccount;
+use crate::memory::{MemoryAccount, TemporaryCharge};
 use crate::partial::Aggregate;
 use crate::scan::{BatchScanner, GroupSums, IdentifiedUser, KeyReader, OpenUnit, Plan, UserBatch, visit_units};
 use crate::scan_output::ScanOutput;
@@ -94,10 +94,17 @@ impl<S: BatchScanner> Sampler<S> {
         self.control.check_cancelled()?;
         let result = self.run_analysis(users)?;
         if let [user] = users {
-            if self.sample.is_positive_in(&result)? {
+            if self.sample.is_positive_in(&result?)? {
                 self.ranking.lock().add_user(user.hash, user.id);
             }
-        } else if self.sample.may_be_positive_for_user_in(&result)? {
+            return Ok(());
+        }
+        let may_be_positive = match result {
+            // The sum or the variance of some users can exceed a limit that those of all users and of each one meet.
+            Err(error) if error.code == ErrorCode::TooLarge => true,
+            result => self.sample.may_be_positive_for_user_in(&result?)?,
+        };
+        if may_be_positive {
             let (lower_half, upper_half) = users.split_at(users.len() / 2);
             self.search_users(lower_half)?;
             self.search_users(upper_half)?;
@@ -105,8 +112,8 @@ impl<S: BatchScanner> Sampler<S> {
         Ok(())
     }
 
-    /// Returns the result for `users` alone.
-    fn run_analysis(&self, users: &[IdentifiedUser]) -> Result<QueryResult, ScanError> {
+    /// Returns the result for `users` alone. The inner error is that of building it from their aggregate.
+    fn run_analysis(&self, users: &[IdentifiedUser]) -> Result<Result<QueryResult, Error>, ScanError> {
         let (mut scanner, mut output) = (self.empty_scanner.clone(), S::Output::default());
         let batch = UserBatch::from_users(&Vec::from_iter(users.iter().map(|user| user.events)));
         let account = MemoryAccount::new(&self.control);
@@ -118,9 +125,11 @@ impl<S: BatchScanner> Sampler<S> {
         })?;
         account.set_usage(0)?;
         // No count of users, events or conversions depends on `complete_until`.
-        match get_analysis(self.request.query()).conclude_round(&self.request, partial, 0)? {
-            Conclusion::Done(result) => Ok(result),
+        let _charge = TemporaryCharge::begin();
+        let conclusion = get_analysis(self.request.query()).conclude_round(&self.request, partial, 0);
+        Ok(conclusion.map(|conclusion| match conclusion {
+            Conclusion::Done(result) => result,
             Conclusion::NextRound(_) => unreachable!("into_partial returns a complete aggregate"),
-        }
+        }))
     }
 }

@@ -17,6 +17,7 @@ use userseq_storage::{StorageError, StoredValue, TextBuffer};
 use super::{EVENTS, describe_reads};
 use crate::analysis::{Analysis, Conclusion, Scan};
 use crate::group_key::{GroupValue, decode_value, encode_value};
+use crate::memory::abort_if_cancelled;
 use crate::partial::Aggregate;
 use crate::scan::{EventRef, OpenUnit, Piece, Reads, Series, visit_units};
 use crate::scan_output::ScanOutput;
@@ -116,6 +117,7 @@ fn merge_pieces<'a>(series: Series<'a>, times: Range<Timestamp>) -> impl Iterato
         series.pieces.iter().filter_map(|piece| find_head(piece, piece.seek(times.start))).collect();
     heads.sort_by(|left, right| right.0.compare(&left.0));
     std::iter::from_fn(move || {
+        abort_if_cancelled();
         let (event, piece) = heads.pop().filter(|(event, _)| event.time < times.end)?;
         if let Some(head) = find_head(piece, event.row + 1) {
             heads.insert(heads.partition_point(|other| other.0.compare(&head.0).is_gt()), head);

@@ -1,11 +1,13 @@
 //! Enforces a query's memory budget where its state grows.
 //!
 //! State grows deep in loops that cannot afford to return errors. So growth is charged to the account of the current
-//! thread, and a refused charge unwinds to [`MemoryAccount::run_charged`] before anything is allocated.
+//! thread, and a refused charge unwinds to [`MemoryAccount::run_charged`] before anything is allocated. A
+//! cancellation leaves the loops over one user in the same way.
 
 mod pool;
 
 use std::cell::RefCell;
+use std::hash::Hash;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -13,7 +15,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use userseq_model::{Error, ErrorCode, catch_panic};
 
 pub(crate) use self::pool::describe_exceeded_budget;
-pub use self::pool::{MemoryPool, Reservation};
+pub use self::pool::{Evictor, MemoryPool, Reservation};
 use crate::{ScanControl, ScanError};
 
 /// A vector starts with this capacity, since each growth is an allocation and a charge.
@@ -83,6 +85,14 @@ pub(crate) fn charge_shared_growth(byte_count: usize) {
     }
 }
 
+/// Aborts the scan of the thread's account if it was cancelled. Every loop whose length one user decides must reach it.
+#[inline]
+pub(crate) fn abort_if_cancelled() {
+    if CURRENT_ACCOUNT.with_borrow(|account| account.as_ref().is_some_and(|account| account.control.is_cancelled())) {
+        abort_scan(ScanError::Cancelled);
+    }
+}
+
 /// Makes the enclosing [`MemoryAccount::run_charged`] return `error`.
 #[cold]
 pub(crate) fn abort_scan(error: ScanError) -> ! {
@@ -123,7 +133,48 @@ pub(crate) fn write_charged(bytes: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>
 pub(crate) fn reserve_charged<T>(vector: &mut Vec<T>, len: usize) {
     if len > vector.capacity() {
         let capacity = len.max(2 * vector.capacity()).max(MIN_RESERVED_BYTES / size_of::<T>().max(1));
+        reserve_exact_charged(vector, capacity);
+    }
+}
+
+/// Like [`reserve_charged`], for a vector that will not grow beyond `capacity`.
+#[inline]
+pub(crate) fn reserve_exact_charged<T>(vector: &mut Vec<T>, capacity: usize) {
+    if capacity > vector.capacity() {
         charge_growth((capacity - vector.capacity()) * size_of::<T>());
         vector.reserve_exact(capacity - vector.len());
     }
+}
+
+/// Appends `value` to `vector`, and charges its growth.
+#[inline]
+pub(crate) fn push_charged<T>(vector: &mut Vec<T>, value: T) {
+    reserve_charged(vector, vector.len() + 1);
+    vector.push(value);
+}
+
+/// Returns the value of `key`, which is inserted if it is missing. Charges the growth of `map`.
+#[inline]
+pub(crate) fn get_or_insert_charged<K: Hash + Eq, V: Default>(map: &mut foldhash::HashMap<K, V>, key: K) -> &mut V {
+    if map.len() == map.capacity() {
+        charge_growth(map.capacity() * size_of::<(K, V)>());
+        // The old table exists until the new one is filled.
+        let _charge = charge_large_buffer(map.capacity() * size_of::<(K, V)>());
+        map.reserve(1);
+    }
+    map.entry(key).or_default()
+}
+
+/// Sorts `items` stably, and charges the buffer that the sort allocates.
+#[inline]
+pub(crate) fn sort_charged<T>(items: &mut [T], compare: impl FnMut(&T, &T) -> std::cmp::Ordering) {
+    let _charge = charge_large_buffer(size_of_val(items) / 2);
+    items.sort_by(compare);
+}
+
+/// Charges a temporary buffer of `byte_count` bytes until the result is dropped, unless it is too small to be worth a lock.
+#[inline]
+pub(crate) fn charge_large_buffer(byte_count: usize) -> Option<TemporaryCharge> {
+    const MAX_UNCHARGED_BYTES: usize = 256 << 10;
+    (byte_count > MAX_UNCHARGED_BYTES).then(TemporaryCharge::begin).inspect(|_| charge_growth(byte_count))
 }

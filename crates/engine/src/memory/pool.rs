@@ -1,8 +1,9 @@
 //! The memory that all queries of a node share: scans, caches, aggregates, results and their JSON.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use userseq_model::{Error, ErrorCode, Result};
 
 /// Clones share their state. The default has no limit.
@@ -13,7 +14,13 @@ pub struct MemoryPool(Option<Arc<State>>);
 struct State {
     capacity_bytes: usize,
     reserved_bytes: AtomicUsize,
+    /// In order of registration.
+    evictors: Mutex<Vec<Weak<Evictor>>>,
 }
+
+/// Drops one value that holds a [`Reservation`] but that no running query needs. Returns whether there was one. Any
+/// thread may call it, so it must not wait for a lock that is held while a reservation grows.
+pub type Evictor = dyn Fn() -> bool + Send + Sync;
 
 /// Bytes of a [`MemoryPool`], which return to it when this is dropped.
 #[derive(Debug, Default)]
@@ -25,7 +32,24 @@ pub struct Reservation {
 impl MemoryPool {
     /// Creates a pool of `capacity_bytes`, of which one reservation may take half.
     pub fn new(capacity_bytes: usize) -> Self {
-        Self(Some(Arc::new(State { capacity_bytes, reserved_bytes: 0.into() })))
+        Self(Some(Arc::new(State { capacity_bytes, reserved_bytes: 0.into(), evictors: Mutex::default() })))
+    }
+
+    /// Calls `evict` before a reservation is refused for lack of room, until the returned pointer is dropped.
+    #[must_use]
+    pub fn register_evictor(&self, evict: impl Fn() -> bool + Send + Sync + 'static) -> Arc<Evictor> {
+        let evictor: Arc<Evictor> = Arc::new(evict);
+        if let Some(state) = &self.0 {
+            let mut evictors = state.evictors.lock();
+            evictors.retain(|other| other.strong_count() > 0);
+            evictors.push(Arc::downgrade(&evictor));
+        }
+        evictor
+    }
+
+    /// Returns the bytes that can be reserved without an eviction.
+    pub(crate) fn count_free_bytes(&self) -> usize {
+        self.0.as_ref().map_or(usize::MAX, |state| state.capacity_bytes - self.reserved_bytes())
     }
 
     /// Fails like [`Reservation::resize`].
@@ -56,15 +80,19 @@ impl Reservation {
     /// with [`ErrorCode::Overloaded`] if other reservations leave no room.
     pub fn resize(&mut self, byte_count: usize) -> Result<()> {
         if let Some(state) = self.pool.0.as_ref().filter(|_| byte_count > self.byte_count) {
-            let State { capacity_bytes, reserved_bytes } = &**state;
+            let State { capacity_bytes, reserved_bytes, evictors } = &**state;
             if byte_count > capacity_bytes / 2 {
                 return Err(describe_exceeded_budget(capacity_bytes / 2));
             }
             let add = |bytes: usize| Some(bytes + byte_count - self.byte_count).filter(|sum| sum <= capacity_bytes);
-            reserved_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).map_err(|_| {
-                let message = format!("the running queries use all {capacity_bytes} bytes that a node has for them");
-                Error::new(ErrorCode::Overloaded, message)
-            })?;
+            while reserved_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).is_err() {
+                let evictors = Vec::from_iter(evictors.lock().iter().filter_map(Weak::upgrade));
+                if !evictors.iter().any(|evict| evict()) {
+                    let message =
+                        format!("the running queries use all {capacity_bytes} bytes that a node has for them");
+                    return Err(Error::new(ErrorCode::Overloaded, message));
+                }
+            }
             self.byte_count = byte_count;
         }
         self.shrink_to(byte_count);
@@ -122,5 +150,16 @@ mod tests {
         assert_eq!((merged.byte_count(), pool.reserved_bytes()), (45, 80));
         drop((first, merged));
         assert_eq!(pool.reserved_bytes(), 0);
+    }
+
+    #[test]
+    fn a_reservation_evicts_only_until_it_fits() {
+        let pool = MemoryPool::new(100);
+        let cached = Mutex::new(Vec::from_iter((0..3).map(|_| pool.reserve(30).unwrap())));
+        let _evictor = pool.register_evictor(move || cached.lock().pop().is_some());
+        let _first = pool.reserve(50).unwrap();
+        assert_eq!(pool.reserved_bytes(), 80);
+        let _second = pool.reserve(50).unwrap();
+        assert_eq!(pool.reserve(1).unwrap_err().code, ErrorCode::Overloaded);
     }
 }

@@ -25,7 +25,7 @@ pub(crate) use conditions::byte_codes::IdSet;
 pub(crate) use conditions::filter::MASK_ROWS;
 pub(crate) use driver::scanner::{BatchScanner, MemoryCheck, Scanner};
 pub(crate) use driver::{IdentifiedUser, OpenUnit, run_scanners, scan_users, visit_units};
-pub(crate) use events::chunk::{Chunk, ChunkBuffer};
+pub(crate) use events::chunk::{Chunk, ChunkBuffer, split_rows};
 pub(crate) use events::event_list::ListedEvent;
 pub(crate) use events::merge::SortedRuns;
 pub(crate) use events::piece::{EventId, EventRef, Piece};

@@ -2,6 +2,8 @@
 //!
 //! An error after the response has begun aborts the connection, so a client never mistakes a part for the whole.
 
+mod result_body;
+
 use std::io::{self, Write};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -20,10 +22,11 @@ use userseq_formats::{EventWriter, Format, RowWriter};
 use userseq_model::{Error, ErrorCode, EventBatch, Result, Sequence, catch_panic};
 use userseq_runtime::Environment;
 
+pub(super) use self::result_body::ResultBody;
 use super::Api;
 use super::export_budget::ExportPermit;
 
-/// An export whose client reads nothing for this long is aborted if another export waits for its memory.
+/// An export or a result whose client reads nothing for this long is aborted if another request needs its memory.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A client shows progress by taking a chunk, so a row group is sent as several.
 const MAX_CHUNK_BYTES: usize = 256 << 10;

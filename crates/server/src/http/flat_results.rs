@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use serde::Deserialize;
 use userseq_api::{LAG_HEADER, WATERMARK_HEADER};
 use userseq_cluster::{Answer, describe_losses};
@@ -11,7 +12,7 @@ use userseq_model::query::Scope;
 use userseq_model::{Error, ErrorCode, FlatLayout, Query, Result, Sequence, Value, format_timestamp};
 
 use super::Api;
-use super::download::{PendingOutput, stream_file};
+use super::download::{PendingOutput, ResultBody, stream_file};
 
 const CHUNK_RECORD_COUNT: usize = 16 << 10;
 /// A chunk ends early once it has this much text. Each record has its own copy of its group's strings.
@@ -34,7 +35,7 @@ struct Encoder {
 }
 
 impl Encoder {
-    fn encode_next_chunk(mut self) -> Result<Option<(Vec<u8>, Self)>> {
+    fn encode_next_chunk(mut self) -> Result<Option<(Bytes, Self)>> {
         let (Some(writer), mut records) = (self.writer.take(), Vec::new()) else { return Ok(None) };
         let mut text_bytes = 0;
         while records.len() < CHUNK_RECORD_COUNT
@@ -51,7 +52,7 @@ impl Encoder {
         } else {
             self.writer.insert(writer).write(&records)?;
         }
-        Ok(Some((self.output.take_bytes(), self)))
+        Ok(Some((self.output.take_bytes().into(), self)))
     }
 }
 
@@ -80,10 +81,12 @@ pub(super) fn send_flat_result(
     let writer = Some(RowWriter::new(output.clone(), format, layout.columns.clone())?);
     let headers =
         [(WATERMARK_HEADER, format_timestamp(answer.watermark)), (LAG_HEADER, answer.lag_seconds.to_string())];
+    let pool = answer.get_memory_pool().clone();
     let (encoder, environment) = (Encoder { answer, layout, next_row: 0, writer, output }, api.environment.clone());
     let encode = move |encoder: Encoder| {
         let environment = environment.clone();
         async move { environment.run_blocking(|| encoder.encode_next_chunk()).await }
     };
-    Ok((headers, stream_file(format, snapshot, futures::stream::try_unfold(encoder, encode))).into_response())
+    let chunks = ResultBody::new(&pool, futures::stream::try_unfold(encoder, encode));
+    Ok((headers, stream_file(format, snapshot, chunks)).into_response())
 }

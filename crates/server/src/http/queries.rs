@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ use utoipa::IntoParams;
 use super::access::{Caller, DatasetAccess};
 use super::audit::AUDIT_TARGET;
 use super::body::read_text;
-use super::download::parse_file_format;
+use super::download::{ResultBody, parse_file_format};
 use super::error::ApiResult;
 use super::extract::{Path, QueryString};
 use super::flat_results::send_flat_result;
@@ -139,8 +139,10 @@ pub(super) async fn answer_query(
     if let Some(format) = format {
         return send_flat_result(api, dataset, query_json, response, format);
     }
+    let pool = response.get_memory_pool().clone();
     let json = api.environment.run_blocking(move || response.encode_json()).await?;
-    Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
+    let headers = [(CONTENT_TYPE, "application/json".to_owned()), (CONTENT_LENGTH, json.len().to_string())];
+    Ok((headers, Body::from_stream(ResultBody::new(&pool, futures::stream::iter([Ok(json)])))).into_response())
 }
 
 /// Returns `query_json` without the user that it names, whom an erasure could not remove from a log.

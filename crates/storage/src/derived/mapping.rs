@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use userseq_model::query::Scalar;
-use userseq_model::{DictionaryBuilder, HashRange, PropertyType, StoredDecimal, TextColumn};
+use userseq_model::{Amount, DictionaryBuilder, HashRange, PropertyType, StoredDecimal, TextColumn};
 
 use super::user_rows::list_user_outputs;
 use super::{DerivedProperty, DerivedSource, ValueFunction};
@@ -21,6 +21,14 @@ use crate::{CacheValue, PackedColumn, PropertyView, Result, RunReader};
 
 const DICTIONARY_MAGIC: Magic = *b"USQD";
 const TEXT_BATCH_SIZE: usize = 512;
+/// One reader visits this many entries of a dictionary, and keeps their pages in memory meanwhile.
+const ENTRIES_PER_READER: usize = 32 * TEXT_BATCH_SIZE;
+/// At the peak of a build, a distinct string exists this many times: in the sorter, in the writer and in the result.
+const TEXT_COPY_COUNT: usize = 3;
+/// The peak size of the hash tables, offsets and sort keys for one distinct input number or output.
+const ENTRY_BYTES: usize = 64;
+/// Smaller growth is summed before it is charged.
+const MAX_UNCHARGED_BYTES: usize = 64 << 10;
 
 /// The dictionary of a mapping, which never leaves memory.
 impl Footer for TextsDescriptor {
@@ -40,6 +48,12 @@ enum Outputs {
     /// By dictionary code, by type code, or by the number of a user in the run.
     Indexed(Vec<u32>),
     ByNumber(HashMap<(i64, u32), u32>),
+    /// By the count of `breakpoints` that are at most the input.
+    ByInterval {
+        breakpoints: Vec<Amount>,
+        input_type: PropertyType,
+        outputs: Vec<u32>,
+    },
 }
 
 impl CacheValue for Mapping {
@@ -47,6 +61,9 @@ impl CacheValue for Mapping {
         let output_bytes = match &self.outputs {
             Outputs::Indexed(outputs) => size_of_val(&outputs[..]),
             Outputs::ByNumber(outputs) => outputs.allocation_size(),
+            Outputs::ByInterval { breakpoints, outputs, .. } => {
+                size_of_val(&breakpoints[..]) + size_of_val(&outputs[..])
+            }
         };
         output_bytes + size_of_val(&self.numbers[..]) + self.dictionary.0.byte_count()
     }
@@ -59,7 +76,7 @@ impl CacheValue for Mapping {
 impl Mapping {
     /// A property of users has values only for those in `hash_range`.
     pub fn build(run: &RunReader, property: &DerivedProperty, hash_range: HashRange) -> Result<Self> {
-        let mut builder = OutputBuilder::new(property.property_type);
+        let mut builder = OutputBuilder::new(property);
         let outputs = match &property.source {
             DerivedSource::UserTable { runs, property_index } => {
                 Outputs::Indexed(list_user_outputs(run, hash_range, runs, *property_index, &mut builder)?)
@@ -95,6 +112,10 @@ impl Mapping {
         match &self.outputs {
             Outputs::Indexed(_) => self.map_indexes(inputs.values, 0),
             Outputs::ByNumber(outputs) => map_numbers(inputs, |cell| outputs[&(cell.number, cell.code)]),
+            Outputs::ByInterval { breakpoints, input_type, outputs } => map_numbers(inputs, |cell| {
+                let Scalar::Number(input) = convert_number(cell.to_number(), *input_type) else { return 0 };
+                outputs[breakpoints.partition_point(|breakpoint| *breakpoint <= input)]
+            }),
         }
     }
 
@@ -139,23 +160,39 @@ fn apply_function(
     };
     let input_type = run.get_value_type(index);
     if input_type == PropertyType::String {
-        let (dictionary, mut outputs, mut texts) = (run.dictionary(index)?, vec![0], TextColumn::default());
-        dictionary.visit_texts(0..dictionary.len(), |_, text| {
-            texts.push(text);
-            if texts.len() == TEXT_BATCH_SIZE || outputs.len() + texts.len() > dictionary.len() {
-                let texts = std::mem::take(&mut texts);
-                outputs.extend(function.apply_to_texts(&texts).into_iter().map(|value| builder.add_value(value)));
-            }
-        })?;
+        // It keeps what the dictionary as a whole is computed from.
+        let outer_reader = run.reopen();
+        let (len, mut outputs, mut texts) = (outer_reader.dictionary(index)?.len(), vec![0], TextColumn::default());
+        builder.charge_bytes(len * size_of::<u32>());
+        outputs.reserve_exact(len);
+        for start in (0..len).step_by(ENTRIES_PER_READER) {
+            run.reopen().dictionary(index)?.visit_texts(start..len.min(start + ENTRIES_PER_READER), |_, text| {
+                texts.push(text);
+                if texts.len() == TEXT_BATCH_SIZE || outputs.len() + texts.len() > len {
+                    let texts = std::mem::take(&mut texts);
+                    outputs.extend(function.apply_to_texts(&texts).into_iter().map(|value| builder.add_value(value)));
+                    builder.charge_bytes(0);
+                }
+            })?;
+        }
         return Ok(Outputs::Indexed(outputs));
+    }
+    if let Some(breakpoints) = function.get_breakpoints() {
+        let inputs = std::iter::once(Amount(i128::MIN)).chain(breakpoints.iter().copied());
+        let outputs = inputs.map(|input| builder.add_value(function.apply(Scalar::Number(input)))).collect();
+        return Ok(Outputs::ByInterval { breakpoints: breakpoints.to_vec(), input_type, outputs });
     }
     let mut outputs = HashMap::new();
     for block_index in 0..run.blocks().len() {
+        builder.charge_bytes(0);
         let reader = run.reopen();
         for section in reader.read_block(block_index)?.sections() {
             let values = section.read_entry_values(index)?.map_or_else(|| section.property(index), Ok)?;
             map_numbers(values, |cell| {
-                let compute_output = || builder.add_value(function.apply(convert_number(cell.to_number(), input_type)));
+                let compute_output = || {
+                    builder.add_growth(ENTRY_BYTES);
+                    builder.add_value(function.apply(convert_number(cell.to_number(), input_type)))
+                };
                 *outputs.entry((cell.number, cell.code)).or_insert_with(compute_output)
             });
         }
@@ -189,43 +226,72 @@ pub(super) struct OutputBuilder {
     texts: DictionaryBuilder,
     numbers: Vec<Cell>,
     number_outputs: HashMap<(i64, u32), u32>,
+    charge_memory: fn(usize),
+    uncharged_bytes: usize,
 }
 
 impl OutputBuilder {
-    fn new(property_type: PropertyType) -> Self {
+    fn new(property: &DerivedProperty) -> Self {
         Self {
-            property_type,
+            property_type: property.property_type,
             texts: DictionaryBuilder::default(),
             numbers: vec![Cell::default()],
             number_outputs: HashMap::new(),
+            charge_memory: property.charge_memory,
+            uncharged_bytes: 0,
         }
+    }
+
+    /// Passes `byte_count` and the uncharged growth to [`DerivedProperty::charge_memory`], which may abort the build.
+    pub fn charge_bytes(&mut self, byte_count: usize) {
+        (self.charge_memory)(byte_count + std::mem::take(&mut self.uncharged_bytes));
+    }
+
+    fn add_growth(&mut self, byte_count: usize) {
+        self.uncharged_bytes += byte_count;
+        if self.uncharged_bytes > MAX_UNCHARGED_BYTES {
+            self.charge_bytes(0);
+        }
+    }
+
+    fn add_text(&mut self, text: &str) -> u32 {
+        let (entry_count, code) = (self.texts.entries().len(), self.texts.intern(text));
+        if code as usize > entry_count {
+            self.add_growth(TEXT_COPY_COUNT * text.len() + ENTRY_BYTES);
+        }
+        code
     }
 
     /// Returns the provisional output of `value`, which must be null or have the property's type.
     pub fn add_value(&mut self, value: Scalar) -> u32 {
         let number = match value {
             Scalar::Null => return 0,
-            Scalar::Text(text) => return self.texts.intern(text),
+            Scalar::Text(text) => return self.add_text(text),
             Scalar::Boolean(value) => Some(StoredDecimal { value: value.into(), extension: 0 }),
             Scalar::Number(amount) if self.property_type == PropertyType::Decimal => StoredDecimal::from_amount(amount),
             Scalar::Number(amount) => amount.to_integer().map(|value| StoredDecimal { value, extension: 0 }),
         };
         let cell = Cell::from_number(Some(number.expect("a stored number fits its type")));
-        *self.number_outputs.entry((cell.number, cell.code)).or_insert_with(|| {
+        let next_output = self.numbers.len() as u32;
+        let output = *self.number_outputs.entry((cell.number, cell.code)).or_insert(next_output);
+        if output == next_output {
+            self.add_growth(ENTRY_BYTES);
             self.numbers.push(cell);
-            self.numbers.len() as u32 - 1
-        })
+        }
+        output
     }
 
     /// Sorts the dictionary, and renumbers `outputs` to match.
     fn finish(mut self, mut outputs: Outputs) -> Result<Mapping> {
         let mut sorter = TextSorter::default();
-        self.texts.entries().iter().for_each(|text| sorter.add(text.into()));
+        self.texts.into_entries().iter().for_each(|text| sorter.add(text.into()));
         let (texts, codes) = sorter.finish(TextOrder::Sorted);
         let is_string = self.property_type == PropertyType::String;
         let renumber = |output: &mut u32| *output = output.checked_sub(1).map_or(0, |index| codes[index as usize]);
         match &mut outputs {
-            Outputs::Indexed(outputs) if is_string => outputs.iter_mut().for_each(renumber),
+            Outputs::Indexed(outputs) | Outputs::ByInterval { outputs, .. } if is_string => {
+                outputs.iter_mut().for_each(renumber)
+            }
             Outputs::ByNumber(outputs) if is_string => outputs.values_mut().for_each(renumber),
             // A null that has the number of a real value does not widen a column.
             _ => self.numbers[0].number = self.numbers.last().map_or(0, |cell| cell.number),

@@ -11,11 +11,11 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use userseq_model::query::{FIRST_DERIVED_INDEX, Scalar};
-use userseq_model::{HashRange, PropertyType, TextColumn};
+use userseq_model::{Amount, HashRange, PropertyType, TextColumn};
 
 use self::mapping::Mapping;
 use crate::format::{ColumnDescriptor, ExpandedProperty, LayoutDescriptor, PropertyDescriptor, Texts};
-use crate::{CacheSlot, PropertyView, Result, Run, RunReader, RunView, Section, Snapshot};
+use crate::{CacheSlot, CacheValue, PropertyView, Result, Run, RunReader, RunView, Section, Snapshot};
 
 /// How many derived columns, and how many combinations of them, a run remembers.
 const MAX_CACHED_COUNT: usize = 32;
@@ -24,6 +24,12 @@ const MAX_CACHED_COUNT: usize = 32;
 pub trait ValueFunction: Send + Sync {
     /// Returns the value for `input`, which is not null.
     fn apply<'a>(&'a self, input: Scalar<'a>) -> Scalar<'a>;
+
+    /// Returns the ascending numbers from which on the value changes, if it is constant between them. A mapping then
+    /// needs no entry for each distinct input.
+    fn get_breakpoints(&self) -> Option<&[Amount]> {
+        None
+    }
 
     /// Returns the value for each of `texts`.
     fn apply_to_texts<'a>(&'a self, texts: &'a TextColumn) -> Vec<Scalar<'a>> {
@@ -41,6 +47,8 @@ pub struct DerivedProperty {
     pub has_extensions: bool,
     /// Where the values come from.
     pub source: DerivedSource,
+    /// Is called often while the property is prepared for a run, with the bytes that this is about to take. It may unwind.
+    pub charge_memory: fn(usize),
 }
 
 impl std::fmt::Debug for DerivedProperty {
@@ -278,15 +286,16 @@ impl Run {
         }
     }
 
-    /// Returns whether [`Self::prepare_derived_properties`] has work to do.
+    /// Returns whether [`RunReader::prepare_derived_property`] has work to do.
     pub fn has_unprepared_properties(&self) -> bool {
         self.derived.columns.iter().any(|column| !column.mapping.is_loaded())
     }
+}
 
-    /// Does the work for the run's derived properties that concerns the whole run. Readers otherwise do it on demand,
-    /// while the other readers of the run wait.
-    pub fn prepare_derived_properties(self: &Arc<Self>) -> Result<()> {
-        let reader = self.open_reader();
-        self.derived.columns.iter().try_for_each(|column| column.read_mapping(&reader).map(drop))
+impl RunReader {
+    /// Does the work for the derived property at `offset` that concerns the whole run, and returns the bytes that this
+    /// reader then keeps in memory. Readers otherwise do it on demand, while the other readers of the run wait.
+    pub fn prepare_derived_property(&self, offset: usize) -> Result<usize> {
+        Ok(self.derived.columns[offset].read_mapping(self)?.byte_count())
     }
 }

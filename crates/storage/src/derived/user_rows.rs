@@ -17,7 +17,9 @@ pub(super) fn list_user_outputs(
     builder: &mut OutputBuilder,
 ) -> Result<Vec<u32>> {
     let absent_output = builder.add_value(if property_index.is_some() { Scalar::Null } else { Scalar::Boolean(false) });
-    let mut outputs = vec![absent_output; run.blocks().iter().map(|info| info.user_count).sum()];
+    let user_count: usize = run.blocks().iter().map(|info| info.user_count).sum();
+    builder.charge_bytes(user_count * size_of::<u32>());
+    let mut outputs = vec![absent_output; user_count];
     for table_run in table_runs {
         let Some(range) = table_run.hash_range.intersect(hash_range) else { continue };
         let mut values = ColumnReader { property_index, builder, text_outputs: HashMap::new() };
@@ -25,6 +27,7 @@ pub(super) fn list_user_outputs(
         for (block_index, info) in run.blocks().iter().enumerate() {
             let block_outputs = remaining_outputs.split_off_mut(..info.user_count).expect("every user has an output");
             let Some(range) = info.hash_range().intersect(range) else { continue };
+            values.builder.charge_bytes(0);
             let (reader, table_reader) = (run.reopen_transient(), table_run.run.open_reader());
             for table_block in table_reader.find_blocks(range) {
                 for section in table_block.sections() {

@@ -16,6 +16,7 @@ use super::super::grow_to;
 use super::super::lists::{Columns, EventList, ListReader};
 use super::tier::ConversionBatch;
 use crate::control::get_heap_bytes;
+use crate::memory::get_or_insert_charged;
 use crate::scan::{GroupSums, Grouper, NEVER, Plan, Series};
 
 /// The journeys that start in a group, that convert after it, and that end after it without converting.
@@ -54,7 +55,7 @@ impl Counts {
         if from.max(to) < DENSE_GROUP_COUNT {
             grow_to(&mut self.dense_transitions, CELL_COUNT)[(from * DENSE_GROUP_COUNT + to) as usize][0] += count;
         } else {
-            *self.transitions.entry((from, to)).or_default() += count;
+            *get_or_insert_charged(&mut self.transitions, (from, to)) += count;
         }
     }
 
@@ -203,9 +204,12 @@ impl Journeys {
             let (mut own_journey, mut next_conversion) = (None, pass.next_conversion);
             for conversion in conversions[next_conversion..].iter().take_while(|next| next.time() <= time) {
                 let tied_batch = batch.filter(|_| conversion.time() == time);
-                match tied_batch
-                    .map(|(batch, series)| batch.get_event(conversion).compare(&touches.get_event(index, series)))
-                {
+                let compare_touch = |(batch, series): (ConversionBatch, Series)| match batch.get_event(conversion) {
+                    // Finding the touch takes time in proportion to the pieces.
+                    event if event.id() as i64 == touches.ids[index] => Ordering::Equal,
+                    event => event.compare(&touches.get_event(index, series)),
+                };
+                match tied_batch.map(compare_touch) {
                     None | Some(Ordering::Less) => {}
                     Some(Ordering::Equal) => own_journey = Some(next_conversion),
                     Some(Ordering::Greater) => break,

@@ -8,6 +8,7 @@ mod decay;
 mod journeys;
 mod markov;
 mod models;
+mod nearby_touches;
 mod passes;
 mod result;
 mod scanner;

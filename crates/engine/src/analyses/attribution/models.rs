@@ -7,11 +7,13 @@ use userseq_model::query::{Attribution, AttributionModel};
 use super::credit::{FixedCredit, Totals};
 use super::credit_table::CreditTable;
 use super::journeys::Journeys;
+use super::nearby_touches::{NearbyTouches, TouchLookup};
 use super::shapley::Shapley;
 use super::shares::Shares;
 use super::tier::{Conversion, ConversionBatch, Tier};
 use super::time_decay::TimeDecay;
 use crate::control::get_heap_bytes;
+use crate::memory::reserve_exact_charged;
 use crate::scan::{EventRef, Grouper, Plan};
 
 /// How many conversions ahead touches are prefetched.
@@ -32,6 +34,8 @@ pub(super) struct Models {
     pub totals: Totals,
     /// The conversions for which no tier has had a touch so far.
     unattributed: Vec<Conversion>,
+    /// For each of them: whether it has a touch in the latest tier.
+    has_touch: Vec<bool>,
 }
 
 impl Models {
@@ -55,12 +59,14 @@ impl Models {
                 .collect(),
             totals: Totals::default(),
             unattributed: Vec::new(),
+            has_touch: Vec::new(),
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
         let Self { grouper, shares, time_decay, shapley, journeys, tables, unattributed, .. } = self;
         get_heap_bytes(unattributed)
+            + get_heap_bytes(&self.has_touch)
             + grouper.memory_bytes()
             + shares.memory_bytes()
             + time_decay.memory_bytes()
@@ -75,11 +81,15 @@ impl Models {
         self.attribute_by_period(plan, batch);
         if tiers.len() > 1 {
             let mut unattributed = std::mem::take(&mut self.unattributed);
+            reserve_exact_charged(&mut unattributed, batch.conversions.len());
             unattributed.splice(.., batch.conversions.iter().copied());
             for (previous_tier, tier) in tiers.iter().zip(&tiers[1..]) {
-                unattributed.retain(|conversion| {
-                    ConversionBatch { tier: previous_tier, ..batch }.find_last_touch(conversion).is_none()
-                });
+                let previous_batch = ConversionBatch { conversions: &unattributed, tier: previous_tier, ..batch };
+                let mut touches = NearbyTouches::new(previous_batch, TouchLookup::Last);
+                self.has_touch.splice(.., (0..unattributed.len()).map(|index| touches.find_touch(index).is_some()));
+                drop(touches);
+                let mut has_touch = self.has_touch.iter();
+                unattributed.retain(|_| has_touch.next() == Some(&false));
                 self.attribute_by_period(plan, ConversionBatch { conversions: &unattributed, tier, ..batch });
             }
             self.unattributed = unattributed;
@@ -128,18 +138,15 @@ fn credit_one_touch(
     mut add_credit: impl FnMut(&EventRef, FixedCredit),
 ) -> FixedCredit {
     let mut attributed = FixedCredit::default();
+    let lookup = if model == AttributionModel::FirstTouch { TouchLookup::First } else { TouchLookup::Last };
+    let mut touches = NearbyTouches::new(batch, lookup);
     for (index, conversion) in batch.conversions.iter().enumerate() {
         if batch.conversions.len() <= MAX_PREFETCHED_BATCH_LEN
             && let Some(later) = batch.conversions.get(index + PREFETCHED_CONVERSION_COUNT)
         {
             batch.prefetch_touch(model, later.time());
         }
-        let touch = if model == AttributionModel::FirstTouch {
-            batch.find_first_touch(conversion)
-        } else {
-            batch.find_last_touch(conversion)
-        };
-        if let Some(touch) = touch {
+        if let Some(touch) = touches.find_touch(index) {
             add_credit(&touch, FixedCredit::from_conversion(conversion.value));
             attributed += FixedCredit::from_conversion(conversion.value);
         }

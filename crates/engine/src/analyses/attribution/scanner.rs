@@ -9,6 +9,7 @@ use super::CONVERSION;
 use super::models::{Models, PREFETCHED_CONVERSION_COUNT};
 use super::tier::{Conversion, ConversionBatch, Tier};
 use crate::control::get_heap_bytes;
+use crate::memory::reserve_exact_charged;
 use crate::scan::{self, GroupSums, KeySplit, ListedEvent, Plan, Probe, Scanner, SortedRuns, User};
 
 /// The models need up to 150 bytes per conversion of a batch, and each batch reads a lookback of touches again.
@@ -49,14 +50,15 @@ impl AttributionScanner {
         let earlier = self.reset_on_conversion.then(|| series.find_last(UNBOUNDED_RANGE.start..range.start)).flatten();
         let mut next_min_time = earlier.map_or(UNBOUNDED_RANGE.start, |event| event.time + 1);
         self.conversions.clear();
-        if series.count_rows() > self.conversions.capacity() {
-            self.conversions.reserve_exact(series.count_events(&range).min(MAX_BATCH_CONVERSIONS));
-        }
         let mut listed_conversions = std::mem::take(&mut self.listed_conversions);
         listed_conversions.for_each_event(series, &range, |event| {
             if self.conversions.len() == MAX_BATCH_CONVERSIONS {
                 self.attribute_batch(user);
                 self.conversions.clear();
+            }
+            if self.conversions.len() == self.conversions.capacity() {
+                let capacity = (2 * self.conversions.len()).clamp(1, MAX_BATCH_CONVERSIONS);
+                reserve_exact_charged(&mut self.conversions, capacity);
             }
             let addend = self.plan.operand.as_ref().map_or(0, |_| event.resolve(series).get_addend());
             let value = self.models.totals.read_value(&self.plan, addend);
@@ -94,6 +96,7 @@ impl AttributionScanner {
         let (first, last) = (conversions[0], conversions[conversions.len() - 1]);
         let events = conversions.iter().map(|conversion| conversion.event.resolve(conversion_series));
         conversion_keys.clear();
+        reserve_exact_charged(conversion_keys, conversions.len());
         conversion_keys
             .extend(events.zip(0..).filter_map(|(event, index)| Some((key_split.request_key(&event)?, index))));
         conversion_keys.sort_unstable();
@@ -102,6 +105,7 @@ impl AttributionScanner {
         key_split.index_user(user, (CONVERSION + 1..).zip(times));
         for same_key in conversion_keys.chunk_by(|left, right| left.0 == right.0) {
             key_conversions.clear();
+            reserve_exact_charged(key_conversions, same_key.len());
             key_conversions.extend(same_key.iter().map(|(_, index)| conversions[*index as usize]));
             key_split.visit_key(user, same_key[0].0, |user| {
                 models.attribute(

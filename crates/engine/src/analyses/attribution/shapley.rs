@@ -14,9 +14,13 @@ use super::super::grow_to;
 use super::super::lists::{Column, Columns, EventList, ListReader};
 use super::credit::FixedCredit;
 use super::credit_table::CreditTable;
+use super::nearby_touches::{NearbyTouches, TouchLookup};
 use super::tier::ConversionBatch;
 use crate::control::get_heap_bytes;
 use crate::scan::{Grouper, Groups, NEVER, Plan, Series};
+
+/// More touches of one timestamp are counted by group instead of listed.
+const MAX_LISTED_TIE_LEN: usize = 4096;
 
 #[derive(Clone)]
 pub(super) struct Shapley {
@@ -34,6 +38,8 @@ struct TouchQueue {
     removed_count: usize,
     /// The times after `part`.
     unread_times: Range<Timestamp>,
+    /// Per group, while a large tie is read.
+    tie_counts: Vec<u8>,
 }
 
 /// What decodes the touches of one class.
@@ -43,7 +49,31 @@ impl TouchQueue {
     fn read_part(&mut self, (series, reader, grouper): &mut TouchSource) {
         let times = self.unread_times.start..series.find_part_end(self.unread_times.clone());
         (self.removed_count, self.unread_times.start) = (0, times.end);
-        reader.read_list(*series, &times, Columns { grouper: Some(grouper), ..Columns::default() }, &mut self.part);
+        let tie_times = times.end - 1..times.end;
+        let has_large_tie = !times.is_empty()
+            && series.count_rows() > MAX_LISTED_TIE_LEN
+            && series.count_events(&tie_times) > MAX_LISTED_TIE_LEN;
+        let listed_times = times.start..times.end - i64::from(has_large_tie);
+        reader.read_list(
+            *series,
+            &listed_times,
+            Columns { grouper: Some(grouper), ..Columns::default() },
+            &mut self.part,
+        );
+        if has_large_tie {
+            // They enter and leave together. Two keep a group in the window even while one is the conversion itself.
+            let counts = &mut self.tie_counts;
+            series.for_each_chunk(&tie_times, |chunk| {
+                let groups = grouper.read_groups(chunk);
+                let counts = grow_to(counts, groups.group_count);
+                groups
+                    .as_slice()
+                    .iter()
+                    .for_each(|group| counts[*group as usize] = (counts[*group as usize] + 1).min(2));
+            });
+            let groups = counts.drain(..).zip(0..).flat_map(|(count, group)| std::iter::repeat_n(group, count.into()));
+            self.part.append_tie(tie_times.start, groups);
+        }
     }
 
     /// Returns a time that is after all removed touches and not after any other.
@@ -133,9 +163,13 @@ impl Shapley {
         table: &mut CreditTable,
     ) -> FixedCredit {
         let (Self { reader, classes, window }, mut attributed) = (self, FixedCredit::default());
-        for conversion in batch.conversions {
-            let (event, mut own_group) = (batch.get_event(conversion), None);
-            for ([entering, leaving], (series, lookback)) in classes.iter_mut().zip(batch.iter_classes()) {
+        let mut tied_touches = NearbyTouches::new(batch, TouchLookup::Tied);
+        for (index, conversion) in batch.conversions.iter().enumerate() {
+            let (event, mut own_group, tied_batch) =
+                (batch.get_event(conversion), None, tied_touches.narrow_batch(index));
+            for (class, ([entering, leaving], (series, lookback))) in
+                classes.iter_mut().zip(batch.iter_classes()).enumerate()
+            {
                 let (times, source) = (conversion.get_window(lookback), &mut (series, &mut *reader, &mut *grouper));
                 // Touches that are older than the window never enter it.
                 if entering.get_next_time() < times.start {
@@ -146,7 +180,7 @@ impl Shapley {
                 }
                 entering.remove_before(simd, times.end, source, |groups| window.move_touches::<true>(groups, table));
                 leaving.remove_before(simd, times.start, source, |groups| window.move_touches::<false>(groups, table));
-                if !times.is_empty() && series.contains(&event) {
+                if !times.is_empty() && tied_batch.get_touches(class..class + 1).contains(&event) {
                     own_group = Some([grouper.get_group(&event) as u32]);
                 }
             }
@@ -178,7 +212,11 @@ impl Shapley {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.classes.iter().flatten().map(|queue| queue.part.memory_bytes()).sum::<usize>()
+        self.classes
+            .iter()
+            .flatten()
+            .map(|queue| queue.part.memory_bytes() + get_heap_bytes(&queue.tie_counts))
+            .sum::<usize>()
             + self.reader.memory_bytes()
             + get_heap_bytes(&self.window.touch_counts)
             + self.window.moved_groups.memory_bytes()

@@ -13,6 +13,7 @@ use super::super::grow_to;
 use super::credit::{FixedCredit, Rate};
 use super::credit_table::CreditTable;
 use super::decay::{Decay, UNIT_WEIGHT, to_fixed_weight};
+use super::nearby_touches::{NearbyTouches, TouchLookup};
 use super::passes::ClassPasses;
 use super::tier::{Conversion, ConversionBatch};
 use super::windows::Windows;
@@ -128,12 +129,14 @@ impl Shares {
         let get_shares = |index: usize| get_position_shares(*position_weights, touch_counts[index] as u64);
         let split_rate = |index| FixedCredit::split_rate(get_rate(&batch.conversions[index], get_shares(index).1));
         let fixed_rate_sums = grow_to(fixed_rate_sums, batch.conversions.len() + 1);
+        let [mut first_touches, mut last_touches] =
+            [TouchLookup::First, TouchLookup::Last].map(|lookup| NearbyTouches::new(batch, lookup));
         for (index, conversion) in batch.conversions.iter().enumerate() {
             let (fixed_rate, _) = split_rate(index);
             fixed_rate_sums[index + 1] = fixed_rate_sums[index];
             fixed_rate_sums[index + 1] += fixed_rate;
             if touch_counts[index] > 1 {
-                let ends = [batch.find_first_touch(conversion), batch.find_last_touch(conversion)];
+                let ends = [first_touches.find_touch(index), last_touches.find_touch(index)];
                 for (touch, end_share) in ends.iter().flatten().zip(get_shares(index).0) {
                     let mut credit = FixedCredit::from_rate(get_rate(conversion, end_share));
                     credit += -fixed_rate;
@@ -177,11 +180,12 @@ impl TierPasses {
 
     /// Adds to `sums` the weights of the touches at each conversion's own time, and lists the `ties`.
     fn add_tied_weights(&mut self, batch: ConversionBatch, weighting: &Weighting, sums: &mut [i128]) {
-        let (touches, mut start) = (batch.get_touches(0..batch.tier.lookbacks.len()), 0);
+        let (mut tied_touches, mut start) = (NearbyTouches::new(batch, TouchLookup::Tied), 0);
         for tied in batch.conversions.chunk_by(|left, right| left.time() == right.time()) {
             let time = tied[0].time();
             let served_count = tied.partition_point(|conversion| conversion.min_touch_time <= time);
             if served_count > 0 && weighting.times.contains(&time) {
+                let touches = tied_touches.narrow_batch(start).get_touches(0..batch.tier.lookbacks.len());
                 let (indexes, touch_count) = (start..start + served_count, touches.iter_events_at(time).count());
                 let weight = 1 + weighting.decay.map_or(0, |decay| to_fixed_weight(decay.get_weight(time)));
                 let mut has_other_touch = false;
@@ -222,9 +226,10 @@ impl TierPasses {
             });
         }
         // Fixed point lets the share of a conversion that is among the touches be taken back exactly.
+        let mut tied_touches = NearbyTouches::new(batch, TouchLookup::Tied);
         for indexes in self.ties.drain(..) {
-            let (touches, time) =
-                (batch.get_touches(0..batch.tier.lookbacks.len()), batch.conversions[indexes.start].time());
+            let touches = tied_touches.narrow_batch(indexes.start).get_touches(0..batch.tier.lookbacks.len());
+            let time = batch.conversions[indexes.start].time();
             let (weight, mut credit_sum) = (decay.map_or(1.0, |decay| decay.get_weight(time)), FixedCredit::default());
             for index in indexes {
                 let credit = join_rate(fixed_rate_sums, index..index + 1, get_rate(index).map(|rate| rate * weight));

@@ -12,6 +12,7 @@ use super::decay::{Decay, UNIT_WEIGHT};
 use super::shares::{Shares, Weighting};
 use super::tier::{Conversion, ConversionBatch};
 use crate::control::get_heap_bytes;
+use crate::memory::{push_charged, reserve_exact_charged, sort_charged};
 use crate::scan::Grouper;
 
 const EPOCH_HALF_LIVES: i64 = 36;
@@ -61,15 +62,18 @@ impl TimeDecay {
             for (conversion, sum) in batch.conversions.iter().zip(shares.sum_weights(batch, weighting, grouper)) {
                 if (*sum < MIN_WEIGHT_SUM || is_large(conversion)) && (std::mem::take(sum) > 0 || !reads_whole_windows)
                 {
-                    deferred.extend(batch.find_last_touch(conversion).map(|touch| (touch.time, *conversion)));
+                    batch
+                        .find_last_touch(conversion)
+                        .inspect(|touch| push_charged(deferred, (touch.time, *conversion)));
                 }
             }
             attributed += shares.share_by_weight(batch, weighting, grouper, table);
             remaining = &remaining[len..];
         }
         let get_epoch = |(time, conversion): &(Timestamp, _)| (time.div_euclid(epoch_length), is_large(conversion));
-        deferred.sort_by_key(get_epoch);
+        sort_charged(deferred, |left, right| get_epoch(left).cmp(&get_epoch(right)));
         for entries in deferred.chunk_by(|left, right| get_epoch(left) == get_epoch(right)) {
+            reserve_exact_charged(epoch, entries.len());
             epoch.splice(.., entries.iter().map(|(_, conversion)| *conversion));
             let batch = ConversionBatch { conversions: epoch, ..batch };
             let weighting = &get_weighting(entries.iter().fold(Timestamp::MIN, |max, (time, _)| max.max(*time)));

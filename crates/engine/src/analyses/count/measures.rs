@@ -9,6 +9,7 @@ use super::super::{grow_to, to_amount};
 use super::overflow::{OVERFLOWED_HIGH_SUM, get_high_half, has_overflowed};
 use super::{EVENTS, HIGH_SUM, SUM, USERS};
 use crate::control::get_heap_bytes;
+use crate::memory::push_charged;
 use crate::scan::{GroupSums, Grouper, Plan, Scanner, Source, User, UserBatch};
 
 const FIRST_MEASURE: usize = HIGH_SUM + 1;
@@ -75,8 +76,8 @@ impl UserSums {
         let counters = &mut grow_to(&mut self.counters, (group + 1) * width)[group * width..];
         let slot = &mut grow_to(&mut self.slots, group + 1)[group];
         if *slot == 0 {
-            self.user_groups.push(group as u32);
-            self.user_sums.resize(self.user_groups.len() * measure_count, (0, 0, 0));
+            push_charged(&mut self.user_groups, group as u32);
+            grow_to(&mut self.user_sums, self.user_groups.len() * measure_count);
             *slot = self.user_groups.len() as u32;
             counters[USERS] += 1;
         }

@@ -10,6 +10,7 @@ use super::counts::{Chain, FunnelCounts};
 use super::items::{Item, ItemReader};
 use super::slab::SlabReader;
 use super::steps::Roles;
+use crate::memory::{reserve_exact_charged, sort_charged};
 use crate::scan::{EventRef, Series, User};
 
 /// This many are searched for before all events are read, since one of them is often final.
@@ -133,6 +134,7 @@ fn read_all_chains(steps: &Steps, user: User, slabs: &mut SlabReader, counts: &m
         for tied_items in items.chunk_by_mut(|left, right| left.time == right.time).filter(|items| items.len() > 1) {
             sort_tied_items(tied_items, steps.get_all_events(user));
         }
+        reserve_exact_charged(items, item_count + later_items.len());
         items.append(&mut later_items);
         for first_index in (0..item_count).step_by(u64::BITS as usize) {
             let pairs = items[first_index..].windows(2).take((item_count - first_index).min(u64::BITS as usize));
@@ -166,5 +168,5 @@ fn sort_tied_items(items: &mut [Item], events: Series) {
         });
         event.expect("the series holds every event")
     };
-    items.sort_by(|left, right| resolve(left).compare(&resolve(right)));
+    sort_charged(items, |left, right| resolve(left).compare(&resolve(right)));
 }

@@ -14,6 +14,7 @@ use userseq_model::query::Funnel;
 
 use super::Steps;
 use crate::ScanError;
+use crate::memory::abort_if_cancelled;
 use crate::scan::{BatchScanner, Cursors, GroupSums, Grouper, IdSet, MemoryCheck, Plan, Probe, UserBatch, WorkList};
 
 /// The number of steps whose bounds are raised together.
@@ -217,6 +218,7 @@ impl<'a> BatchSearch<'a> {
     fn find_chains(&mut self, depth: usize, probes: &mut Vec<Probe>) {
         let sought_steps = self.list_steps(depth);
         while let Some(rank) = self.find_next_rank() {
+            abort_if_cancelled();
             std::mem::swap(probes, &mut self.queues[rank]);
             self.selections[self.ranked_steps[rank]].find_first(probes);
             self.raise_bounds(probes, rank, 1 << rank, sought_steps);

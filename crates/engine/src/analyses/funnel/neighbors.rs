@@ -14,6 +14,7 @@ use super::costs::estimate_search_cost;
 use super::items::{Item, merge_duplicates};
 use super::steps::{Roles, build_step_set, iter_steps};
 use crate::control::get_heap_bytes;
+use crate::memory::{reserve_charged, sort_charged};
 use crate::scan::{EventRef, Piece, Series, SortedRuns, User};
 
 #[derive(Clone, Default)]
@@ -88,6 +89,7 @@ impl NeighborSearch {
         let origins = self.searches.iter().fold(0, |origins, search| origins | 1 << search.origin);
         for step in iter_steps(self.searches.iter().fold(origins, |steps, search| steps & !search.get_roles().steps)) {
             self.step_times[step].clear();
+            reserve_charged(&mut self.step_times[step], items.len());
             self.step_times[step].extend(items.iter().filter(|item| item.roles.has_step(step)).map(|item| item.time));
         }
         for index in 0..self.searches.len() {
@@ -101,10 +103,11 @@ impl NeighborSearch {
             self.runs.add_run(self.found_items.drain(..));
         }
         self.runs.merge(|item| item.time);
+        self.runs.reserve_items(items.len());
         self.runs.add_run(items.drain(..));
         self.runs.swap_merged(|item| item.time, items);
         for tied_items in items.chunk_by_mut(|left, right| left.time == right.time).filter(|items| items.len() > 1) {
-            tied_items.sort_by_key(|item| item.event);
+            sort_charged(tied_items, |left, right| left.event.cmp(&right.event));
         }
         merge_duplicates(items);
     }

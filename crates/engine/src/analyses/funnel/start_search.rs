@@ -16,6 +16,7 @@ use super::scanner::FunnelScanner;
 use super::strategy::Strategy;
 use crate::ScanError;
 use crate::control::get_heap_bytes;
+use crate::memory::push_charged;
 use crate::scan::{
     BatchScanner, Bitmap, Cursors, EventRef, GroupSums, MemoryCheck, Plan, Seek, Series, UserBatch, seek_all,
 };
@@ -75,7 +76,8 @@ impl<'a> StartSearch<'a> {
             let end = events.partition_point(|event| event.time <= cursor.last_time + steps.window);
             let seeks = events[start..end].iter().map(|event| Seek { time: get_end_time(event), cursor_index, row: 0 });
             let first_seek_index = self.seeks.len();
-            self.seeks.extend(seeks.take_while(|seek| seek.time <= cursor.last_time));
+            let seeks = seeks.take_while(|seek| seek.time <= cursor.last_time);
+            seeks.for_each(|seek| push_charged(&mut self.seeks, seek));
             let (events, seeks) = (first_index + start..first_index + end, first_seek_index..self.seeks.len());
             self.runs.push(Run { user, cursor_index, events, seeks });
         }

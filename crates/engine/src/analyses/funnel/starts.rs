@@ -11,6 +11,7 @@ use userseq_model::query::{Attempts, Funnel};
 use super::Steps;
 use super::counts::FunnelCounts;
 use crate::control::get_heap_bytes;
+use crate::memory::push_charged;
 use crate::scan::{Piece, Plan, User};
 
 /// Skipping a range of starts saves time only if it spans at least this fraction of their piece.
@@ -72,7 +73,7 @@ impl BulkStarts {
                 }
                 later.times.start = times.end;
             }
-            ranges.push(StartRange { times, finish });
+            push_charged(ranges, StartRange { times, finish });
         }
     }
 

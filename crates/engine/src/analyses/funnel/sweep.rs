@@ -21,6 +21,7 @@ use super::starts::BulkStarts;
 use super::steps::{StepSet, build_step_set, iter_steps};
 use super::ties::{Pin, Tie, are_interchangeable};
 use crate::control::get_heap_bytes;
+use crate::memory::{abort_if_cancelled, push_charged};
 use crate::scan::simd::vectorize;
 use crate::scan::{EventRef, Piece, Plan, User};
 
@@ -73,6 +74,7 @@ impl<const N: usize> Sweep<N> {
             return;
         }
         self.begin_user(steps, user, max_depth, slabs);
+        slabs.kept_event = only_start.map(|start| start.id());
         let mut times =
             only_start.map_or_else(|| steps.find_chain_times(user), |start| start.time..start.time + steps.window + 1);
         if steps.breakdown_step > 0 {
@@ -90,6 +92,7 @@ impl<const N: usize> Sweep<N> {
             }
             let mut item_count = slabs.items.len();
             while item_count > 0 {
+                abort_if_cancelled();
                 item_count = self.add_last_items(steps, user, &mut slabs.items[..item_count], counts);
                 if item_count > 0 && !self.has_bulk_starts && counts.is_user_final(steps, user, max_depth) {
                     return;
@@ -242,13 +245,14 @@ impl<const N: usize> Sweep<N> {
         matched_steps: StepSet,
         counts: &mut FunnelCounts,
     ) {
+        abort_if_cancelled();
         let Item { time, value, .. } = items[indexes.start];
         let get_value = |step: usize| steps.held.contains(&step).then_some(value);
         for first_step in iter_steps(matched_steps & self.later_steps) {
             let mut times = StepTimes::default();
             let mut visit = |step, value, _: &_| self.finish_times.lower_times(step, time, value, &mut times);
             self.tie.fill_steps(steps, first_step..steps.count, get_value(first_step), None, &mut visit);
-            self.tied_chains.push((first_step, value, times));
+            push_charged(&mut self.tied_chains, (first_step, value, times));
         }
         if matched_steps >> steps.breakdown_step & 1 == 0 {
             return;

@@ -23,7 +23,7 @@ fn run_strategies(request: &ScanRequest, snapshot: &Snapshot) -> Vec<(Strategy, 
     let (query, inputs) = (request.query(), [(snapshot.clone(), HashRange::FULL)]);
     let (Analysis::Funnel(funnel), analysis) = (&query.analysis, get_analysis(query)) else { return Vec::new() };
     let (pool, control) = (&Pool::new(0), &ScanControl::new(usize::MAX));
-    let inputs = derive_fields(Tasks { pool, control }, request, &inputs).unwrap();
+    let (inputs, _) = derive_fields(Tasks { pool, control }, request, &inputs).unwrap();
     let plan = Plan::new(query, &request.schema, analysis.describe_reads(query), &inputs, &DictionaryCache::default());
     let plan = &Arc::new(plan.unwrap());
     let scan = Scan { request, plan, pool, control, evict_finished_outputs: &|| {} };

@@ -7,6 +7,7 @@ use super::items::Item;
 use super::matching::Matching;
 use super::steps::{Roles, build_step_set, iter_steps};
 use crate::control::get_heap_bytes;
+use crate::memory::{abort_if_cancelled, push_charged};
 
 /// Returns whether no order of the tied `items` is better for a chain than another, so that they need no matching.
 #[inline]
@@ -53,7 +54,7 @@ impl Tie {
                 let candidates = &mut self.candidates[step];
                 let value = if steps.held.contains(&step) { item.value } else { 0 };
                 if candidates.len() < steps.count || candidates[candidates.len() - steps.count].0 != value {
-                    candidates.push((value, index));
+                    push_charged(candidates, (value, index));
                 }
             }
         }
@@ -69,6 +70,7 @@ impl Tie {
         pin: Option<Pin>,
         visit: &mut impl FnMut(usize, u32, &Matching),
     ) {
+        abort_if_cancelled();
         self.matching.reset(self.item_count);
         for step in filled_steps.clone() {
             let mut candidates = &self.candidates[step][..];

@@ -7,6 +7,7 @@ use userseq_model::Timestamp;
 
 use super::EventList;
 use super::merge::Runs;
+use crate::memory::{abort_if_cancelled, charge_large_buffer, sort_charged};
 use crate::scan::simd::vectorize;
 use crate::scan::{ChunkBuffer, EventRef, Grouper, NEVER, Piece, Plan, Series};
 
@@ -149,8 +150,13 @@ fn sort_ties(list: &mut EventList, series: Series) {
         end += list.times[start..].iter().take_while(|other| **other == time).count();
         let ids = &list.ids[start..end];
         if !ids.is_sorted() || ids[0] >> u32::BITS != ids[ids.len() - 1] >> u32::BITS {
-            let mut events = Vec::from_iter((start..end).map(|index| (list.get_event(index, series), index)));
-            events.sort_by(|left, right| left.0.compare(&right.0));
+            let _charge = charge_large_buffer((end - start) * size_of::<(EventRef, usize)>());
+            let get_event = |index| {
+                abort_if_cancelled();
+                (list.get_event(index, series), index)
+            };
+            let mut events = Vec::from_iter((start..end).map(get_event));
+            sort_charged(&mut events, |left, right| left.0.compare(&right.0));
             let order = Vec::from_iter(events.into_iter().map(|(_, index)| index));
             permute(&mut list.ids, start, &order);
             for column in [&mut list.values, &mut list.groups, &mut list.tags] {

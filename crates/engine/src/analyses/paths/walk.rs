@@ -15,6 +15,7 @@ use super::plain::PlainWalk;
 use super::repeats::find_last_repeat;
 use super::{ANCHOR, END, EVENTS};
 use crate::ScanError;
+use crate::memory::abort_if_cancelled;
 use crate::scan::{BatchScanner, Cursor, Cursors, EventRef, MemoryCheck, Plan, Probe, UserBatch, WorkList, simd};
 
 /// The number of paths that are followed together; their state fits the second-level cache.
@@ -223,6 +224,7 @@ impl PathScanner {
                     if walk.append_label(path, self.get_label(&event), self.collapse_repeats) {
                         walk.repeat_budget = self.get_repeat_budget();
                     } else {
+                        abort_if_cancelled();
                         let cursor = heads.suspend_head(cursor_index);
                         walk.skip_repeats(
                             &cursor,

@@ -8,6 +8,7 @@ use userseq_model::Timestamp;
 use userseq_storage::PackedColumn;
 
 use super::source::{FieldColumn, Source};
+use crate::memory::abort_if_cancelled;
 use crate::scan::conditions::filter::{MASK_ROWS, RowTest};
 use crate::scan::grouping::code_order::CodeOrder;
 use crate::scan::{EventRef, Piece, RawTimes, simd};
@@ -59,6 +60,7 @@ impl<'a> Piece<'a> {
     pub fn for_each_chunk(&self, mut rows: Range<usize>, mut visit: impl FnMut(&Chunk<'a, '_>)) {
         let mut words = [0; CHUNK_ROWS / MASK_ROWS];
         while !rows.is_empty() {
+            abort_if_cancelled();
             let end = rows.end.min(rows.start + CHUNK_ROWS);
             let mut chunk = Chunk {
                 source: self.source,

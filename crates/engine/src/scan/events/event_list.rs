@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use userseq_model::Timestamp;
 
+use crate::memory::sort_charged;
 use crate::scan::{EventRef, Series, SortedRuns};
 
 /// An event of a series that borrows nothing, so that buffers of them outlive a user.
@@ -53,6 +54,7 @@ impl SortedRuns<ListedEvent> {
         self.clear();
         for (piece, piece_index) in series.pieces.iter().zip(0..) {
             piece.for_each_chunk(piece.find_rows(times), |chunk| {
+                self.reserve_items(chunk.len());
                 self.extend(chunk.iter_events().map(|event| ListedEvent {
                     time: event.time,
                     piece_index,
@@ -64,7 +66,7 @@ impl SortedRuns<ListedEvent> {
         let events = self.merge(|event| event.time);
         for tied in events.chunk_by_mut(|left, right| left.time == right.time) {
             if tied[0].piece_index != tied[tied.len() - 1].piece_index {
-                tied.sort_by(|left, right| left.resolve(series).compare(&right.resolve(series)));
+                sort_charged(tied, |left, right| left.resolve(series).compare(&right.resolve(series)));
             }
         }
         events

@@ -40,6 +40,11 @@ impl<T: Copy> SortedRuns<T> {
         self.items.extend(items);
     }
 
+    /// Removes the items of the current run from `first_index` on that fail `is_kept`.
+    pub fn retain_from(&mut self, first_index: usize, mut is_kept: impl FnMut(&T) -> bool) {
+        self.items.extract_if(first_index.., |item| !is_kept(item)).for_each(drop);
+    }
+
     #[inline]
     pub fn end_run(&mut self) {
         if self.run_ends.last().copied().unwrap_or(0) < self.items.len() {

@@ -8,6 +8,7 @@ use userseq_model::Timestamp;
 use userseq_storage::compare_event_ids;
 
 use super::source::Source;
+use crate::memory::abort_if_cancelled;
 use crate::scan::conditions::filter::{FIRST_PROBE_ROWS, MASK_ROWS, RowTest};
 use crate::scan::simd;
 
@@ -287,6 +288,7 @@ impl EventRef<'_> {
 
     #[cold]
     fn compare_tied(&self, other: &Self) -> Ordering {
+        abort_if_cancelled();
         let (left, right) = (self.source, other.source);
         if left.type_id != right.type_id || left.section_id == right.section_id {
             return (left.type_id, self.row).cmp(&(right.type_id, other.row));

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use super::local_key::{KeyReader, LocalKey, count_value_words};
 use crate::control::get_heap_bytes;
 use crate::group_table::{GroupTable, GroupTableBuilder};
-use crate::memory::{charge_growth, reserve_charged};
+use crate::memory::{get_or_insert_charged, reserve_charged};
 use crate::scan::{IdTable, Plan, SharedIdTables};
 
 const PARTITION_BITS: u32 = 6;
@@ -90,10 +90,7 @@ impl GroupSums {
     }
 
     pub(super) fn add_pair(&mut self, keys: [LocalKey; 2], count: u64) {
-        if self.group_pairs.len() == self.group_pairs.capacity() {
-            charge_growth(self.group_pairs.len() * size_of::<([LocalKey; 2], i128)>());
-        }
-        *self.group_pairs.entry(keys).or_default() += i128::from(count);
+        *get_or_insert_charged(&mut self.group_pairs, keys) += i128::from(count);
     }
 
     /// Must follow the last row.

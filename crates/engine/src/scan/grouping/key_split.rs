@@ -6,7 +6,7 @@ use std::sync::Arc;
 use userseq_model::Timestamp;
 
 use crate::control::get_heap_bytes;
-use crate::memory::reserve_charged;
+use crate::memory::{reserve_charged, sort_charged};
 use crate::scan::conditions::filter::RowTest;
 use crate::scan::events::source::FieldColumn;
 use crate::scan::{EventRef, Grouper, MASK_ROWS, Piece, Plan, User};
@@ -125,6 +125,7 @@ impl KeySplit {
         piece.for_each_chunk(piece.find_rows(times), |chunk| {
             let (keys, mut len) = (self.grouper.read_groups(chunk), self.keyed_rows.len());
             self.is_requested.resize(keys.group_count, false);
+            reserve_charged(&mut self.keyed_rows, len + chunk.len());
             self.keyed_rows.resize(len + chunk.len(), (0, 0));
             keys.for_each_with(chunk.iter_rows(), |key, row| {
                 self.keyed_rows[len] = (key as u32, row as u32);
@@ -132,7 +133,7 @@ impl KeySplit {
             });
             self.keyed_rows.truncate(len);
         });
-        self.keyed_rows.sort_by_key(|(key, _)| *key);
+        sort_charged(&mut self.keyed_rows, |left, right| left.0.cmp(&right.0));
     }
 
     /// Calls `visit` with a user who has only the indexed events of `user` that carry `key`.

@@ -12,6 +12,7 @@ use fearless_simd::{Level, dispatch, f64x8, u64x8};
 use userseq_model::Timestamp;
 
 use super::work_list::WorkList;
+use crate::memory::abort_if_cancelled;
 use crate::scan::{Cursor, simd};
 
 const LANE_COUNT: usize = 8;
@@ -47,6 +48,7 @@ pub(crate) fn seek_near_ends(cursors: &[Cursor], seeks: &mut [Seek]) {
 }
 
 fn run_seeks(cursors: &[Cursor], seeks: &mut [Seek], first_margin: f64) {
+    abort_if_cancelled();
     if seeks.len() < LANE_COUNT {
         return seeks
             .iter_mut()
