@@ -81,6 +81,7 @@ def case():
                 peak_bytes[0] <= MAX_RESIDENT_BYTES and not list_exited_nodes(cluster),
                 f"the node exited or exceeded {MAX_RESIDENT_BYTES} bytes; the query got status {status}",
             )
+            check(status in (200, 413), f"expected 200 or 413; the query got status {status}")
         finally:
             stop_event.set()
 

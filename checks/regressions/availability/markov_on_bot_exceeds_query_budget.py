@@ -86,6 +86,7 @@ def case():
                 peak_bytes[0] <= MAX_RESIDENT_BYTES and not list_exited_nodes(cluster),
                 f"the node exited or exceeded {MAX_RESIDENT_BYTES} bytes; statuses: {statuses}",
             )
+            check(set(statuses) <= {400, 413, 429}, f"expected only 400, 413 or 429; statuses: {statuses}")
         finally:
             stop_event.set()
 
