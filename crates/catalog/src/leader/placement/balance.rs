@@ -1,12 +1,13 @@
 //! Splits partitions and assigns them to replica groups, so that nodes hold similar numbers of events.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use userseq_model::{HashRange, Sequence};
 use userseq_runtime::NodeId;
 
 use super::Inputs;
+use super::node_loads::NodeLoads;
 use crate::leader::progress::find_copy;
 use crate::{LoadStatus, Partition, Placement};
 
@@ -15,7 +16,9 @@ const BASE_EVENT_COUNT: f64 = 1_000.0;
 /// Groups whose loads differ by less than this share are balanced.
 const IMBALANCE_TOLERANCE: f64 = 0.1;
 /// A partition moves only if the difference in load is this many times its weight, so that noise cannot move it back.
-const MIN_GAIN_FACTOR: f64 = 1.5;
+pub(super) const MIN_GAIN_FACTOR: f64 = 1.5;
+/// Only this many of the lightest groups are searched for room, so that planning is not quadratic in the group count.
+const MAX_DESTINATION_COUNT: usize = 32;
 /// A partition is split if it weighs this many times its fair share.
 const SPLIT_FACTOR: f64 = 1.5;
 /// No partition becomes this many times narrower than the average, since a split cannot divide one heavy user.
@@ -34,7 +37,7 @@ pub(super) fn estimate_size(inputs: Inputs, partition: &Partition) -> Option<(f6
     Some((copy.event_count as f64 * share, copy.byte_count as f64 * share))
 }
 
-fn estimate_weight(inputs: Inputs, partition: &Partition) -> f64 {
+pub(super) fn estimate_weight(inputs: Inputs, partition: &Partition) -> f64 {
     estimate_size(inputs, partition).map_or(0.0, |(event_count, _)| event_count)
         + BASE_EVENT_COUNT * get_share(partition.range)
 }
@@ -53,8 +56,9 @@ fn is_fully_reported(Inputs { state, reports, .. }: Inputs, placement: &Placemen
     })
 }
 
-/// Halves the partitions that are too large, or too coarse for the number of groups. Returns whether it split any.
-pub(super) fn split(inputs: Inputs, placement: &mut Placement) -> bool {
+/// Halves the partitions that are too large, too coarse for the number of groups, or in `coarse_ranges`. Returns whether
+/// it split any.
+pub(super) fn split(inputs: Inputs, placement: &mut Placement, coarse_ranges: &BTreeSet<HashRange>) -> bool {
     let Inputs { state, reports, config } = inputs;
     if !is_fully_reported(inputs, placement) {
         return false;
@@ -70,7 +74,9 @@ pub(super) fn split(inputs: Inputs, placement: &mut Placement) -> bool {
         let has_exact_copy = |node_id: &NodeId| {
             find_copy(state, reports, partition, *node_id).is_some_and(|copy| copy.range == partition.range)
         };
-        (event_count > max_event_count || estimate_weight(inputs, partition) > max_weight)
+        (event_count > max_event_count
+            || estimate_weight(inputs, partition) > max_weight
+            || coarse_ranges.contains(&partition.range))
             && get_share(partition.range) / 2.0 >= min_share
             && partition.incoming.is_empty()
             && partition.replicas.iter().filter(|node_id| state.is_up(**node_id)).all(has_exact_copy)
@@ -96,34 +102,41 @@ pub(super) fn reassign(inputs: Inputs, placement: &mut Placement, new_indexes: &
     }
 }
 
-/// Gives partitions to the least loaded group while that lowers the sum of the squared node loads by a margin.
-pub(super) fn rebalance(inputs: Inputs, placement: &mut Placement) {
+/// Evens out the groups, and then relieves the nodes that are still overloaded. Returns the partitions that must be split
+/// before such a node can be relieved.
+pub(super) fn rebalance(inputs: Inputs, placement: &Placement, node_loads: &mut NodeLoads) -> BTreeSet<HashRange> {
     if placement.groups.len() < 2 || !is_fully_reported(inputs, placement) {
-        return;
+        return BTreeSet::new();
     }
-    let mut loads = Loads { groups: &placement.groups, node_loads: BTreeMap::new() };
-    let mut assignments: Vec<Vec<(&mut Partition, f64)>> = placement.groups.iter().map(|_| Vec::new()).collect();
-    for partition in &mut placement.partitions {
-        let weight = estimate_weight(inputs, partition);
-        loads.add(partition.group_index, weight);
-        assignments[partition.group_index].push((partition, weight));
-    }
-    let is_healthy = |index: &usize| loads.groups[*index].iter().all(|node_id| inputs.state.is_up(*node_id));
-    let mut healthy_groups: Vec<usize> = (0..loads.groups.len()).filter(is_healthy).collect();
-    healthy_groups.sort_by(|left, right| loads.get_group_load(*right).total_cmp(&loads.get_group_load(*left)));
-    let Some(mut destination) = loads.find_lightest(healthy_groups.iter().copied()) else { return };
-    for &source in &healthy_groups {
-        while let Some(index) = loads.choose_partition(&assignments[source], source, destination) {
-            let (partition, weight) = assignments[source].remove(index);
-            partition.group_index = destination;
-            loads.add(source, -weight);
-            loads.add(destination, weight);
-            destination = loads.find_lightest(healthy_groups.iter().copied()).unwrap_or(destination);
-        }
-    }
+    let is_healthy = |index: &usize| placement.groups[*index].iter().all(|node_id| inputs.state.is_up(*node_id));
+    let healthy_groups: Vec<usize> = (0..placement.groups.len()).filter(is_healthy).collect();
+    // Each of the two may make room for the other.
+    while even_out_groups(placement, node_loads, &healthy_groups) | node_loads.deal_partitions() {}
+    node_loads.relieve_overloaded_nodes(placement)
 }
 
-/// The weight that each node would hold if every partition were on its group.
+/// Gives partitions to the least loaded groups while that lowers the sum of the squared node loads by a margin, and
+/// overloads no node. Returns whether it gave any.
+fn even_out_groups(placement: &Placement, node_loads: &mut NodeLoads, healthy_groups: &[usize]) -> bool {
+    let mut loads = Loads { groups: &placement.groups, node_loads: BTreeMap::new() };
+    for index in 0..placement.partitions.len() {
+        loads.add(node_loads.get_base_index(index), node_loads.get_weight(index));
+    }
+    let (mut destinations, mut has_moved) = (loads.sort_groups(healthy_groups), false);
+    let mut sources = destinations.clone();
+    sources.sort_by(|left, right| right.1.total_cmp(&left.1));
+    for (source, _) in sources {
+        while let Some((index, group_index)) = loads.choose_partition(placement, node_loads, source, &destinations) {
+            node_loads.move_partition(index, group_index);
+            loads.add(source, -node_loads.get_weight(index));
+            loads.add(node_loads.get_base_index(index), node_loads.get_weight(index));
+            (destinations, has_moved) = (loads.sort_groups(healthy_groups), true);
+        }
+    }
+    has_moved
+}
+
+/// The weight that each node would hold if every partition were on its base group.
 struct Loads<'a> {
     groups: &'a [Vec<NodeId>],
     node_loads: BTreeMap<NodeId, f64>,
@@ -143,23 +156,43 @@ impl Loads<'_> {
         group_loads.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(index, _)| index)
     }
 
-    /// Picks the partition of `source` to give to `destination`: the one with the fewest copies to make, then the last
-    /// in hash order, which keeps a group's ranges adjacent.
+    /// Returns `group_indexes` with their loads, the lightest first.
+    fn sort_groups(&self, group_indexes: &[usize]) -> Vec<(usize, f64)> {
+        let mut group_loads = Vec::from_iter(group_indexes.iter().map(|&index| (index, self.get_group_load(index))));
+        group_loads.sort_by(|left, right| left.1.total_cmp(&right.1));
+        group_loads
+    }
+
+    /// Picks the partition of `source` to give to the first of `destinations` that has room: the one with the fewest
+    /// copies to make, then the last in hash order, which keeps a group's ranges adjacent. Returns its index, and that of
+    /// its new group in the chain.
     fn choose_partition(
         &self,
-        partitions: &[(&mut Partition, f64)],
+        placement: &Placement,
+        node_loads: &NodeLoads,
         source: usize,
-        destination: usize,
-    ) -> Option<usize> {
-        let count_new_nodes =
-            |nodes: &[NodeId]| self.groups[destination].iter().filter(|node_id| !nodes.contains(node_id)).count();
-        let difference = self.get_group_load(source) - self.get_group_load(destination);
-        let changed_count = count_new_nodes(&self.groups[source]);
-        if changed_count == 0 || difference <= IMBALANCE_TOLERANCE * self.get_group_load(source) {
-            return None;
+        destinations: &[(usize, f64)],
+    ) -> Option<(usize, usize)> {
+        let source_load = self.get_group_load(source);
+        for &(destination, destination_load) in destinations.iter().take(MAX_DESTINATION_COUNT) {
+            let count_new_nodes =
+                |nodes: &[NodeId]| self.groups[destination].iter().filter(|node_id| !nodes.contains(node_id)).count();
+            let (difference, changed_count) = (source_load - destination_load, count_new_nodes(&self.groups[source]));
+            if changed_count == 0 || difference <= IMBALANCE_TOLERANCE * source_load {
+                return None;
+            }
+            let max_weight = difference / changed_count as f64 / MIN_GAIN_FACTOR;
+            let candidates = node_loads.get_partition_indexes(source).iter().rev().copied();
+            let mut candidates = Vec::from_iter(candidates.filter(|&index| node_loads.get_weight(index) <= max_weight));
+            if candidates.is_empty() {
+                return None;
+            }
+            candidates.sort_by_key(|&index| count_new_nodes(&placement.partitions[index].replicas));
+            let find_room = |index| Some((index, node_loads.find_room(index, destination)?));
+            if let Some(choice) = candidates.into_iter().find_map(find_room) {
+                return Some(choice);
+            }
         }
-        let max_weight = difference / changed_count as f64 / MIN_GAIN_FACTOR;
-        let candidates = partitions.iter().enumerate().rev().filter(|(_, (_, weight))| *weight <= max_weight);
-        candidates.min_by_key(|(_, (partition, _))| count_new_nodes(&partition.replicas)).map(|(index, _)| index)
+        None
     }
 }

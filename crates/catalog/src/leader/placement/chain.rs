@@ -5,6 +5,9 @@
 //! on a ring, so the scans of a dead or slow node can be passed along the ring instead of loading two peers.
 //! `journal/query-balancing.md` has the gain, and the cost in the chance of losing a partition.
 
+use std::ops::RangeInclusive;
+
+use userseq_model::HashRange;
 use userseq_runtime::NodeId;
 
 use super::groups::count_conflicts;
@@ -25,35 +28,44 @@ pub(super) fn remove_bridges(placement: &mut Placement) {
     placement.groups = base_groups;
 }
 
-/// Adds the bridges to a placement of base groups, if there are enough of those.
-pub(super) fn insert_bridges(state: &CatalogState, placement: &mut Placement) {
-    let Placement { groups, partitions, .. } = placement;
-    if groups.len() < MIN_CHAINED_GROUP_COUNT {
-        return;
-    }
-    let mut total_widths = vec![0; groups.len()];
-    let add_bridges = |(group, next_group): (&Vec<NodeId>, &Vec<NodeId>)| {
-        std::iter::once(group.clone()).chain(create_bridges(state, group, next_group))
-    };
-    *groups = groups.iter().zip(groups.iter().cycle().skip(1)).flat_map(add_bridges).collect();
+/// The base groups, each followed by its bridges if there are enough base groups.
+pub(super) struct Chain {
+    pub groups: Vec<Vec<NodeId>>,
+    /// The number of `groups` for each base group.
+    pub step: usize,
+}
 
-    let was_chained = state.placement.list_base_groups().len() < state.placement.groups.len();
-    partitions.iter().for_each(|partition| total_widths[partition.group_index] += partition.range.width());
-    let mut dealt_widths = vec![0; total_widths.len()];
-    for partition in partitions {
-        let index = partition.group_index;
-        let percentage = 100 * dealt_widths[index] / total_widths[index];
-        dealt_widths[index] += partition.range.width();
-        let find_group =
-            |percentage| REPLICA_COUNT * index + BRIDGE_START_PERCENTAGES.partition_point(|&start| start < percentage);
-        let previous = state.placement.find_partitions(partition.range).first().filter(|_| was_chained);
-        let previous_group = previous.map(|previous| &state.placement.groups[previous.group_index]);
-        let mut tolerated =
-            find_group(percentage.saturating_sub(TOLERANCE_PERCENTAGE))..=find_group(percentage + TOLERANCE_PERCENTAGE);
-        let ideal_index = find_group(percentage);
-        let is_previous = |index: &usize| Some(&groups[*index]) == previous_group;
-        partition.group_index =
-            Some(ideal_index).filter(is_previous).or_else(|| tolerated.find(is_previous)).unwrap_or(ideal_index);
+/// The indexes into [`Chain::groups`] that suit a partition's position among those of its base group.
+pub(super) struct Position {
+    pub ideal_index: usize,
+    pub tolerated_indexes: RangeInclusive<usize>,
+}
+
+impl Chain {
+    pub fn new(state: &CatalogState, base_groups: &[Vec<NodeId>]) -> Self {
+        if base_groups.len() < MIN_CHAINED_GROUP_COUNT {
+            return Self { groups: base_groups.to_vec(), step: 1 };
+        }
+        let add_bridges = |(group, next_group): (&Vec<NodeId>, &Vec<NodeId>)| {
+            std::iter::once(group.clone()).chain(create_bridges(state, group, next_group))
+        };
+        let groups = base_groups.iter().zip(base_groups.iter().cycle().skip(1)).flat_map(add_bridges).collect();
+        Self { groups, step: REPLICA_COUNT }
+    }
+
+    /// Returns the position of each of the ascending `ranges`, which are all that the base group `base_index` has.
+    pub fn list_positions(&self, base_index: usize, ranges: impl Iterator<Item = HashRange> + Clone) -> Vec<Position> {
+        let (total_width, mut dealt_width) = (ranges.clone().map(|range| range.width()).sum::<u128>(), 0);
+        let starts = &BRIDGE_START_PERCENTAGES[..self.step - 1];
+        let find_group = |percentage| self.step * base_index + starts.partition_point(|&start| start < percentage);
+        let find_position = |range: HashRange| {
+            let percentage = 100 * dealt_width / total_width;
+            dealt_width += range.width();
+            let [first_index, last_index] =
+                [percentage.saturating_sub(TOLERANCE_PERCENTAGE), percentage + TOLERANCE_PERCENTAGE].map(find_group);
+            Position { ideal_index: find_group(percentage), tolerated_indexes: first_index..=last_index }
+        };
+        ranges.map(find_position).collect()
     }
 }
 

@@ -3,13 +3,14 @@
 //! It works in four layers, each of which reads only the one before it:
 //! 1. `groups` arranges the usable nodes in replica groups.
 //! 2. `balance` splits partitions and assigns them to groups by event count. This changes only their goal.
-//! 3. `chain` adds groups that overlap those, and deals the partitions among them.
+//! 3. `chain` adds groups that overlap those. `node_loads` deals the partitions among them, and bounds each node's load.
 //! 4. `moves` brings each partition's replicas to its group, throttled and most urgent first.
 
 mod balance;
 mod chain;
 mod groups;
 mod moves;
+mod node_loads;
 #[cfg(test)]
 mod tests;
 mod voters;
@@ -22,6 +23,7 @@ use userseq_runtime::NodeId;
 
 pub(super) use voters::choose_voters;
 
+use self::node_loads::NodeLoads;
 use super::progress::is_lost;
 use crate::tree::ReportTable;
 use crate::{CatalogConfig, CatalogState, ChangePlacement, Lifecycle, Member, Partition, Placement};
@@ -69,11 +71,13 @@ impl Planner {
             let new_indexes = groups::arrange(&mut placement.groups, &members);
             balance::reassign(inputs, &mut placement, &new_indexes);
         }
-        let has_split = balance::split(inputs, &mut placement);
+        let mut has_split = balance::split(inputs, &mut placement, &BTreeSet::new());
+        let mut node_loads = NodeLoads::new(inputs, &placement);
         if !has_split {
-            balance::rebalance(inputs, &mut placement);
+            let coarse_ranges = balance::rebalance(inputs, &placement, &mut node_loads);
+            has_split = !coarse_ranges.is_empty() && balance::split(inputs, &mut placement, &coarse_ranges);
         }
-        chain::insert_bridges(state, &mut placement);
+        node_loads.apply_to(&mut placement);
         if !has_split {
             moves::advance(inputs, &mut placement);
         }
@@ -125,7 +129,7 @@ fn plan_first_placement(state: &CatalogState, config: &CatalogConfig) -> Option<
     };
     let partitions = HashRange::FULL.split(count_per_group * groups.len()).enumerate().map(create_partition).collect();
     let mut placement = Placement { version: 0, partitions, groups };
-    chain::insert_bridges(state, &mut placement);
+    NodeLoads::new(Inputs { state, reports: &ReportTable::default(), config }, &placement).apply_to(&mut placement);
     for partition in &mut placement.partitions {
         partition.replicas = placement.groups[partition.group_index].clone();
     }
