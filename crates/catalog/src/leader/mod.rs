@@ -26,6 +26,7 @@ pub(crate) use failure_detector::register_services;
 use self::retirement::Retirements;
 use crate::context::Context;
 use crate::raft::RunningVoter;
+use crate::tree::ReportTable;
 use crate::{CatalogState, Command, ExpireEvents, ExpireLoads, RecordBranch, RecordUpgrade, RetireMember};
 
 /// Planning reads every partition, so a larger cluster plans less often and spends the same share of a core on it.
@@ -123,7 +124,7 @@ impl Leader<'_> {
             if let Some(command) = progress::plan_log_floor(&self.get_state(), &reports, config) {
                 self.propose(command).await;
             }
-            self.collect_garbage(&mut retirements).await;
+            self.collect_garbage(&mut retirements, &reports).await;
             self.expire_events().await;
             self.record_upgrade().await;
             let interval_count = 1 + self.get_state().placement.partitions.len() / PLANNED_PARTITIONS_PER_INTERVAL;
@@ -168,9 +169,9 @@ impl Leader<'_> {
         }
     }
 
-    async fn collect_garbage(&self, retirements: &mut Retirements) {
+    async fn collect_garbage(&self, retirements: &mut Retirements, reports: &ReportTable) {
         let (state, timeout) = (self.get_state(), self.context.config.load_timeout);
-        for node_id in retirements.list_due_members(&state) {
+        for node_id in retirements.list_due_members(&state, reports) {
             self.propose(RetireMember { node_id }).await;
         }
         if state.loads.values().any(|load| state.is_load_expired(load, timeout)) {

@@ -2,7 +2,8 @@
 //!
 //! Invariants: a node becomes a voter only after it caught up as a learner. A membership is proposed only if its live
 //! voters are a majority of it. The leader never removes itself; it hands over first. Voters that are
-//! [anchored](CatalogState::are_voters_anchored) change only to anchored ones, unless the cluster shrinks below three.
+//! [anchored](CatalogState::are_voters_anchored) change only to anchored ones, unless the cluster shrinks below three, or
+//! one of them is leaving and only a node that is down keeps the others from being anchored.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +16,7 @@ use userseq_runtime::NodeId;
 use super::Leader;
 use super::placement::choose_voters;
 use crate::raft::RaftNode;
-use crate::{CatalogState, Member, REPLICA_COUNT, Voter, VoterId};
+use crate::{CatalogState, Lifecycle, Member, Partition, Placement, REPLICA_COUNT, Voter, VoterId};
 
 /// A learner that is at most this many entries behind has caught up.
 const MAX_LEARNER_LAG: u64 = 256;
@@ -86,6 +87,7 @@ impl Leader<'_> {
             && goal.len() >= REPLICA_COUNT
             && state.are_voters_anchored()
             && state.find_anchors(&goal).is_none()
+            && !awaits_down_node(state)
         {
             goal = voters;
         }
@@ -160,6 +162,22 @@ impl Leader<'_> {
         matched.is_some_and(|matched| Some(matched.index + MAX_LEARNER_LAG) >= metrics.last_log_index)
             && self.voter.estimate_wall_time(VoterId(id), &self.context.config).is_some()
     }
+}
+
+/// Returns whether a voter is leaving, and every partition is on all the live nodes of its group while some node is down.
+/// The next voters then include a stand-in for such a node, and no move would anchor them.
+fn awaits_down_node(state: &CatalogState) -> bool {
+    let Placement { partitions, groups, .. } = &*state.placement;
+    let is_leaving =
+        |node_id| state.members.get(&node_id).is_some_and(|member| member.lifecycle == Lifecycle::Draining);
+    let is_moved = |partition: &Partition| {
+        groups[partition.group_index]
+            .iter()
+            .all(|node_id| partition.replicas.contains(node_id) || !state.is_up(*node_id))
+    };
+    state.voters.list_node_ids().into_iter().any(is_leaving)
+        && groups.iter().flatten().any(|node_id| !state.is_up(*node_id))
+        && partitions.iter().all(is_moved)
 }
 
 /// Returns the corrected entries of the voters whose nodes have registered another address.

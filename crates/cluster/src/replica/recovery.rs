@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use userseq_catalog::{DatasetId, HistoryId, Sequence};
+use userseq_catalog::{CatalogState, DatasetId, HistoryId, LoadId, LoadStatus, Sequence};
 use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::Installer;
@@ -21,10 +21,11 @@ use userseq_storage::Installer;
 use super::Replicas;
 use super::directories::{Directories, open_store};
 use super::stale::{ResumePoint, find_resume_point, restore_schema};
-use super::state::{OpenStore, Replica, ReplicaKey};
+use super::state::{OpenStore, Preparation, Replica, ReplicaKey};
 use crate::context::{Context, wait_for};
 use crate::download::{Download, FileServer, PinnedFileSet, Throttle};
 use crate::error::ClusterError;
+use crate::load::FetchError;
 
 /// The number of stores that one node copies at a time.
 const CONCURRENT_COPY_COUNT: usize = 4;
@@ -139,18 +140,14 @@ impl Recovery {
         Ok(outcome.inspect(|_| tracing::info!("{key} continues from snapshot {sequence} of {}", source.path()))?)
     }
 
-    /// Returns once a copy has replaced `store`, which could not apply a commit of the log that survived an override.
-    /// The lost history may have truncated that log, and only the stores of peers then have the commit.
+    /// Returns once a copy has replaced `store`, which could not apply a commit that only the stores of peers have. After
+    /// an override, the lost history may have truncated the log. And the nodes with the rows of a load may have left.
     pub async fn replace_stalled_store(&self, replica: &Replica, store: &OpenStore) {
         loop {
             let sequence = store.applied_sequence();
-            let last_override = self.context.catalog.get_state().get_last_override();
-            if last_override.is_none_or(|last| sequence >= last.sequence) {
-                // The next override interrupts the store.
-                return std::future::pending().await;
-            }
             tokio::time::sleep(self.context.settings().rpc_timeout).await;
             if store.applied_sequence() == sequence
+                && may_lack_next_commit(&self.context.catalog.get_state(), store)
                 && let Ok(copy) = self.copy_from_any_peer(replica.key, store.history_id(), sequence.next()).await
                 && copy.applied_sequence() > store.applied_sequence()
             {
@@ -248,6 +245,17 @@ impl Recovery {
         let file_set = self.file_server.pin_files(files);
         Ok(PinnedStore { sequence: export.sequence, manifest: export.manifest, file_names, file_set })
     }
+}
+
+/// Returns whether the log may be unable to supply the commit that `store` must apply next.
+fn may_lack_next_commit(state: &CatalogState, store: &OpenStore) -> bool {
+    let sequence = store.applied_sequence();
+    let lacks_rows = |(load_id, preparation): (&LoadId, &Preparation)| {
+        matches!(preparation, Preparation::Failed(FetchError::Missing(_)))
+            && state.loads.get(load_id).is_some_and(|load| load.status == LoadStatus::Committed(sequence.next()))
+    };
+    state.get_last_override().is_some_and(|last| sequence < last.sequence)
+        || store.preparations.lock().iter().any(lacks_rows)
 }
 
 /// Admits a few copies at a time, those of the ranges with the fewest live sources first.

@@ -4,6 +4,7 @@
 //! - A target becomes a replica only once its current boot reports a durable copy that can continue from the log.
 //! - A replica that is down may be released in exchange for such a target. One that is up is released only when every
 //!   remaining replica has reported such a copy since its promotion, because a target may die right after its report.
+//!   For a node that leaves the cluster, two such reports suffice while the third member of the group is down.
 //! - An anchor of the voters releases no voter. It has more than [`REPLICA_COUNT`] replicas until the voters have moved.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,7 +65,13 @@ fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId]) 
         let target = partition.incoming.remove(index).target;
         partition.replicas.push(target);
         if partition.replicas.len() > REPLICA_COUNT {
-            let is_lost = |node_id: &NodeId| !group.contains(node_id) && !inputs.state.is_up(*node_id);
+            // The target takes the position of a leaving replica before that of one that may return.
+            let staying_count = partition.replicas.iter().filter(|node_id| !is_leaving(inputs, **node_id)).count();
+            let is_lost = |node_id: &NodeId| {
+                !group.contains(node_id)
+                    && !inputs.state.is_up(*node_id)
+                    && (staying_count > REPLICA_COUNT || is_leaving(inputs, *node_id))
+            };
             let released =
                 partition.replicas.iter().copied().filter(is_lost).max_by_key(|node_id| is_leaving(inputs, *node_id));
             partition.replicas.retain(|node_id| Some(*node_id) != released);
@@ -73,7 +80,8 @@ fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId]) 
 }
 
 /// Drops the replicas outside `group` once its members are complete. If that leaves fewer than [`REPLICA_COUNT`], they
-/// must all be leaving the cluster, since one that is merely down may return.
+/// must all be leaving the cluster, since one that is merely down may return. While a member is down, it drops only
+/// leaving replicas, and keeps [`REPLICA_COUNT`].
 fn release_surplus_replicas(inputs: Inputs, partition: &mut Partition, group: &[NodeId], pinned: &BTreeSet<NodeId>) {
     let is_confirmed = |node_id: &NodeId| {
         let progress = inputs.reports.get_progress(inputs.state, *node_id);
@@ -85,6 +93,15 @@ fn release_surplus_replicas(inputs: Inputs, partition: &mut Partition, group: &[
         || partition.replicas.iter().all(|node_id| group.contains(node_id) || is_leaving(inputs, *node_id));
     if is_group_sufficient && group.iter().all(is_confirmed) {
         partition.replicas.retain(|node_id| group.contains(node_id) || pinned.contains(node_id));
+    } else if group.iter().filter(|node_id| is_confirmed(node_id)).count() >= REPLICA_COUNT - 1
+        && group.iter().all(|node_id| is_confirmed(node_id) || !inputs.state.is_up(*node_id))
+    {
+        let is_released = |node_id: &NodeId| is_leaving(inputs, *node_id) && !pinned.contains(node_id);
+        while partition.replicas.len() > REPLICA_COUNT
+            && let Some(index) = partition.replicas.iter().position(is_released)
+        {
+            partition.replicas.remove(index);
+        }
     }
 }
 

@@ -360,3 +360,109 @@ fn a_fifth_of_the_groups_in_spread_order_has_no_neighbours() {
         }
     }
 }
+
+/// Returns the events of each active member, divided by their mean.
+fn compute_load_factors(fixture: &Fixture) -> BTreeMap<NodeId, f64> {
+    let members = fixture.state.members.values().filter(|member| member.accepts_data());
+    let mut loads = BTreeMap::from_iter(members.map(|member| (member.peer.id, 0.0)));
+    for partition in &fixture.state.placement.partitions {
+        assert_eq!((partition.replicas.len(), partition.incoming.len()), (REPLICA_COUNT, 0));
+        for node_id in &partition.replicas {
+            *loads.get_mut(node_id).unwrap() += (fixture.count_events)(partition.range) as f64;
+        }
+    }
+    let mean = loads.values().sum::<f64>() / loads.len() as f64;
+    loads.into_iter().map(|(node_id, load)| (node_id, load / mean)).collect()
+}
+
+/// Returns a count whose density varies by 4% over the hash space.
+fn count_uneven_events(range: HashRange) -> u64 {
+    let integrate = |hash: u64| {
+        let position = hash as f64 / u64::MAX as f64;
+        1e9 * (position + 0.04 * (2345.0 * position).sin() / 2345.0)
+    };
+    (integrate(range.last) - integrate(range.first)) as u64
+}
+
+/// Places a cluster with `zone_sizes`, loses a node of each of `lost_zones` in turn, and checks each settled placement.
+fn check_loads_after_losses(zone_sizes: &[usize], lost_zones: &[usize]) {
+    let zones = (0..300).flat_map(|rank| (0..zone_sizes.len()).filter(move |zone| rank < zone_sizes[*zone]));
+    let zones = Vec::from_iter(zones);
+    let mut fixture = Fixture::new(zones.iter().copied().zip(0..));
+    (fixture.count_events, fixture.config.max_moves_per_node) = (count_uneven_events, 16);
+    let initial_count = fixture.state.placement.partitions.len();
+    for loss_count in 0..=lost_zones.len() {
+        if let Some(zone) = lost_zones[..loss_count].last() {
+            let node_ids = (0..zones.len()).filter(|index| zones[*index] == *zone).map(|index| NodeId(index as u64));
+            let node_ids = Vec::from_iter(node_ids.filter(|node_id| fixture.state.is_up(*node_id)));
+            fixture.mark_down(node_ids[7 * (loss_count - 1) % node_ids.len()]);
+        }
+        for _ in 0..2 {
+            fixture.settle(true);
+            move_voters(&mut fixture.state, &fixture.config);
+        }
+        fixture.settle(true);
+        let (factors, case) = (compute_load_factors(&fixture), (zone_sizes, &lost_zones[..loss_count]));
+        for (node_id, factor) in factors {
+            let max_factor = if fixture.state.voters.contains(node_id) { 1.2 } else { 1.4 };
+            assert!(factor > 0.0 && factor <= max_factor, "{case:?}: node {node_id} has {factor} times the mean");
+        }
+        let partition_count = fixture.state.placement.partitions.len();
+        assert!(2 * partition_count <= 3 * initial_count, "{case:?}: {partition_count} partitions");
+    }
+    // Sizes that swing by 2% may cause a last move, but none back.
+    let versions = [(); 4].map(|()| {
+        for count_events in
+            [count_uneven_events, |range| count_uneven_events(range) * (49 + range.first % 1009 % 3) / 50]
+        {
+            fixture.count_events = count_events;
+            fixture.settle(true);
+        }
+        fixture.state.placement.version
+    });
+    assert_eq!(versions[2], versions[3], "{zone_sizes:?}: the placement oscillates");
+}
+
+#[test]
+fn no_node_keeps_over_one_and_a_half_times_the_mean_after_losses() {
+    for zone_size in [10, 11, 16, 33] {
+        check_loads_after_losses(&[zone_size; 3], &[0, 0, 1, 2, 0, 1]);
+        check_loads_after_losses(&[zone_size; 3], &[2, 1, 1, 1]);
+    }
+    check_loads_after_losses(&[100; 3], &[0, 1, 0, 0, 2]);
+}
+
+#[test]
+fn no_node_keeps_over_one_and_a_half_times_the_mean_in_uneven_zones() {
+    for zone_sizes in
+        [&[12, 10, 9][..], &[14, 10, 10], &[20, 20, 15], &[40, 30, 25], &[30], &[16, 15], &[9, 8, 8, 7], &[7; 5]]
+    {
+        check_loads_after_losses(zone_sizes, &[0, zone_sizes.len() - 1, 0]);
+    }
+    check_loads_after_losses(&[110, 100, 80], &[2]);
+}
+
+#[test]
+fn leaving_replica_is_released_while_a_zone_is_down() {
+    for (node_count, leaving) in [6, 9, 30].into_iter().flat_map(|count| (0..6).map(move |index| (count, index))) {
+        let (mut fixture, down_zone) = (Fixture::with_zones(node_count), (leaving + 1) % 3);
+        fixture.config.repair_delay = Duration::from_secs(300);
+        (down_zone..node_count as u64).step_by(3).for_each(|number| fixture.mark_down(NodeId(number)));
+        fixture.state.apply(&DrainMember { node_id: NodeId(leaving) }).unwrap();
+        fixture.settle(true);
+        for partition in &fixture.state.placement.partitions {
+            assert!(!partition.is_stored_on(NodeId(leaving)), "{node_count} nodes: {partition:?} keeps node {leaving}");
+            assert!(partition.replicas.len() >= REPLICA_COUNT && fixture.state.count_live_replicas(partition) >= 2);
+        }
+    }
+}
+
+#[test]
+fn leaving_replica_stays_while_fewer_than_two_others_are_up() {
+    let mut fixture = Fixture::with_zones(6);
+    fixture.config.repair_delay = Duration::from_secs(300);
+    [0, 1, 3, 4].into_iter().for_each(|number| fixture.mark_down(NodeId(number)));
+    fixture.state.apply(&DrainMember { node_id: NodeId(5) }).unwrap();
+    fixture.settle(true);
+    assert!(fixture.state.refers_to(NodeId(5)));
+}
