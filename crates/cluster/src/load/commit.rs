@@ -1,7 +1,7 @@
 //! Commits a bulk load once the replicas have prepared it.
 //!
 //! Invariant: the commit record is conditional on the placement under which every partition had the catalog's minimum
-//! of prepared, and therefore durable, copies.
+//! of durable copies: replicas that have prepared the load or, if there are too few replicas, nodes that have its rows.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -15,7 +15,9 @@ use userseq_model::{
     ConflictPolicy, DuplicateCounts, Error, ErrorCode, LoadReport, MAX_LOOKUP_KEY_COUNT, Result, Timestamp, TypeCounts,
     USER_KEY,
 };
+use userseq_runtime::NodeId;
 
+use super::staged::{CopyRows, copy_rows, list_copy_nodes};
 use super::{CommitOptions, LoadReceipt};
 use crate::context::Context;
 use crate::error::ClusterError;
@@ -24,6 +26,7 @@ use crate::multicast::{Outcomes, call_storing_nodes};
 use crate::replica::PollLoad;
 
 type Polls = Outcomes<PollLoad>;
+type Copies = Outcomes<CopyRows>;
 
 /// How far the replicas have come, from worst to best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,8 +49,9 @@ pub(crate) async fn commit_load(context: &Context, load_id: LoadId, options: Com
         if let Some(receipt) = LoadReceipt::find(&state, state.get_load(load_id)?) {
             return Ok(receipt);
         }
+        let copies = copy_rows(context, &state, load_id).await;
         let polls = call_storing_nodes(context, PollLoad { load_id, needs_counts }).await;
-        match assess_placement(&state, &polls) {
+        match assess_placement(&state, &polls, &copies) {
             Ok(readiness) => {
                 last_success_time = Instant::now();
                 sufficient_since = (readiness >= Readiness::Sufficient).then(|| sufficient_since.unwrap_or(poll_time));
@@ -168,13 +172,13 @@ fn find_latest_timestamp(polls: &Polls) -> Option<Timestamp> {
 }
 
 /// Returns the readiness of the least ready partition, or an error if one cannot get enough copies at present.
-fn assess_placement(state: &CatalogState, polls: &Polls) -> Result<Readiness> {
+fn assess_placement(state: &CatalogState, polls: &Polls, copies: &Copies) -> Result<Readiness> {
     state.placement.partitions.iter().try_fold(Readiness::Complete, |readiness, partition| {
-        Ok(readiness.min(assess_partition(state, partition, polls)?))
+        Ok(readiness.min(assess_partition(state, partition, polls, copies)?))
     })
 }
 
-fn assess_partition(state: &CatalogState, partition: &Partition, polls: &Polls) -> Result<Readiness> {
+fn assess_partition(state: &CatalogState, partition: &Partition, polls: &Polls, copies: &Copies) -> Result<Readiness> {
     let (mut prepared_nodes, mut preparing_nodes, mut failure) = (Vec::new(), Vec::new(), None);
     for node_id in partition.iter_nodes() {
         let outcome = match polls.get(&node_id) {
@@ -190,12 +194,25 @@ fn assess_partition(state: &CatalogState, partition: &Partition, polls: &Polls) 
             None => preparing_nodes.push(node_id),
         }
     }
-    let min_copy_count = state.get_min_copy_count();
-    if prepared_nodes.len() >= min_copy_count {
+    let mut copy_nodes = Vec::new();
+    for node_id in list_copy_nodes(state, partition) {
+        match copies.get(&node_id).cloned().map(|outcome| outcome.map_err(FetchError::Failed).flatten()) {
+            Some(Ok(())) => copy_nodes.push(node_id),
+            Some(Err(error)) => _ = failure.get_or_insert(error),
+            None => {}
+        }
+    }
+    // The counts and the visibility of the load need a replica, whatever other nodes have its rows.
+    let are_enough = |node_ids: &[NodeId]| {
+        let has_replica = node_ids.iter().any(|node_id| partition.replicas.contains(node_id));
+        let copy_count = copy_nodes.iter().filter(|node_id| has_replica && !node_ids.contains(node_id)).count();
+        node_ids.len() + copy_count >= state.get_min_copy_count()
+    };
+    if are_enough(&prepared_nodes) {
         let has_straggler = preparing_nodes.iter().any(|node_id| partition.replicas.contains(node_id));
         return Ok(if has_straggler { Readiness::Sufficient } else { Readiness::Complete });
     }
-    if prepared_nodes.len() + preparing_nodes.len() >= min_copy_count {
+    if are_enough(&[prepared_nodes, preparing_nodes].concat()) {
         return Ok(Readiness::Preparing);
     }
     let error = match failure {

@@ -8,6 +8,7 @@
 //!
 //! Retries, copies and interrupted merges may store a slice several times. A [`Selection`] takes each once.
 
+mod copies;
 mod fetch;
 mod file;
 mod legacy;
@@ -30,6 +31,7 @@ use userseq_model::Result;
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::WithPath;
 
+pub(crate) use self::copies::{CopyRows, copy_rows, list_copy_nodes};
 pub(crate) use self::fetch::FetchError;
 pub(crate) use self::file::RowSet;
 use self::file::{DIRECTORY, StagedFile, open_files, parse_load_id};
@@ -104,7 +106,9 @@ impl StagedLoads {
         });
         context.register(&loads, Self::stage_rows);
         context.register(&loads, Self::serve_rows);
+        context.register(&loads, Self::serve_copy);
         register_relay::<StageRows>(context);
+        register_relay::<CopyRows>(context);
         context.environment().spawn(loads.clone().write_groups(queued_writes));
         context.environment().spawn(loads.clone().maintain_files());
         context.environment().spawn(loads.clone().repair_open_loads());
