@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use userseq_catalog::{CatalogState, Sequence};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
+use userseq_runtime::NodeId;
 
 use crate::Node;
 use crate::error::ClusterError;
-use crate::multicast::call_storing_nodes;
+use crate::multicast::{Outcomes, call_storing_nodes};
 use crate::replica::CompactDataset;
 
 impl Node {
@@ -19,6 +20,7 @@ impl Node {
         let request = CompactDataset { dataset_id: state.get_dataset(dataset_name)?.id, sequence: state.last_sequence };
         self.wait_until_published(request.sequence).await?;
         let results = call_storing_nodes(&self.context, request).await;
+        self.check_live_replicas(&results).await?;
         let ranges: BTreeSet<HashRange> = results.values().flatten().flatten().copied().collect();
         let is_compacted =
             |hash| ranges.range(..=HashRange::new(hash, u64::MAX)).rev().any(|range| range.contains(hash));
@@ -30,6 +32,24 @@ impl Node {
             .find_map(Result::err)
             .unwrap_or(ClusterError::TooFewNodes("none is up".to_owned()).into());
         Err(failure.with_context(format!("no replica of hash {hash:016x} was compacted")))
+    }
+
+    /// Fails with the error of a replica that stays up. One that has just died is declared down within the timeout.
+    async fn check_live_replicas(&self, results: &Outcomes<CompactDataset>) -> Result<()> {
+        let find_failure = |state: &CatalogState| {
+            let is_replica = |node_id: &NodeId| {
+                state.placement.partitions.iter().any(|partition| partition.replicas.contains(node_id))
+            };
+            results.iter().find_map(|(node_id, result)| {
+                let error = result.as_ref().err().filter(|_| state.is_up(*node_id) && is_replica(node_id))?;
+                Some(error.clone().with_context(format!("{} was not compacted", state.get_peer(*node_id)?)))
+            })
+        };
+        let verdict = self.context.wait_for(|state| find_failure(&state).is_none().then_some(()));
+        match tokio::time::timeout(self.context.settings().rpc_timeout, verdict).await {
+            Ok(()) => Ok(()),
+            Err(_) => find_failure(&self.catalog().get_state()).map_or(Ok(()), Err),
+        }
     }
 
     async fn wait_until_published(&self, sequence: Sequence) -> Result<()> {

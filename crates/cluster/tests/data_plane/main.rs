@@ -12,6 +12,7 @@ mod harness;
 mod idle;
 mod ingest;
 mod loads;
+mod membership;
 mod overrides;
 mod panics;
 mod purges;
