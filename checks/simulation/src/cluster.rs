@@ -28,7 +28,15 @@ struct Machine {
     /// Outlasts a killed process, but not a power loss.
     volatile_disk: MemoryDisk,
     is_decommissioned: bool,
-    boot_count: usize,
+    restart_counts: RestartCounts,
+}
+
+/// How often a machine has restarted.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct RestartCounts {
+    pub total_count: usize,
+    /// The restarts that lost the machine's memory.
+    pub power_loss_count: usize,
 }
 
 /// The machines and their network. Cheap to clone.
@@ -124,13 +132,17 @@ impl Cluster {
         self.get_host(index).crash(Crash::Kill);
         if !self.machines.lock()[index].is_decommissioned {
             tracing::info!("restart of machine {index}");
+            let mut restart_counts = self.machines.lock()[index].restart_counts;
+            restart_counts.total_count += 1;
             let volatile_disk = match self.get_host(index).get_crash() {
-                Some(Crash::PowerLoss) => MemoryDisk::new(),
+                Some(Crash::PowerLoss) => {
+                    restart_counts.power_loss_count += 1;
+                    MemoryDisk::new()
+                }
                 _ => self.machines.lock()[index].volatile_disk.restart(),
             };
             let machine = self.boot(index, (disk, volatile_disk), faults, machine_count);
-            let slot = &mut self.machines.lock()[index];
-            *slot = Machine { boot_count: slot.boot_count + 1, ..machine };
+            self.machines.lock()[index] = Machine { restart_counts, ..machine };
         }
     }
 
@@ -198,8 +210,8 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn count_boots(&self) -> usize {
-        self.machines.lock().iter().map(|machine| machine.boot_count).sum()
+    pub(crate) fn list_restart_counts(&self) -> Vec<RestartCounts> {
+        self.machines.lock().iter().map(|machine| machine.restart_counts).collect()
     }
 
     pub(crate) fn list_wrong_clock_periods(&self) -> Vec<Range<Timestamp>> {
@@ -241,7 +253,14 @@ impl Cluster {
             let outcome = Node::start(config, rpc, Arc::new(YieldingDisk(disk))).await;
             *node_slot.lock() = Some(outcome.inspect_err(|error| tracing::warn!("the node did not start: {error}")));
         });
-        Machine { host, node, faults, volatile_disk, is_decommissioned: false, boot_count: 1 }
+        Machine {
+            host,
+            node,
+            faults,
+            volatile_disk,
+            is_decommissioned: false,
+            restart_counts: RestartCounts::default(),
+        }
     }
 }
 

@@ -17,8 +17,6 @@ use crate::{Client, Cluster, wait_until};
 
 /// The workload pauses while this many writes of a dataset are unacknowledged.
 const MAX_PENDING_WRITE_COUNT: usize = 8;
-/// The workload also pauses its writes and compactions while moving one machine's data would take longer than this.
-const MAX_COPY_DURATION: Duration = Duration::from_secs(150);
 const BOOT_DURATION: Duration = Duration::from_millis(200);
 /// The leader starts a change of voters that is due within this time.
 const SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -189,32 +187,16 @@ impl Simulation {
         Ok(())
     }
 
-    /// Returns whether partitions are moving and a machine has more bytes than the drawn rate copies in
-    /// [`MAX_COPY_DURATION`]. With further growth no cluster that obeys the rate could meet [`PROGRESS_TIMEOUT`].
-    fn exceeds_repair_rate(&self) -> bool {
-        let max_bytes = self.cluster.config.lock().settings.repair_bytes_per_second * MAX_COPY_DURATION.as_secs();
-        self.cluster.get_state().placement.partitions.iter().any(|partition| !partition.incoming.is_empty())
-            && self
-                .cluster
-                .list_machines()
-                .into_iter()
-                .any(|index| self.cluster.get_disk(index).used_bytes() > max_bytes)
-    }
-
     fn start_random_operation(&self, client: Client) {
         let random = &self.cluster.random;
         let (live_row_count, load_row_count) = (random.draw(1..=12), random.draw(1..=80));
-        let can_grow = !self.exceeds_repair_rate();
-        if !can_grow {
-            self.increment_counter("operations drawn while the data exceeded the repair rate");
-        }
-        let can_write = can_grow && client.count_pending_writes() < MAX_PENDING_WRITE_COUNT;
+        let can_write = client.count_pending_writes() < MAX_PENDING_WRITE_COUNT;
         match random.draw(0..100) {
             0..45 if can_write => self.spawn(async move { client.ingest(live_row_count).await }),
             45..47 if can_write => self.spawn(async move { client.replace_range(load_row_count).await }),
             47..50 if can_write => self.spawn(async move { client.load(load_row_count).await }),
             50..52 => self.spawn(async move { client.abandon_load(load_row_count).await }),
-            52..55 if can_grow => self.spawn(async move { client.compact().await }),
+            52..55 => self.spawn(async move { client.compact().await }),
             55 => self.spawn(async move { client.export(client.choose_machine()).await }),
             56..58 if can_write => self.spawn(async move { client.delete_events().await }),
             58 => self.spawn(async move { client.use_temporary_dataset().await }),

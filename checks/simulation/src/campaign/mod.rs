@@ -16,6 +16,7 @@ use userseq_catalog::REPLICA_COUNT;
 use userseq_cluster::Node;
 use userseq_storage::MemoryDisk;
 
+use crate::cluster::RestartCounts;
 use crate::{Cluster, Random, Simulation, wait_until};
 
 const MAX_MACHINE_COUNT: usize = 9;
@@ -107,29 +108,51 @@ impl Campaign {
     async fn run_machine_loss(&self, period: u64) -> Result<()> {
         let index = self.random.choose(&self.cluster.list_machines()).context("the cluster has no machine")?;
         self.simulation.increment_counter("destroyed machines");
-        let boot_count = self.cluster.count_boots();
+        let restart_counts = self.cluster.list_restart_counts();
         let destruction = async {
             sleep(self.random.draw_duration(0..=period)).await;
             self.cluster.decommission(index);
         };
         join(destruction, self.inject_random_faults(None, period)).await;
-        if self.cluster.count_boots() > boot_count {
-            self.override_quorum_if_awaited().await?;
+        if self.cluster.list_restart_counts() != restart_counts {
+            sleep(OPERATOR_DELAY).await;
+            if self.is_wait_documented(index, &restart_counts) {
+                self.override_quorum_if_awaited(index).await?;
+            }
         }
         self.simulation.remove_machine(index).await
     }
 
+    /// Returns whether `docs/guarantees.md` lets commits wait for the machine `dead_index`: it still votes, the voters
+    /// that have run since `earlier_counts` are no majority, and more than the process of one voter has restarted.
+    fn is_wait_documented(&self, dead_index: usize, earlier_counts: &[RestartCounts]) -> bool {
+        let (state, counts) = (self.cluster.get_state(), self.cluster.list_restart_counts());
+        if self.cluster.list_machines().into_iter().all(|index| counts[index] != earlier_counts[index]) {
+            // No voter has kept running, and no node knows the voters until they have a quorum.
+            return true;
+        }
+        let has_vote =
+            |index: &usize| state.voters.iter_peers().any(|peer| peer.address == Cluster::format_address(*index));
+        let (running, restarted): (Vec<usize>, Vec<usize>) = self
+            .cluster
+            .list_machines()
+            .into_iter()
+            .filter(has_vote)
+            .partition(|&index| counts[index] == earlier_counts[index]);
+        let has_lost_power = |&index: &usize| counts[index].power_loss_count > earlier_counts[index].power_loss_count;
+        has_vote(&dead_index)
+            && 2 * running.len() <= state.voters.iter_peers().count()
+            && (restarted.len() > 1 || restarted.iter().any(has_lost_power))
+    }
+
     /// A voter that restarts before a dead one is replaced waits for it, or for the operator.
-    async fn override_quorum_if_awaited(&self) -> Result<()> {
-        sleep(OPERATOR_DELAY).await;
+    async fn override_quorum_if_awaited(&self, dead_index: usize) -> Result<()> {
+        let names_dead_voter = |message: &str| {
+            message.contains("override-quorum") && message.contains(&Cluster::format_address(dead_index))
+        };
         for index in self.cluster.list_machines() {
             let read_catalog = |node: Node| async move { Ok(node.catalog().read_linearizable().await?) };
-            if self
-                .cluster
-                .call(index, read_catalog)
-                .await
-                .is_err_and(|error| error.message.contains("override-quorum"))
-            {
+            if self.cluster.call(index, read_catalog).await.is_err_and(|error| names_dead_voter(&error.message)) {
                 self.simulation.increment_counter("quorum overrides");
                 let override_quorum = |node: Node| async move { Ok(node.catalog().override_quorum().await?) };
                 return wait_until("the override", async || Ok(self.cluster.call(index, override_quorum).await?)).await;

@@ -188,3 +188,18 @@ fn an_override_from_an_old_log_keeps_the_partitions_of_the_other_nodes() {
         simulation.check_service(&cluster.list_machines()).await
     });
 }
+
+#[test]
+fn a_move_at_a_low_repair_rate_catches_up_under_writes() {
+    check_seeds(0..3, async |simulation| {
+        simulation.cluster.configure(|config| {
+            config.settings.repair_bytes_per_second = 10_000;
+            config.catalog.snapshot_retention = Duration::from_secs(75);
+        });
+        simulation.start(3).await?;
+        simulation.start_workload(Duration::from_millis(150));
+        sleep_seconds(60).await;
+        simulation.cluster.add_machine();
+        simulation.remove_machine(2).await
+    });
+}
