@@ -147,3 +147,42 @@ async fn emptied_node_without_a_live_seed_is_invited_unless_it_names_another_clu
         assert_eq!(cluster.list_voters(), [3, 4, 5]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn any_node_leaves_before_a_zone_that_is_down_is_repaired() {
+    for (down_zone, leaving) in (0..3).flat_map(|zone| (0..6).map(move |index| (zone, index))) {
+        if leaving % 3 == down_zone {
+            continue;
+        }
+        // The voters then change more slowly than the partitions move.
+        let config = CatalogConfig {
+            heartbeat_interval: from_seconds(2),
+            failure_timeout: from_seconds(20),
+            ..CatalogConfig::default()
+        };
+        let cluster = Cluster::start_with(6, 27, config).await;
+        [down_zone, down_zone + 3].into_iter().for_each(|index| cluster.kill(index));
+        sleep(from_seconds(100)).await;
+        let node_id = cluster.get_id(leaving);
+        cluster.nodes[leaving].catalog.propose(DrainMember { node_id }).await.unwrap();
+        sleep(from_seconds(100)).await;
+        let state = cluster.get_state();
+        assert_eq!(state.members[&node_id].lifecycle, Lifecycle::Removed, "node {leaving} without zone {down_zone}");
+        assert_eq!(state.voters.list_node_ids().into_iter().filter(|node_id| state.is_up(*node_id)).count(), 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn returning_voter_counts_as_lost_for_at_most_two_seconds() {
+    let mut cluster = Cluster::start_with(6, 28, CatalogConfig::default()).await;
+    let node_id = *cluster.get_state().voters.list_node_ids().first().unwrap();
+    let index = cluster.find_index(node_id);
+    cluster.kill(index);
+    sleep(from_seconds(15)).await;
+    assert!(!cluster.get_state().voters.contains(node_id));
+    cluster.restart(index).await;
+    cluster.wait_until("the node is up", |state| state.is_up(node_id)).await;
+    let start_time = tokio::time::Instant::now();
+    cluster.wait_until("the voters are anchored", CatalogState::are_voters_anchored).await;
+    assert!(start_time.elapsed() <= from_seconds(2), "{:?}", start_time.elapsed());
+}
