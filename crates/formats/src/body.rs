@@ -1,16 +1,24 @@
 //! Request bodies: read whole, and therefore bounded in every dimension that compression can inflate.
 
+use std::io::{self, Read};
+
 use bytes::Bytes;
 use userseq_model::{EventBatch, PropertyType, Schema};
 
 use crate::arrow::{ParquetFile, count_decompressed_ipc_bytes};
-use crate::grouping::count_text_bytes;
+use crate::grouping::{count_batch_bytes, count_text_bytes};
 use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
 use crate::names::Reserved;
 use crate::source::{Content, Source};
-use crate::{Error, Format, Input, ReadOptions, Result, infer_schema};
+use crate::{BodyBudget, BodyReservation, Error, Format, Input, ReadOptions, Result, infer_schema};
 
-const BODY_NAME: &str = "request body";
+pub(crate) const BODY_NAME: &str = "request body";
+/// The bytes that are decompressed before they are reserved.
+const STEP_BYTES: u64 = 1 << 20;
+/// The batches, and the slice that is encoded from them.
+const BATCH_COPY_COUNT: usize = 2;
+/// The memory that numbering identical rows, and later sorting them by user, takes for each row.
+const WORKING_ROW_BYTES: usize = 64;
 
 /// The events of a request body.
 #[derive(Debug)]
@@ -19,44 +27,66 @@ pub struct Body {
     pub batches: Vec<EventBatch>,
     /// See [`Units::has_occurrence_column`](crate::Units::has_occurrence_column).
     pub has_occurrence_column: bool,
+    /// The memory of the events until they are stored.
+    pub reservation: BodyReservation,
 }
 
-/// Decompresses, decodes and validates a whole request body, within the body [`limits`](crate::limits).
+/// Like [`BodyBudget::read_body`], without a budget.
 pub fn read_body(bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> {
-    read_input(&open_body(bytes, Some(format), &ReadOptions::default())?, schema)
+    BodyBudget::new(u64::MAX).read_body(bytes, format, schema)
 }
 
-/// Returns the schema that the columns of a request body imply.
-pub fn infer_body_schema(bytes: Bytes, format: Format) -> Result<Schema> {
-    infer_schema(&[open_body(bytes, Some(format), &ReadOptions::default())?])
+impl BodyBudget {
+    /// Decompresses, decodes and validates a whole request body, within the body [`limits`](crate::limits).
+    pub fn read_body(&self, bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> {
+        let mut reservation = self.create_reservation();
+        read_input(&open_body(bytes, Some(format), &ReadOptions::default(), &mut reservation)?, schema, reservation)
+    }
+
+    /// Returns the schema that the columns of a request body imply.
+    pub fn infer_body_schema(&self, bytes: Bytes, format: Format) -> Result<Schema> {
+        let mut reservation = self.create_reservation();
+        infer_schema(&[open_body(bytes, Some(format), &ReadOptions::default(), &mut reservation)?])
+    }
+
+    /// Like [`Self::read_body`], for the rows of a table whose key column is `key`. Returns them with `schema`, or else
+    /// with the inferred one. Without a `format`, the content decides. For `key_type`, see
+    /// [`ReadOptions::table_key_type`].
+    pub fn read_table_body(
+        &self,
+        bytes: Bytes,
+        format: Option<Format>,
+        (key, key_type): (&str, Option<PropertyType>),
+        schema: Option<&Schema>,
+    ) -> Result<(Schema, Body)> {
+        let mut reservation = self.create_reservation();
+        let bytes = decompress_body(bytes, &mut reservation)?;
+        // No rows and no columns would replace the table.
+        if schema.is_none() && bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii().is_empty() {
+            return Err(Error::from_input(BODY_NAME, format!("the file is empty, but a table needs the column {key}")));
+        }
+        let options =
+            ReadOptions { table_key: Some(key.to_owned()), table_key_type: key_type, ..ReadOptions::default() };
+        let input = open_body(bytes, format, &options, &mut reservation)?;
+        let schema = schema.cloned().map_or_else(|| infer_schema(std::slice::from_ref(&input)), Ok)?;
+        read_input(&input, &schema, reservation).map(|body| (schema, body))
+    }
 }
 
-/// Like [`read_body`], for the rows of a table whose key column is `key`. Returns them with `schema`, or else with the
-/// inferred one. Without a `format`, the content decides. For `key_type`, see [`ReadOptions::table_key_type`].
-pub fn read_table_body(
+fn open_body(
     bytes: Bytes,
     format: Option<Format>,
-    (key, key_type): (&str, Option<PropertyType>),
-    schema: Option<&Schema>,
-) -> Result<(Schema, Body)> {
-    let bytes = decompress_body(bytes)?;
-    // No rows and no columns would replace the table.
-    if schema.is_none() && bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii().is_empty() {
-        return Err(Error::from_input(BODY_NAME, format!("the file is empty, but a table needs the column {key}")));
-    }
-    let options = ReadOptions { table_key: Some(key.to_owned()), table_key_type: key_type, ..ReadOptions::default() };
-    let input = open_body(bytes, format, &options)?;
-    let schema = schema.cloned().map_or_else(|| infer_schema(std::slice::from_ref(&input)), Ok)?;
-    read_input(&input, &schema).map(|body| (schema, body))
-}
-
-fn open_body(bytes: Bytes, format: Option<Format>, options: &ReadOptions) -> Result<Input> {
-    let bytes = decompress_body(bytes)?;
-    check_byte_count(count_decoded_bytes(&bytes))?;
+    options: &ReadOptions,
+    reservation: &mut BodyReservation,
+) -> Result<Input> {
+    let bytes = decompress_body(bytes, reservation)?;
+    let decoded_bytes = count_decoded_bytes(&bytes);
+    check_byte_count(decoded_bytes)?;
+    reservation.grow(decoded_bytes - bytes.len() as u64)?;
     Input::from_bytes(BODY_NAME, bytes, format, options)
 }
 
-fn read_input(input: &Input, schema: &Schema) -> Result<Body> {
+fn read_input(input: &Input, schema: &Schema, mut reservation: BodyReservation) -> Result<Body> {
     let mut units = input.read_units(schema)?;
     let (mut batches, mut cell_count, mut text_byte_count) = (Vec::new(), 0, 0);
     for unit in &mut units {
@@ -66,22 +96,26 @@ fn read_input(input: &Input, schema: &Schema) -> Result<Body> {
             check_limit(cell_count, MAX_BODY_CELL_COUNT, "values")?;
             text_byte_count += count_text_bytes(&batch) as u64;
             check_byte_count(text_byte_count)?;
+            reservation
+                .grow((BATCH_COPY_COUNT * count_batch_bytes(&batch) + batch.len() * WORKING_ROW_BYTES) as u64)?;
             batches.push(batch);
         }
     }
-    Ok(Body { batches, has_occurrence_column: units.has_occurrence_column() })
+    Ok(Body { batches, has_occurrence_column: units.has_occurrence_column(), reservation })
 }
 
 /// Removes one layer of gzip or zstd. A second layer is refused, since its size would go unchecked.
-fn decompress_body(bytes: Bytes) -> Result<Bytes> {
+fn decompress_body(bytes: Bytes, reservation: &mut BodyReservation) -> Result<Bytes> {
     let describe = |cause| Error::from_read(BODY_NAME, cause);
     let open = |bytes: &Bytes| Source::Memory(bytes.clone()).open().and_then(Content::open).map_err(describe);
     let content = open(&bytes)?;
     if !content.is_compressed {
         return Ok(bytes);
     }
-    let mut buffer = Vec::new();
-    std::io::copy(&mut std::io::Read::take(content.reader, MAX_BODY_BYTES + 1), &mut buffer).map_err(describe)?;
+    let (mut reader, mut buffer) = (content.reader.take(MAX_BODY_BYTES + 1), Vec::new());
+    while let byte_count @ 1.. = io::copy(&mut reader.by_ref().take(STEP_BYTES), &mut buffer).map_err(describe)? {
+        reservation.grow(byte_count)?;
+    }
     let bytes = Bytes::from(buffer);
     if open(&bytes)?.is_compressed { Err(Error::from_input(BODY_NAME, "compressed twice")) } else { Ok(bytes) }
 }

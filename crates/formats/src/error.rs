@@ -35,6 +35,9 @@ pub enum Error {
         /// Which limit it exceeds.
         message: String,
     },
+    /// Other bodies hold the [`BodyBudget`](crate::BodyBudget).
+    #[error("this node has too many decoded bodies in memory")]
+    Overloaded,
     /// An output cannot be written.
     #[error("cannot write the output: {0}")]
     Write(String),
@@ -63,6 +66,7 @@ impl From<Error> for userseq_model::Error {
         let code = match error {
             Error::Row(_) | Error::Input { .. } => ErrorCode::InvalidRequest,
             Error::TooLarge { .. } => ErrorCode::TooLarge,
+            Error::Overloaded => ErrorCode::Overloaded,
             Error::Write(_) => ErrorCode::Internal,
         };
         Self::new(code, error.to_string())

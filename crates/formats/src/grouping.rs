@@ -15,8 +15,7 @@ pub fn take_slice_batches<E>(batches: &mut impl Iterator<Item = Result<EventBatc
         && byte_count < SLICE_BYTE_COUNT
         && let Some(batch) = batches.next().transpose()?
     {
-        let column_bytes: usize = batch.properties.iter().map(|(_, column)| count_bytes(column, batch.len())).sum();
-        byte_count += batch.len() * FIXED_COLUMN_BYTES + column_bytes + count_text_bytes(&batch);
+        byte_count += count_batch_bytes(&batch);
         row_count += batch.len();
         group.extend((!batch.is_empty()).then_some(batch));
     }
@@ -78,6 +77,12 @@ fn count_bytes(column: &PropertyColumn, row_count: usize) -> usize {
         PropertyColumn::Sparse(sparse) => sparse.rows.len() * (size_of::<u32>() + get_width(column)),
         _ => row_count * get_width(column),
     }
+}
+
+/// Returns about the memory of `batch`.
+pub(crate) fn count_batch_bytes(batch: &EventBatch) -> usize {
+    let column_bytes: usize = batch.properties.iter().map(|(_, column)| count_bytes(column, batch.len())).sum();
+    batch.len() * FIXED_COLUMN_BYTES + column_bytes + count_text_bytes(batch)
 }
 
 pub(crate) fn count_text_bytes(batch: &EventBatch) -> usize {

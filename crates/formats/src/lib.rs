@@ -10,6 +10,7 @@
 mod arrow;
 mod binding;
 mod body;
+mod budget;
 mod builder;
 mod check;
 mod column_builders;
@@ -38,7 +39,8 @@ mod text;
 mod unit;
 mod write;
 
-pub use body::{Body, infer_body_schema, read_body, read_table_body};
+pub use body::{Body, read_body};
+pub use budget::{BodyBudget, BodyReservation};
 pub use check::{CheckReport, check_inputs, describe_similar_event_types};
 pub use directory::{TABLE_LOGS, describe_table_format, is_hidden_name, open_inputs};
 pub use error::{Error, Result, RowError};

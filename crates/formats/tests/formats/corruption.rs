@@ -8,7 +8,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{WriterProperties, WriterVersion};
 use proptest::prelude::*;
-use userseq_formats::{Error, Format, read_body};
+use userseq_formats::{BodyBudget, Error, Format, read_body};
 
 use crate::round_trip::{build_schema, encode_events, generate_events, get_proptest_config};
 
@@ -112,4 +112,22 @@ fn a_page_is_not_decompressed_past_its_declared_size() {
             assert!(error.contains("a page expands beyond its declared 64 bytes"), "{error}");
         }
     }
+}
+
+#[test]
+fn decoded_bodies_share_a_budget() {
+    let budget = BodyBudget::new(1_000_000);
+    let read_rows = |row_count| {
+        let bytes = encode_compressed_pages(row_count, Compression::LZ4, WriterVersion::PARQUET_1_0);
+        budget.read_body(bytes.into(), Format::Parquet, &build_schema())
+    };
+    assert!(matches!(read_rows(10_000), Err(Error::TooLarge { .. })));
+    let large_body = read_rows(6500).unwrap();
+    assert!(matches!(read_rows(6500), Err(Error::Overloaded)));
+    read_rows(700).unwrap();
+    drop(large_body);
+    read_rows(6500).unwrap();
+    let blank_lines = compress_with_gzip(&vec![b'\n'; 2_000_000]);
+    let outcome = budget.read_body(blank_lines.into(), Format::Csv, &build_schema());
+    assert!(matches!(outcome, Err(Error::TooLarge { .. })), "{outcome:?}");
 }

@@ -1,6 +1,6 @@
 //! The files of tables, audiences and flat results.
 
-use userseq_formats::{Format, ReadOptions, Result, RowWriter, read_table_body};
+use userseq_formats::{BodyBudget, Format, ReadOptions, Result, RowWriter};
 use userseq_model::{Amount, Property, PropertyType, Schema, Value};
 
 use crate::support::{assert_error, load, load_with};
@@ -178,7 +178,10 @@ fn a_quoted_address_may_have_several_lines() {
 fn a_blank_file_is_no_table_in_any_encoding() {
     for bytes in [&b" \n"[..], b"\xef\xbb\xbf", b"\xff\xfe", b"\xff\xfe\r\0\n\0", b"\xfe\xff\0\n"] {
         assert_error(read_table(bytes, "sku"), &["the file is empty", "sku"]);
-        assert_error(read_table_body(bytes.into(), None, ("sku", None), None), &["the file is empty", "sku"]);
+        assert_error(
+            BodyBudget::new(u64::MAX).read_table_body(bytes.into(), None, ("sku", None), None),
+            &["the file is empty", "sku"],
+        );
     }
 }
 

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use userseq_api::{Commit, ReadReport};
 use userseq_catalog::{CatalogError, Dataset, ExtendDataset, PutDataset, Rejection};
 use userseq_cluster::{BatchKey, CommitReceipt};
-use userseq_formats::{Format, add_new_properties, find_table_key_type, infer_body_schema, read_body, read_table_body};
+use userseq_formats::{BodyReservation, Format, add_new_properties, find_table_key_type};
 use userseq_model::{Error, ErrorCode, EventBatch, OccurrenceCounter, Result, count_conflicts};
 use userseq_runtime::JobPriority;
 use utoipa::IntoParams;
@@ -60,7 +60,7 @@ pub(super) async fn commit_events(
     let ticket = api.node.issue_ingest_ticket()?;
     let inspect =
         move |batches: &[EventBatch]| (count_conflicts(batches), key.map(|text| BatchKey::new(&text, batches)));
-    let (batches, (conflict_count, key)) =
+    let (batches, (conflict_count, key), _decoded_reservation) =
         match parse_events(&api, &dataset, None, format, bytes.clone(), inspect.clone()).await {
             Err(error) if add_columns && error.code == ErrorCode::InvalidRequest => {
                 let dataset = add_new_columns(&api, &dataset.name, format, bytes.clone()).await?;
@@ -79,10 +79,11 @@ pub(super) async fn commit_events(
 async fn add_new_columns(api: &Api, name: &str, format: Format, bytes: Bytes) -> Result<Arc<Dataset>> {
     let mut schema = api.node.get_dataset(name).await?.schema.clone();
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
+    let budget = api.decoded_bodies.clone();
     let list_new_properties = move || -> Result<_> {
         let (_slot, old_count) = (slot, schema.properties.len());
-        add_new_properties(&mut schema, &infer_body_schema(bytes.clone(), format)?.properties)?;
-        read_body(bytes, format, &schema)?;
+        add_new_properties(&mut schema, &budget.infer_body_schema(bytes.clone(), format)?.properties)?;
+        budget.read_body(bytes, format, &schema)?;
         Ok(schema.properties.split_off(old_count))
     };
     let properties = api.environment.run_blocking_at(JobPriority::Feed, list_new_properties).await?;
@@ -132,7 +133,7 @@ pub(super) fn parse_format(content_type: &str) -> Result<Format> {
 
 /// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job. A column that `dataset`
 /// lacks may have been added through another node a moment ago, so an error is confirmed against a fresh schema.
-/// `load_id` is the load of the events, if they are not live.
+/// `load_id` is the load of the events, if they are not live. Hold the reservation until they are stored.
 pub(super) async fn parse_events<T: Send + 'static>(
     api: &Api,
     dataset: &Arc<Dataset>,
@@ -140,7 +141,7 @@ pub(super) async fn parse_events<T: Send + 'static>(
     format: Format,
     bytes: Bytes,
     inspect: impl FnOnce(&[EventBatch]) -> T + Clone + Send + 'static,
-) -> Result<(Vec<EventBatch>, T)> {
+) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
     let error = match parse_with_schema(api, Arc::clone(dataset), load_id, format, bytes.clone(), inspect.clone()).await
     {
         Err(error) => error,
@@ -161,9 +162,9 @@ async fn parse_with_schema<T: Send + 'static>(
     format: Format,
     bytes: Bytes,
     inspect: impl FnOnce(&[EventBatch]) -> T + Send + 'static,
-) -> Result<(Vec<EventBatch>, T)> {
+) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
-    let checked_dataset = Arc::clone(&dataset);
+    let (checked_dataset, budget) = (Arc::clone(&dataset), api.decoded_bodies.clone());
     let state = api.node.catalog().get_state();
     let table_key = state.find_stored_table(dataset.id).map(|table| {
         let owner = state.get_dataset_by_id(state.get_owner_id(dataset.id));
@@ -172,16 +173,19 @@ async fn parse_with_schema<T: Send + 'static>(
     let parse = move || -> Result<_> {
         let _slot = slot;
         let mut body = match table_key {
-            Some((key, key_type)) => read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?.1,
-            None => read_body(bytes, format, &dataset.schema)?,
+            Some((key, key_type)) => {
+                budget.read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?.1
+            }
+            None => budget.read_body(bytes, format, &dataset.schema)?,
         };
         if !body.has_occurrence_column {
             let mut counter = OccurrenceCounter::default();
             body.batches.iter_mut().for_each(|batch| counter.assign(batch));
         }
         let findings = inspect(&body.batches);
-        Ok((body.batches, findings))
+        Ok((body.batches, findings, body.reservation))
     };
-    let (batches, findings) = api.environment.run_blocking_at(JobPriority::Feed, parse).await?;
-    Ok((super::reload::check_reload(api, &checked_dataset, load_id, batches).await?, findings))
+    let (batches, findings, reservation) = api.environment.run_blocking_at(JobPriority::Feed, parse).await?;
+    let batches = super::reload::check_reload(api, &checked_dataset, load_id, batches).await?;
+    Ok((batches, findings, reservation))
 }

@@ -164,10 +164,11 @@ pub(super) async fn add_slice(
     let content_type = get_content_type(&headers);
     let format = (content_type != SLICE_CONTENT_TYPE).then(|| parse_format(content_type)).transpose()?;
     let (mut bytes, _reservation) = api.uploads.read_body(body).await?;
-    let mut rounded_value_count = 0;
+    let (mut rounded_value_count, mut _decoded_reservation) = (0, None);
     if let Some(format) = format {
-        let (batches, slice) = parse_events(&api, &dataset, Some(load_id), format, bytes, Slice::from_batches).await?;
-        rounded_value_count = EventBatch::count_rounded_values(&batches);
+        let (batches, slice, reservation) =
+            parse_events(&api, &dataset, Some(load_id), format, bytes, Slice::from_batches).await?;
+        (rounded_value_count, _decoded_reservation) = (EventBatch::count_rounded_values(&batches), Some(reservation));
         bytes = slice.map_err(Error::from)?.as_bytes().clone();
     }
     let address = SliceAddress { part, attempt, slice_index: index };

@@ -33,6 +33,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use tokio::sync::Semaphore;
 use userseq_cluster::{Node, NodeConfig};
+use userseq_formats::BodyBudget;
 use userseq_runtime::{Environment, Rpc, grpc};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -46,6 +47,8 @@ use crate::security::ClusterSecret;
 
 /// The memory for request bodies on a node without a memory limit.
 const DEFAULT_UPLOAD_BYTES: u64 = 2 << 30;
+/// Decoded bodies may take half of the memory limit, and at least this, which holds a full slice of a client's load.
+const MIN_DECODED_BODY_BYTES: u64 = 256 << 20;
 /// One object per GiB of the memory limit is read at a time. Each takes about 300 MB.
 const MEMORY_BYTES_PER_OBJECT: u64 = 1 << 30;
 
@@ -56,6 +59,7 @@ pub(crate) struct Api {
     secret: Option<ClusterSecret>,
     advertised_host: String,
     uploads: UploadBudget,
+    decoded_bodies: BodyBudget,
     exports: Arc<ExportBudget>,
     /// Bounds the bodies that are parsed at one time, and with them the threads and the memory for decompression.
     parser_slots: Arc<Semaphore>,
@@ -86,6 +90,9 @@ impl Api {
             secret,
             advertised_host: advertised_host.to_owned(),
             uploads: UploadBudget::new(config.memory_limit.map_or(DEFAULT_UPLOAD_BYTES, |limit| limit / 16) as usize),
+            decoded_bodies: BodyBudget::new(
+                config.memory_limit.map_or(u64::MAX, |limit| (limit / 2).max(MIN_DECODED_BODY_BYTES)),
+            ),
             exports: ExportBudget::new(config),
             // A live batch need not wait for the slices of a bulk load, even on one core.
             parser_slots: Arc::new(Semaphore::new(config.thread_count + 2)),

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use userseq_api::{DeletionCommit, TableCommit, TableDefinition, TableList, TableSummary};
 use userseq_catalog::{DatasetId, IdempotencyKey, format_storage_name};
 use userseq_cluster::CommitOptions;
-use userseq_formats::{Format, RowWriter, find_table_key_type, read_table_body};
+use userseq_formats::{Format, RowWriter, find_table_key_type};
 use userseq_model::{ConflictPolicy, Error, Property, PropertyType, Query, Result, Sequence, Table};
 use utoipa::IntoParams;
 
@@ -124,9 +124,10 @@ pub(super) async fn put_table(
     let request_key = api.environment.run_blocking(move || request_key.bind(&content)).await;
     let key_type = find_table_key_type(&api.node.resolve_request_target(dataset, request_key).await?.schema, &key);
     let (slot, key_column) = (Arc::clone(&api.parser_slots).acquire_owned().await, key.clone());
+    let budget = api.decoded_bodies.clone();
     let parse = move || {
         let _slot = slot;
-        read_table_body(bytes, format, (&key_column, key_type), None)
+        budget.read_table_body(bytes, format, (&key_column, key_type), None)
     };
     let (schema, body) = api.environment.run_blocking(parse).await.map_err(Error::from)?;
     let table = userseq_cluster::TableDefinition { name, key, columns: schema.properties };

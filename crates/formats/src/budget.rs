@@ -1,0 +1,64 @@
+//! Bounds the memory of decoded request bodies, which compression makes independent of the bytes that were sent.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::body::BODY_NAME;
+use crate::{Error, Result};
+
+/// Bodies of up to this fraction of the budget may exceed it by the same fraction, so large ones cannot starve a feed.
+const SMALL_BODY_DIVISOR: u64 = 8;
+
+/// The memory that all decoded bodies of a process share. Clones share it too.
+#[derive(Clone, Debug)]
+pub struct BodyBudget {
+    max_bytes: u64,
+    reserved_bytes: Arc<Mutex<u64>>,
+}
+
+impl BodyBudget {
+    /// Returns a budget of `max_bytes`, all of which one body may take.
+    pub fn new(max_bytes: u64) -> Self {
+        Self { max_bytes, reserved_bytes: Arc::default() }
+    }
+
+    pub(crate) fn create_reservation(&self) -> BodyReservation {
+        BodyReservation { budget: self.clone(), byte_count: 0 }
+    }
+}
+
+/// The share of one body in a [`BodyBudget`]. Hold it until the events are stored.
+#[derive(Debug)]
+pub struct BodyReservation {
+    budget: BodyBudget,
+    byte_count: u64,
+}
+
+impl BodyReservation {
+    /// Adds `byte_count`. A failure releases the whole share under the same lock, so competing bodies never all fail.
+    pub(crate) fn grow(&mut self, byte_count: u64) -> Result<()> {
+        let (max_bytes, mut reserved_bytes) = (self.budget.max_bytes, self.budget.reserved_bytes.lock());
+        *reserved_bytes -= self.byte_count;
+        let byte_count = std::mem::take(&mut self.byte_count) + byte_count;
+        if byte_count > max_bytes {
+            let message = format!(
+                "needs over {max_bytes} bytes of memory once decoded; send smaller batches, or raise --memory-limit"
+            );
+            return Err(Error::TooLarge { input: BODY_NAME.to_owned(), message });
+        }
+        let small_body_bytes = max_bytes / SMALL_BODY_DIVISOR;
+        let excess_bytes = (*reserved_bytes + byte_count).saturating_sub(max_bytes);
+        if excess_bytes > if byte_count <= small_body_bytes { small_body_bytes } else { 0 } {
+            return Err(Error::Overloaded);
+        }
+        (*reserved_bytes, self.byte_count) = (*reserved_bytes + byte_count, byte_count);
+        Ok(())
+    }
+}
+
+impl Drop for BodyReservation {
+    fn drop(&mut self) {
+        *self.budget.reserved_bytes.lock() -= self.byte_count;
+    }
+}
