@@ -16,7 +16,7 @@ import time
 
 from memory_watchdog import MemoryWatchdog
 
-from harness import IS_CONTROL, Cluster, check, get_binary_path, has_exited, run_case
+from harness import IS_CONTROL, Cluster, check, get_binary_path, has_exited, run_case, wait_until
 
 MEMORY_LIMIT = 500_000_000
 BATCH_COUNT, BATCH_ROW_COUNT = 60, 50_000
@@ -50,13 +50,14 @@ def case() -> None:
             node["argv"][0] = cluster.binary_path
         cluster.restart_nodes(0, 1, 2)
 
-        # A last batch waits for all earlier ones, of which one may have committed without an acknowledgement.
+        # A last batch follows all earlier ones, of which one may have committed without an acknowledgement.
         watchdog.run_command(
             "ingest",
             "ads",
             cluster.write_file("last.csv", "user_id,timestamp,event_type\n1,2026-01-02,0\n"),
             retry_timeout="120s",
         )
+        wait_until(lambda: watchdog.count_events("ads") % BATCH_ROW_COUNT == 1, 300, "the last batch to be visible")
         stored_count = watchdog.count_events("ads")
         check(stored_count - 1 - event_count in (0, BATCH_ROW_COUNT), f"{stored_count} of {event_count + 1} events")
         watchdog.run_command("backup", "ads", cluster.directory / "backup")

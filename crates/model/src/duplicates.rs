@@ -7,6 +7,7 @@ use std::collections::hash_map::Entry;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Error, ErrorCode, Event, EventBatch, Id, Result, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Value, format_timestamp,
@@ -49,37 +50,61 @@ pub struct TypeCounts {
     pub conflict: Option<String>,
 }
 
-impl TypeCounts {
-    fn add(&mut self, other: Self) {
-        self.row_count += other.row_count;
-        self.duplicate_count += other.duplicate_count;
-        self.conflict_count += other.conflict_count;
-        self.conflict = self.conflict.take().or(other.conflict);
-    }
-}
-
 /// The rows of a load, by event type.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DuplicateCounts(BTreeMap<String, TypeCounts>);
+pub struct DuplicateCounts {
+    /// The hash of each type's name and its row count, sorted. A restore may have a type for each row.
+    row_counts: Vec<(u64, u64)>,
+    duplicate_count: u64,
+    /// The types that have conflicts, with their number and the description of one.
+    conflicts: BTreeMap<String, (u64, Option<String>)>,
+}
 
 impl Extend<(String, TypeCounts)> for DuplicateCounts {
+    /// Each call takes time in proportion to all types so far.
     fn extend<I: IntoIterator<Item = (String, TypeCounts)>>(&mut self, types: I) {
-        types.into_iter().for_each(|(event_type, counts)| self.0.entry(event_type).or_default().add(counts));
+        for (event_type, TypeCounts { row_count, duplicate_count, conflict_count, conflict }) in types {
+            self.row_counts.push((xxh3_64(event_type.as_bytes()), row_count));
+            self.duplicate_count += duplicate_count;
+            if conflict_count > 0 {
+                self.add_conflicts(event_type, (conflict_count, conflict));
+            }
+        }
+        self.merge_row_counts();
     }
 }
 
 impl DuplicateCounts {
     /// Adds the counts of other rows, none of which has the identity of one of these.
     pub fn add(&mut self, other: Self) {
-        self.extend(other.0);
+        self.row_counts.extend(other.row_counts);
+        self.merge_row_counts();
+        self.duplicate_count += other.duplicate_count;
+        other.conflicts.into_iter().for_each(|(event_type, conflicts)| self.add_conflicts(event_type, conflicts));
+    }
+
+    fn add_conflicts(&mut self, event_type: String, (conflict_count, conflict): (u64, Option<String>)) {
+        let (total_count, first_conflict) = self.conflicts.entry(event_type).or_default();
+        *total_count += conflict_count;
+        *first_conflict = first_conflict.take().or(conflict);
+    }
+
+    fn merge_row_counts(&mut self) {
+        self.row_counts.sort_by_key(|(hash, _)| *hash);
+        self.row_counts.dedup_by(|(hash, row_count), (kept_hash, kept_count)| {
+            *kept_count += if hash == kept_hash { *row_count } else { 0 };
+            hash == kept_hash
+        });
     }
 
     /// Returns the sums over all event types, with a conflict of the type that has the largest share of them.
     pub fn sum_types(&self) -> TypeCounts {
-        let conflict = self.find_worst_type().and_then(|(_, counts)| counts.conflict.clone());
-        let mut sums = TypeCounts { conflict, ..TypeCounts::default() };
-        self.0.values().for_each(|counts| sums.add(counts.clone()));
-        sums
+        TypeCounts {
+            row_count: self.row_counts.iter().map(|(_, row_count)| row_count).sum(),
+            duplicate_count: self.duplicate_count,
+            conflict_count: self.conflicts.values().map(|(conflict_count, _)| conflict_count).sum(),
+            conflict: self.find_worst_type().and_then(|(_, counts)| counts.conflict),
+        }
     }
 
     /// Fails with `conflict` if `policy` refuses a load of these rows.
@@ -101,9 +126,15 @@ impl DuplicateCounts {
         }
     }
 
-    fn find_worst_type(&self) -> Option<(&String, &TypeCounts)> {
+    /// Returns the type with the largest share of conflicts, if any has one. Its counts omit the duplicates.
+    fn find_worst_type(&self) -> Option<(&String, TypeCounts)> {
+        let types = self.conflicts.iter().map(|(event_type, (conflict_count, conflict))| {
+            let index = self.row_counts.binary_search_by_key(&xxh3_64(event_type.as_bytes()), |(hash, _)| *hash);
+            let (row_count, conflict) = (index.map_or(0, |index| self.row_counts[index].1), conflict.clone());
+            (event_type, TypeCounts { row_count, duplicate_count: 0, conflict_count: *conflict_count, conflict })
+        });
         let get_share = |counts: &TypeCounts| counts.conflict_count as f64 / counts.row_count.max(1) as f64;
-        self.0.iter().max_by(|left, right| get_share(left.1).total_cmp(&get_share(right.1)))
+        types.max_by(|left, right| get_share(&left.1).total_cmp(&get_share(&right.1)))
     }
 }
 

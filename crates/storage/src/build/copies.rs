@@ -94,7 +94,7 @@ impl<'a> TimeSlice<'a> {
             Ok(())
         })?;
 
-        let (mut kept_rows, mut skipped_counts) = (vec![Vec::new(); self.parts.len()], DuplicateCounts::default());
+        let (mut kept_rows, mut type_counts) = (vec![Vec::new(); self.parts.len()], Vec::new());
         for (event_type, TypeCopies { first, first_conflict, mut counts, .. }) in copies_by_type {
             for CopyPosition { part_index, row_index, .. } in first_conflict.into_iter().chain([first]) {
                 let row = self.parts[part_index as usize].get_row(row_index as usize);
@@ -102,14 +102,15 @@ impl<'a> TimeSlice<'a> {
             }
             counts.conflict_count -= u64::from(first_conflict.is_some());
             counts.row_count = counts.duplicate_count + counts.conflict_count;
-            skipped_counts.extend([(event_type.to_owned(), counts)]);
+            type_counts.push((event_type.to_owned(), counts));
         }
         for (part, mut rows) in self.parts.iter_mut().zip(kept_rows) {
             rows.sort_unstable();
             part.rows = RowSet::from_unsorted(rows);
         }
         self.parts.retain(|part| part.count_rows() > 0);
-        Ok(Self { skipped_counts: Some(skipped_counts), ..self })
+        self.skipped_counts.insert(DuplicateCounts::default()).extend(type_counts);
+        Ok(self)
     }
 
     fn get_event_type(&self, position: &CopyPosition) -> &'a str {

@@ -50,9 +50,7 @@ impl DroppedRows {
 
 /// Adds `dropped_rows`, which are indexed by the type codes of `run`, to `counts`.
 pub(super) fn add_counts(dropped_rows: Vec<DroppedRows>, run: &RunReader, counts: &mut DuplicateCounts) -> Result<()> {
-    for (DroppedRows { counts: type_counts, first_conflict }, event_type) in
-        dropped_rows.into_iter().zip(run.event_types())
-    {
+    let count_type = |(DroppedRows { counts: type_counts, first_conflict }, event_type): (_, &String)| {
         let describe = |Conflict { user_id, timestamp, event_id, cells }| {
             let [first, later] = cells.map(|cells| {
                 let values = cells.into_iter().enumerate().filter(|(_, cell)| cell.code != 0);
@@ -62,11 +60,10 @@ pub(super) fn add_counts(dropped_rows: Vec<DroppedRows>, run: &RunReader, counts
             });
             Result::Ok(describe_conflict(&first?, &later?))
         };
-        counts.extend([(
-            event_type.clone(),
-            TypeCounts { conflict: first_conflict.map(|conflict| describe(*conflict)).transpose()?, ..type_counts },
-        )]);
-    }
+        let conflict = first_conflict.map(|conflict| describe(*conflict)).transpose()?;
+        Ok((event_type.clone(), TypeCounts { conflict, ..type_counts }))
+    };
+    counts.extend(dropped_rows.into_iter().zip(run.event_types()).map(count_type).collect::<Result<Vec<_>>>()?);
     Ok(())
 }
 

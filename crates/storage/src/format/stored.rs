@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
-use super::container::{ColumnDescriptor, Magic, TRAILER_BYTES, Trailer, extend_checksum};
+use super::container::{ColumnDescriptor, Magic, PAGE_BYTES, TRAILER_BYTES, Trailer, extend_checksum};
 use super::container_file::ContainerFile;
 use crate::cache::{Demand, Pins};
 use crate::packed::{PADDING_BYTES, PackedColumn, Packing};
@@ -63,6 +63,8 @@ pub(crate) struct StoredContainer {
     content: Content,
     pub name: String,
     pub trailer: Trailer,
+    /// Whether a column within one page is read and cached as that page, because most columns have a few bytes.
+    pub has_small_columns: bool,
 }
 
 impl StoredContainer {
@@ -96,7 +98,7 @@ impl StoredContainer {
             postcard::from_bytes_exact(footer)
         };
         let footer = footer.map_err(|error| StorageError::corrupt(name, error))?;
-        Ok((Self { content, name: name.to_owned(), trailer }, footer))
+        Ok((Self { content, name: name.to_owned(), trailer, has_small_columns: false }, footer))
     }
 
     /// Returns the encoded size.
@@ -212,6 +214,14 @@ impl Container {
         let bytes = match &self.stored.content {
             Content::Memory { bytes, .. } => &bytes[range.start..],
             Content::File(_) if range.is_empty() => &[0; PADDING_BYTES],
+            Content::File(file)
+                if self.has_small_columns
+                    && file.has_pages()
+                    && range.start / PAGE_BYTES == (range.end - 1) / PAGE_BYTES =>
+            {
+                let owner = self.retention.get_demand().map(|demand| (&file.cache, demand));
+                file.read_pages(range, &self.pins, owner, &self.name)?
+            }
             Content::File(file) => {
                 &self.get_or_load(&column.slot, || file.read_verified(range, column.checksum, &self.name))?[..]
             }
@@ -275,7 +285,6 @@ impl Container {
 #[cfg(test)]
 mod tests {
     use super::super::ContainerWriter;
-    use super::super::container::PAGE_BYTES;
     use super::*;
 
     const MAGIC: Magic = *b"TEST";

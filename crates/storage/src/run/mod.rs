@@ -109,8 +109,8 @@ pub struct Run {
     /// The index of the block that a reader last found uncached.
     last_missed_block: AtomicUsize,
     link_slots: LinkSlots,
-    /// Whether the sections of some block are [compressed](SectionList::is_compressed).
     has_compressed_sections: bool,
+    has_many_sections: bool,
     pub(crate) derived: DerivedColumns,
 }
 
@@ -125,7 +125,7 @@ impl Run {
         Self::new(StoredContainer::open_file(file, cache, path, RUN_MAGIC)?)
     }
 
-    fn new((stored, mut footer): (StoredContainer, RunFooter)) -> Result<Self> {
+    fn new((mut stored, mut footer): (StoredContainer, RunFooter)) -> Result<Self> {
         let entry_count = footer.blocks.iter_mut().fold(0, |count, block| block.sections.number_entries(count));
         let mut is_consistent = footer.block_infos.len() == footer.blocks.len()
             && u32::try_from(entry_count).is_ok()
@@ -140,10 +140,13 @@ impl Run {
             event_count = event_count.saturating_add(section.rows.row_count());
         }
         stored.require(is_consistent, "the block directory is inconsistent")?;
+        let has_compressed_sections = footer.blocks.iter().any(|block| block.sections.is_compressed());
+        stored.has_small_columns = has_compressed_sections;
         let legacy_properties = footer.dictionaries.properties.iter().filter(|_| stored.trailer.is_legacy());
         let legacy_orders = legacy_properties.map(|_| CacheSlot::default()).collect();
         Ok(Self {
-            has_compressed_sections: footer.blocks.iter().any(|block| block.sections.is_compressed()),
+            has_compressed_sections,
+            has_many_sections: footer.blocks.iter().any(|block| block.sections.is_very_long()),
             stored: Arc::new(stored),
             footer: Arc::new(footer),
             time_range,
@@ -187,6 +190,17 @@ impl Run {
     /// Returns the number of rows, hidden ones included.
     pub fn event_count(&self) -> usize {
         self.event_count
+    }
+
+    /// Returns whether a block has so many sections that their decoded descriptors take tens of megabytes.
+    pub fn has_many_sections(&self) -> bool {
+        self.has_many_sections
+    }
+
+    /// Returns whether readers may keep what they load. A run in memory would keep each decoded section as long as
+    /// itself, and very many sections cost the cache far more than they save.
+    pub(crate) fn is_cacheable(&self) -> bool {
+        !(self.has_many_sections || (self.has_compressed_sections && self.is_in_memory()))
     }
 
     /// Returns whether the run has no file.

@@ -33,9 +33,7 @@ impl Run {
     }
 
     pub(crate) fn open_reader_with(self: &Arc<Self>, retention: Retention) -> RunReader {
-        // A run in memory would keep every decoded section, and what was computed from it, as long as itself.
-        let retention =
-            if self.has_compressed_sections && self.is_in_memory() { Retention::Transient } else { retention };
+        let retention = if self.is_cacheable() { retention } else { Retention::Transient };
         let container = Container::new(self.stored.clone(), retention);
         RunReader { run: self.clone(), container, last_block: usize::MAX.into() }
     }

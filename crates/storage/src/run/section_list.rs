@@ -15,6 +15,8 @@ use crate::{CacheSlot, CacheValue};
 
 /// A list of at most this many sections stays decoded.
 const PAGE_LEN: usize = 512;
+/// A dataset within the default limit on event types has fewer in each list.
+const MAX_ORDINARY_PAGE_COUNT: usize = 32;
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// Consecutive sections of a block.
@@ -112,6 +114,11 @@ impl SectionList {
     /// Returns whether readers decode the sections.
     pub fn is_compressed(&self) -> bool {
         !self.compressed_pages.is_empty()
+    }
+
+    /// Returns whether the list has over [`MAX_ORDINARY_PAGE_COUNT`] pages.
+    pub fn is_very_long(&self) -> bool {
+        self.compressed_pages.len() > MAX_ORDINARY_PAGE_COUNT
     }
 
     /// Returns all sections, or none if they are compressed.

@@ -131,7 +131,7 @@ impl Store {
         is_needed: impl Fn(ColumnId) -> bool,
     ) -> Result<bool> {
         let demand = budget.map_or(Demand::Expected, |budget| Demand::Speculative(budget.priority));
-        for LayerRun { run, .. } in runs {
+        for LayerRun { run, .. } in runs.iter().filter(|run| run.run.is_cacheable()) {
             let block_indexes: BTreeSet<usize> =
                 ranges.iter().flat_map(|range| run.find_block_indexes(*range)).collect();
             let mut read_properties = BTreeSet::new();

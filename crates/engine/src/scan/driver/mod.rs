@@ -92,6 +92,7 @@ fn run_units(
         control: control.clone(),
         accounts: (0..pool.worker_count()).map(|_| MemoryAccount::new(control)).collect(),
         error: Mutex::new(None),
+        large_unit_lock: Mutex::new(()),
         is_parallel: pool.has_threads(),
     });
     let shared_scan = scan.clone();
@@ -125,6 +126,8 @@ struct Scan {
     /// One per thread.
     accounts: Vec<MemoryAccount>,
     error: Mutex<Option<ScanError>>,
+    /// Admits one unit at a time of those with very many sections, each of which takes about 2 KB while it is scanned.
+    large_unit_lock: Mutex<()>,
     /// Whether units run on other threads than the caller's, whose CPU time is measured already.
     is_parallel: bool,
 }
@@ -141,9 +144,10 @@ impl Scan {
     }
 
     fn visit_unit(&self, unit: &Unit, thread_index: usize, (is_needed, visit): Visitor) -> Result<(), ScanError> {
+        let runs = unit.blocks.iter().map(|address| self.plan.runs[address.run_index].view.run());
+        let _guard = runs.clone().any(|run| run.has_many_sections()).then(|| self.large_unit_lock.lock());
         self.control.check_cancelled()?;
         let error = OnceCell::new();
-        let runs = unit.blocks.iter().map(|address| self.plan.runs[address.run_index].view.run());
         let readers: Vec<_> = runs.map(|run| run.open_reader()).collect();
         let sources = UnitSources::new(&self.plan, unit, &readers, &self.control, &error)?;
         let batch_count = sources.count_batches(unit).min(match self.division {
