@@ -4,7 +4,7 @@ Promises: a user with ten million events does not make a query miss ten seconds.
 Steps: one node with eight threads. Load one bot with ten million events of 200 types. Attribute every event to all earlier
     events with all seven models, and `"timeout": "10s"`.
 Got: 504.
-Expected: an answer, as when only one event type converts (`--control`).
+Expected: an answer, as for 100,000 events (`--control`).
 Cause: a user is one unit of work (crates/engine/src/scan/driver/unit.rs). Each batch of 870,000 conversions also reads a
     lookback of touches again (crates/engine/src/analyses/attribution/scanner.rs), which bounds the memory.
 """
@@ -15,10 +15,10 @@ import pyarrow.parquet
 
 from harness import IS_CONTROL, Cluster, check, run_case
 
-EVENT_COUNT, TYPE_COUNT = 10_000_000, 200
+EVENT_COUNT, TYPE_COUNT = 100_000 if IS_CONTROL else 10_000_000, 200
 QUERY = {
     "type": "attribution",
-    "conversion": {"event": "type_0"} if IS_CONTROL else {},
+    "conversion": {},
     "touches": [{}],
     "breakdown": ["campaign"],
     "models": ["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"],
