@@ -25,7 +25,7 @@ pub struct QuorumOverride {
 }
 
 /// Identifies the history whose commits a store applies.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HistoryId {
     /// The id of the last override, or 0.
     pub override_id: u64,

@@ -62,15 +62,16 @@ pub(crate) async fn stage_slice(
     };
     let slice =
         context.environment().run_blocking(move || Slice::decode(bytes)).await.map_err(|error| describe(&error))?;
-    let dataset = widen_dataset(context, dataset, slice.list_properties()).await?;
+    let (dataset_id, properties, mut schema) = (dataset.id, slice.list_properties(), dataset.schema.clone());
+    schema.widen(properties.clone())?;
     if !is_part_finished {
         let part_attempt = PartAttempt { load_id, part_number: address.part, attempt: address.attempt };
         context.add_event_types(dataset.id, Some(part_attempt), slice.get_event_types()).await?;
     }
     let cut_slice = move || {
-        slice.validate(&dataset.schema)?;
+        slice.validate(&schema)?;
         check_replaced_range(&job_state, load_id, &slice)?;
-        if job_state.find_stored_table(dataset.id).is_some() && !slice.has_only_table_rows()? {
+        if job_state.find_stored_table(dataset_id).is_some() && !slice.has_only_table_rows()? {
             return Err(StorageError::Invalid("its events are not the stored rows of a table".to_owned()));
         }
         let row_count = slice.row_count() as u64;
@@ -78,6 +79,10 @@ pub(crate) async fn stage_slice(
     };
     let result: Result<_, StorageError> = context.environment().run_blocking(cut_slice).await;
     let (row_count, writes) = result.map_err(|error| describe(&error))?;
+    // Only now, so that a slice that is refused or ignored changes no type.
+    if !is_part_finished {
+        widen_dataset(context, dataset, properties).await?;
+    }
     replicate_rows(context, staged, &state, load_id, writes).await?;
     Ok(row_count)
 }

@@ -14,6 +14,7 @@ use userseq_runtime::Task;
 use userseq_storage::{StorageError, Store};
 
 use super::directories::{Directories, open_store};
+use super::stale::join_split_stores;
 use super::state::{OpenStore, Replica, ReplicaKey};
 use super::supervisor::Supervisor;
 use super::{Replicas, Table};
@@ -95,8 +96,9 @@ impl Reconciler {
         let (sources, stale_stores) = (&sources, &stale_stores);
         let creations = assigned_keys.iter().filter(|(key, _)| !replicas.contains_key(key));
         let creations = creations.map(|(&key, &created_sequence)| async move {
+            let joined_stores = join_split_stores(&self.context, &self.directories, state, key, stale_stores).await?;
             let stale_stores = stale_stores.iter().filter(|store| store.key().covers(key));
-            let replica = Replica::new(key, created_sequence, stale_stores.cloned().collect());
+            let replica = Replica::new(key, created_sequence, stale_stores.cloned().chain(joined_stores).collect());
             self.create_store(state, &replica, sources).await?.inspect(|store| replica.set_store(store.clone()));
             Ok::<_, StorageError>(Arc::new(replica))
         });

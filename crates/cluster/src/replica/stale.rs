@@ -2,10 +2,16 @@
 //!
 //! Invariant: a stale store is frozen and flushed. The replica continues in a new store that links its files.
 
-use userseq_catalog::{CatalogState, PutDataset, Sequence, WidenDataset};
-use userseq_model::{Result, Schema};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use super::state::{OpenStore, Replica};
+use userseq_catalog::{CatalogState, HistoryId, PutDataset, Sequence, WidenDataset};
+use userseq_model::{Result, Schema};
+use userseq_storage::{StorageError, Store};
+
+use super::directories::Directories;
+use super::state::{OpenStore, Replica, ReplicaKey};
 use crate::context::Context;
 
 /// The snapshot of a stale store from which a replica continues.
@@ -92,4 +98,59 @@ pub(super) async fn restore_schema(context: &Context, store: &OpenStore, sequenc
     let command = PutDataset { name: dataset.name.clone(), properties: schema.properties, event_order: None };
     let dataset = context.catalog.propose(command).await?;
     Ok(find_required_schema(&context.catalog.get_state(), store, sequence).as_ref() == Some(&dataset.schema))
+}
+
+/// Returns a stale store of `key` for each lost history that has split it into parts which are all in `stale_stores`.
+pub(super) async fn join_split_stores(
+    context: &Arc<Context>,
+    directories: &Directories,
+    state: &CatalogState,
+    key: ReplicaKey,
+    stale_stores: &[Arc<OpenStore>],
+) -> Result<Vec<Arc<OpenStore>>, StorageError> {
+    let mut parts_by_history: BTreeMap<HistoryId, Vec<Arc<OpenStore>>> = BTreeMap::new();
+    for store in stale_stores.iter().filter(|store| store.key() != key && key.covers(store.key())) {
+        parts_by_history.entry(store.history_id()).or_default().push(store.clone());
+    }
+    let mut joined_stores = Vec::new();
+    for (history_id, mut parts) in parts_by_history {
+        // Ranges are only ever split, so two of them are either disjoint or nested.
+        parts.sort_by_key(|part| (part.key().range.first, part.key().range.last, Reverse(part.applied_sequence())));
+        parts.dedup_by(|part, kept_part| part.key().range.intersect(kept_part.key().range).is_some());
+        let sequences = parts.iter().map(|part| part.applied_sequence());
+        let (sequence, max_sequence) = (sequences.clone().min().unwrap_or_default(), sequences.max());
+        // The join drops the later commits of the other parts, so the surviving log must lack those.
+        let surviving_log_end = state.find_next_override(history_id.override_id).map(|next| next.sequence);
+        let keeps_surviving_commits =
+            Some(sequence) == max_sequence || surviving_log_end.is_some_and(|end| sequence.next() >= end);
+        let is_joined = |store: &Arc<OpenStore>| {
+            store.key().covers(key) && store.history_id() == history_id && store.applied_sequence() >= sequence
+        };
+        if !key.range.is_tiled_by(parts.iter().map(|part| part.key().range))
+            || !keeps_surviving_commits
+            || !parts.iter().all(|part| part.has_snapshot(sequence))
+            || stale_stores.iter().any(is_joined)
+        {
+            continue;
+        }
+        let directory = directories.allocate(context, key, history_id);
+        let part_directories =
+            Vec::from_iter(parts.iter().map(|part| directories.allocate(context, part.key(), history_id)));
+        let join_parts = move |_: &Context| {
+            let rewound_parts = parts
+                .iter()
+                .zip(&part_directories)
+                .map(|(part, directory)| part.derive_at(&directory.path, part.key().range, sequence, None));
+            let rewound_parts = rewound_parts.collect::<Result<Vec<Store>, _>>()?;
+            let store = Store::derive(&Vec::from_iter(&rewound_parts), &directory.path, key.range)?;
+            let store = OpenStore::new(store, directory);
+            store.freeze();
+            Ok(store)
+        };
+        match context.run_storage_job(join_parts).await {
+            Err(error) if error.is_corruption() => tracing::warn!("the stores of {key} cannot be joined: {error}"),
+            outcome => joined_stores.push(outcome?),
+        }
+    }
+    Ok(joined_stores)
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use userseq_catalog::{Loss, LostCommits, LostInterval};
-use userseq_cluster::CommitOptions;
+use userseq_cluster::{CommitOptions, NodeConfig};
 use userseq_model::{ConflictPolicy, DeletionFilter, ErrorCode, Event, EventBatch, HashRange, Sequence};
 use userseq_storage::{Disk, MemoryDisk};
 
@@ -14,7 +14,11 @@ const COUNT_QUERY: &str = r#"{"type": "count"}"#;
 
 /// Starts two replica groups. Returns the nodes of the one with the voters, then those of the other, which writes the log.
 pub async fn start_two_groups() -> (Cluster, Vec<usize>, Vec<usize>) {
-    let cluster = Cluster::start(6, create_config()).await;
+    start_two_groups_with(create_config()).await
+}
+
+pub async fn start_two_groups_with(config: NodeConfig) -> (Cluster, Vec<usize>, Vec<usize>) {
+    let cluster = Cluster::start(6, config).await;
     let (voters, others) =
         (0..6).partition(|index| cluster.get_state().voters.contains(cluster.node(*index).catalog().node_id()));
     (cluster, voters, others)

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use userseq_catalog::LostCommits;
+use userseq_cluster::NodeConfig;
 use userseq_model::{ErrorCode, Property, PropertyType};
 use userseq_storage::MemoryDisk;
 
-use crate::abandonment::start_two_groups;
+use crate::abandonment::start_two_groups_with;
 use crate::harness::*;
 
 /// A cluster of two replica groups, whose voters will be lost except for an old copy of one of their disks.
@@ -22,7 +23,11 @@ struct Scenario {
 
 impl Scenario {
     async fn start() -> Self {
-        let (cluster, mut voters, others) = start_two_groups().await;
+        Self::start_with(create_config()).await
+    }
+
+    async fn start_with(config: NodeConfig) -> Self {
+        let (cluster, mut voters, others) = start_two_groups_with(config).await;
         voters.sort_by_key(|index| cluster.get_state().leader != Some(cluster.node(*index).catalog().node_id()));
         Self { cluster, voters, others, old_disk: MemoryDisk::new(), surviving_commit_count: 0 }
     }
@@ -80,6 +85,24 @@ async fn stores_that_are_ahead_of_the_surviving_log_lose_only_the_later_commits(
     let mut scenario = Scenario::start_with_truncated_log().await;
     scenario.cluster.ingest(scenario.voters[0], 400..500).await;
     scenario.cluster.load(scenario.voters[0], 300..450).await;
+    scenario.cluster.check_events().await;
+    scenario.override_quorum().await;
+    scenario.check_surviving_commits().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stores_that_the_lost_history_has_split_are_joined() {
+    let mut config = create_config();
+    (config.catalog.max_partition_event_count, config.catalog.snapshot_retention) = (300, Duration::from_secs(60));
+    let mut scenario = Scenario::start_with(config).await;
+    scenario.cluster.load(0, 0..400).await;
+    scenario.cluster.wait_until_log_is_truncated().await;
+    scenario.copy_disk().await;
+    let count_partitions = |cluster: &Cluster| cluster.get_state().placement.partitions.len();
+    let surviving_count = count_partitions(&scenario.cluster);
+    scenario.cluster.load(scenario.voters[0], 2_000..3_400).await;
+    wait_until("the partitions are split", async || count_partitions(&scenario.cluster) >= 2 * surviving_count).await;
+    sleep(Duration::from_secs(10)).await;
     scenario.cluster.check_events().await;
     scenario.override_quorum().await;
     scenario.check_surviving_commits().await;

@@ -9,6 +9,7 @@ mod loads;
 mod offsets;
 mod openapi;
 mod queries;
+mod refusals;
 mod repeats;
 mod requests;
 mod security;

@@ -1,0 +1,21 @@
+//! Writes that the cluster must refuse, and that then change nothing.
+
+use reqwest::Method;
+use serde_json::json;
+
+use crate::harness::{DATASET, Reply, TestCluster};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_slice_widens_no_type() {
+    let cluster = TestCluster::start_single_node().await;
+    let path = format!("/v1/datasets/{DATASET}");
+    let expected = cluster.send(Method::PUT, &path, r#"{"properties": {"price": "integer"}}"#).await.expect_json();
+    let replacement = json!({"replace": {"from": "2026-11-01", "to": "2026-11-02"}}).to_string();
+    let load_id =
+        cluster.send(Method::POST, &format!("{path}/loads"), replacement).await.expect_json()["load_id"].take();
+    let request = cluster.build_request(0, Method::PUT, &format!("{path}/loads/{load_id}/parts/0/attempts/1/slices/0"));
+    let body = "user_id,timestamp,event_type,price\nana,2026-11-05,purchase,1.5\n";
+    let reply = Reply::receive(request.header("content-type", "text/csv").body(body)).await;
+    reply.expect_error(400, "invalid_request", "the load replaces");
+    assert_eq!(cluster.send(Method::GET, &path, "").await.expect_json(), expected);
+}
