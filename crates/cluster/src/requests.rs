@@ -41,8 +41,11 @@ impl Node {
         key: Option<IdempotencyKey>,
         command: ExtendDataset,
     ) -> std::result::Result<Arc<Dataset>, CatalogError> {
-        let Some(key) = key else { return self.catalog().propose(command).await };
         let name = command.definition.name.clone();
+        // Only `ApplyOnce` gives a new dataset a scope for its batch keys.
+        let is_new = !self.catalog().get_state().datasets.contains_key(&name);
+        let key = key.or_else(|| is_new.then(|| self.context.generate_idempotency_key(DatasetId(0))));
+        let Some(key) = key else { return self.catalog().propose(command).await };
         let outcome =
             self.catalog().propose(ApplyOnce { key, change: RequestedChange::ExtendDataset(command) }).await?;
         let dataset = outcome.and_then(|_| self.catalog().get_state().get_dataset(&name).cloned());

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     CatalogState, ChangeReport, CommitLoad, Dataset, DatasetId, DropDataset, DropTable, ExtendDataset, IdempotencyKey,
@@ -46,12 +47,13 @@ impl Refusal {
     }
 }
 
-/// The namespace of batch keys that a dropped dataset passes on to the next dataset of its name.
+/// The namespace of a dataset's batch keys, which it passes on to the next dataset of its name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct KeyScope {
-    /// The id with which the keys are hashed.
+    /// The id with which the keys are hashed. It is itself a hash, unless a dataset without a scope has passed on its id.
     dataset_id: DatasetId,
-    dropped_at: Duration,
+    /// When the dataset was created or, later, dropped.
+    recorded_at: Duration,
 }
 
 fn hash_name(dataset: &Dataset) -> IdempotencyKey {
@@ -75,7 +77,7 @@ pub enum RequestedChange {
     ChangeReport(ChangeReport),
     /// Like [`Self::CommitLoad`], but a load that would replace a table is a `conflict`.
     CommitNewTable(CommitLoad),
-    /// See [`ExtendDataset`].
+    /// Like [`ExtendDataset`], and a dataset that it creates gets a scope for its batch keys.
     ExtendDataset(ExtendDataset),
     /// Like [`Self::DropDataset`], and the batch keys of the dataset stay used in the next dataset of its name.
     DropDatasetKeepingKeys(DropDataset),
@@ -94,7 +96,17 @@ impl RequestedChange {
                 state.check_table_is_new(state.get_load(command.load_id)?.dataset_id)?;
                 state.apply(command)
             }
-            Self::ExtendDataset(command) => state.apply(command).map(|_| state.last_sequence),
+            Self::ExtendDataset(command) => {
+                let is_new = !state.datasets.contains_key(&command.definition.name);
+                let dataset = state.apply(command)?;
+                if is_new {
+                    // XXH3 XORs its seed into a short input, so different keys would collide under two small ids.
+                    let dataset_id = DatasetId(xxh3_64(&dataset.id.0.to_le_bytes()));
+                    let scope = KeyScope { dataset_id, recorded_at: state.clock };
+                    state.key_scopes.entry(hash_name(&dataset)).or_insert(scope);
+                }
+                Ok(state.last_sequence)
+            }
             Self::DropDatasetKeepingKeys(command) => {
                 let dataset = state.datasets.get(&command.name).cloned();
                 let sequence = state.apply(command)?;
@@ -121,11 +133,11 @@ impl CatalogState {
 
     /// Records the scope of `dataset`, which was just dropped. Removes the expired scopes that no dataset has.
     fn record_key_scope(&mut self, dataset: &Dataset) {
-        let scope = KeyScope { dataset_id: self.get_key_scope_id(dataset), dropped_at: self.clock };
+        let scope = KeyScope { dataset_id: self.get_key_scope_id(dataset), recorded_at: self.clock };
         self.key_scopes.insert(hash_name(dataset), scope);
         let used_hashes = BTreeSet::from_iter(self.datasets.values().map(|dataset| hash_name(dataset)));
         for (hash, scope) in &self.key_scopes.clone() {
-            if self.clock > scope.dropped_at + REQUEST_RETENTION && !used_hashes.contains(hash) {
+            if self.clock > scope.recorded_at + REQUEST_RETENTION && !used_hashes.contains(hash) {
                 self.key_scopes.remove(hash);
             }
         }
@@ -204,6 +216,20 @@ mod tests {
         state.clock += 2 * REQUEST_RETENTION;
         assert_eq!(drop_dataset(&mut state, "third"), Ok(Sequence(2)));
         assert_eq!(state.requests.len(), 1);
+    }
+
+    #[test]
+    fn short_batch_keys_of_different_datasets_differ() {
+        let (mut state, mut keys) = (CatalogState::default(), BTreeSet::new());
+        for name in ["first", "second", "third"] {
+            let definition = PutDataset { name: name.into(), properties: Vec::new(), event_order: None };
+            let command = ExtendDataset { definition, is_provisional: false, known_names: None };
+            let change = RequestedChange::ExtendDataset(command);
+            state.apply(&ApplyOnce { key: IdempotencyKey::hash_request(&name), change }).unwrap().unwrap();
+            for text in (0..100).map(|number| format!("{}000{}", number / 10, number % 10)) {
+                assert!(keys.insert(state.create_batch_key(&state.datasets[name], &text, 7)), "{text} of {name}");
+            }
+        }
     }
 
     #[test]
