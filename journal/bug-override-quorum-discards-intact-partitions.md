@@ -20,8 +20,7 @@ its runs have from the lost history.
 **Cost.** An override takes one sequence. Every store is then relinked and flushed, and its old directory stays until
 every partition is durable again. Manifests gain a sequence and a hash per retained epoch.
 
-**Limit.** Stores that the lost history split are not joined again. Their files are kept, and `abandon-data` refuses and
-names them.
+**Limit.** Stores that the lost history split are [joined only within one node](bug-override-does-not-join-split-stores.md).
 
 **Test.** `crates/cluster/tests/data_plane/overrides.rs`, `a_store_continues_from_an_earlier_snapshot_with_other_commits`
 in the storage tests, and `an_override_from_an_old_log_keeps_the_partitions_of_the_other_nodes` in the simulation.
