@@ -60,13 +60,14 @@ impl RunView {
             let reader = self.run.open_reader();
             let block = reader.read_block(block_index)?;
             let users = block.find_users(range)?;
-            for section in block.sections() {
+            block.visit_sections(|section, _| {
                 let rows = section.user_offsets()?.get_offset_range(section.find_entries(users.clone())?);
                 event_count += match self.hidden_rows(block.index(), section.type_code()) {
                     Some(hidden) => rows.len() - hidden.count_ones(rows),
                     None => rows.len(),
                 } as u64;
-            }
+                Ok(())
+            })?;
         }
         Ok(event_count)
     }

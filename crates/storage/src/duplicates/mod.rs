@@ -73,9 +73,14 @@ fn visit_section_pairs(
             let inner_block = inner_reader.read_block(inner_index)?;
             let Some(range) = inner_block.info().hash_range().intersect(range) else { continue };
             let outer_users = outer_block.find_users(range)?;
-            for outer_section in outer_block.sections().filter(|_| !outer_users.is_empty()) {
+            if outer_users.is_empty() {
+                continue;
+            }
+            outer_block.visit_sections(|outer_section, _| {
                 let inner_code = inner_codes.get(&outer.event_types()[outer_section.type_code() as usize]);
-                let Some(inner_section) = inner_code.and_then(|&code| inner_block.find_section(code)) else { continue };
+                let Some(inner_section) = inner_code.and_then(|&code| inner_block.find_section(code)) else {
+                    return Ok(());
+                };
                 if overlaps(outer_section.time_range(), inner_section.time_range()) {
                     visit(SectionPair {
                         outer_entries: outer_section.find_entries(outer_users.clone())?,
@@ -84,7 +89,8 @@ fn visit_section_pairs(
                         is_repeated,
                     })?;
                 }
-            }
+                Ok(())
+            })?;
         }
     }
     Ok(())
