@@ -55,3 +55,10 @@ found one change that had no row. The last row is its own:
 | The simulated overload charges 25 ns per byte instead of 10 (7c07e94). | Yes. | The feed no longer overloaded the cluster once events compressed better. Slower machines make the case harder, and no assertion changed. |
 | The check of exports numbered the visible copies of an event 0, 1 and so on. | Replaced; as strict. Not reviewed by another. | A replacement removes the copies that its snapshot had and keeps a later third one, whose number stays 2. The check reported that in the simulation's first run with replacements. The reference now assigns each number, and the simulation still compares them. A Parquet export has none: the promise check numbered both sides alike, and now compares the number of copies directly. |
 | Every report of a load with conflicts had to quote one. | Weaker. Not reviewed by another. | The purge of a deletion removes the quoted rows by design, so a repeated commit lacked them once in 9,600 commits. A client cannot tell when that happens, so the quote is now required only before a dataset's first deletion. The counts are checked as before. |
+
+## The simulation, restored for 0.4.0
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| The workload no longer pauses during a slow move. | Restored. | A copy is of pinned files, and the log after it is not throttled, so a move takes its bytes divided by the rate. At 30 KB/s, after five minutes of writes and with these going on, 12 seeds moved 0.6 to 2.7 MB in 29 to 121 s. A scripted case keeps this. A seed whose retained snapshots exceed five minutes of its rate would fail again; the copy needs them for older snapshots and open replacements. |
+| The operator overrides the quorum only where the guarantees let commits wait. | Stricter. | The destroyed machine must still vote and be named in the error, the voters that kept running must be no majority, and more than one voter's process must have restarted. It still asks with a linearizable read, since a node that is ready can wait too. |
