@@ -17,6 +17,6 @@ types. If they have all of them, it records them and accepts the write.
 A load of 1,000,000 events took 1.7 s with 4 types, and had not finished after 120 s with 100,000, on a busy machine.
 
 **Cost.** A refusal waits until earlier commits are published, and for one call to each storing node. It is 503 instead of 413
-while a partition cannot answer. A restore proposes one more command, and nothing bounds the memory of its types.
+while a partition cannot answer. A restore proposes one more command. It has since got [a higher limit](bug-stored-event-types-exhaust-memory.md) instead of none.
 
 **Test.** `a_restore_may_exceed_the_limit_and_its_events_can_be_written_again`.

@@ -16,6 +16,6 @@ tied rows to the id range of the slice.
 
 **Cost.** Splitting a slice of a load or a live batch takes four bytes per row of the large user.
 
-**Remaining.** A bulk load decodes all copies of one event at once, such as millions of identical rows without an id.
+A bulk load had [two more causes](bug-bulk-load-of-one-user-exceeds-memory.md).
 
 **Test.** `crates/storage/tests/store/large_users.rs`.

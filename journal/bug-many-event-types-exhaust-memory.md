@@ -23,8 +23,6 @@ the dataset has fewer than half of its limit.
 [stored data](bug-backup-with-many-event-types-cannot-be-restored.md) and counted
 [uncommitted types](bug-aborted-load-fills-event-type-limit.md).
 
-**Remaining.** Types that an earlier release committed are not counted, and their descriptors still take memory. A cluster
-that they have exhausted must be started with more memory, once, to drop the dataset. Removing that need takes footers
-whose sections are decoded on demand.
+The limit did not help a cluster that already stored such types. That took [less memory for each](bug-stored-event-types-exhaust-memory.md).
 
 **Test.** `event_types_past_the_limit_are_refused_on_every_node`, and the unit test in `catalog/src/state/event_types.rs`.

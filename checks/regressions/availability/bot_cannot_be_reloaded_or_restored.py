@@ -1,7 +1,8 @@
 """A bulk load or a restore of a bot with ten million events exceeds `--memory-limit`, whatever its rows have in common.
 
 Steps: one node with `--memory-limit 400MB`, and a watchdog that kills it at 1.5 times the limit. For each kind of bot, load its file
-twice, back the dataset up, and restore it. Arguments select kinds. `--control` spreads the rows over a million users.
+twice, back the dataset up, and restore it. Arguments select other kinds than `DEFAULT_KINDS`.
+`--control` spreads the rows over a million users.
 
 Got: the node is killed while it prepares the load.
 
@@ -31,6 +32,8 @@ BOTS = {
     "one_timestamp": lambda index: (START_TIME, "", create_url(index)),
     "one_event_id": lambda index: (START_TIME, "null-id", create_url(index)),
 }
+# The others exceed the timeout of the runner.
+DEFAULT_KINDS = ["identical_rows", "one_event_id"]
 
 
 def check_bot(kind: str) -> None:
@@ -52,7 +55,7 @@ def check_bot(kind: str) -> None:
 
 
 def case() -> None:
-    for kind in [kind for kind in BOTS if kind in sys.argv] or BOTS:
+    for kind in [kind for kind in BOTS if kind in sys.argv] or DEFAULT_KINDS:
         check_bot(kind)
 
 
