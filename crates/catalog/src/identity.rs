@@ -14,7 +14,7 @@ use userseq_runtime::{ClusterId, Environment, NodeId, frame};
 
 use crate::{CatalogError, Position, VoterId, Voters};
 
-const DIRECTORY: &str = "catalog";
+pub(crate) const DIRECTORY: &str = "catalog";
 const PATH: &str = "catalog/identity";
 /// The format version in which [`Identity::address`] follows the fields of [`frame::VERSION`].
 const VERSION_WITH_ADDRESS: u8 = 2;

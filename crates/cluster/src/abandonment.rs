@@ -1,6 +1,17 @@
 //! The operator's way out when every copy of some data is gone: record the loss and continue without it.
 //!
-//! Invariant: nothing is recorded as lost that a replica has. One that lacks what another has applied copies that one.
+//! Invariants:
+//! - Nothing is recorded as lost that a replica has. One that lacks what another has applied copies that one.
+//! - A loss never includes a deletion. Every readable snapshot lacks the events that its commits have deleted, and no
+//!   deletion removes an event that was committed after it or after its base, unless the time to live has passed.
+//!
+//! | Commit that the best copy lacks | Above the log floor | At or below it |
+//! |---|---|---|
+//! | Live batch, load or table | Applied, or lost if its files are | Lost |
+//! | Replacement | It deletes from its base, even if its rows are lost | The command refuses |
+//! | Erasure, or deletion by time or matcher | Applied | The command refuses |
+//! | Expiry under the current time to live | Applied | Committed again before the loss |
+//! | Drop of a dataset or table | The catalog has no such dataset | The same |
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,10 +20,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{
-    AbandonNodes, AbandonSegments, AbortLoad, CatalogState, DatasetId, LoadStatus, LostCommits, LostInterval,
-    RecordLosses, SegmentId, Sequence,
+    AbandonNodes, AbandonSegments, AbortLoad, CatalogState, DatasetId, DeleteEvents, DeletionKind, IdempotencyKey,
+    LoadStatus, LostCommits, LostInterval, RecordLosses, SegmentId, Sequence,
 };
-use userseq_model::{Error, ErrorCode, HashRange, Result};
+use userseq_model::{DeletionFilter, Error, ErrorCode, HashRange, Result, Timestamp};
 use userseq_runtime::{NodeId, Request};
 
 use crate::Node;
@@ -148,7 +159,7 @@ impl Node {
         // Read afterwards, so that no reported range is narrower than a partition.
         let state = catalog.read_linearizable().await?;
         let losses = find_losses(&state, reports)?;
-        // A store that skips an interval forgets when its events were committed, and so the base of a replacement.
+        // A store that skips an interval may lack the base of a replacement.
         let skips_interval = |dataset_id| {
             losses.iter().any(|(id, _, commits)| *id == dataset_id && matches!(commits, LostCommits::Interval(_)))
         };
@@ -157,12 +168,41 @@ impl Node {
                 catalog.propose(AbortLoad { load_id: load.id }).await?;
             }
         }
+        for (dataset_id, cutoff) in find_skipped_expiries(&state, &losses)? {
+            let key = IdempotencyKey::hash_request(&(member_version, dataset_id, cutoff));
+            catalog.propose(DeleteEvents { dataset_id, filter: Arc::new(DeletionFilter::Before(cutoff)), key }).await?;
+        }
         catalog.propose(RecordLosses { member_version, losses: losses.clone() }).await?;
         for (dataset_id, range, commits) in losses {
             tracing::error!(%dataset_id, %range, ?commits, "acknowledged events are recorded as lost");
         }
         Ok(())
     }
+}
+
+/// Returns the greatest cutoff of each dataset's expiries that an old copy skips with an interval of `losses`.
+fn find_skipped_expiries(
+    state: &CatalogState,
+    losses: &[(DatasetId, HashRange, LostCommits)],
+) -> Result<BTreeMap<DatasetId, Timestamp>> {
+    let mut cutoffs = BTreeMap::new();
+    for (dataset_id, _, commits) in losses {
+        let &LostCommits::Interval(LostInterval { after, through, source: Some(_) }) = commits else { continue };
+        let dataset = state.get_dataset_by_id(*dataset_id)?;
+        if state.find_deleted_sequence(dataset, through) <= after {
+            continue;
+        }
+        let deletions = state.deletions.range(after.next()..).take_while(|(sequence, _)| **sequence <= through);
+        for (_, deletion) in deletions.filter(|(_, deletion)| deletion.dataset_id == dataset.id) {
+            let DeletionKind::Expiry(cutoff) = deletion.kind else { continue };
+            if !dataset.expiry.will_repeat(cutoff) {
+                let message = format!("the time to live of dataset {:?} has changed; repeat the command", dataset.name);
+                return Err(Error::new(ErrorCode::Conflict, message));
+            }
+            cutoffs.entry(dataset.id).and_modify(|greatest| *greatest = cutoff.max(*greatest)).or_insert(cutoff);
+        }
+    }
+    Ok(cutoffs)
 }
 
 /// Returns the segments of which every holder has verified that it has no intact copy.

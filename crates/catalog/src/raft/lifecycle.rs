@@ -8,14 +8,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use openraft::EntryPayload;
 use openraft::impls::leader_id_adv::LeaderId;
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use userseq_runtime::{ClusterId, Environment};
+use userseq_runtime::{ClusterId, Environment, NodeId};
 
 use super::log_file::{self, Operation};
 use super::log_store::LogStore;
@@ -43,6 +43,10 @@ pub(crate) struct VoterSlot {
     pub(super) has_diverged: AtomicBool,
     /// The addresses of the removed and draining members, which a sole voter does not await.
     pub(super) removed_addresses: Mutex<BTreeSet<String>>,
+    /// The members in the own log at the start of this boot. It is loaded only if an earlier release wrote the identity.
+    pub(super) member_addresses: Mutex<Option<BTreeMap<NodeId, String>>>,
+    /// Whether the node had data or a log at the start of this boot. It is set only if an earlier release wrote the identity.
+    pub(super) had_data: OnceLock<bool>,
 }
 
 struct LocalVoter {
@@ -97,6 +101,10 @@ pub(crate) async fn start(context: &Arc<Context>) -> Result<(), CatalogError> {
     let identity = context.identity.get();
     if let Some(cluster_id) = identity.cluster_id {
         context.rpc.set_identity(cluster_id, context.node_id);
+    }
+    if identity.address.is_none() {
+        let had_data = identity.voter.is_some() || recovery::has_data_files(context).await?;
+        context.voter.had_data.get_or_init(|| had_data);
     }
     if let Some(role) = identity.voter {
         let has_other_voters = identity.voters.iter_peers().any(|peer| peer.id != context.node_id);
@@ -265,6 +273,9 @@ async fn run_voter(
 ) -> io::Result<Infallible> {
     if origin != Origin::ThisBoot && log.is_sole_voter() {
         sole_voter::load_removed_addresses(context, log.clone(), machine.clone()).await?;
+    }
+    if origin == Origin::EarlierBoot && context.identity.get().address.is_none() {
+        recovery::load_member_addresses(context, log.clone(), machine.clone()).await?;
     }
     let is_resumed = origin == Origin::EarlierBoot && resume_lineage(context, id, &log).await?;
     let (mut new_lineage, mut min_log_id) = (None, None);

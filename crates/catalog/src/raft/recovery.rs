@@ -5,22 +5,27 @@
 //! log is behind the most advanced one. A dead voter stops being awaited once the leader has replaced it.
 //!
 //! An answer counts for the voter whose node id it has. The one exception is a disk that has replaced the voter's at its
-//! address, since the voter's own will never answer. That is then the one lost disk, so no other is an old copy.
+//! address, since the voter's own will never answer. That is then the one lost disk, so no other is an old copy. A
+//! directory of an earlier release does not record its address, so [`RegistrationRecord`] relies on the asker's log.
 //!
 //! A voter whose [`super::restart_record`] shows that it has forgotten nothing needs only a majority to confirm that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use openraft::RaftLogReader;
 use serde::{Deserialize, Serialize};
 use userseq_runtime::frame::FrameError;
 use userseq_runtime::{NodeId, Peer, Request, RpcError};
 
+use super::log_store::LogStore;
+use super::machine::StateMachine;
 use super::restart_record::Lineage;
 use super::{LogId, Vote, sole_voter};
 use crate::context::Context;
-use crate::{VoterId, Voters};
+use crate::{CatalogState, VoterId, Voters, identity};
 
 /// The most seeds that are asked for their status at once.
 const MAX_SEED_COUNT: usize = 16;
@@ -42,8 +47,7 @@ impl Request for GetVoterStatus {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct VoterStatus {
     responder: Peer,
-    /// Whether the responder's data directory joined or last registered at its current address.
-    is_address_saved: bool,
+    registration: RegistrationRecord,
     /// The newest membership that the node knows, committed or not.
     pub voters: Arc<Voters>,
     /// The learners that `voters` promotes, if it is joint and the node's log has it.
@@ -54,6 +58,17 @@ pub(super) struct VoterStatus {
     pub override_id: Option<u64>,
     /// The lineage that each voter last named to the responder during its current boot, and the responder's own.
     lineages: BTreeMap<VoterId, Lineage>,
+}
+
+/// Where a data directory joined or last registered.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+enum RegistrationRecord {
+    CurrentAddress,
+    OtherAddress,
+    /// An earlier release wrote the directory. Only one that has registered has data.
+    Unknown {
+        has_data: bool,
+    },
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -79,6 +94,34 @@ pub(super) fn register_services(context: &Arc<Context>) {
     });
 }
 
+/// Returns whether a directory beside the catalog's has an entry.
+pub(super) async fn has_data_files(context: &Context) -> io::Result<bool> {
+    let disk = context.disk.clone();
+    let search_directories = move || {
+        let has_entry = |name: &String| disk.list(name).is_ok_and(|names| !names.is_empty());
+        Ok(disk.list("")?.iter().filter(|name| *name != identity::DIRECTORY).any(has_entry))
+    };
+    context.environment().run_blocking(search_directories).await
+}
+
+/// Returns the state that all entries of `log` lead to, committed or not.
+pub(super) async fn replay_log(
+    context: &Context,
+    mut log: LogStore,
+    machine: StateMachine,
+) -> io::Result<CatalogState> {
+    let entries = log.try_get_log_entries(..).await?;
+    Ok(context.environment().run_blocking(move || machine.compute_state(entries)).await)
+}
+
+/// Records the address at which each member last registered according to `log`.
+pub(super) async fn load_member_addresses(context: &Context, log: LogStore, machine: StateMachine) -> io::Result<()> {
+    let state = replay_log(context, log, machine).await?;
+    let addresses = state.members.values().map(|member| (member.peer.id, member.peer.address.clone()));
+    *context.voter.member_addresses.lock() = Some(addresses.collect());
+    Ok(())
+}
+
 /// Only a voter is sure to hear of every later lineage, so no other node may confirm one.
 fn learn_lineage(context: &Context, lineage: Option<(VoterId, Lineage)>) {
     if let Some(lineage) = lineage.filter(|_| context.get_known_voters().contains(context.node_id)) {
@@ -91,10 +134,14 @@ fn get_local_status(context: &Context) -> VoterStatus {
     let override_id = *context.voter.override_id.lock();
     let (voters, lineages) = (context.get_known_voters(), context.voter.lineages.list_newest());
     let responder = context.get_peer();
-    let is_address_saved = context.identity.get().address.as_ref() == Some(&responder.address);
+    let registration = match context.identity.get().address {
+        Some(address) if address == responder.address => RegistrationRecord::CurrentAddress,
+        Some(_) => RegistrationRecord::OtherAddress,
+        None => RegistrationRecord::Unknown { has_data: context.voter.had_data.get() != Some(&false) },
+    };
     let mut status = VoterStatus {
         responder,
-        is_address_saved,
+        registration,
         voters,
         promoted_ids: BTreeSet::new(),
         log: None,
@@ -118,6 +165,20 @@ fn iter_asked_seeds(context: &Context) -> impl Iterator<Item = &String> {
 }
 
 impl VoterStatus {
+    /// Returns whether the responder's data directory joined or last registered at its current address.
+    fn is_at_registered_address(&self, context: &Context) -> bool {
+        match self.registration {
+            RegistrationRecord::CurrentAddress => true,
+            RegistrationRecord::OtherAddress => false,
+            // One that has data and is unknown has registered in entries that this voter lacks, at any address.
+            RegistrationRecord::Unknown { has_data } => {
+                context.voter.member_addresses.lock().as_ref().is_some_and(|addresses| {
+                    addresses.get(&self.responder.id).map_or(!has_data, |address| *address == self.responder.address)
+                })
+            }
+        }
+    }
+
     fn get_own_lineage(&self) -> Option<(VoterId, Lineage)> {
         let voter_id = self.log?.voter_id;
         Some((voter_id, *self.lineages.get(&voter_id)?))
@@ -249,7 +310,7 @@ impl VoterStatuses {
     fn iter_missing_peers(&self, context: &Context) -> impl Iterator<Item = &Peer> {
         let is_sole_voter = self.is_sole_voter(context);
         let voters = self.voters.nodes.values().filter(move |voter| is_sole_voter || !voter.is_learner);
-        voters.map(|voter| &voter.peer).filter(|peer| !self.has_answered(&context.addresses.resolve(peer)))
+        voters.map(|voter| &voter.peer).filter(|peer| !self.has_answered(context, &context.addresses.resolve(peer)))
     }
 
     /// Returns whether `node_id` votes, and not just as the successor of another voter in an unfinished change.
@@ -261,10 +322,10 @@ impl VoterStatuses {
         self.voters.nodes.iter().any(|(id, voter)| voter.peer.id == node_id && !voter.is_learner && !is_promoted(id))
     }
 
-    fn has_answered(&self, peer: &Peer) -> bool {
+    fn has_answered(&self, context: &Context, peer: &Peer) -> bool {
         let is_replacement = |status: &VoterStatus| {
-            status.is_address_saved
-                && status.responder.address == peer.address
+            status.responder.address == peer.address
+                && status.is_at_registered_address(context)
                 && !self.is_established_voter(status.responder.id)
         };
         self.responses.values().flatten().any(|status| status.responder.id == peer.id || is_replacement(status))

@@ -14,7 +14,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use openraft::RaftLogReader;
 use tokio::time::sleep;
 use userseq_disk::Disk;
 use userseq_runtime::frame;
@@ -32,14 +31,9 @@ const DIVERGENCE_PATH: &str = "catalog/raft/diverged";
 const LEADER_CONTACT_TIMEOUT_FACTOR: f64 = 1.5;
 
 /// Finds the addresses of the nodes that a sole voter has removed from the cluster. It does not await them as seeds.
-pub(super) async fn load_removed_addresses(
-    context: &Context,
-    mut log: LogStore,
-    machine: StateMachine,
-) -> io::Result<()> {
+pub(super) async fn load_removed_addresses(context: &Context, log: LogStore, machine: StateMachine) -> io::Result<()> {
     if context.iter_seeds().next().is_some() {
-        let entries = log.try_get_log_entries(..).await?;
-        let state = context.environment().run_blocking(move || machine.compute_state(entries)).await;
+        let state = super::recovery::replay_log(context, log, machine).await?;
         let removed_members = state
             .members
             .values()

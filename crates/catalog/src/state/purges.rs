@@ -10,7 +10,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::USER_KEY;
 
-use super::{CatalogState, Dataset, Deletion, DeletionKind, Load, LoadId, LoadStatus, Sequence};
+use super::{CatalogState, Dataset, Deletion, DeletionKind, Load, LoadId, LoadStatus, LostCommits, Sequence};
 
 /// How long after a deletion an older snapshot can be pinned, and an older load can stay uncommitted. It is below
 /// [`super::DELETION_RETENTION`] by more than a pin lasts, so that no renewal misses the deletion.
@@ -89,6 +89,20 @@ impl CatalogState {
             deleted_sequence = record.map_or(sequence, |record| record.previous_sequence);
         }
         deleted_sequence
+    }
+
+    /// Returns the deletion that the stores of `dataset` must have purged before they lack the events deleted up to
+    /// `sequence`. A store that has skipped an expiry with a lost interval applies it only when it is repeated.
+    pub fn find_required_purge_sequence(&self, dataset: &Dataset, sequence: Sequence) -> Sequence {
+        let losses = self.get_losses(dataset.id).iter();
+        losses.fold(self.find_deleted_sequence(dataset, sequence), |deleted_sequence, loss| match loss.commits {
+            LostCommits::Interval(interval)
+                if interval.after < deleted_sequence && deleted_sequence < loss.sequence =>
+            {
+                self.find_deleted_sequence(dataset, loss.sequence)
+            }
+            _ => deleted_sequence,
+        })
     }
 
     /// Returns the last deletion of `dataset` that is older than [`super::DELETION_RETENTION`], or 0 if none is known.

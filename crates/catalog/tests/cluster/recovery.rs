@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tokio::time::sleep;
 use userseq_catalog::*;
 use userseq_disk::{Disk, MemoryDisk};
+use userseq_runtime::{ClusterId, NodeId, frame};
 
 use crate::harness::{Cluster, from_seconds, get_address};
 
@@ -285,4 +286,73 @@ async fn removed_directory_stays_out_after_its_address_was_reused() {
     let state = cluster.get_state();
     assert_eq!([node_id, successor_id].map(|id| state.members[&id].lifecycle), [Lifecycle::Removed, Lifecycle::Active]);
     assert!(get_unready_reason(&cluster, 3).contains("was removed"));
+}
+
+/// Returns a copy of `disk` whose identity has no address, like that of release 0.3.0.
+fn remove_saved_address(disk: &MemoryDisk) -> MemoryDisk {
+    type Fields = (NodeId, Option<ClusterId>, Option<usize>, Voters, Option<(VoterId, Position)>);
+    let disk = disk.fork();
+    let bytes = disk.read("catalog/identity").unwrap();
+    let (fields, _): (Fields, _) = frame::decode_prefix(frame::verify_with_version(2, &bytes).unwrap()).unwrap();
+    disk.write_atomic("catalog/identity", &frame::encode(&fields)).unwrap();
+    disk
+}
+
+fn add_data_file(disk: &MemoryDisk) {
+    disk.create_directory("slices").unwrap();
+    disk.write_atomic("slices/1", b"events").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_disk_of_an_earlier_release_answers_for_its_voter() {
+    for is_registered in [false, true] {
+        let mut cluster = Cluster::start(3, 48).await;
+        assert_eq!(cluster.commit(0, "a").await, Ok(1));
+        let [emptied, stopped] = [1, 2].map(|offset| (cluster.find_leader() + offset) % 3);
+        if !is_registered {
+            cluster.kill(stopped);
+        }
+        cluster.restart_with_disk(emptied, MemoryDisk::new()).await;
+        if is_registered {
+            cluster.nodes[stopped].catalog.wait_until(|state| state.members.len() == 4).await;
+            add_data_file(&cluster.nodes[emptied].disk);
+        } else {
+            sleep(from_seconds(5)).await;
+        }
+        (0..3).for_each(|index| cluster.kill(index));
+        for index in 0..3 {
+            cluster.restart_with_disk(index, remove_saved_address(&cluster.nodes[index].disk)).await;
+        }
+        cluster.wait_until_settled().await;
+        assert_eq!(cluster.commit(stopped, "b").await, Ok(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn moved_member_of_an_earlier_release_does_not_answer_for_a_voter() {
+    for is_in_old_logs in [true, false] {
+        let mut cluster = Cluster::start(3, 41).await;
+        let [reverted, current, lagging] = [0, 1, 2];
+        if is_in_old_logs {
+            cluster.add_nodes(1).await;
+            cluster.wait_until_settled().await;
+        }
+        let old_disk = remove_saved_address(&cluster.nodes[reverted].disk);
+        cluster.kill(lagging);
+        if !is_in_old_logs {
+            cluster.add_nodes(1).await;
+            cluster.nodes[3].catalog.wait_until(|state| state.members.len() == 4).await;
+            add_data_file(&cluster.nodes[3].disk);
+        }
+        cluster.kill(3);
+        assert_eq!(cluster.commit(current, "a").await, Ok(1));
+        [reverted, current].into_iter().for_each(|index| cluster.kill(index));
+
+        cluster.restart_with_disk(current, remove_saved_address(&cluster.nodes[3].disk)).await;
+        cluster.restart_with_disk(reverted, old_disk).await;
+        cluster.restart_with_disk(lagging, remove_saved_address(&cluster.nodes[lagging].disk)).await;
+        sleep(from_seconds(20)).await;
+        let reason = get_unready_reason(&cluster, reverted);
+        assert!(reason.contains(&format!("waits for {}", get_address(current))), "{reason}");
+    }
 }

@@ -135,6 +135,8 @@ impl DeficitReporter {
         let interval = LostInterval { after, through, source: Some((store.history_id(), sequence)) };
         let problem = if may_lack_deletion(state, replica.key.dataset_id, &interval) {
             Some("it may hold events that were deleted after its last commit")
+        } else if lacks_replacement_base(state, store, &interval, sequence) {
+            Some("it cannot tell which events a later replacement deletes")
         } else {
             let has_conflict = find_required_schema(state, store, sequence).is_none();
             has_conflict.then_some("its properties conflict with those that the dataset has gained since the override")
@@ -187,11 +189,33 @@ impl DeficitReporter {
     }
 }
 
-/// Returns whether skipping `interval` could bring deleted events back. The catalog no longer has the deletion's filter.
+/// Returns whether a replacement after `interval` needs a snapshot that the store derived from `source_sequence` of
+/// `store` would not have. Only the newest snapshot of a lost history can lack it.
+fn lacks_replacement_base(
+    state: &CatalogState,
+    store: &OpenStore,
+    interval: &LostInterval,
+    source_sequence: Sequence,
+) -> bool {
+    let is_base_missing = |base_sequence| {
+        if source_sequence <= interval.through {
+            base_sequence < source_sequence && !store.has_snapshot(base_sequence)
+        } else {
+            base_sequence < interval.after
+        }
+    };
+    state.iter_commits(interval.through, state.last_sequence).any(|(_, commit)| {
+        matches!(commit, Commit::Load(load) if load.dataset_id == store.key().dataset_id
+            && state.find_replacement(load.id).is_some_and(|replacement| is_base_missing(replacement.base_sequence)))
+    })
+}
+
+/// Returns whether skipping `interval` could bring deleted events back. The catalog no longer has the deletion's filter,
+/// and `abandon_data` repeats only the expiries of the current time to live.
 fn may_lack_deletion(state: &CatalogState, dataset_id: DatasetId, interval: &LostInterval) -> bool {
     let &LostInterval { after, through, .. } = interval;
     let Ok(dataset) = state.get_dataset_by_id(dataset_id) else { return false };
-    if after == through || dataset.deleted_sequence <= after {
+    if after == through || state.find_deleted_sequence(dataset, through) <= after {
         return false;
     }
     let is_list_complete = state.clock <= DELETION_RETENTION

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::Semaphore;
-use userseq_catalog::{CatalogState, Commit, Dataset, DatasetId, Deletion, LoadId, Sequence};
+use userseq_catalog::{CatalogState, Commit, Dataset, DatasetId, Deletion, LoadId, Replacement, Sequence};
 use userseq_model::{DeletionFilter, HashRange, Result};
 use userseq_runtime::JobPriority;
 use userseq_storage::{MergeInput, PreparedLoad, StorageError};
@@ -32,6 +32,11 @@ enum Action {
     Load {
         sequence: Sequence,
         load_id: LoadId,
+    },
+    /// A replacement whose rows are lost. It still deletes the events of its base.
+    LostReplacement {
+        sequence: Sequence,
+        replacement: Replacement,
     },
     /// The commits up to `sequence` have only these deletions for the store.
     Deletions {
@@ -91,6 +96,9 @@ impl Follower {
                 }
                 Some(Action::Live(step)) => self.apply_segments(state, dataset, store, step, &mut cursor).await?,
                 Some(Action::Load { sequence, load_id }) => self.apply_load(state, store, sequence, load_id).await?,
+                Some(Action::LostReplacement { sequence, replacement }) => {
+                    self.apply_lost_replacement(state, dataset, store, sequence, replacement).await?
+                }
                 Some(Action::Deletions { sequence, filters }) => {
                     self.apply_deletions(state, store, sequence, filters).await?
                 }
@@ -186,6 +194,26 @@ impl Follower {
         Ok(())
     }
 
+    async fn apply_lost_replacement(
+        &self,
+        state: Arc<CatalogState>,
+        dataset: Arc<Dataset>,
+        store: &Arc<OpenStore>,
+        sequence: Sequence,
+        Replacement { range, base_sequence }: Replacement,
+    ) -> Result<(), StorageError> {
+        let epoch = state.epochs.get(&sequence).copied();
+        let apply = move |store: &OpenStore| {
+            let mut load = store.prepare_load(&dataset.schema, &[])?;
+            store.add_replaced_range(&mut load, base_sequence, &range)?;
+            store.apply_unless_frozen(epoch, || store.apply_load(sequence, load))
+        };
+        let _permit = self.permits.acquire().await;
+        store.run_job(&self.context, apply).await?;
+        self.replicas.notify_change();
+        Ok(())
+    }
+
     /// Takes a prepared load. Returns `None` after a short wait, so that the log floor is read again.
     async fn wait_for_prepared_load(&self, store: &OpenStore, load_id: LoadId) -> Option<PreparedLoad> {
         let take_load = || store.take_prepared_load(load_id, |_| true).map(|(load, _)| load);
@@ -265,6 +293,10 @@ fn plan_action(
         Commit::Load(load) if load.dataset_id == dataset_id && !state.is_commit_lost(dataset_id, range, sequence) => {
             Some(Action::Load { sequence, load_id: load.id })
         }
+        Commit::Load(load) if load.dataset_id == dataset_id => Some(match state.find_replacement(load.id).cloned() {
+            Some(replacement) => Action::LostReplacement { sequence, replacement },
+            None => Action::Skip { sequence },
+        }),
         Commit::Deletion(_) => Some(plan_deletions(state, dataset_id, applied_sequence)),
         Commit::Segment(segment) if get_dataset_id(segment) == dataset_id => None,
         Commit::Load(_) | Commit::Segment(_) | Commit::Gap(_) => Some(Action::Skip { sequence }),

@@ -114,7 +114,7 @@ pub(crate) async fn find_unpurged_files(
 ) -> Result<Option<String>, StorageError> {
     let (table, state) = (replicas.get_table(), replicas.context.catalog.get_state());
     let deleted_sequences =
-        state.datasets.values().map(|dataset| (dataset.id, state.find_deleted_sequence(dataset, sequence)));
+        state.datasets.values().map(|dataset| (dataset.id, state.find_required_purge_sequence(dataset, sequence)));
     let deleted_sequences = BTreeMap::from_iter(deleted_sequences);
     let stores = table.replicas.values().filter_map(|replica| replica.get_store());
     let purged_sequences = BTreeMap::from_iter(stores.map(|store| (store.path().to_owned(), store.purged_sequence())));

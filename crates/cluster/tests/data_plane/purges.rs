@@ -1,5 +1,7 @@
 //! The copies of deleted rows outside the dataset's runs and log, and what delays their purge.
 
+mod abandonment;
+
 use std::time::Duration;
 
 use tokio::time::sleep;

@@ -16,7 +16,8 @@ impl Store {
     /// Creates a store for `hash_range` in `directory` that has this one's retained snapshots up to `sequence`, and no
     /// later commit. It hard-links the files of this store, which is flushed and otherwise unchanged.
     ///
-    /// With `resume_sequence`, the new store has the events of the snapshot `sequence` at every sequence up to that one.
+    /// With `resume_sequence`, the new store has no history tag, and has the events of the snapshot `sequence` at that
+    /// one. It keeps the earlier snapshots, unless `resume_sequence` precedes `sequence`: then all have those events.
     pub fn derive_at(
         &self,
         directory: &str,
@@ -31,10 +32,13 @@ impl Store {
         state.layers.retain(|layer| layer.sequences[0] <= sequence);
         state.layers.iter_mut().try_for_each(|layer| layer.undo_commits_after(sequence))?;
         if let Some(resume_sequence) = resume_sequence {
-            state.sequences = RetainedSequences::default();
+            if resume_sequence < sequence {
+                state.sequences = RetainedSequences::default();
+                state.layers.retain(Layer::is_current);
+                state.layers.iter_mut().for_each(Layer::reset_sequences);
+            }
+            (state.sequences.history_tag, state.sequences.earlier_tags) = (None, Vec::new());
             state.sequences.advance(resume_sequence, false);
-            state.layers.retain(Layer::is_current);
-            state.layers.iter_mut().for_each(Layer::reset_sequences);
         }
         publish_store(directory, &Manifest::describe(hash_range, state.sequences, &state.layers), self.options.clone())
     }

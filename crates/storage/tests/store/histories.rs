@@ -114,7 +114,11 @@ impl History {
         let resume_sequence = Sequence(self.rng.random_range(1..=2 * self.model.last_sequence()));
         let resumed_store = self.store.derive_at("resumed", HashRange::FULL, sequence, Some(resume_sequence))?;
         assert_eq!(resumed_store.applied_sequence(), resume_sequence);
-        self.model.check_snapshot(&resumed_store.snapshot(Sequence::ZERO)?, sequence.0)?;
+        if resume_sequence < sequence {
+            self.model.check_snapshot(&resumed_store.snapshot(Sequence::ZERO)?, sequence.0)?;
+        } else {
+            self.model.check_snapshot(&resumed_store.snapshot(sequences[0])?, sequences[0].0)?;
+        }
         resumed_store.compact()?;
         self.model.check_snapshot(&resumed_store.snapshot(resume_sequence)?, sequence.0)?;
 
