@@ -396,9 +396,15 @@ class HistoryChecker:
                 is_recent = any(
                     entry["end"] - 60 < time < entry["start"] for time in return_times[entry["options"]["snapshot"]]
                 )
+                is_dropped = entry["dataset"] == "cycle" and any(
+                    commit["kind"] == "drop"
+                    and commit["first_start"] <= entry["end"]
+                    and commit["reply"]["sequence"] > entry["options"]["snapshot"]
+                    for commit in self.commits.values()
+                )
                 self.expect(
                     "a snapshot lasts a minute",
-                    not (is_recent and entry["status"] == 410),
+                    not (is_recent and entry["status"] == 410) or is_dropped,
                     entry,
                     lambda: entry["reply"],
                 )
