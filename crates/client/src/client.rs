@@ -117,8 +117,13 @@ impl Client {
         Ok(self.fetch::<DatasetList>((Method::GET, &["datasets"]), identity).await?.datasets)
     }
 
-    /// Returns a dataset, or an error with the code `not_found`.
+    /// Returns a dataset with every acknowledged change, or an error with the code `not_found`. It requires a quorum.
     pub async fn get_dataset(&self, dataset: &str) -> Result<Dataset> {
+        self.fetch((Method::GET, &["datasets", dataset]), |request| request.query(&[("require_quorum", true)])).await
+    }
+
+    /// Like [`Self::get_dataset`], but a node without a quorum returns its own, possibly stale, state.
+    pub async fn get_dataset_allowing_stale(&self, dataset: &str) -> Result<Dataset> {
         self.fetch((Method::GET, &["datasets", dataset]), identity).await
     }
 

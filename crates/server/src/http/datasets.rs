@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use serde::Deserialize;
 use userseq_api::{Dataset, DatasetDefinition, DatasetList, Empty};
 use userseq_catalog::{ExtendDataset, PutDataset};
 use userseq_model::{Error, ErrorCode, Property, Result};
+use utoipa::IntoParams;
 
 use super::access::{Caller, DatasetAccess};
 use super::error::ApiResult;
@@ -24,10 +26,24 @@ pub(super) async fn list_datasets(State(api): ApiState, Extension(claims): Calle
     Ok(Json(DatasetList { datasets }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct QuorumParameter {
+    /// Fails with `no_quorum` instead of returning a schema that may lack acknowledged changes.
+    #[serde(default)]
+    require_quorum: bool,
+}
+
 /// Returns a dataset.
-#[utoipa::path(get, path = "/v1/datasets/{dataset}", responses((status = OK, body = Dataset)))]
-pub(super) async fn get_dataset(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Dataset>> {
-    Ok(Json(describe_dataset(&api, &*read_dataset(&api, access.authorize(Role::Read)?).await?)))
+#[utoipa::path(get, path = "/v1/datasets/{dataset}", params(QuorumParameter), responses((status = OK, body = Dataset)))]
+pub(super) async fn get_dataset(
+    State(api): ApiState,
+    access: DatasetAccess,
+    QueryString(QuorumParameter { require_quorum }): QueryString<QuorumParameter>,
+) -> ApiResult<Json<Dataset>> {
+    let name = access.authorize(Role::Read)?;
+    let dataset = if require_quorum { api.node.refresh_dataset(name).await? } else { read_dataset(&api, name).await? };
+    Ok(Json(describe_dataset(&api, &dataset)))
 }
 
 /// Returns a dataset after every acknowledged change or, without a quorum, as this node knows it.

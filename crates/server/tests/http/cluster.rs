@@ -1,8 +1,12 @@
 //! Founding, status and membership.
 
+use std::time::Duration;
+
 use reqwest::Method;
 use serde_json::json;
 use userseq_client::wire::DatasetDefinition;
+use userseq_client::{Client, ClientOptions};
+use userseq_model::ErrorCode;
 
 use crate::harness::{DATASET, QUERY_PATH, TestCluster, create_client, create_csv, wait_until};
 
@@ -47,4 +51,16 @@ async fn a_removed_node_leaves_the_status_and_the_placement() {
     };
     wait_until("three nodes hold every partition", is_healthy).await;
     assert_eq!(cluster.count_events(sequence).await, 50);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_without_a_quorum_returns_a_dataset_only_if_it_may_be_stale() {
+    let mut cluster = TestCluster::start(3, false).await;
+    futures::future::join_all(cluster.servers.drain(1..).map(|server| server.stop())).await;
+    let options = ClientOptions { token: None, retry_timeout: Duration::ZERO };
+    let client = Client::new(&[cluster.get_url(0)], &options).unwrap();
+    let is_refused =
+        async || client.get_dataset(DATASET).await.is_err_and(|error| error.code() == Some(ErrorCode::NoQuorum));
+    wait_until("the node has no quorum", is_refused).await;
+    assert_eq!(client.get_dataset_allowing_stale(DATASET).await.unwrap().name, DATASET);
 }

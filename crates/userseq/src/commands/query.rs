@@ -71,7 +71,8 @@ impl ResultArguments {
 /// Runs a query and renders its response.
 pub async fn render_query(client: &Client, dataset: &str, query_json: &str, is_full: bool) -> Result<String> {
     let response_json = client.query(dataset, query_json).await?;
-    let (mut definition, now) = (client.get_dataset(dataset).await?, jiff::Timestamp::now().as_microsecond());
+    let (mut definition, now) =
+        (client.get_dataset_allowing_stale(dataset).await?, jiff::Timestamp::now().as_microsecond());
     if definition.parse_query(query_json, now).is_err() {
         // The answer's snapshot has a table that was since replaced or dropped.
         let snapshot = Query::peek_snapshot(&response_json).map(|sequence| sequence.0);
