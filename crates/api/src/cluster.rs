@@ -56,6 +56,9 @@ pub struct SnapshotStatus {
     pub watermark: String,
     /// The current time minus the watermark.
     pub lag_seconds: f64,
+    /// The `now` of relative times, in RFC 3339. Unlike `lag_seconds`, it is corrected by the clocks of other nodes.
+    #[serde(default)]
+    pub now: String,
 }
 
 /// One member of the cluster.

@@ -32,9 +32,10 @@ def test_a_relative_range_has_all_periods_of_the_day_on_which_it_is_opened(
         """Answers like a node whose clock shows `today`."""
         request = route.request.post_data_json
         request |= {name: bounds.get(request[name], request[name]) for name in ["from", "to"]}
-        route.fulfill(json={**route.fetch(post_data=request).json(), "watermark": today.isoformat()})
+        route.fulfill(json=route.fetch(post_data=request).json())
 
     workbench.page.route("**/query", answer_at_other_time)
+    workbench.page.route("**/cluster/snapshot", lambda route: route.fulfill(json={"now": today.isoformat()}))
     workbench.open_query({**query, "from": "today-6d", "to": "today+1d"}, dataset)
     counts = Counter(time.date().isoformat() for time in sale_times)
     workbench.expect_column(0, [*dates[:6], f"{dates[6]}*"])

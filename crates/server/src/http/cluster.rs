@@ -87,6 +87,7 @@ pub(super) async fn get_snapshot(State(api): ApiState, _: Caller) -> ApiResult<J
         snapshot: published.sequence.0,
         watermark: format_timestamp(published.watermark),
         lag_seconds: get_lag_seconds(published.watermark, api.environment.get_wall_time()),
+        now: format_timestamp(api.node.read_corrected_time().await),
     }))
 }
 

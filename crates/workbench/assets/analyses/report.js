@@ -4,7 +4,7 @@ import { MAX_SERIES } from "../charts/frame.js";
 import { createLineChart } from "../charts/lines.js";
 import { createNumberLink, createTextColumn } from "../charts/table.js";
 import { createSegments, createTiles } from "../controls/widgets.js";
-import { runQuery, runQueryAt } from "../lib/api.js";
+import { callApi, runQuery, runQueryAt } from "../lib/api.js";
 import { findPeriod, formatPeriod, parseInstant, resolveBound, shiftPeriod } from "../lib/dates.js";
 import { html } from "../lib/dom.js";
 import {
@@ -44,9 +44,8 @@ function parseBound(bound, timeZone) {
   return Number.isNaN(instant) ? undefined : instant;
 }
 
-/** Returns `query` with the bounds that its relative times had when the node received it. */
-function resolveQuery(query, { watermark, lag_seconds, stats }) {
-  const now = Date.parse(watermark) + (lag_seconds - stats.elapsed_seconds) * 1000;
+/** Returns `query` with the bounds that its relative times have at `now`. */
+function resolveQuery(query, now) {
   const resolveRange = (object) => ({
     ...object,
     from: resolveBound(object.from, query.timezone, now),
@@ -60,9 +59,13 @@ function resolveQuery(query, { watermark, lag_seconds, stats }) {
  * does not state the node's exact `now`, so a query that depends on it runs again with the estimated bounds.
  */
 export async function fetchResult(dataset, query, signal) {
-  const response = await runQuery(dataset, query, signal);
-  const resolvedQuery = resolveQuery(query, response);
   const bounds = [query, ...toList(query.user_filters)].flatMap(({ from, to }) => [from, to]);
+  const isRelative = bounds.some((bound) => resolveBound(bound, "UTC", 0) !== bound);
+  const [response, status] = await Promise.all([
+    runQuery(dataset, query, signal),
+    isRelative && callApi("cluster/snapshot", { signal }),
+  ]);
+  const resolvedQuery = resolveQuery(query, Date.parse(status.now));
   if (!bounds.some((bound) => bound?.startsWith("now"))) return { response, resolvedQuery };
   return { response: await runQueryAt(dataset, resolvedQuery, response.snapshot, signal), resolvedQuery };
 }
