@@ -10,8 +10,8 @@ use userseq_catalog::{
     Sequence,
 };
 use userseq_model::{
-    DictionaryColumn, EventBatch, Id, Property, Result, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table,
-    USER_KEY, UserRow,
+    DictionaryColumn, Error, ErrorCode, EventBatch, Id, Property, Result, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP,
+    TABLE_ROW_TYPE, Table, USER_KEY, UserRow,
 };
 use userseq_storage::Slice;
 
@@ -42,12 +42,12 @@ impl TableDefinition {
 }
 
 /// Aborts the load `load_id`, if that is set, when it is dropped. The catalog refuses to abort a committed load.
-struct AbortGuard<'a> {
-    context: &'a Context,
+struct AbortGuard {
+    context: Arc<Context>,
     load_id: Option<LoadId>,
 }
 
-impl Drop for AbortGuard<'_> {
+impl Drop for AbortGuard {
     fn drop(&mut self) {
         let environment = self.context.environment();
         if let Some(load_id) = self.load_id.filter(|_| !environment.is_shut_down()) {
@@ -109,7 +109,15 @@ impl Node {
         source_sequence: Option<Sequence>,
     ) -> Result<LoadHandle> {
         let load = BeginLoad { dataset_id, key: self.context.generate_idempotency_key(dataset_id) };
-        let load = self.catalog().propose(table.into_command(load, source_sequence)).await?;
+        let (context, command) = (self.context.clone(), table.into_command(load, source_sequence));
+        // A proposal can commit after this future is dropped. Only a task that outlives it learns the id to abort.
+        let proposal = self.context.environment().spawn(async move {
+            let load = context.catalog.propose(command).await?;
+            Ok::<_, Error>((AbortGuard { context, load_id: Some(load.id) }, load))
+        });
+        let (mut guard, load) =
+            proposal.await.map_err(|_| Error::new(ErrorCode::NoQuorum, "the node is stopping"))??;
+        guard.load_id = None;
         Ok(LoadHandle::new(&self.catalog().get_state(), &load))
     }
 
@@ -170,7 +178,7 @@ impl Node {
         staging: impl Future<Output = Result<LoadPart>>,
         options: CommitOptions,
     ) -> Result<LoadReceipt> {
-        let mut guard = AbortGuard { context: &self.context, load_id: Some(LoadId(load_id)) };
+        let mut guard = AbortGuard { context: self.context.clone(), load_id: Some(LoadId(load_id)) };
         let commit = async {
             self.finish_load_part(load_id, 0, staging.await?).await?;
             self.commit_load_with(load_id, options).await

@@ -54,3 +54,23 @@ async fn saving_an_audience_ends_at_the_timeout_of_its_query() {
     assert_eq!(suspended.await.unwrap_err().code, ErrorCode::Timeout);
     cluster.shut_down().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_cancelled_as_its_load_begins_leaves_no_load() {
+    let cluster = Cluster::start(3, create_config()).await;
+    for index in 0..3 {
+        let (node, options) = (cluster.node(index), CommitOptions::new(ConflictPolicy::Fail));
+        tokio::select! {
+            biased;
+            _ = node.catalog().wait_until(|state| !state.loads.is_empty()) => {}
+            _ = node.put_table(DATASET, define_table(), Vec::new(), options) => panic!("the load begins first"),
+        }
+        for observer in 0..3 {
+            let catalog = cluster.node(observer).catalog();
+            catalog.read_linearizable().await.unwrap();
+            let abort = catalog.wait_until(|state| state.loads.is_empty());
+            tokio::time::timeout(create_config().catalog.load_timeout / 2, abort).await.expect("the load is aborted");
+        }
+    }
+    cluster.shut_down().await;
+}
