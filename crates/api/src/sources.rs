@@ -85,4 +85,7 @@ pub struct ReadSettings {
     pub float_labels: Option<String>,
     /// The IANA time zone of timestamps that have no offset.
     pub timezone: Option<String>,
+    /// The names whose directory `NAME=NULL` is that text instead of null.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub null_text_partitions: Vec<String>,
 }

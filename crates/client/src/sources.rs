@@ -9,8 +9,8 @@ use reqwest::header::CONTENT_TYPE;
 use userseq_model::OffsetUpdate;
 
 use crate::wire::{
-    Commit, DatasetDefinition, FinishedPart, IDEMPOTENCY_KEY_HEADER, OFFSETS_HEADER, ObjectInput, ObjectList,
-    ObjectLocation, Offsets, OffsetsBySource, ReadReport, SourceList, StoredObject,
+    Commit, FinishedPart, IDEMPOTENCY_KEY_HEADER, OFFSETS_HEADER, ObjectInput, ObjectList, ObjectLocation, Offsets,
+    OffsetsBySource, ReadReport, SourceList, StoredObject,
 };
 use crate::{Client, ClientError, generate_idempotency_key};
 
@@ -52,9 +52,10 @@ impl Client {
         Ok(self.fetch::<ObjectList>((Method::POST, &path), |request| request.json(&location)).await?.objects)
     }
 
-    /// Has a node infer the properties of a new dataset from `input`.
-    pub async fn infer_definition(&self, dataset: &str, input: &ObjectInput) -> Result<DatasetDefinition, ClientError> {
-        self.fetch((Method::POST, &["datasets", dataset, "objects", "infer"]), |request| request.json(input)).await
+    /// Has a node read `input`, and returns what it proves about the types of its columns.
+    pub async fn collect_type_evidence(&self, dataset: &str, input: &ObjectInput) -> Result<String, ClientError> {
+        let path = ["datasets", dataset, "objects", "infer"];
+        self.fetch((Method::POST, &path), |request| request.query(&[("evidence", true)]).json(input)).await
     }
 
     /// Has a node read `input` and add it to a load as `part`.

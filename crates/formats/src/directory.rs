@@ -1,6 +1,6 @@
 //! Directories of parts: their files, the columns in their names, and the table formats that must not be read as such.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::{Component, Path, PathBuf};
 
 use percent_encoding::percent_decode_str;
@@ -11,15 +11,16 @@ use crate::{Error, Input, ReadOptions, Result};
 /// The directory in which each table format records which of its data files are current.
 pub const TABLE_LOGS: [(&str, &str); 3] = [("_delta_log", "Delta"), (".hoodie", "Hudi"), ("metadata", "Iceberg")];
 /// How Hive and DuckDB name the partition of null.
-const NULL_PARTITIONS: [&str; 3] = [HIVE_NULL_PARTITION, "NULL", ""];
+const NULL_PARTITIONS: [&str; 3] = [HIVE_NULL_PARTITION, NULL_WORD, ""];
+const NULL_WORD: &str = "NULL";
 const HIVE_NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// Opens the files at and below `paths` as one load, so that a missing one is reported before any work is done.
-/// Empty files are left out, unless there is no other.
+/// Empty files are left out, unless there is no other. A path that occurs twice is opened once.
 pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input>> {
-    let (mut inputs, mut checked_directories) = (Vec::new(), HashSet::new());
+    let (mut files, mut resolved_paths, mut checked_directories) = (Vec::new(), HashSet::new(), HashSet::new());
     for path in paths {
-        for file in list_files(path)? {
+        for file in list_files(path)?.into_iter().filter(|file| resolved_paths.insert(resolve_path(file))) {
             let absolute_path = std::path::absolute(&file).unwrap_or_default();
             let mut directories = absolute_path.ancestors().skip(1).filter(|_| file != Path::new("-"));
             let find_table = |directory: &Path| {
@@ -28,32 +29,27 @@ pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input
             if let Some(message) = directories.find_map(find_table) {
                 return Err(Error::from_input(&path.display().to_string(), message));
             }
-            inputs.push(Input::open_part(&file, options)?);
+            files.push(file);
         }
     }
+    let null_text_partitions = Input::list_null_text_partitions(resolved_paths.iter().map(String::as_str));
+    let options = ReadOptions { null_text_partitions, ..options.clone() };
+    let mut inputs = files.iter().map(|file| Input::open_part(file, &options)).collect::<Result<Vec<_>>>()?;
     if let Some(first) = inputs.first().filter(|_| inputs.iter().all(|input| input.byte_count() == 0)) {
         return Err(Error::from_input(first.name(), "the file is empty"));
     }
     inputs.retain(|input| input.byte_count() > 0);
-    keep_null_texts(&mut inputs);
     Input::join_load(&mut inputs);
     Ok(inputs)
 }
 
-/// Reads the directory `name=NULL` as text if the load has another one in which Hive's marker stands for null.
-fn keep_null_texts(inputs: &mut [Input]) {
-    let list_names = |input: &Input, marker: &str| {
-        let values = parse_partitions(&resolve_path(input.name().as_ref()), &[]).into_iter();
-        Vec::from_iter(values.filter(|(_, value)| value.as_deref() == Some(marker)).map(|(name, _)| name))
-    };
-    let marked_names: HashSet<String> =
-        inputs.iter().flat_map(|input| list_names(input, HIVE_NULL_PARTITION)).collect();
-    for input in inputs {
-        let names = list_names(input, "NULL");
-        let values = input.descriptor.options.partition_values.iter_mut();
-        for (_, value) in values.filter(|(name, _)| names.contains(name) && marked_names.contains(name)) {
-            *value = Some("NULL".to_owned());
-        }
+impl Input {
+    /// Returns the names whose directory `name=NULL` is text, since another of the `paths` of a load has Hive's marker.
+    pub fn list_null_text_partitions<'a>(paths: impl Iterator<Item = &'a str>) -> Vec<String> {
+        let partitions = BTreeSet::from_iter(paths.flat_map(parse_partitions));
+        let has_marker = |name: &str| partitions.contains(&(name.to_owned(), HIVE_NULL_PARTITION));
+        let texts = partitions.iter().filter(|(name, value)| *value == NULL_WORD && has_marker(name));
+        texts.map(|(name, _)| name.clone()).collect()
     }
 }
 
@@ -110,18 +106,27 @@ pub(crate) fn resolve_path(path: &Path) -> String {
     resolved.display().to_string()
 }
 
-/// Returns the `name=value` directories of `path`. Of two with one name, the inner one counts.
-pub(crate) fn parse_partition_values(path: &str) -> Vec<(String, Option<String>)> {
-    parse_partitions(path, &NULL_PARTITIONS)
+/// Returns the `name=value` directories of `path`. `NULL` is text for the names in `null_text_names`.
+pub(crate) fn parse_partition_values(path: &str, null_text_names: &[String]) -> Vec<(String, Option<String>)> {
+    let values = parse_partitions(path).into_iter().map(|(name, value)| {
+        let is_text = !NULL_PARTITIONS.contains(&value) || (value == NULL_WORD && null_text_names.contains(&name));
+        (name, is_text.then(|| decode_segment(value)))
+    });
+    values.collect()
 }
 
-fn parse_partitions(path: &str, null_markers: &[&str]) -> Vec<(String, Option<String>)> {
-    let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
-    let mut values: Vec<(String, Option<String>)> = Vec::new();
+/// Returns each decoded name with its encoded value. Of two directories with one name, the inner one counts.
+fn parse_partitions(path: &str) -> Vec<(String, &str)> {
+    let mut values: Vec<(String, &str)> = Vec::new();
     for (name, value) in path.rsplit('/').skip(1).filter_map(|segment| segment.split_once('=')) {
-        if !name.is_empty() && values.iter().all(|(other, _)| *other != decode(name)) {
-            values.insert(0, (decode(name), (!null_markers.contains(&value)).then(|| decode(value))));
+        let name = decode_segment(name);
+        if !name.is_empty() && values.iter().all(|(other, _)| *other != name) {
+            values.insert(0, (name, value));
         }
     }
     values
+}
+
+fn decode_segment(text: &str) -> String {
+    percent_decode_str(text).decode_utf8_lossy().into_owned()
 }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow_schema::DataType;
+use serde::{Deserialize, Serialize};
 use userseq_model::{Property, PropertyType, Schema};
 
 use crate::arrow::{EVENT_ORDER_KEY, infer_property_type};
@@ -30,20 +31,55 @@ pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
 
 /// Like [`infer_schema`], with a note for the user on each column that has numbers and is nevertheless a `string`.
 pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)> {
-    let mut schema = Schema::default();
-    let (mut properties, mut is_blank) = (Vec::<Candidate>::new(), true);
-    for input in inputs {
-        let layout = input.open_reader()?.layout;
-        is_blank &= layout.is_blank();
-        if let Layout::Arrow(arrow_schema) = &layout
-            && let Some(json) = arrow_schema.metadata().get(EVENT_ORDER_KEY)
-        {
-            let describe =
-                |cause| Error::from_input(input.name(), format!("invalid metadata {EVENT_ORDER_KEY}: {cause}"));
-            schema.event_order = serde_json::from_str(json).map_err(describe)?;
-        }
-        let mut candidates = list_candidates(input, &layout)?;
-        add_partition_candidates(input, &layout, &mut candidates);
+    let parts = inputs.iter().map(infer_part).collect::<Result<Vec<_>>>()?;
+    // No rows and no columns would replace the table.
+    if let Some(input) = inputs.first().filter(|_| parts.iter().all(|part| part.is_blank))
+        && let Some(key) = &input.descriptor.options.table_key
+    {
+        return Err(Error::from_input(input.name(), format!("the file is empty, but a table needs the column {key}")));
+    }
+    join_parts(parts.into_iter().map(Ok))
+}
+
+/// What one input contributes to the schema of its load.
+#[derive(Serialize, Deserialize)]
+struct PartInference {
+    candidates: Vec<Candidate>,
+    event_order: Option<Vec<String>>,
+    is_blank: bool,
+}
+
+impl Input {
+    /// Returns what this input proves about the types of its columns, for [`Self::join_type_evidence`] in another process.
+    pub fn collect_type_evidence(&self) -> Result<String> {
+        serde_json::to_string(&infer_part(self)?).map_err(|cause| Error::from_input(self.name(), cause))
+    }
+
+    /// Like [`infer_schema_with_notes`], from the result of [`Self::collect_type_evidence`] for each input.
+    pub fn join_type_evidence(evidence: &[String]) -> Result<(Schema, Vec<String>)> {
+        let describe = |cause| Error::from_input("the inferred types", cause);
+        join_parts(evidence.iter().map(|json| serde_json::from_str(json).map_err(describe)))
+    }
+}
+
+fn infer_part(input: &Input) -> Result<PartInference> {
+    let (layout, mut event_order) = (input.open_reader()?.layout, None);
+    if let Layout::Arrow(arrow_schema) = &layout
+        && let Some(json) = arrow_schema.metadata().get(EVENT_ORDER_KEY)
+    {
+        let describe = |cause| Error::from_input(input.name(), format!("invalid metadata {EVENT_ORDER_KEY}: {cause}"));
+        event_order = Some(serde_json::from_str(json).map_err(describe)?);
+    }
+    let mut candidates = list_candidates(input, &layout)?;
+    add_partition_candidates(input, &layout, &mut candidates);
+    Ok(PartInference { candidates, event_order, is_blank: layout.is_blank() })
+}
+
+fn join_parts(parts: impl Iterator<Item = Result<PartInference>>) -> Result<(Schema, Vec<String>)> {
+    let (mut schema, mut properties) = (Schema::default(), Vec::<Candidate>::new());
+    for part in parts {
+        let PartInference { candidates, event_order, .. } = part?;
+        schema.event_order = event_order.unwrap_or(schema.event_order);
         let names: Vec<String> = candidates.iter().map(|candidate| candidate.name.clone()).collect();
         for candidate in candidates {
             match find_earlier_name(properties.iter().map(|other| &other.name), &candidate.name, &names) {
@@ -51,12 +87,6 @@ pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)
                 None => properties.push(candidate),
             }
         }
-    }
-    // No rows and no columns would replace the table.
-    if let Some(input) = inputs.first().filter(|_| is_blank)
-        && let Some(key) = &input.descriptor.options.table_key
-    {
-        return Err(Error::from_input(input.name(), format!("the file is empty, but a table needs the column {key}")));
     }
     // An object that is null in some rows is no property beside its members.
     let names: Vec<String> = properties.iter().map(|candidate| candidate.name.clone()).collect();
@@ -134,6 +164,7 @@ pub fn add_new_properties(schema: &mut Schema, inferred: &[Property]) -> userseq
 }
 
 /// A property of the future schema.
+#[derive(Serialize, Deserialize)]
 struct Candidate {
     name: String,
     /// The first input that has it.

@@ -64,7 +64,8 @@ impl Input {
 
     fn new(name: String, path: &str, source: Source, format: Option<Format>, options: &ReadOptions) -> Result<Self> {
         let byte_count = source.get_byte_count().map_err(|cause| Error::from_read(&name, cause))?;
-        let options = ReadOptions { partition_values: parse_partition_values(path), ..options.clone() };
+        let partition_values = parse_partition_values(path, &options.null_text_partitions);
+        let options = ReadOptions { partition_values, ..options.clone() };
         let descriptor = Descriptor { name, format, options, min_chunk_bytes: CHUNK_BYTES };
         let (survey_descriptor, survey_source) = (descriptor.clone(), source.clone());
         let survey: LazySurvey =

@@ -89,6 +89,7 @@ impl ColumnNames {
             return Self { table_key: Some(spelling.unwrap_or(key).to_owned()), ..names };
         }
         names.exact_columns = header.iter().filter_map(|name| Reserved::find_exact(names.rename(name))).collect();
+        names.exact_columns.extend(options.requires_exact_event_id.then_some(Reserved::EventId));
         names.is_restyled = header.iter().any(|name| names.find_restyled(names.rename(name)).is_some());
         names
     }

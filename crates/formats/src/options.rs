@@ -167,6 +167,10 @@ pub struct ReadOptions {
     pub float_labels: Option<FloatLabels>,
     /// The columns that the input's path gives as `name=value`. An [`Input`](crate::Input) sets them itself.
     pub partition_values: Vec<(String, Option<String>)>,
+    /// The names whose directory `name=NULL` is that text. See [`Input::list_null_text_partitions`](crate::Input::list_null_text_partitions).
+    pub null_text_partitions: Vec<String>,
+    /// Whether only `event_id` itself is the id, so that a similar name is a property even if the header lacks that.
+    pub requires_exact_event_id: bool,
     /// The time zone of timestamps that have no offset; by default UTC.
     pub timezone: Option<TimeZone>,
     /// The time range that the load replaces. A row outside it is invalid.

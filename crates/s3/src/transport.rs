@@ -81,7 +81,7 @@ impl HttpService for Service {
         }
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         let response = self.download_client.execute(request).await?;
-        if is_listing { escape_listing(response).await } else { Ok(response) }
+        if is_listing && response.status().is_success() { escape_listing(response).await } else { Ok(response) }
     }
 }
 
@@ -91,7 +91,8 @@ impl Service {
         let timeout = STALL_TIMEOUT + Duration::from_secs(byte_count / MIN_UPLOAD_BYTES_PER_SECOND);
         let (mut first_failure_time, mut backoff) = (None, INITIAL_BACKOFF);
         loop {
-            let outcome = tokio::time::timeout(timeout, self.upload_client.execute(request.clone())).await;
+            let attempt = async { convert_request_timeout(self.upload_client.execute(request.clone()).await?).await };
+            let outcome = tokio::time::timeout(timeout, attempt).await;
             let outcome = outcome.unwrap_or_else(|error| Err(HttpError::new(HttpErrorKind::Timeout, error)));
             let is_retryable = request.method().is_idempotent() && is_transient_failure(&outcome);
             if !is_retryable
@@ -126,12 +127,30 @@ fn is_transient_failure(outcome: &Result<HttpResponse, HttpError>) -> bool {
     }
 }
 
+/// S3 reports a stalled upload with status 400. This gives it status 408, which is retried.
+async fn convert_request_timeout(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    if response.status() != 400 {
+        return Ok(response);
+    }
+    let (mut parts, body) = response.into_parts();
+    let body = body.bytes().await?;
+    if String::from_utf8_lossy(&body).contains("<Code>RequestTimeout</Code>") {
+        parts.status = 408.try_into().expect("the status is valid");
+    }
+    Ok(HttpResponse::from_parts(parts, body.into()))
+}
+
+/// Also fails, with an error that is retried, for a body that is no listing. The library would take it as the last page.
 async fn escape_listing(response: HttpResponse) -> Result<HttpResponse, HttpError> {
     static KEY_PATTERN: LazyLock<Regex> =
         LazyLock::new(|| Regex::new("(<Key>|<Prefix>)([^<]*)").expect("the pattern is valid"));
     let (parts, body) = response.into_parts();
     let xml =
         String::from_utf8(body.bytes().await?.into()).map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
+    if !xml.contains("ListBucketResult") {
+        let message = format!("the body of a listing is no ListBucketResult: {xml:.200}");
+        return Err(HttpError::new(HttpErrorKind::Interrupted, std::io::Error::other(message)));
+    }
     let xml = KEY_PATTERN.replace_all(&xml, |captures: &Captures| captures[1].to_owned() + &escape_key(&captures[2]));
     Ok(HttpResponse::from_parts(parts, xml.into_owned().into()))
 }
@@ -142,7 +161,7 @@ mod tests {
 
     use super::*;
 
-    /// Answers each request with the next status, or never if that is `None`.
+    /// Answers each request with the next status and an error document, or never if that is `None`.
     #[derive(Debug)]
     struct ScriptedService(&'static [Option<u16>], AtomicUsize);
 
@@ -152,7 +171,7 @@ mod tests {
             let Some(status) = self.0[self.1.fetch_add(1, Ordering::Relaxed)] else {
                 return std::future::pending().await;
             };
-            let mut response = HttpResponse::new(Vec::new().into());
+            let mut response = HttpResponse::new("<Error><Code>RequestTimeout</Code></Error>".to_owned().into());
             *response.status_mut() = status.try_into().unwrap();
             Ok(response)
         }
@@ -173,5 +192,21 @@ mod tests {
         assert_eq!(send_upload(&[None, Some(503), Some(200)]).await, Ok(200));
         assert_eq!(send_upload(&[None, None]).await, Err(HttpErrorKind::Timeout));
         assert_eq!(send_upload(&[Some(403)]).await, Ok(403));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn status_400_is_retried_only_for_a_request_timeout() {
+        assert_eq!(send_upload(&[Some(400), Some(200)]).await, Ok(200));
+        let mut response = HttpResponse::new("<Error><Code>BadDigest</Code></Error>".to_owned().into());
+        *response.status_mut() = 400.try_into().unwrap();
+        assert!(!is_transient_failure(&convert_request_timeout(response).await));
+    }
+
+    #[tokio::test]
+    async fn a_listing_with_another_document_is_a_transient_failure() {
+        let is_refused =
+            async |body: &str| is_transient_failure(&escape_listing(HttpResponse::new(body.to_owned().into())).await);
+        assert!(is_refused("<Error><Code>InternalError</Code></Error>").await && is_refused("").await);
+        assert!(!is_refused("<?xml version='1.0'?><ListBucketResult/>").await);
     }
 }

@@ -77,6 +77,8 @@ impl InputArguments {
             quoting: self.quoting,
             float_labels: self.float_labels,
             partition_values: Vec::new(),
+            null_text_partitions: Vec::new(),
+            requires_exact_event_id: false,
             timezone: self.timezone.clone(),
             replaced_range: None,
             table_key: None,
@@ -103,6 +105,7 @@ impl InputArguments {
             quoting: self.quoting.map(|quoting| quoting.name().to_owned()),
             float_labels: self.float_labels.map(|reading| reading.name().to_owned()),
             timezone: self.timezone.as_ref().and_then(TimeZone::iana_name).map(str::to_owned),
+            null_text_partitions: Vec::new(),
         }
     }
 

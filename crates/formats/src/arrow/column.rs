@@ -43,6 +43,14 @@ impl ArrowColumn {
             |data_type| cast_with_options(array, &data_type, &CastOptions { safe: false, ..CastOptions::default() });
         let get_integers = || Ok::<_, ArrowError>(cast(DataType::Int64)?.as_primitive::<Int64Type>().clone());
         let get_strings = || Ok::<_, ArrowError>(cast(DataType::Utf8)?.as_string::<i32>().clone());
+        // The stored integers or bytes of these extension types are not their values.
+        if let Some(name @ ("pandas.period" | "arrow.opaque")) = field.extension_type_name()
+            && !array.data_type().is_string()
+            && array.logical_null_count() < array.len()
+        {
+            let message = format!("the type {name} is not supported; convert the column to text, as with astype(str)");
+            return Err(ArrowError::CastError(message));
+        }
         Ok(match array.data_type() {
             DataType::Null => Self::Null,
             DataType::Boolean => Self::Boolean(array.as_boolean().clone()),

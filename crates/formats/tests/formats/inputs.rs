@@ -103,3 +103,11 @@ fn a_dry_run_reports_the_schema_and_every_problem() {
     let report = check_inputs(&inputs, Some(&Schema::default()), Default::default()).unwrap();
     assert!(report.problem_count == 1 && report.problems[0].contains("unknown column"));
 }
+
+#[test]
+fn a_file_that_is_named_twice_is_opened_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = ["a.csv", "b.csv", "./a.csv", ""].map(|name| directory.path().join(name));
+    paths[..2].iter().for_each(|path| std::fs::write(path, build_value_csv(',', &["1"])).unwrap());
+    assert_eq!(userseq_formats::open_inputs(&paths, &ReadOptions::default()).unwrap().len(), 2);
+}

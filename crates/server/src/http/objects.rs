@@ -2,17 +2,20 @@
 
 use axum::Json;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use jiff::tz::TimeZone;
+use serde::Deserialize;
 use userseq_api::{DatasetDefinition, FinishedPart, ObjectInput, ObjectList, ObjectLocation, ReadReport, ReadSettings};
 use userseq_catalog::LoadPart;
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
 use userseq_model::{Error, EventBatch, Result};
 use userseq_storage::Slice;
+use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
 use super::error::ApiResult;
-use super::extract::{JsonBody, Path};
+use super::extract::{JsonBody, Path, QueryString};
 use super::loads::{PartPath, authorize_load};
 use super::reload::check_reload;
 use super::{Api, ApiState};
@@ -36,32 +39,45 @@ pub(super) async fn list_objects(
     Ok(Json(ObjectList { objects: api.objects.list_objects(&url).await? }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct InferenceParameters {
+    /// Returns the evidence that `userseq load` joins over all objects instead. Its form is no stable interface.
+    #[serde(default)]
+    evidence: bool,
+}
+
 /// Infers the properties of a new dataset from one object.
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/objects/infer",
+    params(InferenceParameters),
     request_body = ObjectInput,
     responses((status = OK, body = DatasetDefinition))
 )]
 pub(super) async fn infer_definition(
     State(api): ApiState,
     access: DatasetAccess,
+    QueryString(InferenceParameters { evidence }): QueryString<InferenceParameters>,
     JsonBody(request): JsonBody<ObjectInput>,
-) -> ApiResult<Json<DatasetDefinition>> {
+) -> ApiResult<Response> {
     access.authorize(Role::Write)?;
     let _slot = api.object_slots.acquire().await;
     let infer_from = async |first_byte| {
         let input = open_object(&api, request.clone(), first_byte).await?;
-        api.environment.run_blocking(move || infer_schema(&[input])).await.map_err(Error::from)
+        let infer = move || match evidence {
+            true => input.collect_type_evidence().map(|evidence| Json(evidence).into_response()),
+            false => infer_schema(&[input]).map(|schema| Json(DatasetDefinition::from_schema(&schema)).into_response()),
+        };
+        api.environment.run_blocking(infer).await.map_err(Error::from)
     };
     // The footer of a Parquet file has its types, unless only the values tell whether integers fit 64 bits.
     let is_parquet = request.object.url.ends_with(".parquet");
     let footer_start = if is_parquet { request.object.byte_count.saturating_sub(TYPICAL_FOOTER_BYTES) } else { 0 };
-    let schema = match infer_from(footer_start).await {
+    Ok(match infer_from(footer_start).await {
         Err(_) if footer_start > 0 => infer_from(0).await?,
         outcome => outcome?,
-    };
-    Ok(Json(DatasetDefinition::from_schema(&schema)))
+    })
 }
 
 /// Reads one object, and stages and finishes it as a part. Safe to repeat, on any node.
@@ -123,6 +139,7 @@ fn parse_settings(settings: ReadSettings) -> Result<ReadOptions, String> {
         quoting: settings.quoting.as_deref().map(str::parse).transpose()?,
         user_id_columns: settings.user_id_columns.clone(),
         float_labels: settings.float_labels.as_deref().map(str::parse).transpose()?,
+        null_text_partitions: settings.null_text_partitions,
         ..ReadOptions::default()
     })
 }

@@ -1,6 +1,6 @@
 //! `userseq load` of `s3://` locations. The nodes read the objects; this process only assigns them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -8,11 +8,12 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings};
-use userseq_formats::find_earlier_name;
+use userseq_formats::{Input, find_earlier_name};
 use userseq_loader::Loader;
 use userseq_model::{ConflictPolicy, ErrorCode, Property, PropertyType, Schema};
 use userseq_s3::S3Url;
 
+use super::export::print_warning;
 use super::replacement::LoadOpener;
 use crate::connection::{ClientArguments, find_schema};
 use crate::fingerprint::fingerprint_value;
@@ -45,15 +46,10 @@ pub struct ObjectLoad<'a> {
 
 impl ObjectLoad<'_> {
     pub async fn run(self, client: &Client, arguments: &ClientArguments) -> Result<ReadReport<LoadCommit>> {
-        let mut inputs = Vec::new();
-        for url in self.urls {
-            let objects = client.list_objects(self.dataset, url).await?;
-            inputs.extend(objects.into_iter().map(|object| ObjectInput { object, settings: self.settings.clone() }));
-        }
+        let inputs = self.list_inputs(client).await?;
         let mut definition = match find_schema(client, self.dataset).await? {
             Some(mut schema) if self.adds_columns || schema.properties.iter().any(is_untyped) => {
-                let inferred = self.infer_definition(client, &inputs, arguments).await?.properties.into_iter();
-                let inferred = Vec::from_iter(inferred.map(|(name, property_type)| Property { name, property_type }));
+                let inferred = self.infer_schema(client, &inputs, arguments).await?.properties;
                 assign_types(&mut schema, &inferred);
                 if self.adds_columns {
                     userseq_formats::add_new_properties(&mut schema, &inferred)?;
@@ -61,7 +57,7 @@ impl ObjectLoad<'_> {
                 DatasetDefinition::from_schema(&schema)
             }
             Some(schema) => DatasetDefinition::from_schema(&schema),
-            None => self.infer_definition(client, &inputs, arguments).await?,
+            None => DatasetDefinition::from_schema(&self.infer_schema(client, &inputs, arguments).await?),
         };
         definition.event_order = self.event_order.clone().or(definition.event_order);
         // The fingerprint discards the parts of an earlier run if its listing, which numbered them, was another.
@@ -85,16 +81,32 @@ impl ObjectLoad<'_> {
         .await
     }
 
-    /// Returns the properties of all `inputs`.
-    async fn infer_definition(
+    /// Returns each object of the locations once, in their order.
+    async fn list_inputs(&self, client: &Client) -> Result<Vec<ObjectInput>> {
+        let (mut objects, mut listed_urls) = (Vec::new(), HashSet::new());
+        for url in self.urls {
+            let listing = client.list_objects(self.dataset, url).await?.into_iter();
+            objects.extend(listing.filter(|object| listed_urls.insert(object.url.clone())));
+        }
+        let null_text_partitions = Input::list_null_text_partitions(listed_urls.iter().map(String::as_str));
+        let settings = ReadSettings { null_text_partitions, ..self.settings.clone() };
+        Ok(objects.into_iter().map(|object| ObjectInput { object, settings: settings.clone() }).collect())
+    }
+
+    /// Returns the properties of all `inputs`, and prints the warnings of a local load.
+    async fn infer_schema(
         &self,
         client: &Client,
         inputs: &[ObjectInput],
         arguments: &ClientArguments,
-    ) -> Result<DatasetDefinition> {
-        let infer =
-            async |client: &Client, _, input: &ObjectInput| Ok(client.infer_definition(self.dataset, input).await?);
-        Ok(join_definitions(self.distribute_objects("Inferring column types", client, inputs, arguments, infer).await?))
+    ) -> Result<Schema> {
+        let collect = async |client: &Client, _, input: &ObjectInput| {
+            Ok(client.collect_type_evidence(self.dataset, input).await?)
+        };
+        let evidence = self.distribute_objects("Inferring column types", client, inputs, arguments, collect).await?;
+        let (schema, notes) = Input::join_type_evidence(&evidence)?;
+        notes.iter().for_each(|note| print_warning(note));
+        Ok(schema)
     }
 
     /// Gives each node the next object whenever it has finished one. A node that fails passes its object to another.
@@ -132,23 +144,6 @@ impl ObjectLoad<'_> {
     }
 }
 
-/// Returns the properties of all `definitions`, each in its first spelling. One whose types conflict is a `string`.
-fn join_definitions(definitions: Vec<DatasetDefinition>) -> DatasetDefinition {
-    let mut joined = DatasetDefinition::default();
-    for DatasetDefinition { properties, event_order } in definitions {
-        joined.event_order = joined.event_order.or(event_order);
-        let names = Vec::from_iter(properties.keys().cloned());
-        for (name, property_type) in properties {
-            let joined_type = match find_earlier_name(joined.properties.keys(), &name, &names) {
-                Some(index) => &mut joined.properties[index],
-                None => joined.properties.entry(name).or_insert(property_type),
-            };
-            *joined_type = joined_type.join(property_type).unwrap_or(PropertyType::String);
-        }
-    }
-    joined
-}
-
 fn is_untyped(property: &Property) -> bool {
     property.property_type == PropertyType::Unknown
 }
@@ -165,8 +160,6 @@ fn assign_types(schema: &mut Schema, inferred: &[Property]) {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
-
     use super::*;
 
     #[test]
@@ -177,12 +170,5 @@ mod tests {
         let inferred = create_schema([("Postcode", String), ("cost", String), ("other", String)]);
         assign_types(&mut schema, &inferred.properties);
         assert_eq!(schema, create_schema([("postcode", String), ("cost", Integer), ("note", Unknown)]));
-    }
-
-    #[test]
-    fn objects_that_spell_a_column_differently_give_one_property() {
-        let parse_definition = |properties| serde_json::from_value(json!({"properties": properties})).unwrap();
-        let definitions = [json!({"Unit Price": "integer"}), json!({"unit_price": "decimal"})].map(parse_definition);
-        assert_eq!(join_definitions(definitions.into()), parse_definition(json!({"Unit Price": "decimal"})));
     }
 }

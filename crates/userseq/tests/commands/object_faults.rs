@@ -10,6 +10,7 @@ use axum::http::{Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde_json::json;
 use tokio::runtime::Runtime;
 
 use crate::objects::{list_variables, start_cluster};
@@ -61,7 +62,8 @@ async fn handle_request(
     uri: Uri,
     body: Bytes,
 ) -> Response {
-    let key = uri.path().strip_prefix("/logs/").unwrap_or_default();
+    let path = uri.path().replace("%3D", "=");
+    let key = path.strip_prefix("/logs/").unwrap_or_default();
     let fault = bucket.lock().fault_plan.as_mut().and_then(|plan| plan(&method, key));
     match fault {
         Some(Fault::Status(status)) => return status.into_response(),
@@ -135,6 +137,29 @@ fn keys_with_empty_segments_are_loaded() {
         assert_eq!(shell.run_json(&format!("load ads s3://logs/{location}"))["event_count"], expected_count);
     }
     assert_eq!(shell.count_events("ads"), 3);
+}
+
+#[test]
+fn objects_are_read_together_like_the_files_of_a_directory() {
+    let server = FaultyServer::start(&[]);
+    let objects = [
+        ("ads/coupon=NULL/a.csv", "\"Unit Price\",size", "\"NULL\",1"),
+        ("ads/coupon=__HIVE_DEFAULT_PARTITION__/a.csv", "unit_price,size", "5,XL"),
+        ("ads/coupon=a/a.csv", "unit_price,size", "1.5,2"),
+    ];
+    for (key, columns, values) in objects {
+        let csv = format!("user_id,timestamp,event_type,{columns}\nana,2026-11-01,click,{values}\n");
+        server.bucket.lock().objects.insert(key.to_owned(), csv.into());
+    }
+    let (shell, _nodes) = start_cluster(&server.endpoint, 1);
+    let output = shell.run_to_exit("load ads s3://logs/ads/ s3://logs/ads/coupon=a");
+    assert_contains(&String::from_utf8_lossy(&output.stderr), &[r#""size" has numbers but is a string"#, "XL"]);
+    let rows = shell.query_rows("ads", json!({"type": "count", "breakdown": ["coupon"], "sum": "Unit Price"}));
+    let sums = rows.as_array().unwrap().iter().map(|row| (row["group"][0].as_str(), row["sum"].as_f64()));
+    assert_eq!(
+        BTreeMap::from_iter(sums),
+        [(None, Some(5.0)), (Some("NULL"), Some(0.0)), (Some("a"), Some(1.5))].into()
+    );
 }
 
 /// The mock never deletes.
