@@ -21,7 +21,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -35,7 +35,7 @@ use self::connection::TopicConnection;
 pub use self::connection::{Topic, create_client_config};
 pub use self::dead_letter::DeadLetterTopic;
 pub use self::metrics::serve_metrics;
-use self::reader::{Position, Positions};
+use self::reader::{NEW_SOURCE_ADVICE, Position, Positions};
 use self::worker::{Stop, Worker};
 
 /// Lets the consumer that won a conflict get ahead, so that two consumers do not keep repeating each other's work.
@@ -48,6 +48,8 @@ const METADATA_INTERVAL: Duration = Duration::from_secs(10);
 const DIVIDED_COUNT_KEY: u32 = 0;
 /// The key of the count when the source was first read.
 const INITIAL_COUNT_KEY: u32 = 1;
+/// The key of the hash of the topic's id. It reveals a recreated topic that lacks the messages with stored checksums.
+const TOPIC_ID_KEY: u32 = 2;
 
 /// What this process has committed.
 #[derive(Clone, Default, Serialize)]
@@ -142,7 +144,24 @@ impl Consumer {
         Ok(Stop::ReachedEnd)
     }
 
-    /// Stores `count` under `key` unless a partition count is stored there, and returns the stored one.
+    /// Fails if the source has another id than `topic_id`, and otherwise returns the stored one. A first id is stored only
+    /// if `is_verified`, so that a run against a wrong topic does not exclude the right one.
+    async fn check_topic_id(&self, topic_id: u32, is_verified: bool) -> Result<Option<u32>> {
+        let stored_id = if is_verified {
+            Some(self.record_partition_count(TOPIC_ID_KEY, topic_id as usize).await?)
+        } else {
+            let source = OffsetUpdate::name_partition_count_source(&self.source);
+            self.client.get_offsets(&self.dataset, &source).await?.get(&TOPIC_ID_KEY).map(|id| *id as u32)
+        };
+        ensure!(
+            stored_id.is_none_or(|id| id == topic_id),
+            "topic {:?} was recreated or is in another Kafka cluster: its id differs from that of the topic which was read; {NEW_SOURCE_ADVICE}",
+            self.topic.name
+        );
+        Ok(stored_id)
+    }
+
+    /// Stores `count` under `key` unless a number is stored there, and returns the stored one.
     async fn record_partition_count(&self, key: u32, count: usize) -> Result<u32> {
         let source = OffsetUpdate::name_partition_count_source(&self.source);
         loop {

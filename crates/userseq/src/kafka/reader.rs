@@ -28,6 +28,7 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// The checksum of an offset that holds no message, but the end of a transaction, in a topic without an id.
 const NO_MESSAGE_CHECKSUM: u32 = 0;
+pub(super) const NEW_SOURCE_ADVICE: &str = "to read the topic from its oldest message, pass a new --source";
 
 /// How far a partition has been read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,6 +91,16 @@ impl TopicReader {
 
     pub fn positions(&self) -> &Positions {
         &self.positions
+    }
+
+    /// Returns a hash of the id of the topic that the last batch came from, if the brokers have reported one.
+    pub fn hash_topic_id(&self) -> Option<u32> {
+        self.connection.consumer.context().get_topic_id().map(|id| hash_bytes(id.as_bytes(), 0))
+    }
+
+    /// Returns whether every checksum that the topic can confirm has been compared.
+    pub fn has_verified_positions(&self) -> bool {
+        self.last_poll_time.is_some() && self.unverified_partitions.is_empty()
     }
 
     pub fn has_reached_end(&self) -> bool {
@@ -190,8 +201,7 @@ impl TopicReader {
 
     /// The content of a marker is not delivered, so the id of the topic tells it from that of a recreated topic.
     fn compute_marker_checksum(&self) -> u32 {
-        let topic_id = self.connection.consumer.context().get_topic_id();
-        topic_id.map_or(NO_MESSAGE_CHECKSUM, |id| hash_bytes(id.as_bytes(), 0))
+        self.hash_topic_id().unwrap_or(NO_MESSAGE_CHECKSUM)
     }
 
     /// A marker takes an offset but is not delivered. An offset before it would look lost once Kafka has deleted it.
@@ -272,8 +282,6 @@ impl TopicReader {
 
     fn describe_replacement(&self, partition: u32, evidence: String) -> anyhow::Error {
         let topic = &self.topic.name;
-        anyhow!(
-            "partition {partition} of topic {topic:?} was recreated or truncated: {evidence}; to read the topic from its oldest message, pass a new --source"
-        )
+        anyhow!("partition {partition} of topic {topic:?} was recreated or truncated: {evidence}; {NEW_SOURCE_ADVICE}")
     }
 }

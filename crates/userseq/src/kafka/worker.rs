@@ -28,6 +28,16 @@ const RECORD_BATCH_OVERHEAD_ROW_COUNT: usize = 32;
 /// The partition and the offset of each message of a batch that the dead-letter topic has acknowledged.
 type DeadLetters = HashSet<(i32, i64)>;
 
+/// Messages, and the state of their reader after them.
+struct MessageBatch {
+    messages: Vec<OwnedMessage>,
+    positions: Positions,
+    /// See [`TopicReader::hash_topic_id`].
+    topic_id: Option<u32>,
+    /// See [`TopicReader::has_verified_positions`].
+    is_verified: bool,
+}
+
 /// Why a worker stopped without an error.
 pub(super) enum Stop {
     ReachedEnd,
@@ -80,7 +90,13 @@ impl Worker {
         let ((sender, mut batches), mut reading) = (mpsc::channel(1), JoinSet::new());
         reading.spawn(read_batches(reader, self.consumer.stops_at_end, sender));
         let mut last_check_time = Instant::now();
-        while let Some((messages, positions)) = batches.recv().await {
+        let mut stored_topic_id = None;
+        while let Some(MessageBatch { messages, positions, topic_id, is_verified }) = batches.recv().await {
+            // At offset 0, a recreated topic has no messages to skip.
+            let has_advanced = positions.values().any(|position| position.next_offset > 0);
+            if let Some(topic_id) = topic_id.filter(|id| has_advanced && stored_topic_id != Some(*id)) {
+                stored_topic_id = self.consumer.check_topic_id(topic_id, is_verified).await?;
+            }
             self.commit_batch(&messages, &positions, stored_positions).await?;
             if last_check_time.elapsed() >= OFFSET_CHECK_INTERVAL {
                 match self.fetch_positions().await {
@@ -94,7 +110,11 @@ impl Worker {
                 last_check_time = Instant::now();
             }
         }
-        reading.join_next().await.expect("the set has one task")?.map(|()| true)
+        match reading.join_next().await.expect("the set has one task")? {
+            // The reader's error concerns outdated positions if another consumer has advanced them.
+            Err(_) if self.fetch_positions().await.is_ok_and(|positions| positions != *stored_positions) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
     }
 
     /// Commits `messages` in as many requests as the nodes need, and advances the offsets to `positions`.
@@ -206,15 +226,13 @@ impl Worker {
     }
 }
 
-/// Sends each batch with the positions after it. One batch is read while the previous one is parsed and committed.
-async fn read_batches(
-    mut reader: TopicReader,
-    stops_at_end: bool,
-    sender: mpsc::Sender<(Vec<OwnedMessage>, Positions)>,
-) -> Result<()> {
+/// Sends each batch to `sender`. One batch is read while the previous one is parsed and committed.
+async fn read_batches(mut reader: TopicReader, stops_at_end: bool, sender: mpsc::Sender<MessageBatch>) -> Result<()> {
     while !(stops_at_end && reader.has_reached_end()) {
         let permit = sender.reserve().await?;
-        permit.send((reader.read_batch().await?, reader.positions().clone()));
+        let messages = reader.read_batch().await?;
+        let (topic_id, is_verified) = (reader.hash_topic_id(), reader.has_verified_positions());
+        permit.send(MessageBatch { messages, positions: reader.positions().clone(), topic_id, is_verified });
     }
     Ok(())
 }

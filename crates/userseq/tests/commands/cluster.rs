@@ -148,6 +148,12 @@ fn abandon_data_resumes_queries_and_every_read_reports_the_loss() {
     assert_contains(&shell.run("query ads count.json --output -"), &["snapshot,has_lost_events\n", ",true\n"]);
     shell.write_file("users.json", r#"{"type": "users"}"#);
     assert_contains(&shell.run("audience save ads everybody users.json"), &["the dataset is incomplete"]);
+    let node = nodes.iter().find(|node| node["voter"] == true).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let url = format!("{}/v1/datasets/ads/export", node["url"].as_str().unwrap());
+    let export = runtime.block_on(async { client.get(url).send().await }).unwrap();
+    assert_contains(export.headers()["userseq-warning"].to_str().unwrap(), &["the dataset is incomplete"]);
     let backup = shell.spawn("backup ads saved").wait_with_output().unwrap();
     assert!(backup.status.success());
     assert_contains(&String::from_utf8_lossy(&backup.stderr), &["the dataset is incomplete"]);

@@ -70,6 +70,38 @@ fn a_marker_of_another_topic_is_an_error() {
 }
 
 #[test]
+fn a_recreated_topic_without_the_last_consumed_offset_is_an_error() {
+    let (shell, broker, recreated_broker) = (start_cluster(1), Broker::start(), Broker::start());
+    broker.produce([(0, format_event(0))]);
+    shell.run(&broker.format_command("--until-end"));
+    delete_first_message(&recreated_broker, 0);
+    let error = shell.run_failing(&recreated_broker.format_command("--until-end"));
+    assert_contains(&error, &["was recreated", "its id differs", "--source"]);
+    assert_eq!(shell.count_events("ads"), 2);
+    broker.produce([(0, format_event(1))]);
+    assert_eq!(shell.run_json(&broker.format_command("--until-end"))["event_count"], 1);
+}
+
+#[test]
+fn messages_that_a_standby_committed_before_their_deletion_are_no_loss() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    let mut consumer = Background::discard_log(shell.spawn(&broker.format_command("--threads 1")));
+    broker.produce([(0, format_event(0))]);
+    wait_for_event_count(&shell, 2);
+    send_signal(&consumer.0, Signal::STOP);
+    // A fetch that was in flight ends before the standby reaches the end of the topic.
+    shell.run(&broker.format_command("--until-end"));
+    broker.produce([(0, format_event(1))]);
+    shell.run(&broker.format_command("--until-end"));
+    broker.delete_messages_before(2);
+    broker.produce([(0, format_event(2))]);
+    send_signal(&consumer.0, Signal::CONT);
+    let has_reacted = || Ok(consumer.0.try_wait()?.is_some() || shell.count_events("ads") == 4);
+    wait_until("the consumer commits or exits", has_reacted).unwrap();
+    assert_eq!(shell.count_events("ads"), 4);
+}
+
+#[test]
 fn a_signal_before_the_end_is_an_error() {
     let (shell, broker) = (start_cluster(1), Broker::start());
     broker.produce_events(0..3);
@@ -81,6 +113,45 @@ fn a_signal_before_the_end_is_an_error() {
         Background(shell.spawn(&broker.format_command("--until-end --threads 3 --dead-letter-topic invalid")));
     wait_until("the consumer commits", || Ok(shell.count_events("ads") > 1)).unwrap();
     assert_eq!(consumer.stop(Signal::TERM), Some(1));
+}
+
+#[test]
+fn a_conflict_in_an_added_partition_does_not_end_a_run_early() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    shell.run(&broker.format_command("--until-end --partitions 0"));
+    let broker = Broker::start_with([("events", PARTITION_COUNT + 1), ("invalid", 1)]);
+    broker.produce([(0, format_event(0)), (PARTITION_COUNT, format_event_with(1, "extra", json!(1)))]);
+    // The consumer waits for its dead letter until a competitor, which drops the column, has committed that message.
+    let errors = [RDKafkaRespErr::RD_KAFKA_RESP_ERR_NOT_ENOUGH_REPLICAS; 10_000];
+    broker.get_mock().request_errors(RDKafkaApiKey::Produce, &errors);
+    let consumer =
+        shell.spawn(&broker.format_command("--until-end --partitions 0 --threads 2 --dead-letter-topic invalid"));
+    wait_for_event_count(&shell, 2);
+    shell.run(&broker.format_command(&format!("--until-end --partitions {PARTITION_COUNT} --rename extra=")));
+    send_signal(&consumer, Signal::STOP);
+    broker.get_mock().clear_request_errors(RDKafkaApiKey::Produce);
+    broker.produce([(PARTITION_COUNT, format_event(2))]);
+    send_signal(&consumer, Signal::CONT);
+    wait_for_success(consumer);
+    assert_eq!(shell.count_events("ads"), 4);
+}
+
+#[test]
+fn a_message_that_the_nodes_refuse_is_a_dead_letter() {
+    const MAX_EVENT_TYPE_COUNT: usize = 10_000;
+    let (mut shell, broker) = (Shell::create_offline(), Broker::start());
+    let _cluster = shell.start_cluster_with(1, "-- --memory-limit 1GiB");
+    let rows: String = (1..MAX_EVENT_TYPE_COUNT).map(|index| format!("ana,2026-11-01,type{index}\n")).collect();
+    shell.write_file("types.csv", format!("user_id,timestamp,event_type\nana,2026-11-01,click\n{rows}"));
+    shell.run("load ads types.csv");
+    let messages = [format_event(0), format_event_with(1, "event_type", json!("excess")), format_event(2)];
+    broker.produce(messages.map(|message| (0, message)));
+    let summary = shell.run_json(&broker.format_command("--until-end --dead-letter-topic invalid"));
+    assert_eq!((&summary["dead_letter_count"], &summary["event_count"]), (&json!(1), &json!(2)));
+    assert_contains(
+        broker.read_dead_letters().poll(WAIT_TIMEOUT).unwrap().unwrap().payload_view::<str>().unwrap().unwrap(),
+        &["excess"],
+    );
 }
 
 #[test]
@@ -126,6 +197,17 @@ fn the_first_value_decides_the_type_of_an_untyped_property() {
     let dead_letters = broker.read_dead_letters();
     let message = dead_letters.poll(WAIT_TIMEOUT).unwrap().unwrap();
     assert_contains(message.payload_view::<str>().unwrap().unwrap(), &["SAVE10"]);
+}
+
+#[test]
+fn a_declared_property_is_never_the_event_id() {
+    let (shell, broker) = (Shell::start_cluster(1), Broker::start());
+    shell.write_file("first.ndjson", format_event_with(0, "EventID", json!("concert")));
+    shell.run("load ads first.ndjson");
+    broker.produce([(0, format_event(1).replace(r#""event_id":1"#, r#""EventID":"concert""#))]);
+    shell.run(&broker.format_command("--until-end"));
+    let rows = shell.query_rows("ads", json!({"type": "count", "breakdown": ["EventID"]}));
+    assert_eq!((&rows[0]["group"], &rows[0]["events"]), (&json!(["concert"]), &json!(2)));
 }
 
 #[test]
