@@ -1,9 +1,11 @@
 """A producer names every event that it did not store, with several threads, at exit and after a fork."""
 
+import math
 import multiprocessing
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
 import pytest
 
 from userseq import Client, Count, DeliveryError, Producer
@@ -67,3 +69,23 @@ def test_a_forked_child_flushes_its_own_producer_and_cannot_use_an_inherited_one
         sequence = inherited_producer.flush()
     assert child.exitcode == 0
     assert client.query(dataset, Count(min_snapshot=sequence)).rows[0]["events"] == 2
+
+
+def test_a_child_closes_its_producer_after_its_threads_have_ended(client: Client, dataset: str) -> None:
+    client.put_dataset(dataset, {})
+
+    def send_after_main_thread(producer: Producer) -> None:
+        threading.main_thread().join()
+        producer.send(CLICK)
+
+    def start_senders() -> None:
+        for _ in range(2):
+            producer = client.create_producer(dataset, linger_seconds=math.inf)
+            producer.send(CLICK)
+            threading.Thread(target=send_after_main_thread, args=[producer]).start()
+
+    child = multiprocessing.get_context("fork").Process(target=start_senders)
+    child.start()
+    child.join()
+    client.ingest(dataset, pa.Table.from_pylist([CLICK]))
+    assert client.query(dataset, Count()).rows[0]["events"] == 5

@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import socket
 import threading
 import time
 from collections.abc import Iterator
@@ -9,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from userseq import _transport
+from userseq import UnavailableError, _transport
 from userseq._transport import Transport
 
 
@@ -71,3 +72,17 @@ def test_an_upload_may_outlast_the_connect_timeout(url: str, monkeypatch: pytest
 @pytest.mark.parametrize("path", ["/events?add_columns=true", "/loads/1/parts/0/attempts/1/slices/0"])
 def test_a_refused_upload_moves_to_the_next_node(url: str, path: str) -> None:
     assert send_body(Transport([f"{url}/overloaded", url], None, retry_timeout=30), path)["byte_count"] == 2
+
+
+def test_a_paused_node_is_left_before_the_timeout_and_a_slow_one_is_not(
+    url: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_transport, "PROBE_INTERVAL_SECONDS", 0.01)
+    assert send_body(Transport([f"{url}/slow", f"{url}/cut"], None, retry_timeout=0))["byte_count"] == 2
+    # The kernel accepts the connections of a listener that never reads.
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        paused_url = f"127.0.0.1:{listener.getsockname()[1]}"
+        transport = Transport([paused_url, f"{url}/cut"], None, retry_timeout=0)
+        with pytest.raises(UnavailableError, match=f"{paused_url}: [^;]*answers no health check"):
+            send_body(transport)
+        assert send_body(Transport([paused_url, url], None, retry_timeout=0))["byte_count"] == 2

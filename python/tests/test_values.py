@@ -143,3 +143,41 @@ def test_a_range_index_counts_as_a_column_only_in_its_own_frame(client: Client, 
         client.load(dataset, pa.table(frame).take([2, 1, 0]))
     with pytest.raises(TypeError, match="expected one column"):
         client.erase_users(dataset, frame[["event_type"]])
+
+
+def test_a_declared_property_is_no_event_id(client: Client, dataset: str) -> None:
+    client.put_dataset(dataset, {})
+    with client.create_producer(dataset) as producer:
+        client.put_dataset(dataset, {"EventID": "string"})
+        for _, row in pd.DataFrame([CLICK | {"eventId": "concert"}] * 2).iterrows():
+            producer.send(row)
+        rows = client.query(dataset, Count(breakdown=["EventID"], min_snapshot=producer.flush())).rows
+    assert [(row["group"], row["events"]) for row in rows] == [(["concert"], 2)]
+
+
+@pytest.mark.parametrize("is_categorical", [False, True])
+def test_periods_are_not_stored_as_ordinals(client: Client, dataset: str, is_categorical: bool) -> None:
+    months = CLICKS["timestamp"].dt.to_period("M")
+    with pytest.raises(RequestError, match=r'"month".*pandas\.period'):
+        client.load(dataset, CLICKS.assign(month=months.astype("category") if is_categorical else months))
+
+
+def test_an_extension_type_has_the_properties_of_its_storage(client: Client, dataset: str) -> None:
+    client.load(dataset, CLICKS.assign(age=pd.interval_range(20, 50, periods=3)))
+    assert client.get_dataset(dataset).properties == {"age.left": "integer", "age.right": "integer"}
+
+
+def test_a_table_that_has_lost_its_range_index_is_no_list_of_users(client: Client, dataset: str) -> None:
+    table = pa.Table.from_pandas(pd.DataFrame({"orders": [7, 8]}).rename_axis("user_id"))
+    with pytest.raises(TypeError, match="RangeIndex 'user_id'"):
+        client.erase_users(dataset, table)
+
+
+@pytest.mark.parametrize("interval", ["day", "hour"])
+def test_a_period_may_start_in_year_zero(client: Client, dataset: str, interval: Any) -> None:
+    client.load(
+        dataset, CLICKS.assign(timestamp=["0001-01-01T00:00:00Z", "1969-12-31T12:00:00Z", "2024-02-29T12:00:00Z"])
+    )
+    periods = client.query(dataset, Count(interval=interval, timezone="Etc/GMT+5")).to_arrow()["period"]
+    expected = ["0000-12-31", "1969-12-31", "2024-02-29"]
+    assert [text[:10] for text in periods.cast(pa.string()).to_pylist()] == expected

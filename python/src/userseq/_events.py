@@ -1,7 +1,7 @@
 """Encodes the single events of a producer, with the values that a load of the same rows would store."""
 
 import uuid
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from datetime import UTC, datetime, time
 from typing import Any
 
@@ -9,10 +9,17 @@ from userseq._frames import _fold_name
 from userseq._json import convert_to_builtin, encode_json
 
 
-def encode_event(event: Mapping[str, Any]) -> str:
-    """Return `event` as a line of NDJSON. It gets a random `event_id` if its own is absent, null or empty."""
-    fields = _convert_timestamps(event)
-    similar_names = (name for name in fields if _fold_name(str(name)) == "eventid")
+def is_event_id_name(name: object) -> bool:
+    return _fold_name(str(name)) == "eventid"
+
+
+def encode_event(event: Mapping[str, Any], has_event_id_property: Callable[[], bool]) -> str:
+    """Return `event` as a line of NDJSON. It gets a random `event_id` if its own is absent, null or empty.
+
+    A name such as `eventId` is the id, unless `has_event_id_property` returns true.
+    """
+    fields = _convert_timestamps({**event})
+    similar_names = (name for name in fields if is_event_id_name(name) and not has_event_id_property())
     event_id = fields.pop("event_id" if "event_id" in fields else next(similar_names, None), None)
     return encode_json({**fields, "event_id": uuid.uuid4() if event_id in (None, "") else event_id})
 

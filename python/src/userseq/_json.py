@@ -63,6 +63,11 @@ def list_items(values: Iterable[Any]) -> list[Any]:
     if isinstance(values, Mapping):
         raise TypeError(f"expected a collection of values, found a {type(values).__name__}; pass its keys or values")
     if hasattr(values, "columns"):
+        if isinstance(values, pa.Table | pa.RecordBatch) and (names := list(list_named_ranges(values))):
+            raise TypeError(
+                f"expected one column of values, found a table that has lost the pandas RangeIndex {names[0]!r}; "
+                "pass one column, or convert the frame with preserve_index=True"
+            )
         table = convert_to_table(cast(DataFrame, values))
         table = convert_index(table, list(list_named_ranges(table)))
         if table.num_columns != 1:

@@ -1,12 +1,14 @@
 """Sends each request to the first node that can serve it. Callers make every request safe to repeat."""
 
 import base64
+import contextvars
+import functools
 import json
 import os
 import random
 import ssl
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from http import HTTPStatus
 from typing import Any
@@ -22,6 +24,40 @@ FIRST_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 2.0
 # 502 comes from a proxy whose node is down.
 RETRYABLE_STATUSES = {429, 502, 503}
+# A node that has not begun its response is probed at this interval, and left if only other nodes answer the probe.
+PROBE_INTERVAL_SECONDS = 0.5
+PROBE_TIMEOUT_SECONDS = 2.0
+
+# Returns whether the node of the current request should be left.
+_current_probe: contextvars.ContextVar[Callable[[], bool] | None] = contextvars.ContextVar("probe", default=None)
+
+
+class _ProbingConnection(urllib3.connection.HTTPConnection):
+    """Stops waiting for a response once `_current_probe` returns true."""
+
+    def getresponse(self) -> urllib3.HTTPResponse:  # type: ignore[override]
+        if (is_unresponsive := _current_probe.get()) and isinstance(self.timeout, int | float) and self.sock:
+            deadline = time.monotonic() + self.timeout
+            while not urllib3.util.wait_for_read(
+                self.sock, max(0, min(PROBE_INTERVAL_SECONDS, deadline - time.monotonic()))
+            ):
+                if time.monotonic() >= deadline:
+                    raise TimeoutError
+                if is_unresponsive() and not urllib3.util.wait_for_read(self.sock, 0):
+                    raise ConnectionError("the node answers no health check")
+        return super().getresponse()
+
+
+class _ProbingTlsConnection(_ProbingConnection, urllib3.connection.HTTPSConnection):
+    pass
+
+
+class _ProbingPool(urllib3.HTTPConnectionPool):
+    ConnectionCls = _ProbingConnection
+
+
+class _ProbingTlsPool(urllib3.HTTPSConnectionPool):
+    ConnectionCls = _ProbingTlsConnection
 
 
 class Transport:
@@ -57,8 +93,11 @@ class Transport:
             failures, retry_after_seconds = [], 0.0
             first_index = self._preferred_index
             for index in [*range(first_index, len(self._urls)), *range(first_index)]:
+                context = contextvars.copy_context()
+                if len(self._urls) > 1:
+                    context.run(_current_probe.set, functools.partial(self._is_unresponsive, self._urls[index]))
                 try:
-                    response = self._send_request(method, self._urls[index] + path, body, headers, timeout)
+                    response = context.run(self._send_request, method, self._urls[index] + path, body, headers, timeout)
                 except urllib3.exceptions.HTTPError as error:
                     failures.append(f"{self._urls[index]}: {error}")
                     continue
@@ -83,9 +122,26 @@ class Transport:
             time.sleep(delay_seconds)
             backoff_seconds = min(backoff_seconds * 2, MAX_BACKOFF_SECONDS)
 
+    def _is_unresponsive(self, url: str) -> bool:
+        """Return whether the node at `url` fails a health check that another node passes."""
+        if self._passes_health_check(url):
+            return False
+        return any(self._passes_health_check(other_url) for other_url in self._urls if other_url != url)
+
+    def _passes_health_check(self, url: str) -> bool:
+        try:
+            # In an empty context, the probe is not probed itself.
+            contextvars.Context().run(
+                self._get_pool().request, "GET", f"{url}/v1/health", timeout=PROBE_TIMEOUT_SECONDS
+            )
+        except urllib3.exceptions.HTTPError:
+            return False
+        return True
+
     def _get_pool(self) -> urllib3.PoolManager:
         if os.getpid() not in self._pools:
             pool = urllib3.PoolManager(len(self._urls), maxsize=8, ssl_context=self._tls_context, retries=False)
+            pool.pool_classes_by_scheme = {"http": _ProbingPool, "https": _ProbingTlsPool}
             self._pools.setdefault(os.getpid(), pool)
         return self._pools[os.getpid()]
 

@@ -1,6 +1,7 @@
 """The client of a cluster."""
 
 import contextlib
+import functools
 import os
 import re
 import secrets
@@ -16,6 +17,7 @@ from urllib.parse import quote, urlencode
 import pyarrow as pa
 
 from userseq import _frames
+from userseq._events import is_event_id_name
 from userseq._frames import DataFrame, PropertyType
 from userseq._json import convert_to_fields, encode_json, list_items
 from userseq._transport import Transport
@@ -292,6 +294,7 @@ class Client:
             lambda body: self._send_batch(dataset, body, "application/x-ndjson", add_columns)["sequence"],
             batch_size,
             linger_seconds,
+            functools.cache(lambda: any(map(is_event_id_name, self._read_current_dataset(dataset).properties))),
         )
 
     def erase_users(self, dataset: str, user_ids: Iterable[str | int]) -> int:
@@ -375,9 +378,13 @@ class Client:
         )
         return self._record_commit(dataset, {**commit, "event_count": 0}).sequence
 
+    def _read_current_dataset(self, dataset: str) -> Dataset:
+        """Like `get_dataset`, but never from a node that may have missed an acknowledged change."""
+        return _parse_dataset(self._request("GET", f"{_get_path(dataset)}?require_quorum=true"))
+
     def _find_dataset(self, dataset: str) -> Dataset | None:
         try:
-            return self.get_dataset(dataset)
+            return self._read_current_dataset(dataset)
         except RequestError as error:
             if error.code != "not_found":
                 raise
@@ -390,11 +397,8 @@ class Client:
 
     def _define_additions(self, dataset: str, table: pa.Table, add_columns: bool) -> dict[str, Any]:
         if (existing := self._find_dataset(dataset)) is None:
-            return {"properties": _frames.infer_properties(table)}
-        if not add_columns:
-            return {}
-        properties = _frames.infer_properties(table).items()
-        return {"properties": {name: type_name for name, type_name in properties if name not in existing.properties}}
+            return {"properties": _frames.infer_new_properties(table, ())}
+        return {"properties": _frames.infer_new_properties(table, existing.properties)} if add_columns else {}
 
     def _stage_table(self, part_path: str, table: pa.Table) -> None:
         attempt, slices = secrets.randbits(63), list(_frames.split_table(table))

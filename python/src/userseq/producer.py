@@ -44,12 +44,19 @@ class Producer:
     process exits, and a failure is only printed. Only the process that created it can use it.
     """
 
-    def __init__(self, commit_batch: Callable[[bytes], int], batch_size: int, linger_seconds: float) -> None:
+    def __init__(
+        self,
+        commit_batch: Callable[[bytes], int],
+        batch_size: int,
+        linger_seconds: float,
+        has_event_id_property: Callable[[], bool] = lambda: False,
+    ) -> None:
         if batch_size < 1:
             raise ValueError(f"batch_size must be at least 1, not {batch_size}")
         self._commit_batch = commit_batch
         self._batch_size = batch_size
-        self._linger_seconds = linger_seconds
+        self._linger_seconds = float(linger_seconds)
+        self._has_event_id_property = has_event_id_property
         self._process_id = os.getpid()
         # Guards every attribute below.
         self._condition = threading.Condition()
@@ -79,7 +86,7 @@ class Producer:
         fall in. If an earlier batch failed, this raises `DeliveryError`, whose `events` end with `event`.
         """
         self._check_process()
-        line = encode_event(event)
+        line = encode_event(event, self._has_event_id_property)
         with self._condition:
             self._condition.wait_for(lambda: len(self._lines) < self._batch_size or self._is_closed)
             if self._is_closed:
@@ -131,7 +138,15 @@ class Producer:
 
     def _register_finalizer(self) -> "multiprocessing.util.Finalize[None]":
         # Unlike `atexit`, this also runs at the end of a forked `multiprocessing` child.
-        return multiprocessing.util.Finalize(None, self.close, exitpriority=0)
+        return multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
+
+    def _close_at_exit(self) -> None:
+        # A `multiprocessing` child may run its finalizers before it waits for its threads.
+        if _list_running_threads():
+            _ClosingThread(self).start()
+            self.flush()
+        else:
+            self.close()
 
     def _check_process(self) -> None:
         if os.getpid() != self._process_id:
@@ -151,7 +166,7 @@ class Producer:
         with self._condition:
             self._condition.wait_for(lambda: self._lines or self._is_closed)
             while 0 < len(self._lines) < self._batch_size and time.monotonic() < self._batch_deadline:
-                self._condition.wait(self._batch_deadline - time.monotonic())
+                self._condition.wait(min(self._batch_deadline - time.monotonic(), threading.TIMEOUT_MAX / 2))
             lines, self._lines = self._lines, []
             self._condition.notify_all()
             return lines
@@ -171,3 +186,26 @@ class Producer:
                             failures.add_line(index, line, failure)
                 self._settled_count += len(lines)
                 self._condition.notify_all()
+
+
+class _ClosingThread(threading.Thread):
+    """Closes a producer once the process waits for no other kind of thread."""
+
+    def __init__(self, producer: Producer) -> None:
+        super().__init__(name="userseq-producer-close", daemon=False)
+        self._producer = producer
+
+    def run(self) -> None:
+        while threads := _list_running_threads():
+            threads[0].join()
+        self._producer.close()
+
+
+def _list_running_threads() -> list[threading.Thread]:
+    """Return the other threads that keep the process from exiting, except those that only close a producer."""
+    threads = [thread for thread in threading.enumerate() if not thread.daemon and thread.is_alive()]
+    return [
+        thread
+        for thread in threads
+        if thread is not threading.current_thread() and not isinstance(thread, _ClosingThread)
+    ]

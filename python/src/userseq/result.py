@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
-from datetime import date, datetime
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from typing import TYPE_CHECKING, Any
 
@@ -17,6 +17,9 @@ if TYPE_CHECKING:
     import polars
 
 DECIMAL_TYPE = pa.decimal128(38, 12)
+# The Gregorian calendar repeats after this time.
+CALENDAR_CYCLE_YEARS = 400
+CALENDAR_CYCLE = timedelta(days=146_097)
 
 
 @dataclass(frozen=True)
@@ -219,10 +222,18 @@ def _divide(count: int, total: int) -> float | None:
 
 def _convert_value(value: Any, column_type: pa.DataType) -> Any:
     if column_type == pa.date32():
-        return date.fromisoformat(value)
+        return _measure_since_epoch(value).days
     if pa.types.is_timestamp(column_type):
-        return datetime.fromisoformat(value)
+        return _measure_since_epoch(value) // timedelta(microseconds=1)
     return float(value) if value is not None and column_type == pa.float64() else value
+
+
+def _measure_since_epoch(period: str) -> timedelta:
+    """Parse the start of `period`, whose year may lie outside the 1 to 9999 of `datetime`."""
+    year_length = period.index("-", 1)
+    cycle_count, year = divmod(int(period[:year_length]) - 2000, CALENDAR_CYCLE_YEARS)
+    start = datetime.fromisoformat(f"{2000 + year}{period[year_length:]}")
+    return start - datetime(1970, 1, 1, tzinfo=start.tzinfo and UTC) + cycle_count * CALENDAR_CYCLE
 
 
 def _build_group_column(values: list[Any]) -> pa.Array:
