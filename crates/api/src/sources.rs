@@ -60,6 +60,12 @@ pub struct ObjectInput {
     /// The input options.
     #[serde(default)]
     pub settings: ReadSettings,
+    /// Whether the load has other objects. A value that they could settle is then a `conflict` without `load_survey`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_siblings: bool,
+    /// The joined surveys of all objects of the load. It serves the command line, and is no stable interface.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load_survey: Option<serde_json::Value>,
 }
 
 /// The input options of `userseq load`.

@@ -58,6 +58,23 @@ impl Client {
         self.fetch((Method::POST, &path), |request| request.query(&[("evidence", true)]).json(input)).await
     }
 
+    /// Has a node read `input`, and returns what its values prove about the ambiguous values of its load.
+    pub async fn survey_object(&self, dataset: &str, input: &ObjectInput) -> Result<serde_json::Value, ClientError> {
+        let path = ["datasets", dataset, "objects", "infer"];
+        self.fetch((Method::POST, &path), |request| request.query(&[("survey", true)]).json(input)).await
+    }
+
+    /// Records how a part reads ambiguous values. Fails with `conflict` if another part of the load differs.
+    pub async fn record_load_readings(
+        &self,
+        dataset: &str,
+        load_id: u64,
+        readings: &BTreeMap<String, String>,
+    ) -> Result<(), ClientError> {
+        let path = ["datasets", dataset, "loads", &load_id.to_string(), "readings"];
+        self.execute((Method::PUT, &path), |request| request.json(readings)).await
+    }
+
     /// Has a node read `input` and add it to a load as `part`.
     pub async fn load_object(
         &self,

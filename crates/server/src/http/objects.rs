@@ -1,5 +1,7 @@
 //! Parts of a bulk load that this node reads from object storage.
 
+use std::sync::atomic::Ordering;
+
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
@@ -9,7 +11,7 @@ use userseq_api::{DatasetDefinition, FinishedPart, ObjectInput, ObjectList, Obje
 use userseq_catalog::LoadPart;
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
-use userseq_model::{Error, EventBatch, Result};
+use userseq_model::{Error, ErrorCode, EventBatch, Result};
 use userseq_storage::Slice;
 use utoipa::IntoParams;
 
@@ -45,6 +47,9 @@ pub(super) struct InferenceParameters {
     /// Returns the evidence that `userseq load` joins over all objects instead. Its form is no stable interface.
     #[serde(default)]
     evidence: bool,
+    /// Returns what the object proves about the ambiguous values of its load instead. That is no stable interface either.
+    #[serde(default)]
+    survey: bool,
 }
 
 /// Infers the properties of a new dataset from one object.
@@ -58,11 +63,16 @@ pub(super) struct InferenceParameters {
 pub(super) async fn infer_definition(
     State(api): ApiState,
     access: DatasetAccess,
-    QueryString(InferenceParameters { evidence }): QueryString<InferenceParameters>,
+    QueryString(InferenceParameters { evidence, survey }): QueryString<InferenceParameters>,
     JsonBody(request): JsonBody<ObjectInput>,
 ) -> ApiResult<Response> {
     access.authorize(Role::Write)?;
     let _slot = api.object_slots.acquire().await;
+    if survey {
+        let input = open_object(&api, request, 0).await?;
+        let survey = api.environment.run_blocking(move || input.encode_survey()).await;
+        return Ok(Json(survey.map_err(Error::from)?).into_response());
+    }
     let infer_from = async |first_byte| {
         let input = open_object(&api, request.clone(), first_byte).await?;
         let infer = move || match evidence {
@@ -96,7 +106,9 @@ pub(super) async fn load_object(
     authorize_load(&api, &access, load_id).await?;
     let dataset = api.node.refresh_dataset(access.authorize(Role::Write)?).await?;
     let _slot = api.object_slots.acquire().await;
-    let input = open_object(&api, request, 0).await?;
+    let lacks_survey = request.has_siblings && request.load_survey.is_none();
+    let mut input = open_object(&api, request, 0).await?;
+    let survey_use = lacks_survey.then(|| input.detect_survey_use());
     let schema = dataset.schema.clone();
     let batches = api.environment.run_blocking(move || input.read_batches(&schema)).await;
     let mut batches = batches.map_err(Error::from)?.fuse().peekable();
@@ -105,6 +117,10 @@ pub(super) async fn load_object(
     loop {
         let group;
         (group, batches) = api.environment.run_blocking(move || (take_slice_batches(&mut batches), batches)).await;
+        if survey_use.as_ref().is_some_and(|is_used| is_used.load(Ordering::Relaxed)) {
+            let message = format!("part {part} has a value that other objects may settle; repeat it with load_survey");
+            return Err(Error::new(ErrorCode::Conflict, message).into());
+        }
         let group = group.map_err(Error::from)?;
         if group.is_empty() {
             break;
@@ -121,11 +137,14 @@ pub(super) async fn load_object(
     Ok(Json(ReadReport { outcome: FinishedPart { attempt, slice_count, event_count }, rounded_value_count }))
 }
 
-async fn open_object(api: &Api, ObjectInput { object, settings }: ObjectInput, first_byte: u64) -> Result<Input> {
+async fn open_object(api: &Api, request: ObjectInput, first_byte: u64) -> Result<Input> {
+    let ObjectInput { object, settings, load_survey, .. } = request;
     let options = parse_settings(settings).map_err(Error::invalid_request)?;
     let read_available_bytes = || async { Ok(api.node.read_progress().await?.available_bytes) };
     let bytes = api.objects.download_object(&object, first_byte, read_available_bytes).await?;
-    Ok(Input::from_named_bytes(&object.url, bytes, &options)?)
+    let mut input = Input::from_named_bytes(&object.url, bytes, &options)?;
+    load_survey.map_or(Ok(()), |survey| input.set_load_survey(survey))?;
+    Ok(input)
 }
 
 fn parse_settings(settings: ReadSettings) -> Result<ReadOptions, String> {

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use userseq_client::Client;
-use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings};
+use userseq_client::wire::{DatasetDefinition, Load, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings};
 use userseq_formats::{Input, find_earlier_name};
 use userseq_loader::Loader;
 use userseq_model::{ConflictPolicy, ErrorCode, Property, PropertyType, Schema};
@@ -68,17 +68,51 @@ impl ObjectLoad<'_> {
             return Ok(ReadReport { outcome: commit, rounded_value_count: 0 });
         }
         let loader = Loader { client, dataset: self.dataset, load_id: load.load_id };
-        let load_object = async |client: &Client, part, input: &ObjectInput| {
+        let upload = self.load_objects(client, &load, &inputs, arguments);
+        complete_load(&loader, self.on_conflict, self.idempotency_key.is_some(), upload).await
+    }
+
+    /// Finishes the parts that `load` lacks, and returns their number of rounded values. All `inputs` are surveyed only
+    /// once an object has a value that other rows settle.
+    async fn load_objects(
+        &self,
+        client: &Client,
+        load: &Load,
+        inputs: &[ObjectInput],
+        arguments: &ClientArguments,
+    ) -> Result<u64> {
+        let needs_survey = AtomicBool::new(false);
+        let load_without_survey = async |client: &Client, part, input: &ObjectInput| {
             if load.finished_parts.binary_search(&part).is_ok() {
-                return Ok(0);
+                return Ok(Some(0));
+            } else if needs_survey.load(Ordering::Relaxed) {
+                return Ok(None);
             }
-            Ok(client.load_object(self.dataset, loader.load_id, part, input).await?.rounded_value_count)
+            let input = ObjectInput { has_siblings: inputs.len() > 1, ..input.clone() };
+            match client.load_object(self.dataset, load.load_id, part, &input).await {
+                Err(error) if input.has_siblings && error.code() == Some(ErrorCode::Conflict) => {
+                    needs_survey.store(true, Ordering::Relaxed);
+                    Ok(None)
+                }
+                outcome => Ok(Some(outcome?.rounded_value_count)),
+            }
         };
-        let upload = self.distribute_objects("Loading", client, &inputs, arguments, load_object);
-        complete_load(&loader, self.on_conflict, self.idempotency_key.is_some(), async {
-            Ok(upload.await?.into_iter().sum())
-        })
-        .await
+        let counts = self.distribute_objects("Loading", client, inputs, arguments, load_without_survey).await?;
+        if !needs_survey.into_inner() {
+            return Ok(counts.into_iter().flatten().sum());
+        }
+        let survey =
+            async |client: &Client, _, input: &ObjectInput| Ok(client.survey_object(self.dataset, input).await?);
+        let surveys = self.distribute_objects("Settling ambiguous values", client, inputs, arguments, survey).await?;
+        let load_survey = Some(Input::join_part_surveys(surveys)?);
+        let load_with_survey = async |client: &Client, part, input: &ObjectInput| {
+            if let Some(count) = counts[part as usize] {
+                return Ok(count);
+            }
+            let input = ObjectInput { load_survey: load_survey.clone(), ..input.clone() };
+            Ok(client.load_object(self.dataset, load.load_id, part, &input).await?.rounded_value_count)
+        };
+        Ok(self.distribute_objects("Loading", client, inputs, arguments, load_with_survey).await?.into_iter().sum())
     }
 
     /// Returns each object of the locations once, in their order.
@@ -90,7 +124,10 @@ impl ObjectLoad<'_> {
         }
         let null_text_partitions = Input::list_null_text_partitions(listed_urls.iter().map(String::as_str));
         let settings = ReadSettings { null_text_partitions, ..self.settings.clone() };
-        Ok(objects.into_iter().map(|object| ObjectInput { object, settings: settings.clone() }).collect())
+        Ok(objects
+            .into_iter()
+            .map(|object| ObjectInput { object, settings: settings.clone(), has_siblings: false, load_survey: None })
+            .collect())
     }
 
     /// Returns the properties of all `inputs`, and prints the warnings of a local load.
