@@ -48,14 +48,17 @@ impl Session {
         let row_count = random.random_range(1..=max_row_count);
         let mut sent_rows = dataset.sent_rows.lock();
         let mut rows = dataset.domain.generate_rows(random, row_count, &sent_rows);
-        if self.is_earlier_release() {
-            // Release 0.2.0 rounds decimals to six places.
-            for value in rows.iter_mut().flat_map(|row| row.properties.values_mut()) {
-                if let Value::Decimal(amount) = value {
-                    amount.0 -= amount.0 % Amount::from_millionths(1).0;
-                }
+        // Release 0.2.0 rounds decimals to six places, and the datasets of earlier releases identify rows by as many.
+        let is_rounded = |row: &&mut Event| {
+            let has_id = !matches!(row.event_id, userseq_model::OwnedId::Derived(_));
+            self.is_earlier_release() || (self.options.is_earlier_release && !has_id)
+        };
+        for value in rows.iter_mut().filter(is_rounded).flat_map(|row| row.properties.values_mut()) {
+            if let Value::Decimal(amount) = value {
+                amount.0 -= amount.0 % Amount::from_millionths(1).0;
             }
-        } else if dataset.name == self.datasets[0].name && random.random_bool(0.05) {
+        }
+        if !self.is_earlier_release() && dataset.name == self.datasets[0].name && random.random_bool(0.05) {
             move_row_to_present(random, &mut rows, get_wall_time());
         }
         for row in rows.iter().take(20) {

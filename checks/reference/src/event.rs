@@ -74,7 +74,7 @@ impl<'a> EventRef<'a> {
             let rank = schema.event_order.iter().position(|name| name == event.event_type());
             (rank.unwrap_or(usize::MAX), event.event_type())
         };
-        let get_values = |event: Self| round_identifying_values(event.to_event().properties);
+        let get_values = |event: Self| widen_numbers(event.to_event().properties);
         let compare_ids = || match (self.event_id(), other.event_id()) {
             (None, None) => get_values(self).cmp(&get_values(other)),
             (left, right) => left.cmp(&right),
@@ -83,13 +83,11 @@ impl<'a> EventRef<'a> {
     }
 }
 
-/// Returns what identifies an event without an id: its `values`, with numbers as decimals that are rounded half away
-/// from zero to six places.
-fn round_identifying_values(mut values: BTreeMap<String, Value>) -> BTreeMap<String, Value> {
+/// Returns what identifies an event without an id: its `values`, with all numbers as decimals.
+fn widen_numbers(mut values: BTreeMap<String, Value>) -> BTreeMap<String, Value> {
     for value in values.values_mut() {
-        if let Some(Amount(trillionths)) = value.to_amount() {
-            let millionths = (trillionths + trillionths.signum() * 500_000) / 1_000_000;
-            *value = Value::Decimal(Amount::from_millionths(millionths));
+        if let Some(amount) = value.to_amount() {
+            *value = Value::Decimal(amount);
         }
     }
     values

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::query::Scope;
-use userseq_model::{Error, Property, PropertyType, Query, Schema, Timestamp};
+use userseq_model::{Error, IdentityPrecision, Property, PropertyType, Query, Schema, Timestamp};
 use utoipa::ToSchema;
 
 use super::TableDefinition;
@@ -50,6 +50,9 @@ pub struct Dataset {
     /// Present if the dataset has lost acknowledged events.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
+    /// Present if the decimals of events without an id are compared to 6 places instead of 12, as in releases before 0.4.0.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_rounded_identities: bool,
 }
 
 impl Dataset {
@@ -62,6 +65,7 @@ impl Dataset {
             time_to_live_seconds: None,
             tables: Vec::new(),
             warning: None,
+            has_rounded_identities: false,
         }
     }
 
@@ -69,6 +73,11 @@ impl Dataset {
     pub fn parse_query(&self, query_json: &str, now: Timestamp) -> Result<Query, Error> {
         let tables = Vec::from_iter(self.tables.iter().map(|table| Arc::new(table.to_table())));
         Query::parse_in_scope(query_json, Scope { schema: &self.to_schema(), tables: &tables, now: Some(now) })
+    }
+
+    /// Returns how the decimals of events without an id are compared.
+    pub fn get_identity_precision(&self) -> IdentityPrecision {
+        if self.has_rounded_identities { IdentityPrecision::Rounded } else { IdentityPrecision::Exact }
     }
 
     /// Returns the dataset's schema.

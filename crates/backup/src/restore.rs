@@ -53,6 +53,7 @@ pub async fn restore_backup(
         client
             .put_dataset(dataset, &DatasetDefinition { event_order, ..DatasetDefinition::from_schema(&schema) })
             .await?;
+        restore_identity_precision(client, dataset, manifest).await?;
         // Before the events, so that a consumer that starts meanwhile does not read the topic from its beginning.
         if let Some(offsets) = &manifest.plan.offsets {
             restore_offsets(client, dataset, offsets).await?;
@@ -123,6 +124,20 @@ fn create_content_error(dataset: &str, name: &str, difference: &str) -> BackupEr
         "dataset {dataset:?} has the table or report {name:?}, which {difference}; drop the dataset, or restore into a \
          new one"
     ))
+}
+
+/// Makes `dataset` recognise the same duplicates as the one that was backed up.
+async fn restore_identity_precision(client: &Client, dataset: &str, manifest: &Manifest) -> Result<()> {
+    if manifest.plan.dataset.has_rounded_identities {
+        return Ok(client.round_identities(dataset).await?);
+    }
+    if client.get_dataset(dataset).await?.has_rounded_identities {
+        return Err(BackupError::Refused(format!(
+            "dataset {dataset:?} compares decimals to 6 places, and the backup to 12; drop the dataset, or restore into a \
+             new one"
+        )));
+    }
+    Ok(())
 }
 
 fn iter_restored_tables(manifest: &Manifest) -> impl Iterator<Item = &TableSummary> {

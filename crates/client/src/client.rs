@@ -175,6 +175,11 @@ impl Client {
         self.execute((Method::POST, &["datasets", dataset, "compact"]), identity).await
     }
 
+    /// Gives a dataset without writes [rounded identities](crate::wire::Dataset::has_rounded_identities).
+    pub async fn round_identities(&self, dataset: &str) -> Result<()> {
+        self.execute((Method::POST, &["datasets", dataset, "round-identities"]), identity).await
+    }
+
     /// Begins a bulk load, or returns the one that was begun with `idempotency_key`.
     pub async fn begin_load(&self, dataset: &str, idempotency_key: Option<&str>) -> Result<Load> {
         self.begin_load_with(dataset, idempotency_key, &LoadRequest::default()).await

@@ -53,7 +53,7 @@ impl StoredDecimal {
         Some(Self { value: quotient.checked_add(carry)?, extension: zigzag + u32::from(zigzag != 0) })
     }
 
-    /// Returns the number rounded to millionths, which is what identifies an event without an `event_id`.
+    /// Returns the number rounded to millionths.
     #[inline]
     pub fn to_millionths(self) -> i128 {
         i128::from(self.value) * i128::from(if self.extension == Self::WHOLE { DECIMAL_SCALE } else { 1 })
@@ -64,6 +64,28 @@ impl StoredDecimal {
     pub fn to_amount(self) -> Amount {
         let zigzag = i64::from(self.extension.saturating_sub(1));
         Amount(Amount::from_millionths(self.to_millionths()).0 + i128::from((zigzag >> 1) ^ -(zigzag & 1)))
+    }
+}
+
+/// How a dataset compares the decimals of events without an `event_id`. It is fixed once the dataset has events.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum IdentityPrecision {
+    /// To six places, in datasets of releases before 0.4.0. Release 0.2.0 stored no more, so the rows of a reloaded file
+    /// must match their rounded copies.
+    Rounded,
+    /// To all places.
+    #[default]
+    Exact,
+}
+
+impl IdentityPrecision {
+    /// Returns a number that orders `decimal`, and that is equal for decimals of one identity.
+    #[inline]
+    pub fn to_key(self, decimal: StoredDecimal) -> i128 {
+        match self {
+            Self::Rounded => decimal.to_millionths(),
+            Self::Exact => decimal.to_amount().0,
+        }
     }
 }
 

@@ -33,7 +33,7 @@ pub use batch::{EventBatch, OldValue, Respelling};
 pub use column::{DictionaryColumn, NumberColumn, PropertyColumn, TextColumn};
 pub use comparison::compare_results;
 pub use critical_path::CriticalPath;
-pub use decimal::{Amount, DECIMAL_SCALE, StoredDecimal, parse_and_round, parse_fixed_point};
+pub use decimal::{Amount, DECIMAL_SCALE, IdentityPrecision, StoredDecimal, parse_and_round, parse_fixed_point};
 pub use deletion::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES};
 pub use dictionary_builder::DictionaryBuilder;
 pub use duplicates::{

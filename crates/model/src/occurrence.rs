@@ -6,28 +6,34 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, StoredDecimal};
+use crate::{DictionaryColumn, EventBatch, Id, IdColumn, IdentityPrecision, PropertyColumn, StoredDecimal};
 
 /// The rows that are encoded together, one column at a time. Their bytes stay in the second-level cache.
 const CHUNK_LEN: usize = 256;
 
-/// Counts identical rows across the batches of one commit or file. Decimals are compared to six places.
+/// Counts identical rows across the batches of one commit or file.
 ///
 /// Rows are recognised by a 128-bit fingerprint. A collision could only skip an occurrence number: the identity of
 /// an event also includes its values, so different rows are never merged.
 #[derive(Debug, Default)]
 pub struct OccurrenceCounter {
+    precision: IdentityPrecision,
     row_counts: foldhash::HashMap<[u64; 2], u32>,
 }
 
 impl OccurrenceCounter {
+    /// Creates a counter for a dataset of `precision`.
+    pub fn new(precision: IdentityPrecision) -> Self {
+        Self { precision, ..Self::default() }
+    }
+
     /// Gives each derived id of `batch` the number of identical rows that this counter saw before it.
     pub fn assign(&mut self, batch: &mut EventBatch) {
         let is_derived = |word: &u64| *word >= IdColumn::DERIVED_TAG;
         if !batch.event_ids.words.iter().any(is_derived) {
             return;
         }
-        let fingerprints = hash_rows(batch, false);
+        let fingerprints = hash_rows(batch, false, self.precision);
         for (word, fingerprint) in batch.event_ids.words.iter_mut().zip(fingerprints).filter(|pair| is_derived(pair.0))
         {
             let row_count = self.row_counts.entry([fingerprint as u64, (fingerprint >> 64) as u64]).or_default();
@@ -44,11 +50,11 @@ pub fn fingerprint_events(batches: &[EventBatch]) -> u32 {
 
 /// Returns a fingerprint of each event of `batch`, with its id and all its values.
 pub fn fingerprint_rows(batch: &EventBatch) -> impl Iterator<Item = u32> {
-    hash_rows(batch, true).into_iter().map(|hash| hash as u32)
+    hash_rows(batch, true, IdentityPrecision::Exact).into_iter().map(|hash| hash as u32)
 }
 
 /// Hashes each row's user id, timestamp, type and optional event id, followed by its values in the order of their names.
-fn hash_rows(batch: &EventBatch, has_event_id: bool) -> Vec<u128> {
+fn hash_rows(batch: &EventBatch, has_event_id: bool, precision: IdentityPrecision) -> Vec<u128> {
     let mut properties = Vec::from_iter(&batch.properties);
     properties.sort_by_key(|(name, _)| name);
     let (mut encodings, mut hashes) = (vec![RowEncoding::default(); CHUNK_LEN.min(batch.len())], Vec::new());
@@ -65,9 +71,9 @@ fn hash_rows(batch: &EventBatch, has_event_id: bool) -> Vec<u128> {
                 let [start, end] =
                     [rows.start, rows.end].map(|end| column.rows.partition_point(|&row| row < end as u32));
                 let get_position = |index: usize| column.rows[index] as usize - first_row;
-                add_values(name, &column.values, start..end, get_position, has_event_id, encodings);
+                add_values(name, &column.values, start..end, get_position, precision, encodings);
             } else {
-                add_values(name, column, rows.clone(), |row| row - first_row, has_event_id, encodings);
+                add_values(name, column, rows.clone(), |row| row - first_row, precision, encodings);
             }
         }
         hashes.extend(encodings.iter().map(|encoding| xxh3_128(&encoding.0)));
@@ -81,11 +87,10 @@ fn add_values(
     column: &PropertyColumn,
     indexes: Range<usize>,
     get_position: impl Fn(usize) -> usize,
-    has_event_id: bool,
+    precision: IdentityPrecision,
     encodings: &mut [RowEncoding],
 ) {
-    // Without an `event_id` the hash is that of a derived identity, which has six decimal places.
-    let to_number = |decimal: StoredDecimal| if has_event_id { decimal.to_amount().0 } else { decimal.to_millionths() };
+    let to_number = |decimal| precision.to_key(decimal);
     if let PropertyColumn::String(DictionaryColumn { codes, dictionary }) = column
         && !dictionary.is_empty()
     {

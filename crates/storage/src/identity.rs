@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Id, OwnedId, StoredDecimal};
+use userseq_model::{Id, IdentityPrecision, OwnedId, StoredDecimal};
 
 use crate::format::{ColumnDescriptor, Container, Dictionaries, RowColumns};
 use crate::{Result, Section, StoredId, StoredText, StoredValue, TextBuffer};
@@ -11,17 +11,21 @@ use crate::{Result, Section, StoredId, StoredText, StoredValue, TextBuffer};
 /// A non-null property value, as derived ids compare it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
 pub(crate) enum Scalar<T> {
-    /// In millionths, so that an identity changes neither when integers widen nor with further decimal places.
+    /// The key of a decimal, so that an identity does not change when integers widen.
     Number(i128),
     Text(T),
 }
 
 impl<T> Scalar<T> {
-    fn from_value<'a>(value: StoredValue<'a>, convert_text: impl FnOnce(StoredText<'a>) -> T) -> Self {
+    fn from_value<'a>(
+        value: StoredValue<'a>,
+        precision: IdentityPrecision,
+        convert_text: impl FnOnce(StoredText<'a>) -> T,
+    ) -> Self {
         match value {
             StoredValue::Text(text) => Self::Text(convert_text(text)),
-            StoredValue::Integer(integer) => Self::Number(StoredDecimal::from_integer(integer).to_millionths()),
-            StoredValue::Decimal(decimal) => Self::Number(decimal.to_millionths()),
+            StoredValue::Integer(integer) => Self::Number(precision.to_key(StoredDecimal::from_integer(integer))),
+            StoredValue::Decimal(decimal) => Self::Number(precision.to_key(decimal)),
         }
     }
 }
@@ -41,6 +45,7 @@ impl IdKey {
         dictionaries: &Dictionaries,
         (columns, entry_offsets): (&RowColumns, &ColumnDescriptor),
         row: usize,
+        precision: IdentityPrecision,
     ) -> Result<Self> {
         let occurrence = match columns.read_event_id(container, row)? {
             StoredId::Plain(Id::Derived(occurrence)) => occurrence,
@@ -49,7 +54,8 @@ impl IdKey {
         let mut pairs = Vec::new();
         for descriptor in &columns.properties {
             if let Some(value) = descriptor.read_value(container, dictionaries, entry_offsets, row)? {
-                let scalar = Scalar::from_value(value, |text| text.spell(&mut TextBuffer::default()).to_owned());
+                let scalar =
+                    Scalar::from_value(value, precision, |text| text.spell(&mut TextBuffer::default()).to_owned());
                 pairs.push((dictionaries.properties[descriptor.index].property.name.clone(), scalar));
             }
         }
@@ -78,7 +84,9 @@ pub fn compare_event_ids(left: (Section, usize), right: (Section, usize)) -> Res
 }
 
 fn compare_values(left: (Section, usize), right: (Section, usize)) -> Result<Ordering> {
-    let (mut left_pairs, mut right_pairs) = (iter_pairs(left.0, left.1), iter_pairs(right.0, right.1));
+    let get_precision = |section: Section| section.run().container.trailer.get_identity_precision();
+    let precision = get_precision(left.0).min(get_precision(right.0));
+    let (mut left_pairs, mut right_pairs) = (iter_pairs(left, precision), iter_pairs(right, precision));
     loop {
         let (left_pair, right_pair) = (left_pairs.next().transpose()?, right_pairs.next().transpose()?);
         let ordering = left_pair.cmp(&right_pair);
@@ -89,9 +97,12 @@ fn compare_values(left: (Section, usize), right: (Section, usize)) -> Result<Ord
 }
 
 /// Iterates over the non-null (name, value) pairs of `row` in name order.
-fn iter_pairs(section: Section<'_>, row: usize) -> impl Iterator<Item = Result<(&str, Scalar<StoredText<'_>>)>> {
+fn iter_pairs(
+    (section, row): (Section<'_>, usize),
+    precision: IdentityPrecision,
+) -> impl Iterator<Item = Result<(&str, Scalar<StoredText<'_>>)>> {
     section.iter_values(row).map(move |pair| {
         let (index, value) = pair?;
-        Ok((section.get_property(index).name.as_str(), Scalar::from_value(value, |text| text)))
+        Ok((section.get_property(index).name.as_str(), Scalar::from_value(value, precision, |text| text)))
     })
 }

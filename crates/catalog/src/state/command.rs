@@ -121,4 +121,5 @@ define_commands![
     InheritLoss,
     RecordBranch,
     RecordLoadReadings,
+    RoundIdentities,
 ];

@@ -186,6 +186,7 @@ impl CatalogState {
         });
         self.offsets.remove(&dataset.id);
         self.losses.remove(&dataset.id);
+        self.exact_datasets.remove(&dataset.id);
         self.remove_latest_timestamps(dataset.id);
         let (id, name) = (dataset.id, dataset.name.clone());
         let sequence = self.commit_deletion(dataset, None, key);

@@ -274,6 +274,7 @@ impl Proposal for CommitLoad {
         }
         let dataset_id = state.get_load(load_id)?.dataset_id;
         state.confirm_dataset(dataset_id)?;
+        state.freeze_identity_precision(dataset_id);
         state.commit_event_types(load_id)?;
         state.record_latest_timestamp(dataset_id, self.latest_timestamp);
         let sequence = state.allocate_sequence();

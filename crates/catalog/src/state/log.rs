@@ -283,6 +283,7 @@ impl NewSegment {
         for &NewBatch { dataset_id, event_count, key, first_sequence, ref offsets, latest_timestamp } in &self.batches {
             // The command may hold batches of other datasets, whose clients must retry.
             state.confirm_dataset(dataset_id).map_err(|error| Rejection::Stale(error.message))?;
+            state.freeze_identity_precision(dataset_id);
             let first_sequence = first_sequence.or_else(|| {
                 let (first_key, first_sequence) = new_keys.range(key?.get_name_range()).next()?;
                 Some(key?.get_repeated_reply((*first_key, *first_sequence)))

@@ -26,6 +26,7 @@ mod members;
 mod offsets;
 mod overrides;
 mod placement;
+mod precision;
 mod properties;
 mod purges;
 mod readings;
@@ -65,6 +66,7 @@ pub use offsets::*;
 pub use overrides::*;
 pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
+pub use precision::*;
 pub use properties::*;
 pub use purges::*;
 pub use readings::RecordLoadReadings;
@@ -188,6 +190,10 @@ pub struct CatalogState {
     /// What [`RecordLoadReadings`] has recorded for each open load.
     #[serde(default)]
     load_readings: OrdMap<LoadId, OrdMap<String, String>>,
+    /// The datasets with exact identities, each with whether it has a commit of events. Read it with
+    /// [`Self::get_identity_precision`].
+    #[serde(default)]
+    exact_datasets: OrdMap<DatasetId, bool>,
 }
 
 impl CatalogState {

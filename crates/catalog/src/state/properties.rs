@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::{CatalogState, Dataset, Proposal, PutDataset, PutProvisionalDataset, WidenDataset};
 use crate::Rejection;
 
-/// A [`PutDataset`] that widens the properties that the dataset has, and accepts narrower types for them.
+/// A [`PutDataset`] that widens the properties that the dataset has, and accepts narrower types for them. A dataset that it
+/// creates has exact identities.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ExtendDataset {
     /// The dataset and its properties.
@@ -28,12 +29,18 @@ impl Proposal for ExtendDataset {
         if self.known_names.as_ref().is_some_and(|known_names| !names.eq(known_names)) {
             return Err(Rejection::Stale(format!("dataset {:?} has other properties", definition.name)));
         }
+        let is_new = dataset.is_none();
         if let Some(dataset) = dataset {
             let existing =
                 definition.properties.extract_if(.., |property| dataset.schema.find_property(&property.name).is_some());
             WidenDataset { dataset_id: dataset.id, properties: existing.collect() }.apply(state)?;
         }
-        if self.is_provisional { PutProvisionalDataset(definition).apply(state) } else { definition.apply(state) }
+        let dataset =
+            if self.is_provisional { PutProvisionalDataset(definition).apply(state) } else { definition.apply(state) }?;
+        if is_new {
+            state.exact_datasets.insert(dataset.id, false);
+        }
+        Ok(dataset)
     }
 }
 

@@ -140,7 +140,12 @@ impl Follower {
                 let state = catalog.get_state();
                 let has_holder = |id| state.segments.get(id).is_some_and(|segment| !segment.holders.is_empty());
                 if segment_ids.iter().all(has_holder) {
-                    store.apply_live_inputs(sequence, &dataset.schema, &inputs)?;
+                    store.apply_live_inputs(
+                        sequence,
+                        &dataset.schema,
+                        state.get_identity_precision(dataset.id),
+                        &inputs,
+                    )?;
                 }
                 Ok(())
             })

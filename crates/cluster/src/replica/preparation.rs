@@ -126,14 +126,19 @@ impl LoadPreparer {
                 Ok(dataset) => dataset.clone(),
                 Err(error) => return Ok(Preparation::Failed(error.into())),
             };
+            let precision = self.context.catalog.get_state().get_identity_precision(dataset.id);
             let scanned_ranges = predict_scanned_ranges(&self.context.catalog.get_state(), self.context.node_id());
             let job_count =
                 selection.estimate_bytes(store.hash_range()).div_ceil(self.context.config.get_load_job_bytes());
             let (staged, rows, replacement) = (self.staged.clone(), selection.clone(), replacement.clone());
             let preparation = store.run_job_at(&self.context, JobPriority::Low, move |store| {
                 let read_inputs = |range| staged.read_inputs(&rows, range);
-                let outcome =
-                    store.prepare_load_in_jobs(&dataset.schema, job_count.next_power_of_two() as usize, read_inputs);
+                let outcome = store.prepare_load_in_jobs(
+                    &dataset.schema,
+                    precision,
+                    job_count.next_power_of_two() as usize,
+                    read_inputs,
+                );
                 // The build itself reads the slices that stay in their files.
                 if outcome.as_ref().is_err_and(StorageError::is_corruption) && !rows.is_damaged() {
                     rows.verify_parts(store.hash_range());

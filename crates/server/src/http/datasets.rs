@@ -6,8 +6,8 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use userseq_api::{Dataset, DatasetDefinition, DatasetList, Empty};
-use userseq_catalog::{ExtendDataset, PutDataset};
-use userseq_model::{Error, ErrorCode, Property, Result};
+use userseq_catalog::{ExtendDataset, PutDataset, RoundIdentities};
+use userseq_model::{Error, ErrorCode, IdentityPrecision, Property, Result};
 use utoipa::IntoParams;
 
 use super::access::{Caller, DatasetAccess};
@@ -82,6 +82,15 @@ pub(super) async fn put_dataset(
     Ok(Json(describe_dataset(&api, &dataset)))
 }
 
+/// Makes a dataset without writes compare decimals like one of a release before 0.4.0. It serves `restore`, and is no
+/// stable interface.
+#[utoipa::path(post, path = "/v1/datasets/{dataset}/round-identities", responses((status = OK, body = Empty)))]
+pub(super) async fn round_identities(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Empty>> {
+    let dataset_id = api.node.refresh_dataset(access.authorize(Role::Write)?).await?.id;
+    api.node.catalog().propose(RoundIdentities { dataset_id }).await.map_err(Error::from)?;
+    Ok(Json(Empty {}))
+}
+
 /// Folds the delta into the base on every live replica.
 #[utoipa::path(post, path = "/v1/datasets/{dataset}/compact", responses((status = OK, body = Empty)))]
 pub(super) async fn compact_dataset(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Empty>> {
@@ -99,5 +108,12 @@ pub(super) fn describe_dataset(api: &Api, dataset: &userseq_catalog::Dataset) ->
     let state = api.node.catalog().get_state();
     let warning = userseq_cluster::describe_losses(&state, dataset.id);
     let tables = state.list_tables(dataset.id, state.last_sequence).iter().map(|table| (&**table).into()).collect();
-    Dataset { time_to_live_seconds, tables, warning, ..Dataset::from_schema(&dataset.name, &dataset.schema) }
+    let has_rounded_identities = state.get_identity_precision(dataset.id) == IdentityPrecision::Rounded;
+    Dataset {
+        time_to_live_seconds,
+        tables,
+        warning,
+        has_rounded_identities,
+        ..Dataset::from_schema(&dataset.name, &dataset.schema)
+    }
 }

@@ -166,6 +166,7 @@ async fn parse_with_schema<T: Send + 'static>(
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
     let (checked_dataset, budget) = (Arc::clone(&dataset), api.decoded_bodies.clone());
     let state = api.node.catalog().get_state();
+    let precision = state.get_identity_precision(dataset.id);
     let table_key = state.find_stored_table(dataset.id).map(|table| {
         let owner = state.get_dataset_by_id(state.get_owner_id(dataset.id));
         (table.key.clone(), owner.ok().and_then(|owner| find_table_key_type(&owner.schema, &table.key)))
@@ -179,7 +180,7 @@ async fn parse_with_schema<T: Send + 'static>(
             None => budget.read_body(bytes, format, &dataset.schema)?,
         };
         if !body.has_occurrence_column {
-            let mut counter = OccurrenceCounter::default();
+            let mut counter = OccurrenceCounter::new(precision);
             body.batches.iter_mut().for_each(|batch| counter.assign(batch));
         }
         let findings = inspect(&body.batches);

@@ -140,6 +140,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(datasets::get_dataset))
         .routes(routes!(datasets::put_dataset))
         .routes(routes!(datasets::compact_dataset))
+        .routes(routes!(datasets::round_identities))
         .routes(routes!(deletions::delete_events))
         .routes(routes!(deletions::list_deletions))
         .routes(routes!(deletions::drop_dataset))

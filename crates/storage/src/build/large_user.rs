@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{DuplicateCounts, HashRange, OwnedId};
+use userseq_model::{DuplicateCounts, HashRange, IdentityPrecision, OwnedId};
 
 use super::source::{Entry, RowGroup, Source};
 use super::{BuildPlan, DuplicatePolicy};
@@ -72,6 +72,7 @@ pub(super) struct UserRows<'a> {
     occurrences: Option<Arc<Occurrences>>,
     /// A load numbers identical rows itself, so their stored occurrences must not separate them.
     ignores_occurrences: bool,
+    identity_precision: IdentityPrecision,
 }
 
 impl UserRows<'_> {
@@ -153,7 +154,9 @@ impl UserRows<'_> {
         }
         let RowGroup { columns, entry_offsets, .. } = self.get_group(container);
         let timestamp = container.read_value(&columns.timestamps, row)?;
-        let read_id = || IdKey::read(container, self.source.dictionaries(), (columns, entry_offsets), row);
+        let read_id = || {
+            IdKey::read(container, self.source.dictionaries(), (columns, entry_offsets), row, self.identity_precision)
+        };
         let id = has_id(timestamp).then(read_id).transpose()?;
         Ok(EventKey { timestamp, id: id.map(|id| if self.ignores_occurrences { id.clear_occurrence() } else { id }) })
     }
@@ -230,7 +233,15 @@ impl BuildPlan<'_> {
                         RowSet::from_unsorted(entry.rows.clone().filter(is_visible).map(|row| row as u32).collect())
                     }
                 };
-                parts.push(UserRows { source, id: id.into(), entry, rows, occurrences: None, ignores_occurrences });
+                parts.push(UserRows {
+                    source,
+                    id: id.into(),
+                    entry,
+                    rows,
+                    occurrences: None,
+                    ignores_occurrences,
+                    identity_precision: self.identity_precision,
+                });
                 Ok(())
             })?;
         }

@@ -128,7 +128,8 @@ impl RunWriter<'_> {
         let event_types = table.event_types.entries().iter().map(str::to_owned).collect();
         let dictionaries = Dictionaries { event_types, properties: self.properties };
         let (block_infos, blocks) = self.blocks.into_iter().unzip();
-        let bytes = container.finish(RUN_MAGIC, &RunFooter { dictionaries, block_infos, blocks, indexes });
+        let footer = RunFooter { dictionaries, block_infos, blocks, indexes };
+        let bytes = container.finish_run(RUN_MAGIC, table.identity_precision, &footer);
         Ok(Some(match file {
             Some(file) => file.finish(&bytes).map(|(run, file)| (run, Some(file)))?,
             None => (Run::open(bytes)?, None),

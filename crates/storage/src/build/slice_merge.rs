@@ -74,6 +74,7 @@ impl Slice {
             sources: inputs.iter().map(MergeInput::as_source).collect(),
             properties: schema.properties,
             duplicate_policy: DuplicatePolicy::KeepFirst,
+            identity_precision: Default::default(),
         };
         plan.build_slice(ranges)
     }

@@ -97,7 +97,9 @@ impl BuildPlan<'_> {
             }
             readers.push(SourceReader::new(source, table_indexes));
         }
-        Ok(Survey { table: Table::new(&self.properties, &value_counts, row_count), readers, used_codes })
+        let mut table = Table::new(&self.properties, &value_counts, row_count);
+        table.identity_precision = self.identity_precision;
+        Ok(Survey { table, readers, used_codes })
     }
 
     /// Estimates the memory that the dictionaries of `range` take during a build, as if no two sources shared a string.

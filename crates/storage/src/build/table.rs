@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use userseq_model::{DictionaryBuilder, Property, PropertyType};
+use userseq_model::{DictionaryBuilder, IdentityPrecision, Property, PropertyType};
 
 use super::users::{UserGroups, UserSpans};
 use crate::StoredId;
@@ -18,10 +18,10 @@ pub(super) struct TableProperty {
 impl TableProperty {
     /// Returns a number that orders the value of `row` among those of the property, unless it is null.
     #[inline]
-    fn get_sort_key(&self, row: u32) -> Option<i128> {
+    fn get_sort_key(&self, row: u32, precision: IdentityPrecision) -> Option<i128> {
         let cell = self.cells.get(row);
         let number = cell.to_number()?;
-        Some(if self.cells.is_string { cell.code.into() } else { number.to_millionths() })
+        Some(if self.cells.is_string { cell.code.into() } else { precision.to_key(number) })
     }
 }
 
@@ -41,6 +41,7 @@ pub(crate) struct Table {
     pub(super) event_id_pool: IdPool,
     /// Whether the output may compress text ids. Only a file can evict them again once they are decompressed.
     pub(super) compresses_event_ids: bool,
+    pub(super) identity_precision: IdentityPrecision,
     pub(super) properties: Vec<TableProperty>,
     /// Indexes into `properties`, sorted by name.
     pub(super) name_order: Vec<usize>,
@@ -68,6 +69,7 @@ impl Table {
             event_ids: Vec::new(),
             event_id_pool: IdPool::default(),
             compresses_event_ids: false,
+            identity_precision: IdentityPrecision::default(),
             properties: properties.iter().zip(value_counts).map(create_column).collect(),
             name_order,
             total_row_count: row_count,
@@ -123,7 +125,9 @@ impl Table {
     pub(super) fn compare_values(&self, left_row: u32, right_row: u32) -> Ordering {
         let iter_pairs = |row| {
             let ranks = self.name_order.iter().enumerate();
-            ranks.filter_map(move |(rank, &index)| Some((rank, self.properties[index].get_sort_key(row)?)))
+            ranks.filter_map(move |(rank, &index)| {
+                Some((rank, self.properties[index].get_sort_key(row, self.identity_precision)?))
+            })
         };
         iter_pairs(left_row).cmp(iter_pairs(right_row))
     }

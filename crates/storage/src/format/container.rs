@@ -15,11 +15,14 @@ use std::ops::Range;
 use bytes::{Buf, Bytes};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi as crc32c};
 use serde::{Deserialize, Serialize};
+use userseq_model::IdentityPrecision;
 
 use crate::packed::{PADDING_BYTES, PackedColumn, Packing, copy_bits, pack_values};
 use crate::{CacheSlot, Result, StorageError};
 
 const FORMAT_VERSION: u32 = 3;
+/// The version of a run that is sorted with [`IdentityPrecision::Exact`]. Its encoding is that of `FORMAT_VERSION`.
+const EXACT_RUN_VERSION: u32 = 4;
 const LAST_LEGACY_VERSION: u32 = 2;
 /// The bytes that one page checksum covers.
 pub(super) const PAGE_BYTES: usize = 16 << 10;
@@ -89,12 +92,18 @@ impl Trailer {
         self.version <= LAST_LEGACY_VERSION
     }
 
+    /// Returns how the derived ids of a run are sorted.
+    #[inline]
+    pub fn get_identity_precision(&self) -> IdentityPrecision {
+        if self.version < EXACT_RUN_VERSION { IdentityPrecision::Rounded } else { IdentityPrecision::Exact }
+    }
+
     /// Verifies `tail`, the bytes after the columns, and returns the page checksums and the encoded footer in it.
     pub(super) fn verify_footer<'a>(&self, tail: &'a [u8], name: &str) -> Result<(&'a [u8], &'a [u8])> {
         if crc32c(&tail[..tail.len() - size_of::<u32>()]) != self.checksum {
             return Err(StorageError::corrupt(name, "the footer checksum does not match"));
         }
-        if !(1..=FORMAT_VERSION).contains(&self.version) {
+        if !(1..=EXACT_RUN_VERSION).contains(&self.version) {
             return Err(StorageError::UnsupportedVersion { name: name.to_owned(), version: self.version });
         }
         let page_count = if self.is_legacy() { 0 } else { self.column_bytes.div_ceil(PAGE_BYTES) };
@@ -184,6 +193,16 @@ impl ContainerWriter {
 
     /// Appends the footer and returns all bytes that were not drained.
     pub fn finish(self, magic: Magic, footer: &impl Serialize) -> Bytes {
+        self.finish_version(magic, FORMAT_VERSION, footer)
+    }
+
+    /// Like [`Self::finish`], for a run that is sorted with `precision`.
+    pub fn finish_run(self, magic: Magic, precision: IdentityPrecision, footer: &impl Serialize) -> Bytes {
+        let version = if precision == IdentityPrecision::Exact { EXACT_RUN_VERSION } else { FORMAT_VERSION };
+        self.finish_version(magic, version, footer)
+    }
+
+    fn finish_version(self, magic: Magic, version: u32, footer: &impl Serialize) -> Bytes {
         let Self { mut buffer, drained_bytes, columns_checksum, mut page_checksums, .. } = self;
         let start = buffer.len();
         page_checksums.extend(compute_page_checksums(&buffer));
@@ -192,7 +211,7 @@ impl ContainerWriter {
         buffer.extend(postcard::to_vec(footer).expect("footers have known lengths"));
         buffer.extend(((drained_bytes + start) as u64).to_le_bytes());
         buffer.extend(columns_checksum.to_le_bytes());
-        buffer.extend(FORMAT_VERSION.to_le_bytes());
+        buffer.extend(version.to_le_bytes());
         buffer.extend(magic);
         buffer.extend(crc32c(&buffer[start..]).to_le_bytes());
         buffer.into_boxed_slice().into()

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use userseq_model::query::Matcher;
-use userseq_model::{DuplicateCounts, HashRange, Schema, Sequence, Timestamp};
+use userseq_model::{DuplicateCounts, HashRange, IdentityPrecision, Schema, Sequence, Timestamp};
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
@@ -66,16 +66,23 @@ impl Store {
     /// An event whose identity the store already has is dropped, and rows outside the store's range are ignored.
     /// Nothing happens if `sequence` was already applied, or after an error.
     pub fn apply_live(&self, sequence: Sequence, schema: &Schema, slices: &[Slice]) -> Result<()> {
-        self.apply_live_inputs(sequence, schema, &MergeInput::from_slices(slices))
+        self.apply_live_inputs(sequence, schema, IdentityPrecision::Exact, &MergeInput::from_slices(slices))
     }
 
     /// Like [`Self::apply_live`], for rows whose commit order is that of their new origins, then that of `inputs`.
-    pub fn apply_live_inputs(&self, sequence: Sequence, schema: &Schema, inputs: &[MergeInput]) -> Result<()> {
+    /// `precision` must be the same in all commits of the store.
+    pub fn apply_live_inputs(
+        &self,
+        sequence: Sequence,
+        schema: &Schema,
+        precision: IdentityPrecision,
+        inputs: &[MergeInput],
+    ) -> Result<()> {
         let _apply_guard = self.apply_lock.lock();
         if sequence <= self.applied_sequence() {
             return Ok(());
         }
-        let plan = BuildPlan::for_live_commits(schema, inputs);
+        let plan = BuildPlan::for_live_commits(schema, precision, inputs);
         let runs = plan.build_runs(self.hash_range, &self.options, None)?;
         let mut state = self.state.lock();
         let older_runs: Vec<RunView> = state.iter_current_layers().flat_map(Layer::iter_latest_views).collect();
@@ -104,7 +111,7 @@ impl Store {
     /// `slices` are in input order. Identical rows without an event id are numbered across all slices; of other rows
     /// with one identity the first is kept.
     pub fn prepare_load(&self, schema: &Schema, slices: &[Slice]) -> Result<PreparedLoad> {
-        self.prepare_load_in_jobs(schema, 1, |_| Ok(MergeInput::from_slices(slices)))
+        self.prepare_load_in_jobs(schema, IdentityPrecision::Exact, 1, |_| Ok(MergeInput::from_slices(slices)))
     }
 
     /// Like [`Self::prepare_load`], for input that exceeds memory. The store's hash range is split into `job_count`
@@ -112,6 +119,7 @@ impl Store {
     pub fn prepare_load_in_jobs(
         &self,
         schema: &Schema,
+        precision: IdentityPrecision,
         job_count: usize,
         mut read_inputs: impl FnMut(HashRange) -> Result<Vec<MergeInput>>,
     ) -> Result<PreparedLoad> {
@@ -124,7 +132,7 @@ impl Store {
             deleted_rows: BTreeMap::new(),
         };
         for range in self.hash_range.split(job_count) {
-            let runs = BuildPlan::for_load(schema, &read_inputs(range)?).build_counted_runs(
+            let runs = BuildPlan::for_load(schema, precision, &read_inputs(range)?).build_counted_runs(
                 range,
                 &self.options,
                 Some(&self.directory),

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
-use userseq_model::{Event, EventBatch, HashRange, Sequence};
-use userseq_storage::{Disk, MemoryDisk, Slice, StorageError, Store, StoreOptions};
+use userseq_model::{Event, EventBatch, HashRange, IdentityPrecision, Sequence};
+use userseq_storage::{Disk, MemoryDisk, MergeInput, Origins, Slice, StorageError, Store, StoreOptions};
 
 use crate::corruption::recompute_checksums;
 use crate::model::{DIRECTORY, Model, create_full_schema, create_rng, create_schema, get_identity, open_store};
@@ -18,7 +18,9 @@ use crate::scan::{scan_snapshot, scan_with_schema};
 use crate::slices::create_tied_events;
 use crate::{wide, wide_events};
 
-const NEWEST_VERSION: u32 = 3;
+const NEWEST_VERSION: u32 = 4;
+/// Stores of this and earlier versions have [`IdentityPrecision::Rounded`], and are rewritten in this one.
+const LAST_ROUNDED_VERSION: u32 = 3;
 const FIRST_WIDE_VERSION: u32 = 3;
 const SLICE_SEQUENCE: u64 = 10;
 
@@ -33,8 +35,10 @@ fn describe_event(event: &Event) -> String {
 }
 
 /// Applies `slice` and lists the events of every snapshot, each under the first sequence that has it.
-fn describe_store(store: &Store, slice: Slice) -> Result<String> {
-    store.apply_live(Sequence(SLICE_SEQUENCE), &create_full_schema(), &[slice])?;
+fn describe_store(store: &Store, version: u32, slice: Slice) -> Result<String> {
+    let precision = if version > LAST_ROUNDED_VERSION { IdentityPrecision::Exact } else { IdentityPrecision::Rounded };
+    let inputs = [MergeInput::new(slice, Origins::Fixed(0))];
+    store.apply_live_inputs(Sequence(SLICE_SEQUENCE), &create_full_schema(), precision, &inputs)?;
     let (mut text, mut previous_events) = (String::new(), Vec::new());
     for sequence in (2..=SLICE_SEQUENCE).step_by(2) {
         let mut events = scan_snapshot(&store.snapshot(Sequence(sequence))?)?;
@@ -96,14 +100,18 @@ fn check_sample(version: u32) -> Result<()> {
     let slice = Slice::decode(fs::read(sample.join("slice"))?.into())?;
     slice.validate(&create_full_schema())?;
     let expected = fs::read_to_string(sample.join("expected.txt"))?;
-    assert_eq!(describe_store(&store, slice.cut(HashRange::new(1, u64::MAX))?)?, expected);
+    assert_eq!(describe_store(&store, version, slice.cut(HashRange::new(1, u64::MAX))?)?, expected);
 
     while store.merge_deltas()? {}
-    assert_eq!(describe_store(&store, slice)?, expected);
+    assert_eq!(describe_store(&store, version, slice)?, expected);
     store.set_floor(Sequence::MAX);
     for (name, file) in store.export()?.files {
         let bytes = disk.read(&format!("{DIRECTORY}/{name}"))?;
-        assert_eq!(bytes[file.byte_count() - 12], NEWEST_VERSION as u8, "format {version}: {name} was not rewritten");
+        assert_eq!(
+            bytes[file.byte_count() - 12],
+            version.max(LAST_ROUNDED_VERSION) as u8,
+            "format {version}: {name} was not rewritten"
+        );
     }
     Ok(())
 }
@@ -112,9 +120,9 @@ fn check_sample(version: u32) -> Result<()> {
 fn newer_format_version_is_not_reported_as_corruption() -> Result<()> {
     let mut bytes = Slice::from_batches(&[])?.as_bytes().to_vec();
     let version_offset = bytes.len() - 12;
-    bytes[version_offset] = 4;
+    bytes[version_offset] = 5;
     let error = Slice::decode(recompute_checksums(&bytes)).unwrap_err();
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 4, .. }));
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 5, .. }));
     Ok(())
 }
 
@@ -136,7 +144,7 @@ fn write_sample() -> Result<()> {
     write_store(&sample, &store)?;
     let slice = model.generate_with_schema(&mut rng, false, create_full_schema()).encode_slices().remove(0);
     fs::write(sample.join("slice"), slice.as_bytes())?;
-    Ok(fs::write(sample.join("expected.txt"), describe_store(&store, slice)?)?)
+    Ok(fs::write(sample.join("expected.txt"), describe_store(&store, NEWEST_VERSION, slice)?)?)
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod crashes;
 mod deletions;
 mod event_types;
 mod histories;
+mod identity_precision;
 mod key_selection;
 mod large_users;
 mod late_events;

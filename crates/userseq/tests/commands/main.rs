@@ -18,6 +18,7 @@ mod object_faults;
 mod objects;
 mod offline;
 mod operations;
+mod precision;
 mod readings;
 mod reports;
 mod restore;

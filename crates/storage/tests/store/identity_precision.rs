@@ -1,0 +1,81 @@
+//! Events without an id whose decimals differ only after the sixth place.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use userseq_model::{
+    Event, EventBatch, HashRange, IdentityPrecision, OccurrenceCounter, OwnedId, PropertyType, Schema, Sequence, Value,
+};
+use userseq_storage::{MemoryDisk, MergeInput, Origins, Slice, Store, StoreOptions};
+
+use crate::model::DIRECTORY;
+
+/// Commits each list of costs, in trillionths, as a bulk load if its flag is set. Returns the stored costs, sorted,
+/// which must be the same after all merges and a restart.
+fn commit_costs(precision: IdentityPrecision, commits: &[(bool, Vec<i64>)]) -> Result<Vec<i64>> {
+    let schema = Schema::with_properties([("cost", PropertyType::Decimal)])?;
+    let disk = Arc::new(MemoryDisk::new());
+    // Small blocks divide the user into time slices.
+    let options = StoreOptions { block_rows: 16, ..StoreOptions::default() };
+    let open_store = || Store::open(disk.clone(), DIRECTORY, HashRange::FULL, options.clone());
+    let store = open_store()?;
+    for ((is_bulk, costs), sequence) in commits.iter().zip((1..).map(Sequence)) {
+        let create_event = |&cost: &i64| Event {
+            user_id: OwnedId::parse("ana"),
+            timestamp: 0,
+            event_type: "impression".into(),
+            event_id: OwnedId::Derived(0),
+            properties: [("cost".into(), Value::Decimal(userseq_model::Amount(cost.into())))].into(),
+        };
+        let mut batch = EventBatch::from_events(&schema, &Vec::from_iter(costs.iter().map(create_event)));
+        OccurrenceCounter::new(precision).assign(&mut batch);
+        let slice = Slice::from_batches(&[batch])?;
+        let create_inputs = || vec![MergeInput::new(slice.clone(), Origins::Fixed(0))];
+        if *is_bulk {
+            store.apply_load(sequence, store.prepare_load_in_jobs(&schema, precision, 1, |_| Ok(create_inputs()))?)?;
+        } else {
+            store.apply_live_inputs(sequence, &schema, precision, &create_inputs())?;
+        }
+    }
+    let list_costs = |store: &Store| -> Result<Vec<i64>> {
+        let mut costs = Vec::new();
+        for batch in store.snapshot(Sequence(commits.len() as u64))?.read_batches(HashRange::FULL) {
+            costs.extend(batch?.iter_events().map(|event| event.properties["cost"].to_amount().unwrap().0 as i64));
+        }
+        costs.sort_unstable();
+        Ok(costs)
+    };
+    let costs = list_costs(&store)?;
+    store.flush()?;
+    store.compact()?;
+    drop(store);
+    assert_eq!(list_costs(&open_store()?)?, costs);
+    Ok(costs)
+}
+
+#[test]
+fn decimals_that_differ_in_the_seventh_place_are_distinct_events() -> Result<()> {
+    let [rounded, low, high] = [12_000_000, 12_100_000, 12_400_000];
+    for is_bulk in [false, true] {
+        let commits = [vec![high], vec![rounded], vec![low], vec![high, low, high], vec![low, high, high, rounded]];
+        let costs = commit_costs(IdentityPrecision::Exact, &commits.map(|costs| (is_bulk, costs)))?;
+        assert_eq!(costs, [rounded, low, high, high]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_large_tie_keeps_each_cost_once() -> Result<()> {
+    let shuffle = |step: i64, count: i64| Vec::from_iter((0..count).map(|index| index * step % count));
+    let commits = [(false, shuffle(7, 200)), (true, shuffle(11, 300)), (false, shuffle(13, 400))];
+    assert_eq!(commit_costs(IdentityPrecision::Exact, &commits)?, shuffle(1, 400));
+    Ok(())
+}
+
+#[test]
+fn a_reload_replaces_the_rounded_rows_of_an_earlier_release() -> Result<()> {
+    let costs = vec![12_100_000, 12_400_000];
+    let commits = [(true, vec![12_000_000; 2]), (false, costs.clone()), (true, costs.clone())];
+    assert_eq!(commit_costs(IdentityPrecision::Rounded, &commits)?, costs);
+    Ok(())
+}

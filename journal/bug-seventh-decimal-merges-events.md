@@ -1,0 +1,37 @@
+# Events that differ only after the sixth decimal place were merged
+
+**Found by** the project's own notes on [decimal places](decimal-places.md#identity), and reproduced by an independent model test.
+
+**Showed:** two live batches with the costs 0.0000121 and 0.0000124, of one user in one second and without ids, were both
+acknowledged. The dataset had one event.
+
+**Cause:** identity rounded decimals to six places, so that a file which 0.2.0 had stored rounded could be loaded again. The
+reference engine had been changed to agree.
+
+**Fix:** a dataset has an `IdentityPrecision`. One that this release creates is exact. Replicas take it from the catalog when
+they build a run, and the run's format version records it (4 for exact), so merges, searches for copies and queries need no
+catalog. The entry node and `ingest` number identical rows with it. The reference engine is exact again. A backup records the
+precision, version 1 implies six places, and `restore` gives it to the new dataset; that is the only change of a precision, and
+is refused once the dataset has had a write.
+
+## Datasets of earlier releases keep the fault
+
+For the rows that 0.2.0 stored, no fix exists. A stored 0.000012 and an arriving 0.0000124 are either a reloaded row or two
+events, with the same bytes in both cases, and a reload must add nothing. Nothing records which release wrote a row. These
+ways to cover at least later rows were worked through, and none was built:
+
+| Option | Why not |
+|---|---|
+| Exact for all, with the reload check refusing a rounded twin | A true 0.000012 beside 0.0000124 would refuse a whole live batch, and each batch with computed floats would wait for a lookup. |
+| Exact from the time of the upgrade on, by event time | Stored events dated later than that (wrong client clocks) would double on a reload. Starting after the newest stored event instead, one event of 2099 disables the fix. |
+| Match the k-th copy of exact values, whatever its stored number | `_occurrence` 1 may arrive before 0. It would be stored as the first copy, and its resend would add a second. |
+| A mark on each new row | 0.3.0 numbered 0.0000121 and 0.0000124 of one commit 0 and 1. A reload numbers both 0, so it needs a one-to-one assignment to unmarked rows across runs and batches. |
+
+`export` and `load` into a new dataset move existing events to exact identities.
+
+**Cost:** run format 4. In a new dataset, a feed and a nightly file that print one float with six and with more places now have
+different events; before, they matched by chance of rounding. After an upgrade, the promise check sends id-less rows with
+only six places, since the reference engine no longer rounds.
+
+**Tests:** `storage/tests/store/identity_precision.rs`, `userseq/tests/commands/precision.rs`, `catalog/src/state/precision.rs`,
+and the script `seventh_decimal_merges_events`. `seventh_decimal_merges_events_of_earlier_release` is expected to fail.
