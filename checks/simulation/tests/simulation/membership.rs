@@ -203,3 +203,19 @@ fn a_move_at_a_low_repair_rate_catches_up_under_writes() {
         simulation.remove_machine(2).await
     });
 }
+
+#[test]
+fn partitions_move_only_to_nodes_that_accept_connections() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        let sequence = client.load(100).await;
+        for new_index in [(); 3].map(|()| cluster.add_machine()) {
+            (0..3).for_each(|old_index| cluster.network.block_connections(old_index, new_index));
+        }
+        sleep_seconds(60).await;
+        for index in 0..3 {
+            client.count_events(index, sequence).await?;
+        }
+        simulation.check_service(&[0, 1, 2]).await
+    });
+}

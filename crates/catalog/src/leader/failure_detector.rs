@@ -39,8 +39,8 @@ const INVITATIONS_PER_ROUND: usize = 16;
 type LastProbes = BTreeMap<(NodeId, BootId), Task<bool>>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct CheckLiveness {
-    is_leader_reachable: bool,
+pub(super) struct CheckLiveness {
+    pub is_leader_reachable: bool,
 }
 
 impl Request for CheckLiveness {
@@ -159,7 +159,7 @@ async fn wait_for_failed_probe(probes: &mut LastProbes) -> (NodeId, BootId) {
 
 /// Returns the `suspects` that fail their probes. Those given to a child that does not answer are left out; their
 /// parents report them again.
-async fn find_failed_nodes(context: &Context, suspects: Vec<Peer>, check: CheckLiveness) -> Vec<NodeId> {
+pub(super) async fn find_failed_nodes(context: &Context, suspects: Vec<Peer>, check: CheckLiveness) -> Vec<NodeId> {
     let (state, failure_timeout) = (context.feed.get_state(), context.config.failure_timeout);
     let children = context.tree.reports.list_live_children(failure_timeout * 3 / 4);
     let children: Vec<&Peer> = children.into_iter().filter_map(|node_id| state.get_peer(node_id)).collect();

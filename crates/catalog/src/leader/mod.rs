@@ -9,8 +9,10 @@ mod placement;
 mod progress;
 mod reachability;
 mod retirement;
+mod targets;
 mod voters;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -18,8 +20,9 @@ use std::time::Duration;
 
 use futures::future::join;
 use openraft::async_runtime::WatchReceiver;
+use tokio::sync::watch;
 use tokio::time::sleep;
-use userseq_runtime::BranchId;
+use userseq_runtime::{BranchId, NodeId};
 
 pub(crate) use failure_detector::register_services;
 
@@ -42,14 +45,21 @@ struct Leader<'a> {
     reconfiguration: tokio::sync::Mutex<()>,
     /// Whether most voters have reached this leader for so long that a node whose reports fail is itself at fault.
     is_reachable: AtomicBool,
+    /// The nodes to which partitions may move.
+    reachable_targets: watch::Sender<BTreeSet<NodeId>>,
 }
 
 /// Performs the duties whenever `voter` leads. Returns the error with which Raft stops.
 pub(crate) async fn lead_when_elected(context: &Arc<Context>, voter: &RunningVoter) -> io::Error {
     let mut leading_term = None;
     loop {
-        let leader =
-            Leader { context, voter, reconfiguration: Default::default(), is_reachable: AtomicBool::new(false) };
+        let leader = Leader {
+            context,
+            voter,
+            reconfiguration: Default::default(),
+            is_reachable: AtomicBool::new(false),
+            reachable_targets: watch::Sender::default(),
+        };
         tokio::select! {
             biased;
             result = wait_for_role_change(voter, leading_term) => match result {
@@ -87,6 +97,7 @@ impl Leader<'_> {
             self.publish_snapshots(),
             self.probe_suspects(),
             self.monitor_reachability(),
+            self.probe_targets(),
             self.invite_emptied_nodes(),
             self.maintain_voters(),
             self.record_branches(),
@@ -115,7 +126,8 @@ impl Leader<'_> {
         loop {
             let guard = self.lock_voters().await;
             let reports = report_changes.borrow_and_update().clone();
-            if let Some(command) = planner.plan(&self.get_state(), &reports, config)
+            let reachable_targets = self.reachable_targets.borrow().clone();
+            if let Some(command) = planner.plan(&self.get_state(), &reports, &reachable_targets, config)
                 && !self.propose(command).await
             {
                 planner = placement::Planner::default();

@@ -59,7 +59,7 @@ fn is_fully_reported(Inputs { state, reports, .. }: Inputs, placement: &Placemen
 /// Halves the partitions that are too large, too coarse for the number of groups, or in `coarse_ranges`. Returns whether
 /// it split any.
 pub(super) fn split(inputs: Inputs, placement: &mut Placement, coarse_ranges: &BTreeSet<HashRange>) -> bool {
-    let Inputs { state, reports, config } = inputs;
+    let Inputs { state, reports, config, .. } = inputs;
     if !is_fully_reported(inputs, placement) {
         return false;
     }

@@ -33,6 +33,8 @@ use crate::{CatalogConfig, CatalogState, ChangePlacement, Lifecycle, Member, Par
 struct Inputs<'a> {
     state: &'a CatalogState,
     reports: &'a ReportTable,
+    /// No other node starts or finishes a move.
+    reachable_targets: &'a BTreeSet<NodeId>,
     config: &'a CatalogConfig,
 }
 
@@ -48,9 +50,10 @@ impl Planner {
         &mut self,
         state: &CatalogState,
         reports: &ReportTable,
+        reachable_targets: &BTreeSet<NodeId>,
         config: &CatalogConfig,
     ) -> Option<ChangePlacement> {
-        let inputs = Inputs { state, reports, config };
+        let inputs = Inputs { state, reports, reachable_targets, config };
         if state.placement.partitions.is_empty() {
             // No commit is acknowledged before the voters are where they belong.
             let current = state.voters.list_node_ids();
@@ -129,7 +132,8 @@ fn plan_first_placement(state: &CatalogState, config: &CatalogConfig) -> Option<
     };
     let partitions = HashRange::FULL.split(count_per_group * groups.len()).enumerate().map(create_partition).collect();
     let mut placement = Placement { version: 0, partitions, groups };
-    NodeLoads::new(Inputs { state, reports: &ReportTable::default(), config }, &placement).apply_to(&mut placement);
+    let inputs = Inputs { state, reports: &ReportTable::default(), reachable_targets: &BTreeSet::new(), config };
+    NodeLoads::new(inputs, &placement).apply_to(&mut placement);
     for partition in &mut placement.partitions {
         partition.replicas = placement.groups[partition.group_index].clone();
     }

@@ -1,7 +1,8 @@
 //! Brings each partition's replicas to its replica group.
 //!
 //! Invariants:
-//! - A target becomes a replica only once its current boot reports a durable copy that can continue from the log.
+//! - A target becomes a replica only once its current boot reports a durable copy that can continue from the log,
+//!   and while it accepts connections.
 //! - A replica that is down may be released in exchange for such a target. One that is up is released only when every
 //!   remaining replica has reported such a copy since its promotion, because a target may die right after its report.
 //!   For a node that leaves the cluster, two such reports suffice while the third member of the group is down.
@@ -38,6 +39,7 @@ pub(super) fn advance(inputs: Inputs, placement: &mut Placement) {
         for &target in &placement.groups[partition.group_index] {
             if !partition.is_stored_on(target)
                 && inputs.state.is_up(target)
+                && inputs.reachable_targets.contains(&target)
                 && throttle.admits(inputs, partition, target)
             {
                 throttle.add(inputs, partition, target);
@@ -59,9 +61,9 @@ fn is_leaving(inputs: Inputs, node_id: NodeId) -> bool {
 }
 
 fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId]) {
-    while let Some(index) =
-        partition.incoming.iter().position(|incoming| is_caught_up(inputs, partition, incoming.target))
-    {
+    while let Some(index) = partition.incoming.iter().position(|Move { target, .. }| {
+        inputs.reachable_targets.contains(target) && is_caught_up(inputs, partition, *target)
+    }) {
         let target = partition.incoming.remove(index).target;
         partition.replicas.push(target);
         if partition.replicas.len() > REPLICA_COUNT {
@@ -126,7 +128,7 @@ impl Throttle {
     }
 
     fn admits(&self, inputs: Inputs, partition: &Partition, target: NodeId) -> bool {
-        let Inputs { state, reports, config } = inputs;
+        let Inputs { state, reports, config, .. } = inputs;
         let get_traffic = |node_id: &NodeId| self.0.get(node_id).copied().unwrap_or_default();
         let (Some((_, byte_count)), Some(progress)) =
             (estimate_size(inputs, partition), reports.get_progress(state, target))

@@ -17,6 +17,7 @@ struct Fixture {
     report_number: u64,
     config: CatalogConfig,
     available_bytes: u64,
+    unreachable_node: Option<NodeId>,
     /// Returns the number of events in a range.
     count_events: fn(HashRange) -> u64,
 }
@@ -47,6 +48,7 @@ impl Fixture {
             report_number: 0,
             config,
             available_bytes: u64::MAX,
+            unreachable_node: None,
             count_events,
         };
         assert!(fixture.step());
@@ -85,8 +87,13 @@ impl Fixture {
         }
     }
 
+    fn plan(&self) -> Option<ChangePlacement> {
+        let node_ids = self.state.members.keys().copied().filter(|node_id| Some(*node_id) != self.unreachable_node);
+        Planner::default().plan(&self.state, &self.reports, &node_ids.collect(), &self.config)
+    }
+
     fn step(&mut self) -> bool {
-        let command = Planner::default().plan(&self.state, &self.reports, &self.config);
+        let command = self.plan();
         command.map(|command| self.state.apply(&command).unwrap()).is_some()
     }
 
@@ -252,7 +259,7 @@ fn sizes_are_not_compared_until_every_partition_has_applied_the_newest_load() {
     let mut fixture = Fixture::with_zones(9);
     fixture.count_events = |range| if range.first == 0 { 1_000_000 } else { 0 };
     fixture.report_all(true);
-    let plan = |fixture: &Fixture| Planner::default().plan(&fixture.state, &fixture.reports, &fixture.config);
+    let plan = Fixture::plan;
     assert!(plan(&fixture).is_some());
 
     let state = &mut fixture.state;
@@ -465,4 +472,18 @@ fn leaving_replica_stays_while_fewer_than_two_others_are_up() {
     fixture.state.apply(&DrainMember { node_id: NodeId(5) }).unwrap();
     fixture.settle(true);
     assert!(fixture.state.refers_to(NodeId(5)));
+}
+
+#[test]
+fn target_that_becomes_unreachable_is_not_promoted() {
+    let mut fixture = Fixture::with_zones(4);
+    fixture.mark_down(NodeId(0));
+    fixture.settle(false);
+    let move_count = fixture.list_moves().len();
+    fixture.unreachable_node = Some(fixture.list_moves()[0].1);
+    fixture.settle(true);
+    assert_eq!(fixture.list_moves().len(), move_count);
+    fixture.unreachable_node = None;
+    fixture.settle(true);
+    assert_eq!(fixture.state.count_under_replicated_partitions(), 0);
 }
