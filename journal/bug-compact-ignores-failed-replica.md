@@ -1,6 +1,6 @@
 # A compaction succeeded although a live replica had failed
 
-**Found by** an independent model review of the code.
+**Found by** an independent model test.
 
 **How it showed.** With the connection between two followers rejected, `POST D/compact` gave 200, and one of them kept its delta.
 

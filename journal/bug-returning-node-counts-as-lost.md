@@ -1,6 +1,6 @@
 # A returning node counts as lost until the voters have moved back
 
-**Found by** an independent model review of the documents.
+**Found by** the design of the [anchors](catalog-placement.md#voters-during-moves).
 
 **How it shows.** The voters are `a`, `b` and `c`, of one group. While `c` is down, `s` of another group votes for it. Once `c` runs
 again, `a` and `s` are one replica of each of their partitions, and yet a majority of the voters.
