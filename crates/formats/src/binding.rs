@@ -1,5 +1,7 @@
 //! Binds the columns of one input to a dataset's schema.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use userseq_model::{
     DictionaryColumn, EventBatch, OldValue, Property, PropertyColumn, PropertyType, Respelling, Schema, TABLE_ROW_ID,
     TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE,
@@ -33,6 +35,8 @@ pub(crate) struct Binding {
     pub conventions: Conventions,
     /// The types that the values of the whole load imply. A stream has none.
     pub inferred_schema: Option<LazySchema>,
+    /// See [`Units::has_provisional_column`](crate::Units::has_provisional_column).
+    pub has_provisional_column: AtomicBool,
 }
 
 impl Binding {
@@ -196,6 +200,10 @@ impl Binding {
 
     fn find_property(&self, name: &str, spelling: &str) -> Result<usize, Problem> {
         if let Some(index) = find_property(&self.schema, name, spelling) {
+            let property = &self.schema.properties[index];
+            if property.property_type == PropertyType::Unknown || property.name != spelling {
+                self.has_provisional_column.store(true, Ordering::Relaxed);
+            }
             return Ok(index);
         }
         let properties = &self.schema.properties;

@@ -1,14 +1,16 @@
 //! Request bodies: read whole, and therefore bounded in every dimension that compression can inflate.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 
 use bytes::Bytes;
-use userseq_model::{EventBatch, PropertyType, Schema};
+use userseq_model::{EventBatch, PropertyType, Schema, Value};
 
 use crate::arrow::{ParquetFile, count_decompressed_ipc_bytes};
 use crate::grouping::{count_batch_bytes, count_text_bytes};
 use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
 use crate::names::Reserved;
+use crate::parse::is_null_marker;
 use crate::source::{Content, Source};
 use crate::{BodyBudget, BodyReservation, Error, Format, Input, ReadOptions, Result, infer_schema};
 
@@ -27,8 +29,26 @@ pub struct Body {
     pub batches: Vec<EventBatch>,
     /// See [`Units::has_occurrence_column`](crate::Units::has_occurrence_column).
     pub has_occurrence_column: bool,
+    /// See [`Units::has_provisional_column`](crate::Units::has_provisional_column).
+    pub has_provisional_column: bool,
     /// The memory of the events until they are stored.
     pub reservation: BodyReservation,
+}
+
+impl Body {
+    /// Returns the `string` properties whose only values are words such as `NULL`, which are null in an `unknown` one.
+    pub fn list_null_word_properties(&self) -> Vec<String> {
+        let mut has_only_null_words = BTreeMap::<&String, bool>::new();
+        for batch in &self.batches {
+            for (name, column) in &batch.properties {
+                *has_only_null_words.entry(name).or_insert(true) &= (0..batch.len()).all(|row| match column.get(row) {
+                    Value::String(text) => is_null_marker(&text),
+                    value => value == Value::Null,
+                });
+            }
+        }
+        has_only_null_words.into_iter().filter(|(_, is_listed)| *is_listed).map(|(name, _)| name.clone()).collect()
+    }
 }
 
 /// Like [`BodyBudget::read_body`], without a budget.
@@ -101,7 +121,9 @@ fn read_input(input: &Input, schema: &Schema, mut reservation: BodyReservation) 
             batches.push(batch);
         }
     }
-    Ok(Body { batches, has_occurrence_column: units.has_occurrence_column(), reservation })
+    let (has_occurrence_column, has_provisional_column) =
+        (units.has_occurrence_column(), units.has_provisional_column());
+    Ok(Body { batches, has_occurrence_column, has_provisional_column, reservation })
 }
 
 /// Removes one layer of gzip or zstd. A second layer is refused, since its size would go unchecked.

@@ -12,15 +12,21 @@ pub fn find_table_key_type(schema: &Schema, key: &str) -> Option<PropertyType> {
 }
 
 /// Returns the spelling of the value that `cell` of the file's `column` has in a property of `key_type`. A cell that
-/// the type cannot hold, or reads as null, keeps its text, and matches no event.
+/// the type cannot hold, or reads as null, keeps its text, and matches no event. While the property is `unknown`, the
+/// spelling must be the same in a `string` as in the type of the column, since it may still become either.
 pub(crate) fn format_table_key<'a>(
     cell: Cell<'a>,
     column: &str,
     key_type: PropertyType,
     conventions: &Conventions,
 ) -> Result<Option<Cow<'a, str>>, Problem> {
-    let key_type = if key_type == PropertyType::Unknown { conventions.infer_type(column) } else { key_type };
-    if matches!(key_type, PropertyType::String | PropertyType::Unknown) {
+    if key_type == PropertyType::Unknown {
+        let format_as = |key_type| format_table_key(cell, column, key_type, conventions);
+        let (text, column_type) = (format_as(PropertyType::String)?, conventions.infer_type(column));
+        let is_ambiguous = column_type != PropertyType::Unknown && format_as(column_type)? != text;
+        return if is_ambiguous { Err(Problem::AmbiguousTableKey) } else { Ok(text) };
+    }
+    if key_type == PropertyType::String {
         return cell.respell_label(column, conventions)?.unwrap_or(cell).to_text();
     }
     match cell.to_number(key_type, column, conventions) {

@@ -60,8 +60,14 @@ impl Units {
             string_properties,
             ..Conventions::default()
         };
-        let binding =
-            Binding { input: descriptor.name.clone(), schema: schema.clone(), names, conventions, inferred_schema };
+        let binding = Binding {
+            input: descriptor.name.clone(),
+            schema: schema.clone(),
+            names,
+            conventions,
+            inferred_schema,
+            has_provisional_column: false.into(),
+        };
         let targets = if reader.layout.is_fixed() { binding.bind_header(&header)? } else { Vec::new() };
         let has_partition_property = |input: &&Input| {
             input
@@ -83,6 +89,12 @@ impl Units {
     /// that column every derived id has occurrence 0. In NDJSON it is known from the first row and the units read.
     pub fn has_occurrence_column(&self) -> bool {
         self.shared.has_occurrence_column.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether a later schema could read a column of the units read so far in another way, because its property
+    /// has no type yet or another spelling of its name.
+    pub fn has_provisional_column(&self) -> bool {
+        self.shared.binding.has_provisional_column.load(Ordering::Relaxed)
     }
 
     /// Reads the units one after another, on the caller's thread.

@@ -38,6 +38,10 @@ pub(crate) enum Problem {
     )]
     AmbiguousNullWord,
     #[error(
+        "this key is spelled differently as a string and as a number or boolean, and the key property has no type yet; declare the type with dataset put"
+    )]
+    AmbiguousTableKey,
+    #[error(
         "a stream cannot show what its quotes and backslashes mean; pass --quoting standard, backslash, escaped or none"
     )]
     AmbiguousQuoting,

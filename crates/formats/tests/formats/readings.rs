@@ -251,7 +251,10 @@ fn a_lookup_key_is_read_like_its_property() {
         (PropertyType::Boolean, r#"{"code":false}"#, "false"),
         (PropertyType::Decimal, "code,label\n19.50,a", "19.5"),
         (PropertyType::Decimal, r#"{"code":0.25}"#, "0.25"),
-        (PropertyType::Unknown, "code,label\n19.50,a", "19.5"),
+        (PropertyType::Unknown, "code,label\n19.5,a", "19.5"),
+        (PropertyType::Unknown, "code,label\n7,a", "7"),
+        (PropertyType::Unknown, "code,label\n1.10,a\n2.0.1,b", "1.10"),
+        (PropertyType::Unknown, r#"{"code":"1.10"}"#, "1.10"),
         (PropertyType::Integer, "code,label\nother,a", "other"),
         (PropertyType::Boolean, "code,label\nNULL,a", "NULL"),
         (PropertyType::String, "code,label\n19.50,a", "19.50"),
@@ -265,6 +268,29 @@ fn a_lookup_key_is_read_like_its_property() {
         let options =
             ReadOptions { table_key: Some("code".into()), table_key_type: Some(key_type), ..ReadOptions::default() };
         assert_eq!(load_with(text, &options).unwrap().1[0].user_id.as_id().to_string(), expected, "{text}");
+    }
+}
+
+#[test]
+fn a_lookup_key_whose_spelling_depends_on_an_undecided_type_is_refused() {
+    let options = ReadOptions {
+        table_key: Some("code".into()),
+        table_key_type: Some(PropertyType::Unknown),
+        ..ReadOptions::default()
+    };
+    for key in ["1.10", "19.50", "True"] {
+        assert_error(load_with(format!("code,label\n{key},a"), &options), &[key, "dataset put"]);
+    }
+}
+
+#[test]
+fn a_body_reports_the_columns_that_a_later_schema_could_read_differently() {
+    use PropertyType::{String, Unknown};
+    let schema = Schema::with_properties([("ad_group", String), ("country", Unknown)]).unwrap();
+    for (column, expected) in [("ad_group", false), ("adGroup", true), ("country", true)] {
+        let bytes = format!("{HEADER},{column}\n{KEYS},NULL\n").into();
+        let body = userseq_formats::read_body(bytes, userseq_formats::Format::Csv, &schema).unwrap();
+        assert_eq!(body.has_provisional_column, expected, "{column}");
     }
 }
 
