@@ -15,7 +15,10 @@ use userseq_runtime::{Peer, Request, frame};
 
 use crate::context::Context;
 use crate::raft::{NotLeader, Outcome};
-use crate::{CatalogError, CatalogState, Command, Position, Proposal, Voters, commit_rounds, raft, tree};
+use crate::{
+    CatalogError, CatalogState, Command, IdempotencyKey, Position, Proposal, Sequence, Voters, commit_rounds, raft,
+    tree,
+};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Ends a cycle among nodes whose views of the tree differ.
@@ -54,7 +57,20 @@ impl Request for Relay {
     type Response = Option<Outcome>;
 }
 
+/// Asks the leader for the reply to a batch with this key, without using the key.
+#[derive(Serialize, Deserialize)]
+struct FindRepeatedReply(IdempotencyKey);
+
+impl Request for FindRepeatedReply {
+    const SERVICE: &'static str = "catalog.find_repeated_reply";
+    type Response = Result<Option<Sequence>, NotLeader>;
+}
+
 pub(crate) fn start(context: &Arc<Context>) {
+    context.serve(|context, FindRepeatedReply(key)| async move {
+        let voter = context.voter.get_running().map_err(|reason| NotLeader { leader: None, reason })?;
+        voter.find_repeated_reply(key).await
+    });
     context.environment().spawn(commit_rounds::run_rounds(context.clone()));
     context.serve(|context, Relay { request, relay_count }| async move {
         submit(&context, request, relay_count, Instant::now() + context.config.proposal_timeout).await.ok()
@@ -86,6 +102,24 @@ pub(crate) async fn read_linearizable(context: &Context) -> Result<Arc<CatalogSt
     let outcome = submit(context, Submit::new(context, None), MAX_RELAY_COUNT, deadline).await?;
     context.feed.raise_demand(outcome.position);
     wait_for_position(context, outcome.position, deadline).await
+}
+
+pub(crate) async fn find_repeated_reply(
+    context: &Context,
+    key: IdempotencyKey,
+) -> Result<Option<Sequence>, CatalogError> {
+    let call_voter = |peer: Peer| async move {
+        context.rpc.call(&peer, &FindRepeatedReply(key), context.config.proposal_timeout).await
+    };
+    let mut calls = FuturesUnordered::from_iter(
+        context.get_known_voters().iter_peers().map(|peer| call_voter(context.addresses.resolve(peer))),
+    );
+    while let Some(response) = calls.next().await {
+        if let Ok(Ok(reply)) = response {
+            return Ok(reply);
+        }
+    }
+    Err(CatalogError::NoQuorum("no leader has answered the lookup of an idempotency key".to_owned()))
 }
 
 async fn wait_for_position(

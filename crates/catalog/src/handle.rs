@@ -9,8 +9,8 @@ use userseq_runtime::{ClusterId, NodeId, Rpc};
 use crate::context::{AddressBook, Context};
 use crate::identity::IdentityFile;
 use crate::{
-    BootId, CatalogConfig, CatalogError, CatalogState, Progress, Proposal, branch_file, client, join, leader, raft,
-    tree,
+    BootId, CatalogConfig, CatalogError, CatalogState, IdempotencyKey, Progress, Proposal, Sequence, branch_file,
+    client, join, leader, raft, tree,
 };
 
 /// The catalog as seen from one node. Cheap to clone. It runs until the node's environment shuts down.
@@ -107,6 +107,11 @@ impl Catalog {
     /// Returns a state that includes every command committed before the call.
     pub async fn read_linearizable(&self) -> Result<Arc<CatalogState>, CatalogError> {
         client::read_linearizable(&self.0).await
+    }
+
+    /// Returns what a live batch with `key` would get instead of a sequence of its own, if the key was used in the last hour.
+    pub async fn find_repeated_reply(&self, key: IdempotencyKey) -> Result<Option<Sequence>, CatalogError> {
+        client::find_repeated_reply(&self.0, key).await
     }
 
     /// Commits `command`, retrying across leader changes, so it may be applied more than once.

@@ -32,6 +32,7 @@ mod replica;
 mod requests;
 mod slices;
 mod space;
+mod stale_schema;
 mod status;
 mod tables;
 mod widening;

@@ -79,6 +79,7 @@ impl Node {
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
         let node = Self { context, files, staged, replicas, log, coordinator };
         node.register_purge_check();
+        node.context.environment().spawn(node.clone().abort_orphaned_loads());
         Ok(node)
     }
 
@@ -219,6 +220,13 @@ impl Node {
     ) -> Result<CommitReceipt> {
         let key = idempotency_key.map(|text| BatchKey::new(text, &batches));
         self.ingest_with_offsets(self.issue_ingest_ticket()?, dataset_name, batches, key, None).await
+    }
+
+    /// Returns the sequence of the batch that `dataset` has committed with `key` and the same events, within the last hour.
+    pub async fn find_batch_sequence(&self, dataset: &Dataset, key: &BatchKey) -> Result<Option<Sequence>> {
+        let key = self.catalog().get_state().create_batch_key(dataset, &key.text, key.fingerprint);
+        let reply = self.catalog().find_repeated_reply(key).await?;
+        Ok(reply.filter(|sequence| ![KEY_CONFLICT, OFFSET_CONFLICT].contains(sequence)))
     }
 
     /// Fails with `overloaded` if the next live batch must be refused. Ask before parsing it.

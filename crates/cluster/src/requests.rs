@@ -7,7 +7,7 @@ use userseq_catalog::{
 };
 use userseq_model::{ErrorCode, Result};
 
-use crate::Node;
+use crate::{LoadReceipt, Node};
 
 impl Node {
     /// Applies `change`, or returns the outcome of the request that had `key` within the last hour.
@@ -33,6 +33,17 @@ impl Node {
             (Err(error), Some(_)) => self.apply_once(key, Err(error.clone())).await.and(Err(error)),
             (outcome, None) => outcome,
         }
+    }
+
+    /// Returns the receipt of the load that a request with `key` has committed. Call [`Self::resolve_request_target`] first.
+    pub fn find_request_receipt(&self, key: Option<IdempotencyKey>) -> Option<LoadReceipt> {
+        let state = self.catalog().get_state();
+        let sequence = state.find_request_sequence(key?)?;
+        state
+            .loads
+            .values()
+            .filter_map(|load| LoadReceipt::find(&state, load))
+            .find(|receipt| receipt.sequence == sequence)
     }
 
     /// Proposes `command`, unless a request had `key` within the last hour. Returns the dataset of its name.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use userseq_catalog::{
-    AbortLoad, BeginLoad, BeginTableLoad, DatasetId, DropTable, IdempotencyKey, LoadId, LoadPart, RequestedChange,
-    Sequence,
+    AbortLoad, BeginLoad, BeginTableLoad, DatasetId, DropTable, IdempotencyKey, Load, LoadId, LoadPart, LoadStatus,
+    RequestedChange, Sequence,
 };
 use userseq_model::{
     DictionaryColumn, Error, ErrorCode, EventBatch, Id, Property, Result, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP,
@@ -80,7 +80,13 @@ impl Node {
         self.catalog().check_ready()?;
         let dataset_id = self.catalog().read_linearizable().await?.get_dataset(dataset_name)?.id;
         let Some(plain_key) = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key)) else {
-            return self.begin_derived_load(dataset_id, table, None).await;
+            return self
+                .begin_derived_load(
+                    BeginLoad { dataset_id, key: self.context.generate_idempotency_key(dataset_id) },
+                    table,
+                    None,
+                )
+                .await;
         };
         let types = BTreeMap::from_iter(table.columns.iter().map(|column| (&column.name, column.property_type)));
         let key = plain_key.with_content(&(&table.name, &table.key, &types, fingerprint));
@@ -104,11 +110,10 @@ impl Node {
 
     async fn begin_derived_load(
         &self,
-        dataset_id: DatasetId,
+        load: BeginLoad,
         table: TableDefinition,
         source_sequence: Option<Sequence>,
     ) -> Result<LoadHandle> {
-        let load = BeginLoad { dataset_id, key: self.context.generate_idempotency_key(dataset_id) };
         let (context, command) = (self.context.clone(), table.into_command(load, source_sequence));
         // A proposal can commit after this future is dropped. Only a task that outlives it learns the id to abort.
         let proposal = self.context.environment().spawn(async move {
@@ -121,6 +126,29 @@ impl Node {
         Ok(LoadHandle::new(&self.catalog().get_state(), &load))
     }
 
+    /// Returns the command for a load that no client can continue.
+    fn create_own_load(&self, dataset_id: DatasetId) -> BeginLoad {
+        let random = self.context.environment().generate_random();
+        BeginLoad {
+            dataset_id,
+            key: IdempotencyKey::for_boot(self.context.node_id(), self.catalog().boot_id(), random),
+        }
+    }
+
+    /// Aborts the loads of [`Self::create_own_load`] that earlier boots of this node left unfinished.
+    pub(crate) async fn abort_orphaned_loads(self) {
+        self.catalog().wait_until_ready().await;
+        let is_orphaned = |load: &&Arc<Load>| {
+            !matches!(load.status, LoadStatus::Committed(_))
+                && load.key.is_of_other_boot(self.context.node_id(), self.catalog().boot_id())
+        };
+        while let Some(load_id) = self.catalog().get_state().loads.values().find(is_orphaned).map(|load| load.id) {
+            if self.abort_load(load_id.0).await.is_err() {
+                self.context.sleep_before_retry().await;
+            }
+        }
+    }
+
     /// Creates or replaces a table with the stored rows in `batches`, which must fit one slice.
     pub async fn put_table(
         &self,
@@ -129,7 +157,9 @@ impl Node {
         batches: Vec<EventBatch>,
         options: CommitOptions,
     ) -> Result<LoadReceipt> {
-        let load_id = self.begin_table_load(dataset_name, table, None).await?.load_id;
+        self.catalog().check_ready()?;
+        let dataset_id = self.catalog().read_linearizable().await?.get_dataset(dataset_name)?.id;
+        let load_id = self.begin_derived_load(self.create_own_load(dataset_id), table, None).await?.load_id;
         let mut part = LoadPart { attempt: 0, slice_count: 0, event_count: 0 };
         let staging = async move { self.stage_rows(load_id, &mut part, batches).await.map(|()| part) };
         self.complete_table_load(load_id, staging, options).await
@@ -145,7 +175,10 @@ impl Node {
     ) -> Result<LoadReceipt> {
         let listing = self.coordinator.list_users(dataset_name, query_json).await?;
         let table = TableDefinition { name: name.to_owned(), key: USER_KEY.to_owned(), columns: Vec::new() };
-        let load_id = self.begin_derived_load(listing.dataset_id, table, Some(listing.sequence)).await?.load_id;
+        let load_id = self
+            .begin_derived_load(self.create_own_load(listing.dataset_id), table, Some(listing.sequence))
+            .await?
+            .load_id;
         self.complete_table_load(load_id, self.stage_users(load_id, &listing), options).await
     }
 

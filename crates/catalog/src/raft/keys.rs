@@ -33,8 +33,13 @@ impl KeyTable {
     /// Marks the batches of `command` whose keys were used before.
     pub fn resolve(&self, command: &mut CommitSegments) {
         for batch in command.segments.iter_mut().flat_map(|segment| &mut segment.batches) {
-            batch.first_sequence = batch.key.and_then(|key| Some(key.get_repeated_reply(self.find_first_use(key)?)));
+            batch.first_sequence = batch.key.and_then(|key| self.find_repeated_reply(key));
         }
+    }
+
+    /// Returns the reply to a batch with `key`, if its name was used before.
+    pub fn find_repeated_reply(&self, key: IdempotencyKey) -> Option<Sequence> {
+        Some(key.get_repeated_reply(self.find_first_use(key)?))
     }
 
     /// Remembers the new keys of a resolved `command` that returned `reply`.

@@ -17,7 +17,7 @@ use super::machine::StateMachine;
 use super::network::{Network, Observation, Observations};
 use super::{LogId, Outcome, Raft, runtime, to_position};
 use crate::context::Context;
-use crate::{CatalogConfig, Command, Position, VoterId};
+use crate::{CatalogConfig, Command, IdempotencyKey, Position, Sequence, VoterId};
 
 /// The node cannot serve a command or a read now.
 #[derive(Debug, Serialize, Deserialize)]
@@ -75,6 +75,14 @@ impl RunningVoter {
     pub async fn read_position(&self) -> Result<Position, NotLeader> {
         let read = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| self.describe_refusal())?;
         Ok(to_position(read.log_id()))
+    }
+
+    /// Returns the reply to a batch with `key`, if any acknowledged batch has used its name.
+    pub async fn find_repeated_reply(&self, key: IdempotencyKey) -> Result<Option<Sequence>, NotLeader> {
+        self.read_position().await?;
+        let reply =
+            self.raft.with_state_machine(move |machine| Box::pin(std::future::ready(machine.find_repeated_reply(key))));
+        reply.await.map_err(|_| self.describe_refusal())
     }
 
     /// Returns whether Raft is delivering entries to this node, so that it need not follow a parent.

@@ -3,15 +3,17 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use userseq_runtime::frame;
+use userseq_runtime::{NodeId, frame};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{DatasetId, Sequence};
+use super::{BootId, DatasetId, Sequence};
 
 /// The reply for a batch that is void because its key was used for other events. No commit has this sequence.
 pub const KEY_CONFLICT: Sequence = Sequence::MAX;
 
 const NAME_SIZE: usize = 10;
+/// The random bytes at the start of the name of a node's own key. The others are of its boot id.
+const RANDOM_SIZE: usize = 6;
 /// Follows the name in a key that ends with a fingerprint.
 const FINGERPRINT_TAG: [u8; 2] = *b"fp";
 
@@ -29,6 +31,29 @@ impl IdempotencyKey {
     /// Hashes a whole request, which includes the client's key.
     pub fn hash_request(request: &impl Serialize) -> Self {
         Self(xxh3_128_with_seed(&frame::encode(request), 0).to_le_bytes())
+    }
+
+    /// Returns the key of a load that only one boot of a node continues. Its suffix is a checksum that names the node.
+    pub fn for_boot(node_id: NodeId, boot_id: BootId, random: u64) -> Self {
+        let mut key = Self([0; 16]);
+        key.0[..RANDOM_SIZE].copy_from_slice(&random.to_le_bytes()[..RANDOM_SIZE]);
+        key.with_boot(boot_id).with_node(node_id)
+    }
+
+    /// Returns whether [`Self::for_boot`] made this key for `node_id`, and for a boot other than `boot_id`.
+    pub fn is_of_other_boot(self, node_id: NodeId, boot_id: BootId) -> bool {
+        self == self.with_node(node_id) && self != self.with_boot(boot_id)
+    }
+
+    fn with_boot(mut self, boot_id: BootId) -> Self {
+        self.0[RANDOM_SIZE..NAME_SIZE].copy_from_slice(&boot_id.0.to_le_bytes()[..NAME_SIZE - RANDOM_SIZE]);
+        self
+    }
+
+    fn with_node(mut self, node_id: NodeId) -> Self {
+        let checksum = Self::hash_request(&(node_id, &self.0[..NAME_SIZE]));
+        self.0[NAME_SIZE..].copy_from_slice(&checksum.0[NAME_SIZE..]);
+        self
     }
 
     /// Binds the key to the content that has `fingerprint`.

@@ -143,10 +143,19 @@ impl CatalogState {
         }
     }
 
+    fn find_request_outcome(&self, key: IdempotencyKey) -> Option<Result<Sequence, Refusal>> {
+        let record = self.requests.get(&key).filter(|record| self.clock <= record.applied_at + REQUEST_RETENTION);
+        record.map(|record| record.outcome)
+    }
+
+    /// Returns the sequence of the first request with `key`, if that succeeded within [`REQUEST_RETENTION`].
+    pub fn find_request_sequence(&self, key: IdempotencyKey) -> Option<Sequence> {
+        self.find_request_outcome(key)?.ok()
+    }
+
     /// Fails with `not_found` if the first request with `key` did so within [`REQUEST_RETENTION`].
     pub fn check_request_target(&self, key: IdempotencyKey) -> Result<(), Error> {
-        let record = self.requests.get(&key).filter(|record| self.clock <= record.applied_at + REQUEST_RETENTION);
-        match record.map(|record| record.outcome) {
+        match self.find_request_outcome(key) {
             Some(Err(refusal @ Refusal::NotFound)) => Err(refusal.create_error()),
             _ => Ok(()),
         }

@@ -67,7 +67,7 @@ pub struct LoadReceipt {
 }
 
 impl LoadReceipt {
-    fn find(state: &CatalogState, load: &Load) -> Option<Self> {
+    pub(crate) fn find(state: &CatalogState, load: &Load) -> Option<Self> {
         let LoadStatus::Committed(sequence) = load.status else { return None };
         Some(Self { sequence, event_count: load.count_events(), report: state.load_reports.get(&load.id).cloned() })
     }
@@ -241,7 +241,12 @@ impl Node {
         self.catalog().check_ready()?;
         let load_id = LoadId(load_id);
         // Checked before the seal, after which the replicas would build a section for each type.
-        let mut excess = self.catalog().get_state().check_load_event_types(load_id).err();
+        let find_excess = |state: Arc<CatalogState>| state.check_load_event_types(load_id).err();
+        let mut excess = find_excess(self.catalog().get_state());
+        if excess.is_some() {
+            // A deletion through another node may have cleared the types.
+            excess = find_excess(self.catalog().read_linearizable().await?);
+        }
         loop {
             if let Some(excess) = excess.take() {
                 self.context.record_stored_event_types(excess).await?;
@@ -249,7 +254,7 @@ impl Node {
             let outcome = commit::commit_load(&self.context, load_id, options).await;
             if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::TooLarge) {
                 // Another writer may have added types since the check.
-                excess = self.catalog().read_linearizable().await?.check_load_event_types(load_id).err();
+                excess = find_excess(self.catalog().read_linearizable().await?);
             }
             if excess.is_none() {
                 return outcome;

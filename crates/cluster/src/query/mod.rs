@@ -99,7 +99,7 @@ impl Coordinator {
         let response = timeout_at(start + query.timeout, self.join_or_execute(pinned, start)).await;
         let response = response.map_err(|_| describe_timeout(query, "the scan did not finish"))??;
         if query.snapshot.is_none() {
-            self.retainer.retain_snapshot(&response);
+            self.retainer.retain_snapshot(&response, self.context.get_corrected_time());
         }
         let mut newest_returned = self.newest_returned.lock();
         *newest_returned = Some(get_snapshot(&response)).max(*newest_returned);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use userseq_catalog::{RetainSnapshot, Sequence};
-use userseq_model::QueryResponse;
+use userseq_model::{QueryResponse, Timestamp, get_lag_seconds};
 
 use crate::context::Context;
 
@@ -38,9 +38,9 @@ impl SnapshotRetainer {
         Self { margin, oldest_sequence }
     }
 
-    /// Notes that a query which did not name a snapshot is about to return `response`.
-    pub fn retain_snapshot(&self, response: &QueryResponse) {
-        if response.lag_seconds > self.margin.as_secs_f64() {
+    /// Notes that a query which did not name a snapshot is about to return `response`, at the corrected time `now`.
+    pub fn retain_snapshot(&self, response: &QueryResponse, now: Timestamp) {
+        if get_lag_seconds(response.watermark, now) > self.margin.as_secs_f64() {
             self.request_renewal(Sequence(response.snapshot));
         }
     }

@@ -21,5 +21,6 @@ mod repair;
 mod scale;
 mod snapshots;
 mod staging;
+mod stale_state;
 mod status;
 mod tables;

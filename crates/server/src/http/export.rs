@@ -1,5 +1,6 @@
 //! Streams one snapshot of a dataset as a file, and pins snapshots for exports in parts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -7,6 +8,7 @@ use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
 use userseq_api::{Pin, PinRenewal, PinRequest, parse_range};
+use userseq_catalog::Dataset;
 use userseq_formats::{EventWriter, WriteOptions};
 use userseq_model::{Error, EventSelection, HashRange, RESERVED_COLUMNS, Result, Schema, Sequence};
 use utoipa::IntoParams;
@@ -52,21 +54,29 @@ pub(super) async fn export_dataset(
     access: DatasetAccess,
     QueryString(parameters): QueryString<ExportParameters>,
 ) -> ApiResult<Response> {
-    let dataset = access.authorize(Role::Read)?;
+    let name = access.authorize(Role::Read)?;
     let ExportParameters { snapshot, format, part, part_count, property_count, from, to, events, columns, occurrences } =
         parameters;
-    let (format, mut selection) = (parse_file_format(format.as_deref())?, None);
-    if from.is_some() || to.is_some() || events.is_some() {
-        let (range, schema) =
-            (parse_range(from.as_deref(), to.as_deref())?, &api.node.get_dataset(dataset).await?.schema);
-        selection = Some(EventSelection::new(range, events.as_deref(), schema)?);
+    let (format, range) = (parse_file_format(format.as_deref())?, parse_range(from.as_deref(), to.as_deref())?);
+    let has_selection = from.is_some() || to.is_some() || events.is_some();
+    let (api_ref, range, events, columns) = (&api, &range, events.as_deref(), columns.as_deref());
+    let start = |dataset: Arc<Dataset>| async move {
+        let selection =
+            has_selection.then(|| EventSelection::new(range.clone(), events, &dataset.schema)).transpose()?;
+        let export = start_export(api_ref, name, snapshot, (part, part_count), selection).await?;
+        let mut schema = export.schema().clone();
+        schema.properties.truncate(property_count.unwrap_or(usize::MAX));
+        if let Some(columns) = columns {
+            schema = select_columns(&schema, columns).map_err(|error| error.with_context("columns"))?;
+        }
+        Ok((export, schema))
+    };
+    let mut dataset = api.node.get_dataset(name).await?;
+    if property_count > Some(dataset.schema.properties.len()) {
+        // The other parts have properties that this node has yet to learn of.
+        dataset = api.node.refresh_dataset(name).await?;
     }
-    let export = start_export(&api, dataset, snapshot, (part, part_count), selection).await?;
-    let mut schema = export.schema().clone();
-    schema.properties.truncate(property_count.unwrap_or(usize::MAX));
-    if let Some(columns) = columns {
-        schema = select_columns(&schema, &columns).map_err(|error| error.with_context("columns"))?;
-    }
+    let (export, schema) = api.node.retry_if_schema_changed(dataset, start).await?;
     let output = PendingOutput::default();
     let writer = EventWriter::new(output.clone(), format, &schema, WriteOptions { occurrence_column: occurrences })
         .map_err(Error::from)?;

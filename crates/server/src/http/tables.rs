@@ -123,6 +123,9 @@ pub(super) async fn put_table(
     let content = (bytes.clone(), is_create_only);
     let request_key = api.environment.run_blocking(move || request_key.bind(&content)).await;
     let key_type = find_table_key_type(&api.node.resolve_request_target(dataset, request_key).await?.schema, &key);
+    if let Some(receipt) = api.node.find_request_receipt(request_key) {
+        return Ok(Json(convert_receipt(receipt).into()));
+    }
     let (slot, key_column) = (Arc::clone(&api.parser_slots).acquire_owned().await, key.clone());
     let budget = api.decoded_bodies.clone();
     let parse = move || {
@@ -154,13 +157,19 @@ pub(super) async fn save_audience(
     let (dataset, query_json) = (access.authorize(Role::Write)?, read_text(body).await?);
     let key = key.bind(&(&query_json, is_create_only));
     api.node.resolve_request_target(dataset, key).await?;
-    let (tables, _) = api.node.list_tables(dataset, None).await?;
-    if let Ok(table) = Table::find(&tables, &table) {
-        TableDefinition::from(&**table).check_audience()?;
-    }
-    audit_query(&access.claims.name, dataset, None, &query_json);
-    let options = create_commit_options(key, is_create_only);
-    let commit = convert_receipt(api.node.save_audience(dataset, &table, &query_json, options).await?).into();
+    let receipt = match api.node.find_request_receipt(key) {
+        // The query may no longer be valid.
+        Some(receipt) => receipt,
+        None => {
+            let (tables, _) = api.node.list_tables(dataset, None).await?;
+            if let Ok(table) = Table::find(&tables, &table) {
+                TableDefinition::from(&**table).check_audience()?;
+            }
+            audit_query(&access.claims.name, dataset, None, &query_json);
+            api.node.save_audience(dataset, &table, &query_json, create_commit_options(key, is_create_only)).await?
+        }
+    };
+    let commit = convert_receipt(receipt).into();
     let state = api.node.catalog().get_state();
     let warning =
         state.get_dataset(dataset).ok().and_then(|dataset| userseq_cluster::describe_losses(&state, dataset.id));

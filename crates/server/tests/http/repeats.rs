@@ -57,6 +57,20 @@ async fn a_late_copy_undoes_no_later_write_and_gets_the_first_status() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_audience_save_gets_the_first_reply_although_its_query_is_no_longer_valid() {
+    let cluster = TestCluster::start_single_node().await;
+    cluster.commit_csv(create_csv(0..3)).await;
+    send_with_key(&cluster, "all", &(Method::PUT, "/audiences/all", r#"{"type": "users"}"#)).await.expect_json();
+    let condition = json!({"property": format!("all.{}", userseq_model::MEMBERSHIP_COLUMN), "op": "eq", "value": true});
+    let query = json!({"type": "users", "user_filters": [{"where": [condition]}]}).to_string();
+    let request = (Method::PUT, "/audiences/copy", query.as_str());
+    let first_reply = send_with_key(&cluster, "copy", &request).await.expect_json();
+    send_with_key(&cluster, "drop", &(Method::DELETE, "/tables/all", "")).await.expect_json();
+    assert_eq!(send_with_key(&cluster, "copy", &request).await.expect_json(), first_reply);
+    assert_eq!(send_with_key(&cluster, "other", &request).await.status, 400);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_deletion_succeeds_and_another_request_with_its_key_is_applied() {
     let cluster = TestCluster::start_single_node().await;
     for (path, body) in [

@@ -20,12 +20,18 @@ impl Context {
         if state.find_stored_table(dataset_id).is_some() {
             return Ok(None);
         }
+        let mut is_state_current = false;
         loop {
             let plan =
                 AddEventTypes::plan(&state, dataset_id, part_attempt, names.iter().map(AsRef::as_ref), max_count);
             let command = match plan {
                 Ok(Some(command)) => command,
                 Ok(None) => return Ok(None),
+                // A deletion through another node may have cleared the types.
+                Err(_) if !is_state_current => {
+                    (state, is_state_current) = (self.catalog.read_linearizable().await?, true);
+                    continue;
+                }
                 Err(excess) => return self.record_stored_event_types(excess).await.map(|()| None),
             };
             let removal = command.to_removal();
