@@ -2,10 +2,8 @@
 //! snapshot, without the queue of queries.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, DatasetId, Sequence};
@@ -17,7 +15,7 @@ use crate::Node;
 use crate::context::Context;
 use crate::download::{Download, FileServer, PinnedFileSet};
 use crate::error::ClusterError;
-use crate::log::hedging::Hedging;
+use crate::log::failover::{Failover, order_replicas};
 use crate::log::{LiveStep, plan_unpublished_step};
 use crate::replica::Replicas;
 
@@ -25,8 +23,6 @@ const MAX_REQUEST_KEY_COUNT: usize = 16 << 10;
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Limits the memory for keys that very many events share.
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
-/// A silent replica is overdue after two of these intervals.
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Encodes the events that have one of `keys`, one file per batch. The keys are sorted, and lie in `range`.
 #[derive(Serialize, Deserialize)]
@@ -151,36 +147,19 @@ impl Node {
     }
 }
 
-/// Sends `request` to each of `replicas` in turn, until one answers. An overdue one races with the next.
+/// Sends `request` to `replicas`, until one answers.
 async fn request_events(
     context: &Arc<Context>,
     state: &CatalogState,
     replicas: Vec<NodeId>,
     request: FindEvents,
 ) -> Result<Vec<EventBatch>> {
-    let own_id = Some(context.node_id()).filter(|own_id| replicas.contains(own_id));
-    let mut failure = Error::from(ClusterError::TooFewNodes("it has no replica".to_owned()));
-    let mut node_ids = own_id.into_iter().chain(context.order_peers(state, replicas));
-    let (hedging, mut requests) = (Hedging::new(PROBE_INTERVAL), FuturesUnordered::new());
-    loop {
-        let node_id = node_ids.next();
-        if let Some(node_id) = node_id {
-            requests.push(request_events_from(context, node_id, &request));
-        }
-        let wait_until_overdue = async {
-            hedging.wait_until_overdue(context, node_id?).await;
-            Some(())
-        };
-        tokio::select! {
-            biased;
-            response = requests.next() => match response {
-                Some(Err(error)) if error.code != ErrorCode::TooLarge => failure = error,
-                Some(outcome) => return outcome,
-                None => break,
-            },
-            Some(()) = wait_until_overdue => {}
-        }
-    }
+    let (failover, node_ids) = (Failover::default(), order_replicas(context, state, &replicas));
+    let read = |node_id| request_events_from(context, node_id, &request);
+    let failure = match failover.read_from_any(context, node_ids, read).await {
+        Err(error) if error.code != ErrorCode::TooLarge => error,
+        outcome => return outcome,
+    };
     let message = format!("hash range {} cannot be checked for duplicates: {}", request.range, failure.message);
     Err(Error::new(ErrorCode::PartitionUnavailable, message))
 }

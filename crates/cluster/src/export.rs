@@ -20,6 +20,7 @@ use userseq_storage::{PageLimits, ReadPosition, Snapshot, StorageError};
 use crate::context::Context;
 use crate::download::{Download, FileServer, PinnedFileSet};
 use crate::error::ClusterError;
+use crate::log::failover::{Failover, order_replicas};
 use crate::pins::PinGuard;
 use crate::replica::{Refusal, Replicas};
 use crate::{Node, describe_losses};
@@ -130,6 +131,7 @@ impl Export {
             sequence,
             last_hash: range.last,
             selection: selection.map(Arc::new),
+            failover: Failover::default(),
         });
         let next_page = Some(reader.start_page(ReadPosition::from_hash(range.first)));
         Self { reader, next_page, encoded_batches: VecDeque::new(), _pin: None }
@@ -187,6 +189,7 @@ struct PageReader {
     sequence: Sequence,
     last_hash: u64,
     selection: Option<Arc<EventSelection>>,
+    failover: Failover,
 }
 
 impl PageReader {
@@ -213,15 +216,10 @@ impl PageReader {
         let (state, first_hash) = (self.context.catalog.get_state(), start.get_hash());
         let partition = &state.placement.find_partitions(HashRange::new(first_hash, first_hash))[0];
         let range = HashRange::new(first_hash, partition.range.last.min(self.last_hash));
-        let own_id = Some(self.context.node_id()).filter(|own_id| partition.replicas.contains(own_id));
-        let mut failure = Error::from(ClusterError::TooFewNodes("it has no replica".to_owned()));
-        for node_id in own_id.into_iter().chain(self.context.order_peers(&state, partition.replicas.iter().copied())) {
-            match self.read_page_from(node_id, start.clone(), range.last).await {
-                Ok(page) => return Ok(page),
-                Err(error) => failure = error,
-            }
-        }
-        Err(failure.with_context(format!("hash range {range} cannot be exported")))
+        let node_ids = order_replicas(&self.context, &state, &partition.replicas);
+        let read = |node_id| self.read_page_from(node_id, start.clone(), range.last);
+        let page = self.failover.read_from_any(&self.context, node_ids, read).await;
+        page.map_err(|error| error.with_context(format!("hash range {range} cannot be exported")))
     }
 
     async fn read_page_from(&self, node_id: NodeId, start: ReadPosition, last_hash: u64) -> Result<Page> {

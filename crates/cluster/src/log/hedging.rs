@@ -21,7 +21,9 @@ const MAX_PROBE_INTERVAL_COUNT: u32 = 8;
 /// The same while the replicas of other zones are late too, which shows an overload rather than one slow disk.
 const MAX_OVERLOADED_INTERVAL_COUNT: u32 = 48;
 /// Its request then goes on for at most this many RPC timeouts.
-const MAX_TIMEOUT_FACTOR: u32 = 4;
+pub(super) const MAX_TIMEOUT_FACTOR: u32 = 4;
+/// Calls are long when the cluster is busiest, so the probe interval is at least a call's age divided by this.
+const PROBE_BACKOFF_DIVISOR: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct CheckInService;
@@ -35,11 +37,15 @@ pub(super) fn register_probe(context: &Arc<Context>) {
     context.register(context, |context, CheckInService| async move { context.check_in_service() });
 }
 
-/// Probes `node_id` whenever no call to it has succeeded for `interval`, and returns the error of the first probe that
-/// fails or takes as long. A node that is busy answering other calls is thus not probed.
-pub(super) async fn wait_until_silent(context: &Context, node_id: NodeId, interval: Duration) -> Error {
-    let mut contact_time = Instant::now();
+/// Probes `node_id` whenever no call to it has succeeded for an interval, and returns the error of the first probe that
+/// fails or takes as long. A node that is busy answering other calls is thus not probed. The interval grows from
+/// `min_interval` with the duration of the wait.
+pub(super) async fn wait_until_silent(context: &Context, node_id: NodeId, min_interval: Duration) -> Error {
+    let start_time = Instant::now();
+    let mut contact_time = start_time;
     loop {
+        let interval = (start_time.elapsed() / PROBE_BACKOFF_DIVISOR).min(context.settings().rpc_timeout);
+        let interval = interval.max(min_interval);
         sleep_until(contact_time + interval).await;
         if let Some(time) = context.get_last_success_time(node_id).filter(|time| *time > contact_time) {
             contact_time = time;
@@ -73,9 +79,14 @@ impl Hedging {
             response = context.call(node_id, request, rpc_timeout * MAX_TIMEOUT_FACTOR) => response?,
             error = wait_until_silent(context, node_id, rpc_timeout / 2) => return Err(error),
         };
-        let mut mean_latency = self.mean_latency.lock();
-        *mean_latency = (*mean_latency * (SMOOTHING_FACTOR - 1) + start_time.elapsed()) / SMOOTHING_FACTOR;
+        self.record_latency(start_time.elapsed());
         Ok(response)
+    }
+
+    /// Adds the `latency` of a successful read to the mean.
+    pub fn record_latency(&self, latency: Duration) {
+        let mut mean_latency = self.mean_latency.lock();
+        *mean_latency = (*mean_latency * (SMOOTHING_FACTOR - 1) + latency) / SMOOTHING_FACTOR;
     }
 
     /// Completes when a request that was just sent to `node_id` should also be sent to another node.

@@ -9,7 +9,8 @@
 
 mod admission;
 mod committer;
-pub(crate) mod hedging;
+pub(crate) mod failover;
+mod hedging;
 mod holders;
 mod parts;
 mod plan;

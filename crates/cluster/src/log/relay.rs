@@ -119,7 +119,8 @@ impl Relay {
 
     pub fn remove_expired_shares(&self) {
         let max_age = self.context.settings().rpc_timeout;
-        self.shares.lock().retain(|share| share.start_time.elapsed() < max_age);
+        let is_running = |share: &Share| share.parts.clone().now_or_never().is_none();
+        self.shares.lock().retain(|share| share.start_time.elapsed() < max_age || is_running(share));
     }
 
     fn get_group(&self) -> Arc<RelayGroup> {

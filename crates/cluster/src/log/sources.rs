@@ -14,7 +14,7 @@ use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{MergeInput, Origins};
 
-use super::hedging::Hedging;
+use super::hedging::{Hedging, MAX_TIMEOUT_FACTOR};
 use super::parts::{MergedPart, Part, RangeSet, SegmentReference, group_by_holders, merge_parts};
 use crate::context::Context;
 use crate::multicast::get_affinity_rank;
@@ -84,7 +84,8 @@ impl SegmentSources {
     }
 
     async fn acquire_slot(&self, class: ReadClass) -> Result<OwnedSemaphorePermit> {
-        let max_wait = self.context.settings().rpc_timeout / 2;
+        // An earlier refusal would only move the read to the end of another queue, and void the rest of its window.
+        let max_wait = self.context.settings().rpc_timeout * (MAX_TIMEOUT_FACTOR - 1);
         let slot = timeout(max_wait, self.classes[class as usize].job_slots.clone().acquire_owned()).await;
         slot.ok().and_then(Result::ok).ok_or_else(|| {
             Error::new(ErrorCode::Overloaded, format!("a read of the log found no free thread within {max_wait:?}"))

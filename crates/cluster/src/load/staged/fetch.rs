@@ -1,8 +1,10 @@
 //! Gathers the rows of a sealed load for one hash range, from this node's files and from those of its peers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use userseq_catalog::{Load, LoadId, LoadPart};
@@ -14,6 +16,8 @@ use super::file::{StagedFile, StoredPart, StoredRowSet, cut_slice};
 use super::merging::MIN_COMPACT_PART_BYTES;
 use super::{RowSet, Selection, StageRows, StagedLoads};
 use crate::SliceAddress;
+use crate::error::ClusterError;
+use crate::log::failover::Failover;
 use crate::multicast::Multicast;
 
 /// A response to [`ReadRows`] takes no further row set once it has this size.
@@ -87,24 +91,30 @@ impl StagedLoads {
         addresses: &[SliceAddress],
         range: HashRange,
     ) -> Result<Selection, FetchError> {
-        let (mut peers, mut failure) = (self.list_peers(range).into_iter().peekable(), None);
+        let (failover, mut peers) = (Failover::default(), self.list_peers(range));
         loop {
             let selection = self.select_rows(load_id, addresses, range);
             let Some(&address) = selection.missing_addresses.first() else { return Ok(selection) };
-            let Some(&peer) = peers.peek() else {
-                let reason = format!("no reachable node has slice {} of part {}", address.slice_index, address.part);
-                return Err(
-                    failure.map_or(FetchError::Missing(address), |error: Error| error.with_context(reason).into())
-                );
-            };
             let request = ReadRows { load_id, addresses: selection.missing_addresses, range };
-            match self.context.call(peer, &request, StageRows::get_timeout(&self.context, peer)).await {
-                Ok(row_sets) if !row_sets.is_empty() => self.write_file(load_id, row_sets).await?,
-                outcome => {
-                    failure = outcome.err().or(failure);
-                    peers.next();
+            let (failure, exhausted_peers) = (&Mutex::new(None), &Mutex::new(BTreeSet::new()));
+            let read = |peer| {
+                let call = self.context.call(peer, &request, StageRows::get_timeout(&self.context, peer));
+                async move {
+                    let row_sets = call.await.inspect_err(|error| *failure.lock() = Some(error.clone()))?;
+                    if row_sets.is_empty() {
+                        exhausted_peers.lock().insert(peer);
+                        return Err(ClusterError::MissingData(format!("node {peer} has none of the slices")).into());
+                    }
+                    Ok(row_sets)
                 }
-            }
+            };
+            let Ok(row_sets) = failover.read_from_any(&self.context, peers.clone(), read).await else {
+                let reason = format!("no reachable node has slice {} of part {}", address.slice_index, address.part);
+                let failure = failure.lock().take();
+                return Err(failure.map_or(FetchError::Missing(address), |error| error.with_context(reason).into()));
+            };
+            peers.retain(|peer| !exhausted_peers.lock().contains(peer));
+            self.write_file(load_id, row_sets).await?;
         }
     }
 
