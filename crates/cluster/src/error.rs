@@ -21,6 +21,8 @@ pub(crate) enum ClusterError {
     NotMember(NodeId),
     #[error("{peer} did not answer: {reason}")]
     NoAnswer { peer: Peer, reason: String },
+    #[error("node {node_id} did not answer within {duration:.1?}, although most nodes did")]
+    Straggler { node_id: NodeId, duration: Duration },
     #[error("download {0} has expired")]
     DownloadExpired(u64),
     #[error("download {0} cannot be read: {1}")]

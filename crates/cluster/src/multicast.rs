@@ -8,19 +8,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 use userseq_catalog::Partition;
 use userseq_model::Result;
 use userseq_runtime::{NodeId, Request};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::Context;
+use crate::error::ClusterError;
+
+/// A straggler is awaited for at least this many times as long as the majority took, so a common slowness fails no call.
+const STRAGGLER_DURATION_FACTOR: u32 = 3;
 
 /// A request that relays can pass on. Register it with [`register_relay`].
 pub(crate) trait Multicast: Request<Response = Result<Self::Output>> {
     /// The name of the relays' service.
     const RELAY_SERVICE: &'static str;
+    /// Whether the calls fail that are still running long after a majority has succeeded.
+    const ABANDONS_STRAGGLERS: bool = false;
     type Output: Serialize + DeserializeOwned + Send + 'static;
 
     /// Returns the timeout of the call to one node.
@@ -71,18 +80,77 @@ pub(crate) fn call_targets<'a, R: Multicast>(
     context: &'a Context,
     targets: &'a [(NodeId, Arc<R>)],
 ) -> BoxFuture<'a, Outcomes<R>> {
-    Box::pin(async move {
-        let fan_out = context.settings().fan_out;
-        if targets.len() <= 2 * fan_out {
-            let calls = targets.iter().map(|(node_id, request)| async move {
-                (*node_id, context.call(*node_id, &**request, R::get_timeout(context, *node_id)).await)
-            });
-            return join_all(calls.collect::<Vec<_>>()).await.into_iter().collect();
+    Box::pin(async move { join_calls::<R>(context, list_calls(context, targets)).await })
+}
+
+/// The call to one node, or to the relay of several.
+pub(crate) struct CallGroup<'a, T> {
+    node_ids: Vec<NodeId>,
+    outcomes: BoxFuture<'a, BTreeMap<NodeId, Result<T>>>,
+}
+
+impl<'a, T: 'a> CallGroup<'a, T> {
+    pub fn for_node(node_id: NodeId, call: BoxFuture<'a, Result<T>>) -> Self {
+        Self { node_ids: vec![node_id], outcomes: call.map(move |outcome| [(node_id, outcome)].into()).boxed() }
+    }
+}
+
+/// Returns the calls that this node makes to reach `targets`.
+pub(crate) fn list_calls<'a, R: Multicast>(
+    context: &'a Context,
+    targets: &'a [(NodeId, Arc<R>)],
+) -> Vec<CallGroup<'a, R::Output>> {
+    let fan_out = context.settings().fan_out;
+    if targets.len() <= 2 * fan_out {
+        let calls = targets.iter().map(|(node_id, request)| {
+            CallGroup::for_node(*node_id, context.call(*node_id, &**request, R::get_timeout(context, *node_id)).boxed())
+        });
+        return calls.collect();
+    }
+    let calls = targets.chunks(targets.len().div_ceil(fan_out).max(fan_out)).map(|subtree| CallGroup {
+        node_ids: subtree.iter().map(|(node_id, _)| *node_id).collect(),
+        outcomes: call_subtree(context, subtree).boxed(),
+    });
+    calls.collect()
+}
+
+/// Runs `calls` concurrently, and returns the outcome of each of their nodes.
+pub(crate) async fn join_calls<R: Multicast>(context: &Context, calls: Vec<CallGroup<'_, R::Output>>) -> Outcomes<R> {
+    let (node_ids, calls): (Vec<_>, Vec<_>) = calls.into_iter().map(|call| (call.node_ids, call.outcomes)).unzip();
+    if !R::ABANDONS_STRAGGLERS {
+        return join_all(calls).await.into_iter().flatten().collect();
+    }
+    let (start_time, settings, node_count) = (Instant::now(), context.settings(), node_ids.iter().map(Vec::len).sum());
+    let (mut calls, mut outcomes) = (FuturesUnordered::from_iter(calls), Outcomes::<R>::new());
+    while 2 * outcomes.values().flatten().count() <= node_count {
+        let Some(new_outcomes) = calls.next().await else { return outcomes };
+        outcomes.extend(new_outcomes);
+    }
+    let (majority_time, majority_duration) = (Instant::now(), start_time.elapsed());
+    // A relay needs the time to abandon its own stragglers.
+    let get_delay = |node_ids: &[NodeId]| {
+        let min_delay = match node_ids {
+            [node_id] if context.is_suspected(*node_id) => settings.fallback_delay,
+            _ => settings.rpc_timeout,
+        };
+        let level_count = (node_ids.len() - 1).checked_ilog(settings.fan_out).map_or(1, |exponent| exponent + 2);
+        min_delay.max(majority_duration * STRAGGLER_DURATION_FACTOR) * level_count
+    };
+    let mut pending_groups = node_ids;
+    loop {
+        pending_groups.retain(|node_ids| !outcomes.contains_key(&node_ids[0]));
+        let Some(delay) = pending_groups.iter().map(|node_ids| get_delay(node_ids)).max() else { return outcomes };
+        let Ok(Some(new_outcomes)) = timeout_at(majority_time + delay, calls.next()).await else { break };
+        outcomes.extend(new_outcomes);
+    }
+    for node_ids in pending_groups {
+        if let [node_id] = node_ids[..] {
+            context.record_answer(node_id, false);
         }
-        let subtrees = targets.chunks(targets.len().div_ceil(fan_out).max(fan_out));
-        let calls: Vec<_> = subtrees.map(|subtree| call_subtree(context, subtree)).collect();
-        join_all(calls).await.into_iter().flatten().collect()
-    })
+        let create_error = |node_id| ClusterError::Straggler { node_id, duration: start_time.elapsed() }.into();
+        outcomes.extend(node_ids.into_iter().map(|node_id| (node_id, Err(create_error(node_id)))));
+    }
+    outcomes
 }
 
 /// Orders the nodes that could serve `caller`. The order is stable, and every node is first for equally many callers.

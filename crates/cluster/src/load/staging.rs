@@ -1,15 +1,15 @@
 //! Distributes one slice of a bulk load over the nodes of each partition.
 //!
 //! Invariant: a slice is acknowledged only once each of its ranges is synced on [`REPLICA_COUNT`] nodes. Others
-//! stand in for replicas that are down or fail, and if none can, the catalog's minimum suffices. A replica that missed
-//! the slice copies it from one of these nodes.
+//! stand in for replicas that are down, fail or are far slower than most, and if none can, the catalog's minimum
+//! suffices. A replica that missed the slice copies it from one of these nodes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{OptionFuture, join};
+use futures::FutureExt;
 use userseq_catalog::{CatalogState, LoadId, LoadStatus, PartAttempt, REPLICA_COUNT, Replacement, TouchLoad};
 use userseq_model::{Error, HashRange, Result, describe_range, format_timestamp};
 use userseq_runtime::NodeId;
@@ -20,7 +20,7 @@ use super::staged::{RowSet, StageRows, StagedLoads};
 use crate::context::Context;
 use crate::error::ClusterError;
 use crate::log::{MAX_STAND_IN_COUNT, take_next_holder};
-use crate::multicast::call_targets;
+use crate::multicast::{CallGroup, join_calls, list_calls};
 use crate::widening::widen_dataset;
 
 /// A command reaches every node, so not every slice restarts the inactivity timeout of its load.
@@ -181,13 +181,11 @@ async fn send_writes(
     mut writes: NodeWrites,
 ) -> BTreeMap<NodeId, Result<()>> {
     let own_write = writes.extract_if(.., |(node_id, _)| *node_id == context.node_id()).next();
-    let own_write =
-        OptionFuture::from(own_write.map(|(node_id, request)| async move {
-            (node_id, staged.stage_locally(Arc::unwrap_or_clone(request)).await)
-        }));
-    let (own_result, mut results) = join(own_write, call_targets(context, &writes)).await;
-    results.extend(own_result);
-    results
+    let mut calls = list_calls(context, &writes);
+    calls.extend(own_write.map(|(node_id, request)| {
+        CallGroup::for_node(node_id, staged.stage_locally(Arc::unwrap_or_clone(request)).boxed())
+    }));
+    join_calls::<StageRows>(context, calls).await
 }
 
 fn check_copies(state: &CatalogState, RangeWrite { row_set, holders, failure, .. }: RangeWrite) -> Result<()> {

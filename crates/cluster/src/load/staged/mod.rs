@@ -59,6 +59,7 @@ impl Request for StageRows {
 
 impl Multicast for StageRows {
     const RELAY_SERVICE: &'static str = "slices.stage_rows.relay";
+    const ABANDONS_STRAGGLERS: bool = true;
     type Output = ();
 
     /// A node that this one cannot reach, though the catalog can, would otherwise cost every slice a long timeout.
@@ -74,8 +75,9 @@ pub(crate) struct StagedLoads {
     context: Arc<Context>,
     files_by_load: Mutex<BTreeMap<LoadId, Vec<Arc<StagedFile>>>>,
     /// Every loader may send a slice at once. Each would otherwise take a thread to wait for the same disk.
-    disk_slots: Semaphore,
-    write_queue: mpsc::UnboundedSender<QueuedWrite>,
+    disk_slots: Arc<Semaphore>,
+    /// Bounded, because the writes that callers have abandoned stay in it for as long as the disk hangs.
+    write_queue: mpsc::Sender<QueuedWrite>,
     /// Serializes merges and the deletion of garbage.
     maintenance_lock: tokio::sync::Mutex<()>,
     /// One permit for each byte of the parts that may be kept in memory for several jobs.
@@ -93,11 +95,11 @@ impl StagedLoads {
         for (load_id, file) in context.run_storage_job(|context| open_files(&*context.disk)).await? {
             files_by_load.entry(load_id).or_default().push(file);
         }
-        let (write_queue, queued_writes) = mpsc::unbounded_channel();
+        let (write_queue, queued_writes) = mpsc::channel(MAX_GROUPED_WRITE_COUNT);
         let loads = Arc::new(Self {
             context: context.clone(),
             files_by_load: Mutex::new(files_by_load),
-            disk_slots: Semaphore::new(MIN_DISK_SLOT_COUNT.max(context.config.thread_count)),
+            disk_slots: Arc::new(Semaphore::new(MIN_DISK_SLOT_COUNT.max(context.config.thread_count))),
             write_queue,
             maintenance_lock: tokio::sync::Mutex::default(),
             shared_bytes: Arc::new(Semaphore::new(context.config.get_shared_staged_bytes())),
@@ -151,7 +153,7 @@ impl StagedLoads {
         }
         let (reply, receiver) = oneshot::channel();
         // If the node has shut down, the write and with it `reply` are dropped.
-        let _ = self.write_queue.send((request, reply));
+        let _ = self.write_queue.send((request, reply)).await;
         receiver.await.map_err(|_| ClusterError::Shutdown)?
     }
 
@@ -162,7 +164,7 @@ impl StagedLoads {
         matches!(merge.await, Ok(Ok(true)))
     }
 
-    async fn write_groups(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<QueuedWrite>) {
+    async fn write_groups(self: Arc<Self>, mut queue: mpsc::Receiver<QueuedWrite>) {
         let mut writes = Vec::new();
         while queue.recv_many(&mut writes, MAX_GROUPED_WRITE_COUNT).await > 0 {
             let next_start = Instant::now() + self.context.settings().group_commit_interval;
@@ -182,13 +184,15 @@ impl StagedLoads {
     }
 
     async fn write_file(self: &Arc<Self>, load_id: LoadId, row_sets: Vec<RowSet>) -> Result<()> {
-        let _permit = self.disk_slots.acquire().await;
+        let permit = self.disk_slots.clone().acquire_owned().await;
         let new_bytes: usize = row_sets.iter().map(RowSet::count_bytes).sum();
         let staged_bytes: usize = self.list_files(load_id).iter().map(|file| file.byte_count).sum();
         // The replicas will write the staged rows once more, as runs.
         self.context.check_disk_space((staged_bytes + 2 * new_bytes) as u64).await?;
         let (loads, nonce) = (self.clone(), self.context.environment().generate_random());
         let write_and_index = move |context: &Context| {
+            // The job outlives a caller that is cancelled.
+            let _permit = permit;
             let file = StagedFile::write(&*context.disk, load_id, nonce, false, &row_sets)?;
             loads.share_received_slice(&file, &row_sets);
             loads.files_by_load.lock().entry(load_id).or_default().push(file);
