@@ -219,6 +219,7 @@ impl Maintenance {
 pub(super) async fn release_snapshots(replicas: Arc<Replicas>) {
     loop {
         tokio::time::sleep(replicas.context.config.catalog.epoch_interval).await;
+        replicas.pins.lock().remove_expired_pins();
         let (table, state) = (replicas.get_table(), replicas.context.catalog.get_state());
         let stores = table.replicas.values().filter_map(|replica| replica.get_store());
         let floors = stores.map(|store| (replicas.get_snapshot_floor(&state, store.key().dataset_id), store));

@@ -18,6 +18,7 @@ mod expiry;
 mod follower;
 mod idle;
 mod maintenance;
+mod pin_table;
 mod placement;
 mod preparation;
 mod purge;
@@ -49,6 +50,7 @@ pub(crate) use self::expiry::PrepareDeletion;
 use self::follower::Follower;
 pub(crate) use self::maintenance::CompactDataset;
 use self::maintenance::Maintenance;
+use self::pin_table::PinTable;
 use self::placement::Reconciler;
 use self::preparation::LoadPreparer;
 pub(crate) use self::preparation::PollLoad;
@@ -109,8 +111,7 @@ pub(crate) struct Replicas {
     pub log_reader: Arc<LogReader>,
     /// As of the last progress report.
     totals: Mutex<StoreTotals>,
-    /// The snapshot and the expiry time of each pin, by dataset and pin id.
-    pins: Mutex<BTreeMap<(DatasetId, u64), (Sequence, Instant)>>,
+    pins: Mutex<PinTable>,
 }
 
 impl Replicas {
@@ -236,12 +237,12 @@ impl Replicas {
         PinSnapshot { dataset_id, pin_id, sequence, duration }: PinSnapshot,
     ) -> Option<Sequence> {
         let mut pins = self.pins.lock();
-        let sequence = sequence.or_else(|| Some(pins.get(&(dataset_id, pin_id))?.0))?;
+        let sequence = sequence.or_else(|| pins.get_sequence(dataset_id, pin_id))?;
         if !purge::is_retention_allowed(self, dataset_id, sequence) {
-            pins.remove(&(dataset_id, pin_id));
+            pins.remove(dataset_id, pin_id);
             return None;
         }
-        pins.insert((dataset_id, pin_id), (sequence, Instant::now() + duration));
+        pins.insert(dataset_id, pin_id, sequence, Instant::now() + duration);
         Some(sequence)
     }
 
@@ -251,11 +252,9 @@ impl Replicas {
 
     /// Returns the oldest snapshot that the stores of a dataset must retain.
     fn get_snapshot_floor(&self, state: &CatalogState, dataset_id: DatasetId) -> Sequence {
-        let mut pins = self.pins.lock();
-        pins.retain(|_, (_, expiry_time)| *expiry_time > Instant::now());
         // A pin of a dataset covers its tables.
-        let pins = [dataset_id, state.get_owner_id(dataset_id)].map(|id| pins.range((id, 0)..=(id, u64::MAX)));
-        let pinned_sequences = pins.into_iter().flatten().map(|(_, (sequence, _))| *sequence);
+        let dataset_ids = [dataset_id, state.get_owner_id(dataset_id)];
+        let pinned_sequences = dataset_ids.into_iter().filter_map(|id| self.pins.lock().find_oldest_sequence(id));
         pinned_sequences.chain(state.iter_replacement_bases(dataset_id)).fold(state.get_snapshot_floor(), Sequence::min)
     }
 
