@@ -3,13 +3,14 @@
 //! Invariants:
 //! - A batch is acknowledged only after its segment is synced on its holders and its commit record is committed.
 //! - One proposal is in flight at a time, with segment numbers above those of every earlier one. A proposal that
-//!   timed out can therefore commit only before the next, and the catalog rejects it afterwards.
+//!   timed out can therefore commit only before the next, and the catalog rejects it afterwards. The
+//!   exception is a proposal that was rejected for a dropped dataset, which is repeated without that dataset.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot};
-use userseq_catalog::{CommitSegments, LeaseId, NewSegment, Sequence};
+use userseq_catalog::{CatalogError, CommitSegments, DatasetId, LeaseId, NewSegment, Rejection, Sequence};
 use userseq_model::{Error, Result};
 use userseq_runtime::{Cancelled, Task};
 
@@ -22,6 +23,7 @@ pub(super) type Reply = oneshot::Sender<Result<Sequence>>;
 /// A segment that is being written to its holders.
 pub(super) struct PendingSegment {
     pub lease_id: LeaseId,
+    pub dataset_id: DatasetId,
     pub write: Task<Result<NewSegment>>,
     /// One per batch.
     pub replies: Vec<Reply>,
@@ -46,39 +48,66 @@ impl Committer {
     }
 }
 
-/// The written segments of one proposal.
-#[derive(Default)]
-struct Group {
-    segments: Vec<NewSegment>,
+/// A segment that its holders have synced, with the replies and permits of its batches.
+struct WrittenSegment {
+    dataset_id: DatasetId,
+    segment: NewSegment,
     replies: Vec<Reply>,
     permits: Vec<Permit>,
 }
 
+/// The written segments of one proposal.
+#[derive(Default)]
+struct Group {
+    segments: Vec<WrittenSegment>,
+}
+
 impl Group {
     fn add(&mut self, pending: PendingSegment, outcome: Result<Result<NewSegment>, Cancelled>) {
+        let PendingSegment { dataset_id, replies, permits, .. } = pending;
         match outcome.unwrap_or_else(|_| Err(ClusterError::Shutdown.into())) {
-            Ok(segment) => {
-                self.segments.push(segment);
-                self.replies.extend(pending.replies);
-                self.permits.extend(pending.permits);
-            }
-            Err(error) => fail_batches(pending.replies, &error),
+            Ok(segment) => self.segments.push(WrittenSegment { dataset_id, segment, replies, permits }),
+            Err(error) => fail_batches(replies, &error),
         }
     }
 
-    async fn commit(self, context: &Context, lease_id: LeaseId) {
-        if self.segments.is_empty() {
-            return;
-        }
-        match context.catalog.propose(CommitSegments { lease_id, segments: self.segments }).await {
-            Ok(sequences) => {
-                self.permits.into_iter().for_each(Permit::record_commit);
-                for (reply, sequence) in self.replies.into_iter().zip(sequences.into_iter().flatten()) {
-                    let _ = reply.send(Ok(sequence));
+    async fn commit(mut self, context: &Context, lease_id: LeaseId) {
+        while !self.segments.is_empty() {
+            let segments = self.segments.iter().map(|written| written.segment.clone()).collect();
+            let (failed_segments, error) = match context.catalog.propose(CommitSegments { lease_id, segments }).await {
+                Ok(sequences) if sequences.len() == self.segments.len() => return self.acknowledge_batches(sequences),
+                // The catalog identifies a repeated proposal by its last segment, so this is the reply to a late copy.
+                Ok(_) => {
+                    let rejection = Rejection::Stale(format!("lease {lease_id} has committed an earlier proposal"));
+                    (std::mem::take(&mut self.segments), CatalogError::Rejected(rejection))
                 }
-            }
-            Err(error) => fail_batches(self.replies, &error.into()),
+                Err(error) => (self.take_failed_segments(context, &error).await, error),
+            };
+            let error = Error::from(error);
+            failed_segments.into_iter().for_each(|written| fail_batches(written.replies, &error));
         }
+    }
+
+    fn acknowledge_batches(self, sequences: Vec<Vec<Sequence>>) {
+        for (WrittenSegment { replies, permits, .. }, sequences) in self.segments.into_iter().zip(sequences) {
+            permits.into_iter().for_each(Permit::record_commit);
+            replies.into_iter().zip(sequences).for_each(|(reply, sequence)| _ = reply.send(Ok(sequence)));
+        }
+    }
+
+    /// Removes the segments of dropped datasets if those explain `error`, and otherwise all segments.
+    async fn take_failed_segments(&mut self, context: &Context, error: &CatalogError) -> Vec<WrittenSegment> {
+        if matches!(error, CatalogError::Rejected(Rejection::Stale(_)))
+            && self.segments.len() > 1
+            && let Ok(state) = context.refresh_state().await
+        {
+            let is_dropped = |written: &mut WrittenSegment| state.get_dataset_by_id(written.dataset_id).is_err();
+            let dropped_segments = Vec::from_iter(self.segments.extract_if(.., is_dropped));
+            if !dropped_segments.is_empty() {
+                return dropped_segments;
+            }
+        }
+        std::mem::take(&mut self.segments)
     }
 }
 

@@ -96,7 +96,15 @@ impl Log {
             // The client needs the refusal of its batch, whether or not this succeeds.
             let _ = self.context.catalog.propose(removal).await;
         }
-        outcome
+        match outcome {
+            // The nodes that could not store the batch may be most of the voters.
+            Err(error)
+                if error.code == ErrorCode::PartitionUnavailable && self.context.refresh_state().await.is_err() =>
+            {
+                Err(Error::new(ErrorCode::NoQuorum, format!("the catalog does not answer, and {}", error.message)))
+            }
+            outcome => outcome,
+        }
     }
 
     /// Commits `batch` through a remote writer, or else through this node's.

@@ -158,7 +158,7 @@ impl Grouper {
         if group.is_empty() {
             return;
         }
-        let id = SegmentId { lease_id, number: self.next_number };
+        let (id, dataset_id) = (SegmentId { lease_id, number: self.next_number }, group[0].dataset_id);
         self.next_number += 1;
         let (mut inputs, mut batches, mut replies, mut permits) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let wall_time = self.context.read_commit_time().await;
@@ -175,7 +175,7 @@ impl Grouper {
             let _slot = slot;
             write_segment(&context, &files, id, inputs, batches).await
         });
-        self.committer.push(PendingSegment { lease_id, write, replies, permits });
+        self.committer.push(PendingSegment { lease_id, dataset_id, write, replies, permits });
     }
 }
 

@@ -3,6 +3,8 @@
 //! The disk fails from its n-th operation on, for every n until the scenario completes. A single node has no peer to
 //! repair from, so whatever it has acknowledged must be recovered from its own disk.
 
+mod stalls;
+
 use std::time::Duration;
 
 use tokio::time::timeout;
