@@ -100,8 +100,9 @@ impl Content {
     }
 
     fn decode_leading_fields<const FIELD_COUNT: usize>(payload: &[u8]) -> Result<(Self, Vec<Duration>), FrameError> {
-        let (Content { meta, state: LeadingFields::<FIELD_COUNT>(state), keys }, sealing_times) =
+        let (Content { meta, state: LeadingFields::<FIELD_COUNT>(mut state), keys }, sealing_times) =
             decode_with_sealing_times(payload)?;
+        state.initialize_purges();
         Ok((Self { meta, state, keys }, sealing_times))
     }
 }

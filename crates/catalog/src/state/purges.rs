@@ -15,6 +15,9 @@ use super::{CatalogState, Dataset, Deletion, DeletionKind, Load, LoadId, LoadSta
 /// How long after a deletion an older snapshot can be pinned, and an older load can stay uncommitted. It is below
 /// [`super::DELETION_RETENTION`] by more than a pin lasts, so that no renewal misses the deletion.
 pub const MAX_PURGE_BLOCKING_TIME: Duration = Duration::from_secs(12 * 3600);
+/// The limit for a load that may as well have begun after the deletion, since an earlier release did not record which. It
+/// is just below [`super::DELETION_RETENTION`], so that an upgrade aborts as few loads as possible.
+const MAX_UNORDERED_BLOCKING_TIME: Duration = Duration::from_secs(23 * 3600 + 1800);
 
 /// The upper bounds of what may have the bytes of some deletions.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +72,8 @@ impl CatalogState {
         if let Some(table) = self.find_ended_table(sequence) {
             return Some(format!("older snapshots still have the earlier rows of table {:?}", table.name));
         }
-        let is_blocking = |load: &Load| self.find_later_deletion(load).is_some_and(|(first, _)| first <= sequence);
+        let is_blocking =
+            |load: &Load| self.iter_later_deletions(load).next().is_some_and(|(first, _)| first <= sequence);
         if let Some(load) = self.loads.values().find(|load| is_blocking(load)) {
             let dataset_name = &self.get_dataset_by_id(self.get_owner_id(load.dataset_id)).ok()?.name;
             return Some(format!(
@@ -117,28 +121,39 @@ impl CatalogState {
     /// Returns the uncommitted loads that have blocked a purge for [`MAX_PURGE_BLOCKING_TIME`].
     pub fn list_overdue_loads(&self) -> Vec<LoadId> {
         let is_overdue = |load: &Load| {
-            self.find_later_deletion(load)
-                .is_some_and(|(_, deletion)| self.clock > deletion.committed_at + MAX_PURGE_BLOCKING_TIME)
+            self.iter_later_deletions(load).any(|(sequence, deletion)| {
+                let is_ordered = self.find_purge_record(sequence).is_some() || self.find_replacement(load.id).is_some();
+                let limit = if is_ordered { MAX_PURGE_BLOCKING_TIME } else { MAX_UNORDERED_BLOCKING_TIME };
+                self.clock > deletion.committed_at + limit
+            })
         };
         self.loads.values().filter(|load| is_overdue(load)).map(|load| load.id).collect()
     }
 
-    /// Returns the first deletion since `load` began that may match its rows or its base, unless `load` is committed.
-    fn find_later_deletion(&self, load: &Load) -> Option<(Sequence, &Deletion)> {
-        if matches!(load.status, LoadStatus::Committed(_)) {
-            return None;
-        }
+    /// Returns the deletions since `load` began that may match its rows or its base, unless `load` is committed.
+    fn iter_later_deletions(&self, load: &Load) -> impl Iterator<Item = (Sequence, &Deletion)> {
         let user_table = self.find_stored_table(load.dataset_id).filter(|table| table.key == USER_KEY);
-        let is_related = |deletion: &Deletion| match user_table {
+        let is_related = move |deletion: &Deletion| match user_table {
             Some(table) => deletion.dataset_id == table.owner_id && matches!(deletion.kind, DeletionKind::Erasure(_)),
             None => deletion.dataset_id == load.dataset_id,
         };
-        let is_later = |sequence: Sequence| match self.find_purge_record(sequence) {
+        let is_later = move |sequence: Sequence| match self.find_purge_record(sequence) {
             Some(record) => load.id.0 <= record.scope.last_id,
-            None => self.find_replacement(load.id).is_some_and(|replacement| replacement.base_sequence < sequence),
+            None => match self.find_replacement(load.id) {
+                Some(replacement) => replacement.base_sequence < sequence,
+                None => load.id.0 <= self.get_earlier_scope().last_id,
+            },
         };
-        let mut deletions = self.deletions.iter().map(|(sequence, deletion)| (*sequence, deletion));
-        deletions.find(|(sequence, deletion)| is_related(deletion) && is_later(*sequence))
+        let is_committed = matches!(load.status, LoadStatus::Committed(_));
+        let deletions = self.deletions.iter().take_while(move |_| !is_committed).map(|(sequence, it)| (*sequence, it));
+        deletions.filter(move |(sequence, deletion)| is_related(deletion) && is_later(*sequence))
+    }
+
+    /// Fixes the scope of the deletions in a checkpoint of an earlier release, so that later loads are outside it.
+    pub(crate) fn initialize_purges(&mut self) {
+        if !self.deletions.is_empty() {
+            self.get_purges_mut();
+        }
     }
 
     fn find_purge_record(&self, sequence: Sequence) -> Option<&PurgeRecord> {
@@ -277,6 +292,25 @@ mod tests {
         state.purges = None;
         truncate_log(state, HOUR);
         assert_eq!(state.list_overdue_loads(), [load_id], "a deletion of an earlier release has no record");
+    }
+
+    #[test]
+    fn a_load_of_an_earlier_release_blocks_the_purge_of_a_deletion_without_a_record() {
+        let state = &mut CatalogState::default();
+        let dataset_id = create_dataset(state, "ads");
+        let load_id = begin_load(state, dataset_id);
+        let sequence = erase_user(state, dataset_id, "ana");
+        truncate_log(state, Duration::ZERO);
+        state.purges = None;
+        state.initialize_purges();
+        begin_load(state, dataset_id);
+        assert!(state.find_purge_blocker(sequence).unwrap().starts_with(&format!("load {load_id} ")));
+        truncate_log(state, 23 * HOUR);
+        assert_eq!(state.list_overdue_loads(), []);
+        truncate_log(state, 3 * HOUR / 4);
+        assert_eq!(state.list_overdue_loads(), [load_id]);
+        state.apply(&AbortLoad { load_id }).unwrap();
+        assert_eq!(state.find_purge_blocker(sequence), None);
     }
 
     #[test]

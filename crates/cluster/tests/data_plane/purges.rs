@@ -1,6 +1,7 @@
 //! The copies of deleted rows outside the dataset's runs and log, and what delays their purge.
 
 mod abandonment;
+mod pins;
 
 use std::time::Duration;
 

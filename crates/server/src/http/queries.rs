@@ -16,6 +16,7 @@ use serde_json::value::RawValue;
 use tokio_util::sync::CancellationToken;
 use userseq_api::{Empty, QueryList, RunningQuery};
 use userseq_formats::Format;
+use userseq_model::query::Scope;
 use userseq_model::{Error, ErrorCode, Query, QueryResponse, Result};
 use utoipa::IntoParams;
 
@@ -114,6 +115,30 @@ pub(super) fn audit_query(caller: &str, dataset: &str, id: Option<&str>, query_j
     tracing::info!(target: AUDIT_TARGET, caller, dataset, id, query);
 }
 
+/// Writes a query to the audit log, and awaits `execution`. The text of an invalid query is omitted, since any part of it
+/// may be a user id.
+pub(super) async fn run_audited_query<T>(
+    api: &Api,
+    (caller, dataset, id): (&str, &str, Option<&str>),
+    query_json: &str,
+    execution: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let (state, now) = (api.node.catalog().get_state(), Some(api.node.get_corrected_time()));
+    let (dataset_name, text) = (dataset.to_owned(), query_json.to_owned());
+    let parse_query = move || {
+        let dataset = state.get_dataset(&dataset_name)?;
+        let tables = state.list_tables(dataset.id, state.last_sequence);
+        Query::parse_in_scope(&text, Scope { schema: &dataset.schema, tables: &tables, now }).map(drop)
+    };
+    if api.environment.run_blocking(parse_query).await.is_ok() {
+        audit_query(caller, dataset, id, query_json);
+        return execution.await;
+    }
+    tracing::info!(target: AUDIT_TARGET, caller, dataset, id, query = "(invalid query)");
+    // It may be valid in a newer state of the catalog, or with the tables of its snapshot.
+    execution.await.inspect(|_| audit_query(caller, dataset, id, query_json))
+}
+
 /// Runs a query for `caller`, and returns its result as a file of `format`, or else as JSON.
 pub(super) async fn answer_query(
     api: &Api,
@@ -131,10 +156,11 @@ pub(super) async fn answer_query(
         cancellation: CancellationToken::new(),
     });
     let QueryEntry { id, dataset, caller, query_json, start, cancellation } = &*registration.entry;
-    audit_query(caller, dataset, Some(id), query_json);
-
-    let outcome = cancellation.run_until_cancelled(api.node.query(dataset, query_json)).await;
-    let response = outcome.ok_or_else(|| Error::new(ErrorCode::Cancelled, format!("query {id} was cancelled")))??;
+    let execution = async {
+        let outcome = cancellation.run_until_cancelled(api.node.query(dataset, query_json)).await;
+        outcome.ok_or_else(|| Error::new(ErrorCode::Cancelled, format!("query {id} was cancelled")))?
+    };
+    let response = run_audited_query(api, (caller, dataset, Some(id)), query_json, execution).await?;
     api.metrics.record_query(&response, start.elapsed().as_secs_f64());
     if let Some(format) = format {
         return send_flat_result(api, dataset, query_json, response, format);

@@ -45,6 +45,7 @@ fn a_revoked_token_is_refused_by_every_node_and_after_a_restart() {
     use_token(&mut shell, &other_token);
     assert_eq!(shell.count_events("ads"), 1);
     shell.run(r#"query ads {"type":"timeline","user_id":"private-id"}"#);
+    shell.run_failing(r#"query ads {"type":"timeline","user":"private-id"}"#);
 
     let read_file = |name: &str| fs::read_to_string(shell.get_path(name)).unwrap();
     let output =
@@ -57,6 +58,7 @@ fn a_revoked_token_is_refused_by_every_node_and_after_a_restart() {
         ["\"operator\"", "audited_type"],
         ["\"other\"", "count"],
         ["\"other\"", "timeline"],
+        ["\"other\"", "(invalid query)"],
     ] {
         assert!(output.lines().any(|line| parts.iter().all(|part| line.contains(part))), "{parts:?} in:\n{output}");
     }
