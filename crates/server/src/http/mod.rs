@@ -21,6 +21,7 @@ mod objects;
 mod offsets;
 mod openapi;
 mod queries;
+mod readings;
 mod reload;
 mod reports;
 mod revocations;
@@ -154,6 +155,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(loads::begin_load))
         .routes(routes!(loads::add_slice))
         .routes(routes!(loads::finish_part))
+        .routes(routes!(readings::record_readings))
         .routes(routes!(loads::commit_load))
         .routes(routes!(loads::abort_load))
         .routes(routes!(objects::list_objects))
