@@ -81,10 +81,6 @@ impl BodyBudget {
     ) -> Result<(Schema, Body)> {
         let mut reservation = self.create_reservation();
         let bytes = decompress_body(bytes, &mut reservation)?;
-        // No rows and no columns would replace the table.
-        if schema.is_none() && bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii().is_empty() {
-            return Err(Error::from_input(BODY_NAME, format!("the file is empty, but a table needs the column {key}")));
-        }
         let options =
             ReadOptions { table_key: Some(key.to_owned()), table_key_type: key_type, ..ReadOptions::default() };
         let input = open_body(bytes, format, &options, &mut reservation)?;
