@@ -34,6 +34,14 @@ pub(super) struct Directories {
     in_use: Mutex<BTreeMap<String, Weak<Directory>>>,
     /// The directories that the file system cannot remove, because their own metadata is damaged.
     damaged_paths: Mutex<BTreeSet<String>>,
+    /// Held while unassigned stores are open, during which they would pass for assigned.
+    unassigned_lock: tokio::sync::Mutex<()>,
+}
+
+/// Open, frozen stores that no replica uses.
+pub(super) struct UnassignedStores<'a> {
+    pub stores: Vec<Arc<OpenStore>>,
+    _guard: tokio::sync::MutexGuard<'a, ()>,
 }
 
 impl Directories {
@@ -62,8 +70,18 @@ impl Directories {
 
     /// Opens every intact store on disk.
     pub async fn open_stores(&self, context: &Arc<Context>) -> Result<Vec<Arc<OpenStore>>, StorageError> {
+        let _guard = self.unassigned_lock.lock().await;
+        let stores = self.open_directories(context, context.run_storage_job(list_directories).await?).await?;
+        context.run_storage_job(move |context| restore_idle_intervals(context, &stores).map(|()| stores)).await
+    }
+
+    async fn open_directories(
+        &self,
+        context: &Arc<Context>,
+        directories: Vec<(String, ReplicaKey)>,
+    ) -> Result<Vec<Arc<OpenStore>>, StorageError> {
         let mut stores = Vec::new();
-        for (path, key) in context.run_storage_job(list_directories).await? {
+        for (path, key) in directories {
             let directory = self.acquire(path, key);
             let open_existing_store = move |context: &Context| {
                 Store::exists(&*context.disk, &directory.path)?.then(|| open_store(context, directory)).transpose()
@@ -74,11 +92,35 @@ impl Directories {
                 Err(error) => return Err(error),
             }
         }
-        context.run_storage_job(move |context| restore_idle_intervals(context, &stores).map(|()| stores)).await
+        Ok(stores)
+    }
+
+    /// Opens the [unassigned stores](Self::list_unassigned_stores) that have events of `key`.
+    pub async fn open_unassigned_stores(
+        &self,
+        context: &Arc<Context>,
+        key: ReplicaKey,
+    ) -> Result<UnassignedStores<'_>, StorageError> {
+        let _guard = self.unassigned_lock.lock().await;
+        let mut directories = self.find_unassigned_directories(context, &context.catalog.get_state()).await?;
+        directories
+            .retain(|(_, other)| other.dataset_id == key.dataset_id && other.range.intersect(key.range).is_some());
+        let stores = self.open_directories(context, directories).await?;
+        stores.iter().for_each(|store| store.freeze());
+        Ok(UnassignedStores { stores, _guard })
     }
 
     /// Returns the stores that predate the last override and that no replica uses.
     pub async fn list_unassigned_stores(
+        &self,
+        context: &Arc<Context>,
+        state: &CatalogState,
+    ) -> Result<Vec<(String, ReplicaKey)>, StorageError> {
+        let _guard = self.unassigned_lock.lock().await;
+        self.find_unassigned_directories(context, state).await
+    }
+
+    async fn find_unassigned_directories(
         &self,
         context: &Arc<Context>,
         state: &CatalogState,

@@ -5,6 +5,8 @@
 //! manifest of one peer, verifies it and installs it atomically. Meanwhile the replica holds the log floor; if the
 //! floor passes the copy regardless, the follower notices and the recovery starts over.
 
+mod unassigned;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -29,6 +31,8 @@ use crate::load::FetchError;
 
 /// The number of stores that one node copies at a time.
 const CONCURRENT_COPY_COUNT: usize = 4;
+/// The search for unassigned stores calls every node, so it follows only one in this many failed attempts.
+const ATTEMPTS_PER_SEARCH: u32 = 4;
 
 /// Pins the files of a store that covers `range`, has `history_id` and has applied `min_sequence`.
 #[derive(Serialize, Deserialize)]
@@ -79,6 +83,7 @@ impl Recovery {
             copies: CopyQueue::default(),
         });
         context.register(&recovery, Self::serve_copy);
+        recovery.register_unassigned_services();
         recovery
     }
 
@@ -94,6 +99,15 @@ impl Recovery {
                 }
                 Err(error) if attempt.is_power_of_two() => tracing::warn!("{} is not recovered: {error}", replica.key),
                 Err(_) => {}
+            }
+            let state = self.context.catalog.get_state();
+            let is_override_pending = state.get_last_override().is_some_and(|last| state.log_floor < last.sequence);
+            drop(state);
+            if is_override_pending
+                && attempt % ATTEMPTS_PER_SEARCH == 0
+                && let Err(error) = self.collect_unassigned_stores(replica).await
+            {
+                tracing::warn!("the unassigned stores of {} are not copied: {error}", replica.key);
             }
             self.context.sleep_before_retry().await;
         }
@@ -181,20 +195,43 @@ impl Recovery {
     async fn copy_store(&self, request: &BeginCopy, source: NodeId) -> Result<Arc<OpenStore>> {
         let (context, key) = (&self.context, ReplicaKey { dataset_id: request.dataset_id, range: request.range });
         let pinned_store = context.call(source, request, context.settings().bulk_rpc_timeout).await?;
-        let PinnedStore { sequence, manifest, file_names, file_set } = pinned_store;
-        let download = Download::new(context, source, file_set);
+        let sequence = pinned_store.sequence;
         if sequence < context.catalog.get_state().find_replay_floor(key.dataset_id, key.range) {
             return Err(
                 ClusterError::UnusableCopy { node_id: source, reason: "it is below the log floor".to_owned() }.into()
             );
         }
+        let store = self.download_store(key, request.history_id, source, pinned_store).await?;
+        let epoch_sequence = store.history_tag().map_or(Sequence::ZERO, |(sequence, _)| sequence);
+        let arrival = context.wait_for(|state| {
+            (state.closed_sequence >= epoch_sequence && state.last_sequence >= sequence).then_some(state)
+        });
+        let state = tokio::time::timeout(context.settings().rpc_timeout, arrival).await;
+        let state = state.map_err(|_| ClusterError::UnusableCopy {
+            node_id: source,
+            reason: "it is ahead of this node's catalog".to_owned(),
+        })?;
+        store
+            .check_history(&state)
+            .map_err(|error| ClusterError::UnusableCopy { node_id: source, reason: error.to_string() })?;
+        Ok(store)
+    }
+
+    async fn download_store(
+        &self,
+        key: ReplicaKey,
+        history_id: HistoryId,
+        source: NodeId,
+        PinnedStore { sequence, manifest, file_names, file_set }: PinnedStore,
+    ) -> Result<Arc<OpenStore>> {
+        let (context, download) = (&self.context, Download::new(&self.context, source, file_set));
         // A recovering replica holds the log floor. One that can never finish would fill the disks of the others.
         let room = context.check_disk_space(download.count_bytes()).await;
         room.inspect_err(|error| context.catalog.take_out_of_service(&format!("{key} cannot be copied: {error}")))?;
         let _reservation = context.reserve_disk_space(download.count_bytes()).await?;
 
         // Every job carries the directory with the installer, because it may outlive this task.
-        let directory = self.directories.allocate(context, key, request.history_id);
+        let directory = self.directories.allocate(context, key, history_id);
         let begin = move |context: &Context| Ok((Installer::begin(context.disk.clone(), &directory.path)?, directory));
         let mut installation = context.run_storage_job(begin).await?;
         for (file_index, file_name) in file_names.into_iter().enumerate().take(download.file_count()) {
@@ -211,18 +248,6 @@ impl Recovery {
             Ok(OpenStore::new(installer.finish(&manifest, key.range, context.config.get_store_options())?, directory))
         };
         let store = context.run_storage_job_at(JobPriority::Low, finish).await?;
-        let epoch_sequence = store.history_tag().map_or(Sequence::ZERO, |(sequence, _)| sequence);
-        let arrival = context.wait_for(|state| {
-            (state.closed_sequence >= epoch_sequence && state.last_sequence >= sequence).then_some(state)
-        });
-        let state = tokio::time::timeout(context.settings().rpc_timeout, arrival).await;
-        let state = state.map_err(|_| ClusterError::UnusableCopy {
-            node_id: source,
-            reason: "it is ahead of this node's catalog".to_owned(),
-        })?;
-        store
-            .check_history(&state)
-            .map_err(|error| ClusterError::UnusableCopy { node_id: source, reason: error.to_string() })?;
         tracing::info!("copied {key} at sequence {sequence} from node {source} ({} bytes)", download.count_bytes());
         Ok(store)
     }
@@ -237,6 +262,10 @@ impl Recovery {
         });
         let address = self.context.rpc.address();
         let store = store.ok_or_else(|| ClusterError::MissingData(format!("{address} has no store for {key}")))?;
+        self.pin_store(&store).await
+    }
+
+    async fn pin_store(&self, store: &Arc<OpenStore>) -> Result<PinnedStore> {
         let export = store.run_job(&self.context, |store| store.export()).await?;
         self.replicas.notify_change();
         // If the files are damaged, the recipient rejects them and this node must find out too.

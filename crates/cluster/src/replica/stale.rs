@@ -6,8 +6,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, HistoryId, PutDataset, Sequence, WidenDataset};
-use userseq_model::{Result, Schema};
+use userseq_model::{HashRange, Result, Schema};
 use userseq_storage::{StorageError, Store};
 
 use super::directories::Directories;
@@ -100,6 +101,43 @@ pub(super) async fn restore_schema(context: &Context, store: &OpenStore, sequenc
     Ok(find_required_schema(&context.catalog.get_state(), store, sequence).as_ref() == Some(&dataset.schema))
 }
 
+/// What a stale store can contribute to the range of a replica.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct StorePart {
+    pub history_id: HistoryId,
+    pub range: HashRange,
+    /// The applied sequence.
+    pub sequence: Sequence,
+}
+
+impl StorePart {
+    pub fn from_store(store: &OpenStore) -> Self {
+        Self { history_id: store.history_id(), range: store.key().range, sequence: store.applied_sequence() }
+    }
+}
+
+/// Returns, for each history that has them, some of `stores` that tile `range`. Of equal ones it selects the first.
+pub(super) fn select_tiling_parts<T>(
+    range: HashRange,
+    stores: impl IntoIterator<Item = T>,
+    get_part: impl Fn(&T) -> StorePart,
+) -> BTreeMap<HistoryId, Vec<T>> {
+    let mut parts_by_history: BTreeMap<HistoryId, Vec<T>> = BTreeMap::new();
+    for store in stores {
+        parts_by_history.entry(get_part(&store).history_id).or_default().push(store);
+    }
+    parts_by_history.retain(|_, parts| {
+        // Ranges are only ever split, so two of them are either disjoint or nested.
+        parts.sort_by_key(|store| {
+            let part = get_part(store);
+            (part.range.first, part.range.last, Reverse(part.sequence))
+        });
+        parts.dedup_by(|store, kept_store| get_part(store).range.intersect(get_part(kept_store).range).is_some());
+        range.is_tiled_by(parts.iter().map(|store| get_part(store).range))
+    });
+    parts_by_history
+}
+
 /// Returns a stale store of `key` for each lost history that has split it into parts which are all in `stale_stores`.
 pub(super) async fn join_split_stores(
     context: &Arc<Context>,
@@ -108,15 +146,9 @@ pub(super) async fn join_split_stores(
     key: ReplicaKey,
     stale_stores: &[Arc<OpenStore>],
 ) -> Result<Vec<Arc<OpenStore>>, StorageError> {
-    let mut parts_by_history: BTreeMap<HistoryId, Vec<Arc<OpenStore>>> = BTreeMap::new();
-    for store in stale_stores.iter().filter(|store| store.key() != key && key.covers(store.key())) {
-        parts_by_history.entry(store.history_id()).or_default().push(store.clone());
-    }
+    let parts = stale_stores.iter().filter(|store| store.key() != key && key.covers(store.key())).cloned();
     let mut joined_stores = Vec::new();
-    for (history_id, mut parts) in parts_by_history {
-        // Ranges are only ever split, so two of them are either disjoint or nested.
-        parts.sort_by_key(|part| (part.key().range.first, part.key().range.last, Reverse(part.applied_sequence())));
-        parts.dedup_by(|part, kept_part| part.key().range.intersect(kept_part.key().range).is_some());
+    for (history_id, parts) in select_tiling_parts(key.range, parts, |store| StorePart::from_store(store)) {
         let sequences = parts.iter().map(|part| part.applied_sequence());
         let (sequence, max_sequence) = (sequences.clone().min().unwrap_or_default(), sequences.max());
         // The join drops the later commits of the other parts, so the surviving log must lack those.
@@ -126,8 +158,7 @@ pub(super) async fn join_split_stores(
         let is_joined = |store: &Arc<OpenStore>| {
             store.key().covers(key) && store.history_id() == history_id && store.applied_sequence() >= sequence
         };
-        if !key.range.is_tiled_by(parts.iter().map(|part| part.key().range))
-            || !keeps_surviving_commits
+        if !keeps_surviving_commits
             || !parts.iter().all(|part| part.has_snapshot(sequence))
             || stale_stores.iter().any(is_joined)
         {

@@ -122,6 +122,11 @@ impl Replica {
         tracing::warn!("the store of {} cannot follow the log: {reason}", self.key);
     }
 
+    /// Adds frozen and flushed `stores`, which must cover the replica's key.
+    pub fn add_stale_stores(&self, stores: Vec<Arc<OpenStore>>) {
+        self.stale_stores.lock().extend(stores);
+    }
+
     pub fn retain_stale_stores(&self, condition: impl Fn(&OpenStore) -> bool) {
         // `condition` may read `store`, so it runs without the lock.
         let (_, mut released_stores) = self.get_all_stores();

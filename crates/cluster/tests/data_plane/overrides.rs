@@ -109,6 +109,36 @@ async fn stores_that_the_lost_history_has_split_are_joined() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stores_that_the_lost_history_has_split_and_moved_are_joined() {
+    let mut config = create_config();
+    (config.catalog.max_partition_event_count, config.catalog.snapshot_retention) = (300, Duration::from_secs(600));
+    let mut scenario = Scenario::start_with(config).await;
+    scenario.cluster.load(0, 0..400).await;
+    scenario.cluster.wait_until_log_is_truncated().await;
+    scenario.copy_disk().await;
+    let surviving_placement = scenario.cluster.get_state().placement.clone();
+    // Only one partition grows, so some of its parts move to the other group.
+    let other_id = scenario.cluster.node(scenario.others[0]).catalog().node_id();
+    let partition = surviving_placement.partitions.iter().find(|partition| partition.is_stored_on(other_id)).unwrap();
+    let batch = create_batch(2_000..8_000, 0);
+    let events = batch.iter_events().filter(|event| partition.range.contains(event.user_id.as_id().hash_user()));
+    let batches = vec![userseq_model::EventBatch::from_events(&create_schema(), &Vec::from_iter(events))];
+    let load_id = scenario.cluster.node(0).begin_load(DATASET, None).await.unwrap().load_id;
+    scenario.cluster.stage_part(0, load_id, 0, 7, &batches).await;
+    scenario.cluster.commit_load(0, (load_id, batches)).await;
+    let has_moved_part = async || {
+        let placement = scenario.cluster.get_state().placement.clone();
+        let parts = placement.find_partitions(partition.range);
+        parts.iter().any(|part| part.is_stored_on(other_id)) && parts.iter().any(|part| !part.is_stored_on(other_id))
+    };
+    wait_until("a part has moved", has_moved_part).await;
+    sleep(Duration::from_secs(30)).await;
+    scenario.cluster.check_events().await;
+    scenario.override_quorum().await;
+    scenario.check_surviving_commits().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_property_of_the_lost_history_keeps_its_index() {
     let mut scenario = Scenario::start().await;
     scenario.cluster.load(0, 0..400).await;
