@@ -16,8 +16,7 @@ use userseq_runtime::{Peer, Request, frame};
 use crate::context::Context;
 use crate::raft::{NotLeader, Outcome};
 use crate::{
-    CatalogError, CatalogState, Command, IdempotencyKey, Position, Proposal, Sequence, Voters, commit_rounds, raft,
-    tree,
+    CatalogError, CatalogState, Command, CommitKey, Position, Proposal, Sequence, Voters, commit_rounds, raft, tree,
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -59,7 +58,7 @@ impl Request for Relay {
 
 /// Asks the leader for the reply to a batch with this key, without using the key.
 #[derive(Serialize, Deserialize)]
-struct FindRepeatedReply(IdempotencyKey);
+struct FindRepeatedReply(CommitKey);
 
 impl Request for FindRepeatedReply {
     const SERVICE: &'static str = "catalog.find_repeated_reply";
@@ -104,10 +103,7 @@ pub(crate) async fn read_linearizable(context: &Context) -> Result<Arc<CatalogSt
     wait_for_position(context, outcome.position, deadline).await
 }
 
-pub(crate) async fn find_repeated_reply(
-    context: &Context,
-    key: IdempotencyKey,
-) -> Result<Option<Sequence>, CatalogError> {
+pub(crate) async fn find_repeated_reply(context: &Context, key: CommitKey) -> Result<Option<Sequence>, CatalogError> {
     let call_voter = |peer: Peer| async move {
         context.rpc.call(&peer, &FindRepeatedReply(key), context.config.proposal_timeout).await
     };

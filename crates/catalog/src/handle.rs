@@ -9,8 +9,8 @@ use userseq_runtime::{ClusterId, NodeId, Rpc};
 use crate::context::{AddressBook, Context};
 use crate::identity::IdentityFile;
 use crate::{
-    BootId, CatalogConfig, CatalogError, CatalogState, IdempotencyKey, Progress, Proposal, Sequence, branch_file,
-    client, join, leader, raft, tree,
+    BootId, CatalogConfig, CatalogError, CatalogState, CommitKey, Progress, Proposal, Sequence, branch_file, client,
+    join, leader, raft, tree,
 };
 
 /// The catalog as seen from one node. Cheap to clone. It runs until the node's environment shuts down.
@@ -110,7 +110,7 @@ impl Catalog {
     }
 
     /// Returns what a live batch with `key` would get instead of a sequence of its own, if the key was used in the last hour.
-    pub async fn find_repeated_reply(&self, key: IdempotencyKey) -> Result<Option<Sequence>, CatalogError> {
+    pub async fn find_repeated_reply(&self, key: CommitKey) -> Result<Option<Sequence>, CatalogError> {
         client::find_repeated_reply(&self.0, key).await
     }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use userseq_catalog::{
-    Catalog, CatalogState, Dataset, DrainMember, ExtendDataset, KEY_CONFLICT, Lifecycle, LoadStatus, OFFSET_CONFLICT,
-    Progress, PublishedSnapshot, PutDataset, Sequence,
+    Catalog, CatalogState, CommitKey, Dataset, DrainMember, ExtendDataset, KEY_CONFLICT, Lifecycle, LoadStatus,
+    OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, Sequence,
 };
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, Result, fingerprint_events};
 use userseq_runtime::{Rpc, Traffic};
@@ -22,14 +22,16 @@ use crate::query::{Answer, Coordinator};
 use crate::replica::{Replicas, serve_progress};
 use crate::slices::SliceFiles;
 use crate::status::ReadProgress;
-use crate::widening::widen_dataset;
 use crate::{ClusterStatus, NodeConfig, log, status};
+
+const KEY_CONFLICT_MESSAGE: &str = "the Idempotency-Key was used for other events within the last hour, or in a dropped \
+                                    dataset of this name; use a new key";
 
 /// The idempotency key of a live batch, bound to its events.
 #[derive(Clone, Debug)]
 pub struct BatchKey {
     text: String,
-    fingerprint: u32,
+    fingerprint: u128,
 }
 
 impl BatchKey {
@@ -224,9 +226,15 @@ impl Node {
 
     /// Returns the sequence of the batch that `dataset` has committed with `key` and the same events, within the last hour.
     pub async fn find_batch_sequence(&self, dataset: &Dataset, key: &BatchKey) -> Result<Option<Sequence>> {
-        let key = self.catalog().get_state().create_batch_key(dataset, &key.text, key.fingerprint);
+        let key = CommitKey::bind(dataset, &key.text, key.fingerprint);
         let reply = self.catalog().find_repeated_reply(key).await?;
         Ok(reply.filter(|sequence| ![KEY_CONFLICT, OFFSET_CONFLICT].contains(sequence)))
+    }
+
+    /// Fails with `conflict` if a batch of the last hour has used the client's key `text` in a dataset of this name.
+    pub async fn check_batch_key_is_unused(&self, dataset: &Dataset, text: &str) -> Result<()> {
+        let reply = self.catalog().find_repeated_reply(CommitKey::bind(dataset, text, 0)).await?;
+        reply.map_or(Ok(()), |_| Err(Error::new(ErrorCode::Conflict, KEY_CONFLICT_MESSAGE)))
     }
 
     /// Fails with `overloaded` if the next live batch must be refused. Ask before parsing it.
@@ -247,20 +255,17 @@ impl Node {
         offsets.as_ref().map(OffsetUpdate::validate).transpose()?;
         let dataset = self.get_dataset(dataset_name).await?;
         self.context.check_in_service()?;
-        let properties = batches.iter().flat_map(EventBatch::iter_properties).collect();
-        let dataset = widen_dataset(&self.context, dataset, properties).await?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
-        let key = key.map(|key| self.catalog().get_state().create_batch_key(&dataset, &key.text, key.fingerprint));
-        let conflict =
-            match self.log.append(ticket, AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets }).await?
-            {
-                OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",
-                KEY_CONFLICT => {
-                    "the Idempotency-Key was used for other events within the last hour, or in a dropped dataset of \
-                     this name; use a new key"
-                }
-                sequence => return Ok(CommitReceipt { sequence, event_count }),
-            };
+        let key = key.map_or(CommitKey::None, |key| CommitKey::bind(&dataset, &key.text, key.fingerprint));
+        let conflict = match self
+            .log
+            .append(ticket, &dataset, AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets })
+            .await?
+        {
+            OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",
+            KEY_CONFLICT => KEY_CONFLICT_MESSAGE,
+            sequence => return Ok(CommitReceipt { sequence, event_count }),
+        };
         Err(Error::new(ErrorCode::Conflict, conflict))
     }
 }

@@ -53,9 +53,6 @@ impl Node {
         command: ExtendDataset,
     ) -> std::result::Result<Arc<Dataset>, CatalogError> {
         let name = command.definition.name.clone();
-        // Only `ApplyOnce` gives a new dataset a scope for its batch keys.
-        let is_new = !self.catalog().get_state().datasets.contains_key(&name);
-        let key = key.or_else(|| is_new.then(|| self.context.generate_idempotency_key(DatasetId(0))));
         let Some(key) = key else { return self.catalog().propose(command).await };
         let outcome =
             self.catalog().propose(ApplyOnce { key, change: RequestedChange::ExtendDataset(command) }).await?;

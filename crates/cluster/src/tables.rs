@@ -78,8 +78,9 @@ impl Node {
         fingerprint: Option<u32>,
     ) -> Result<LoadHandle> {
         self.catalog().check_ready()?;
-        let dataset_id = self.catalog().read_linearizable().await?.get_dataset(dataset_name)?.id;
-        let Some(plain_key) = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key)) else {
+        let state = self.catalog().read_linearizable().await?;
+        let dataset_id = state.get_dataset(dataset_name)?.id;
+        let Some(plain_key) = idempotency_key.map(|key| state.resolve_load_key(dataset_id, key)) else {
             return self
                 .begin_derived_load(
                     BeginLoad { dataset_id, key: self.context.generate_idempotency_key(dataset_id) },

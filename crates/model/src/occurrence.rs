@@ -44,8 +44,9 @@ impl OccurrenceCounter {
 }
 
 /// Returns a fingerprint of the events of `batches` that depends neither on their format nor on their order.
-pub fn fingerprint_events(batches: &[EventBatch]) -> u32 {
-    batches.iter().flat_map(fingerprint_rows).fold(0, u32::wrapping_add)
+/// Its low 32 bits are the fingerprint that earlier releases recorded.
+pub fn fingerprint_events(batches: &[EventBatch]) -> u128 {
+    batches.iter().flat_map(|batch| hash_rows(batch, true, IdentityPrecision::Exact)).fold(0, u128::wrapping_add)
 }
 
 /// Returns a fingerprint of each event of `batch`, with its id and all its values.

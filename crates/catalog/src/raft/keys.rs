@@ -3,13 +3,14 @@
 //! Invariant: a key is kept for at least [`RETENTION`] of the catalog's clock, which no wall clock can advance.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitSegments, IdempotencyKey, KEY_CONFLICT, Sequence};
+use crate::{CommitKey, CommitSegments, IdempotencyKey, KEY_CONFLICT, Sequence};
 
 const RETENTION: Duration = Duration::from_secs(3600);
 const GENERATION_DURATION: Duration = Duration::from_secs(180);
@@ -33,20 +34,20 @@ impl KeyTable {
     /// Marks the batches of `command` whose keys were used before.
     pub fn resolve(&self, command: &mut CommitSegments) {
         for batch in command.segments.iter_mut().flat_map(|segment| &mut segment.batches) {
-            batch.first_sequence = batch.key.and_then(|key| self.find_repeated_reply(key));
+            batch.first_sequence = self.find_repeated_reply(batch.key);
         }
     }
 
     /// Returns the reply to a batch with `key`, if its name was used before.
-    pub fn find_repeated_reply(&self, key: IdempotencyKey) -> Option<Sequence> {
-        Some(key.get_repeated_reply(self.find_first_use(key)?))
+    pub fn find_repeated_reply(&self, key: CommitKey) -> Option<Sequence> {
+        key.find_repeated_reply(|range| self.find_first_use(range))
     }
 
     /// Remembers the new keys of a resolved `command` that returned `reply`.
     pub fn record(&mut self, command: &CommitSegments, reply: &[Vec<Sequence>]) {
         let batches = command.segments.iter().flat_map(|segment| &segment.batches);
         for (batch, sequence) in batches.zip(reply.iter().flatten()) {
-            if let (Some(key), None) = (batch.key, batch.first_sequence)
+            if let (Some(key), None) = (batch.key.get_recorded_key(), batch.first_sequence)
                 && *sequence != KEY_CONFLICT
             {
                 self.open.insert(key, *sequence);
@@ -65,8 +66,7 @@ impl KeyTable {
         }
     }
 
-    fn find_first_use(&self, key: IdempotencyKey) -> Option<(IdempotencyKey, Sequence)> {
-        let range = key.get_name_range();
+    fn find_first_use(&self, range: RangeInclusive<IdempotencyKey>) -> Option<(IdempotencyKey, Sequence)> {
         let find_sealed = |generation: &Arc<Generation>| {
             let index = generation.sorted_keys.partition_point(|(key, _)| key < range.start());
             generation.sorted_keys.get(index).copied().filter(|(key, _)| range.contains(key))

@@ -17,7 +17,7 @@ use userseq_runtime::{Environment, JobPriority};
 use super::checkpoint_file::Content;
 use super::{Entry, LogId, Membership, Outcome, Types, to_position, to_voters};
 use crate::feed::{Change, Effect, EncodedChange, Feed};
-use crate::{CatalogState, Command, IdempotencyKey, Sequence};
+use crate::{CatalogState, Command, CommitKey, Sequence};
 
 pub(super) type CheckpointMeta = SnapshotMetaOf<Types>;
 pub(super) type Checkpoint = SnapshotOf<Types, Content>;
@@ -50,7 +50,7 @@ impl StateMachine {
         self.content.meta.last_log_id
     }
 
-    pub(super) fn find_repeated_reply(&self, key: IdempotencyKey) -> Option<Sequence> {
+    pub(super) fn find_repeated_reply(&self, key: CommitKey) -> Option<Sequence> {
         self.content.keys.find_repeated_reply(key)
     }
 

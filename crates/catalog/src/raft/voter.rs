@@ -17,7 +17,7 @@ use super::machine::StateMachine;
 use super::network::{Network, Observation, Observations};
 use super::{LogId, Outcome, Raft, runtime, to_position};
 use crate::context::Context;
-use crate::{CatalogConfig, Command, IdempotencyKey, Position, Sequence, VoterId};
+use crate::{CatalogConfig, Command, CommitKey, Position, Sequence, VoterId};
 
 /// The node cannot serve a command or a read now.
 #[derive(Debug, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ impl RunningVoter {
     }
 
     /// Returns the reply to a batch with `key`, if any acknowledged batch has used its name.
-    pub async fn find_repeated_reply(&self, key: IdempotencyKey) -> Result<Option<Sequence>, NotLeader> {
+    pub async fn find_repeated_reply(&self, key: CommitKey) -> Result<Option<Sequence>, NotLeader> {
         self.read_position().await?;
         let reply =
             self.raft.with_state_machine(move |machine| Box::pin(std::future::ready(machine.find_repeated_reply(key))));

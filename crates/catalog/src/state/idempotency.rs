@@ -1,17 +1,20 @@
 //! Idempotency keys, which tell a retry from a new request, and from another request that reuses its key.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use userseq_runtime::{NodeId, frame};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{BootId, DatasetId, Sequence};
+use super::{BootId, CatalogState, Dataset, DatasetId, Sequence};
 
 /// The reply for a batch that is void because its key was used for other events. No commit has this sequence.
 pub const KEY_CONFLICT: Sequence = Sequence::MAX;
 
 const NAME_SIZE: usize = 10;
+/// The size of the name in a [`CommitKey::Bound`]. The other seven bytes are the fingerprint.
+const BATCH_NAME_SIZE: usize = 9;
 /// The random bytes at the start of the name of a node's own key. The others are of its boot id.
 const RANDOM_SIZE: usize = 6;
 /// Follows the name in a key that ends with a fingerprint.
@@ -25,6 +28,12 @@ pub struct IdempotencyKey([u8; 16]);
 impl IdempotencyKey {
     /// Hashes `key`. The same text in two datasets gives two keys.
     pub fn new(dataset_id: DatasetId, key: &str) -> Self {
+        Self::hash_request(&(dataset_id, key))
+    }
+
+    /// Hashes `key` as releases up to 0.3.0 did, to look up their records. XXH3 XORs its seed into a short input, so
+    /// different texts in two datasets can give one key.
+    pub fn hash_legacy(dataset_id: DatasetId, key: &str) -> Self {
         Self(xxh3_128_with_seed(key.as_bytes(), dataset_id.0).to_le_bytes())
     }
 
@@ -71,9 +80,13 @@ impl IdempotencyKey {
 
     /// Returns all keys that have the name of this one.
     pub(crate) fn get_name_range(self) -> RangeInclusive<Self> {
+        self.get_prefix_range(NAME_SIZE)
+    }
+
+    fn get_prefix_range(self, prefix_size: usize) -> RangeInclusive<Self> {
         let fill_suffix = |byte| {
             let mut key = self;
-            key.0[NAME_SIZE..].fill(byte);
+            key.0[prefix_size..].fill(byte);
             key
         };
         fill_suffix(u8::MIN)..=fill_suffix(u8::MAX)
@@ -84,16 +97,170 @@ impl IdempotencyKey {
         let has_fingerprint = |key: Self| key.0[NAME_SIZE..].starts_with(&FINGERPRINT_TAG);
         self != earlier_key && has_fingerprint(self) && has_fingerprint(earlier_key)
     }
+}
 
-    /// Returns the reply to a batch with this key, given the first use of its name and the reply to that.
-    pub(crate) fn get_repeated_reply(self, (first_key, first_sequence): (Self, Sequence)) -> Sequence {
-        if self.conflicts_with(first_key) { KEY_CONFLICT } else { first_sequence }
+/// The key of a live batch. The index of a variant is its tag on disk: append only. The first two variants have the
+/// encoding of an `Option<IdempotencyKey>`, which the Raft logs of earlier releases hold.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommitKey {
+    /// The batch is never a repeat.
+    #[default]
+    None,
+    /// A random key, or any key of an earlier release.
+    Plain(IdempotencyKey),
+    /// A client's key, bound to the dataset and the events. See [`Self::bind`].
+    Bound {
+        /// The key that is recorded.
+        key: IdempotencyKey,
+        /// The key that an earlier release would have recorded. It is only looked up.
+        legacy_key: IdempotencyKey,
+        /// The [`Dataset::created_sequence`]. A use of `legacy_key` up to it was in another dataset.
+        created_sequence: Sequence,
+    },
+}
+
+impl CommitKey {
+    /// Returns the key of a batch of `dataset` that has the client's key `text` and events with `fingerprint`. It
+    /// conflicts with every use of `text` in a dropped dataset of the same name, of which it may be a late copy.
+    pub fn bind(dataset: &Dataset, text: &str, fingerprint: u128) -> Self {
+        let mut key = IdempotencyKey::hash_request(&(&dataset.name, text));
+        let content = IdempotencyKey::hash_request(&(dataset.id, text, fingerprint));
+        key.0[BATCH_NAME_SIZE..].copy_from_slice(&content.0[BATCH_NAME_SIZE..]);
+        let legacy_key = IdempotencyKey::hash_legacy(dataset.id, text).with_fingerprint(fingerprint as u32);
+        Self::Bound { key, legacy_key, created_sequence: dataset.created_sequence }
+    }
+
+    /// Returns the key under which the first use is recorded.
+    pub(crate) fn get_recorded_key(self) -> Option<IdempotencyKey> {
+        match self {
+            Self::None => None,
+            Self::Plain(key) | Self::Bound { key, .. } => Some(key),
+        }
+    }
+
+    /// Returns the reply to a batch with this key, if its name was used. `find_first_use` returns a recorded key within
+    /// a range, and the reply to it.
+    pub(crate) fn find_repeated_reply(
+        self,
+        find_first_use: impl Fn(RangeInclusive<IdempotencyKey>) -> Option<(IdempotencyKey, Sequence)>,
+    ) -> Option<Sequence> {
+        let find_plain_reply = |key: IdempotencyKey, created_sequence: Option<Sequence>| {
+            let first_use = find_first_use(key.get_name_range());
+            let (first_key, sequence) = first_use.filter(|(_, sequence)| Some(*sequence) > created_sequence)?;
+            Some(if key.conflicts_with(first_key) { KEY_CONFLICT } else { sequence })
+        };
+        match self {
+            Self::None => None,
+            Self::Plain(key) => find_plain_reply(key, None),
+            Self::Bound { key, legacy_key, created_sequence } => find_first_use(key.get_prefix_range(BATCH_NAME_SIZE))
+                .map(|(first_key, sequence)| if first_key == key { sequence } else { KEY_CONFLICT })
+                .or_else(|| find_plain_reply(legacy_key, Some(created_sequence))),
+        }
+    }
+
+    /// Like [`Self::find_repeated_reply`], among the keys in `replies`.
+    pub(super) fn find_reply_in(self, replies: &BTreeMap<IdempotencyKey, Sequence>) -> Option<Sequence> {
+        self.find_repeated_reply(|range| replies.range(range).next().map(|(key, sequence)| (*key, *sequence)))
+    }
+}
+
+impl From<Option<IdempotencyKey>> for CommitKey {
+    fn from(key: Option<IdempotencyKey>) -> Self {
+        key.map_or(Self::None, Self::Plain)
+    }
+}
+
+impl CatalogState {
+    /// Returns the key, without a fingerprint, of the load of `dataset_id` or its tables that has the client's key `text`.
+    /// A load of an earlier release keeps the key that it was begun with.
+    pub fn resolve_load_key(&self, dataset_id: DatasetId, text: &str) -> IdempotencyKey {
+        let legacy_key = IdempotencyKey::hash_legacy(dataset_id, text);
+        let is_own_load = self.find_load(legacy_key).is_some_and(|load| {
+            // The owner of a table that was dropped or replaced is unknown, but is older than the table.
+            let is_dropped = self.get_dataset_by_id(load.dataset_id).is_err();
+            self.get_owner_id(load.dataset_id) == dataset_id || (is_dropped && load.dataset_id > dataset_id)
+        });
+        if is_own_load { legacy_key } else { IdempotencyKey::new(dataset_id, text) }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{BeginLoad, PutDataset};
+
+    fn create_datasets(state: &mut CatalogState) -> [Dataset; 3] {
+        ["first", "second", "third"].map(|name| {
+            let command = PutDataset { name: name.into(), properties: Vec::new(), event_order: None };
+            Dataset::clone(&state.apply(&command).unwrap())
+        })
+    }
+
+    /// Returns texts of which several have one legacy key in the first three datasets.
+    fn iter_short_texts() -> impl Iterator<Item = String> {
+        (0..100).map(|number| format!("{}000{}", number / 10, number % 10))
+    }
+
+    fn record_key(key: CommitKey) -> BTreeMap<IdempotencyKey, Sequence> {
+        [(key.get_recorded_key().unwrap(), Sequence(5))].into()
+    }
+
+    #[test]
+    fn short_batch_keys_of_different_datasets_differ() {
+        let mut replies = BTreeMap::new();
+        for dataset in create_datasets(&mut CatalogState::default()) {
+            for text in iter_short_texts() {
+                let key = CommitKey::bind(&dataset, &text, 7);
+                assert_eq!(key.find_reply_in(&replies), None, "{text} of {}", dataset.name);
+                replies.extend(record_key(key));
+            }
+        }
+    }
+
+    #[test]
+    fn a_batch_key_conflicts_with_other_events_and_in_a_recreated_dataset() {
+        let [dataset, other_dataset, _] = create_datasets(&mut CatalogState::default());
+        let replies = record_key(CommitKey::bind(&dataset, "monday", 7));
+        assert_eq!(CommitKey::bind(&dataset, "monday", 7).find_reply_in(&replies), Some(Sequence(5)));
+        for bit in 0..u128::BITS {
+            assert_eq!(CommitKey::bind(&dataset, "monday", 7 ^ 1 << bit).find_reply_in(&replies), Some(KEY_CONFLICT));
+        }
+        let successor = Dataset { id: other_dataset.id, ..dataset };
+        assert_eq!(CommitKey::bind(&successor, "monday", 7).find_reply_in(&replies), Some(KEY_CONFLICT));
+    }
+
+    #[test]
+    fn a_batch_key_of_an_earlier_release_returns_its_first_commit() {
+        let [dataset, ..] = create_datasets(&mut CatalogState::default());
+        let legacy_key = IdempotencyKey::hash_legacy(dataset.id, "monday").with_fingerprint(7);
+        for stored_key in [None, Some(legacy_key)] {
+            assert_eq!(frame::decode::<CommitKey>(&frame::encode(&stored_key)).unwrap(), stored_key.into());
+        }
+        let replies = record_key(CommitKey::Plain(legacy_key));
+        assert_eq!(CommitKey::bind(&dataset, "monday", 7 | 1 << 40).find_reply_in(&replies), Some(Sequence(5)));
+        assert_eq!(CommitKey::bind(&dataset, "monday", 8).find_reply_in(&replies), Some(KEY_CONFLICT));
+        let later_dataset = Dataset { created_sequence: Sequence(5), ..dataset };
+        assert_eq!(CommitKey::bind(&later_dataset, "monday", 7).find_reply_in(&replies), None);
+    }
+
+    #[test]
+    fn a_load_key_finds_only_the_load_of_its_dataset_in_either_release() {
+        let mut state = CatalogState::default();
+        let [old_dataset, other_datasets @ ..] = create_datasets(&mut state);
+        for text in iter_short_texts() {
+            let (dataset_id, key) = (old_dataset.id, IdempotencyKey::hash_legacy(old_dataset.id, &text));
+            state.apply(&BeginLoad { dataset_id, key }).unwrap();
+            assert_eq!(state.resolve_load_key(dataset_id, &text), key);
+        }
+        for Dataset { id: dataset_id, .. } in other_datasets {
+            for text in iter_short_texts() {
+                let key = state.resolve_load_key(dataset_id, &text);
+                assert_eq!(state.apply(&BeginLoad { dataset_id, key }).unwrap().dataset_id, dataset_id);
+                assert_eq!(state.resolve_load_key(dataset_id, &text), key);
+            }
+        }
+        assert_eq!(state.loads.len(), 300);
+    }
 
     #[test]
     fn only_two_different_fingerprints_conflict() {

@@ -13,8 +13,8 @@ use userseq_model::{OffsetUpdate, Timestamp};
 use userseq_runtime::NodeId;
 
 use super::{
-    BootId, CatalogState, DatasetId, Deletion, IdempotencyKey, Load, LoadId, Member, OFFSET_CONFLICT, Proposal,
-    Sequence, define_id,
+    BootId, CatalogState, CommitKey, DatasetId, Deletion, IdempotencyKey, Load, LoadId, Member, OFFSET_CONFLICT,
+    Proposal, Sequence, define_id,
 };
 use crate::Rejection;
 
@@ -206,7 +206,7 @@ pub struct NewSegment {
 pub struct NewBatch {
     dataset_id: DatasetId,
     event_count: u64,
-    pub(crate) key: Option<IdempotencyKey>,
+    pub(crate) key: CommitKey,
     /// Set by the voters, which alone store the keys, if an earlier command used `key`.
     pub(crate) first_sequence: Option<Sequence>,
     offsets: Option<OffsetUpdate>,
@@ -215,8 +215,8 @@ pub struct NewBatch {
 
 impl NewBatch {
     /// Describes a batch. It is voided if `key` was used within the last hour.
-    pub fn new(dataset_id: DatasetId, event_count: u64, key: Option<IdempotencyKey>) -> Self {
-        Self { dataset_id, event_count, key, first_sequence: None, offsets: None, latest_timestamp: None }
+    pub fn new(dataset_id: DatasetId, event_count: u64, key: impl Into<CommitKey>) -> Self {
+        Self { dataset_id, event_count, key: key.into(), first_sequence: None, offsets: None, latest_timestamp: None }
     }
 
     /// Commits `offsets` with the batch, which is voided if they conflict with the stored ones.
@@ -260,13 +260,12 @@ impl CommitSegments {
     /// Turns an applied command into the form that other nodes need. It has the same effect, and no keys.
     pub(crate) fn remove_keys(&mut self, reply: &[Vec<Sequence>]) {
         let batches = self.segments.iter_mut().flat_map(|segment| &mut segment.batches);
-        let mut new_keys = BTreeSet::new();
+        let mut new_keys = BTreeMap::new();
         for (batch, sequence) in batches.zip(reply.iter().flatten()) {
-            let Some(key) = batch.key.take().filter(|_| batch.first_sequence.is_none()) else { continue };
-            if new_keys.range(key.get_name_range()).next().is_some() {
-                batch.first_sequence = Some(*sequence);
-            }
-            new_keys.insert(key);
+            let key = std::mem::take(&mut batch.key);
+            batch.first_sequence = batch.first_sequence.or_else(|| key.find_reply_in(&new_keys));
+            new_keys
+                .extend(key.get_recorded_key().filter(|_| batch.first_sequence.is_none()).map(|key| (key, *sequence)));
         }
     }
 }
@@ -284,15 +283,12 @@ impl NewSegment {
             // The command may hold batches of other datasets, whose clients must retry.
             state.confirm_dataset(dataset_id).map_err(|error| Rejection::Stale(error.message))?;
             state.freeze_identity_precision(dataset_id);
-            let first_sequence = first_sequence.or_else(|| {
-                let (first_key, first_sequence) = new_keys.range(key?.get_name_range()).next()?;
-                Some(key?.get_repeated_reply((*first_key, *first_sequence)))
-            });
+            let first_sequence = first_sequence.or_else(|| key.find_reply_in(new_keys));
             let is_new = first_sequence.is_none()
                 && offsets.as_ref().is_none_or(|update| state.advance_offsets(dataset_id, update));
             state.record_latest_timestamp(dataset_id, latest_timestamp.filter(|_| is_new));
             let sequence = if is_new { state.allocate_sequence() } else { first_sequence.unwrap_or(OFFSET_CONFLICT) };
-            new_keys.extend(key.filter(|_| first_sequence.is_none()).map(|key| (key, sequence)));
+            new_keys.extend(key.get_recorded_key().filter(|_| first_sequence.is_none()).map(|key| (key, sequence)));
             batches.push(BatchRecord { dataset_id, event_count, sequence: is_new.then_some(sequence) });
             sequences.push(sequence);
         }

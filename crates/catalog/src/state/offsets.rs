@@ -37,17 +37,21 @@ impl CatalogState {
         }
     }
 
-    /// Applies `update` if every partition is at its `from`, and returns whether it did.
-    pub(super) fn advance_offsets(&mut self, dataset_id: DatasetId, update: &OffsetUpdate) -> bool {
+    /// Returns the offsets after `update`, if every partition is at its `from`.
+    pub fn find_advanced_offsets(&self, dataset_id: DatasetId, update: &OffsetUpdate) -> Option<OrdMap<u32, u64>> {
         let mut offsets = self.get_offsets(dataset_id, &update.source);
         let is_current = update.partitions.iter().all(|range| offsets.insert(range.partition, range.to) == range.from);
-        if is_current {
-            self.earlier_offsets.entry(self.closed_sequence).or_insert_with(|| self.offsets.clone());
-            let sources = self.offsets.entry(dataset_id).or_default();
-            sources.insert(update.source.clone(), offsets);
-            store_checksums(sources, update);
-        }
-        is_current
+        is_current.then_some(offsets)
+    }
+
+    /// Applies `update` if every partition is at its `from`, and returns whether it did.
+    pub(super) fn advance_offsets(&mut self, dataset_id: DatasetId, update: &OffsetUpdate) -> bool {
+        let Some(offsets) = self.find_advanced_offsets(dataset_id, update) else { return false };
+        self.earlier_offsets.entry(self.closed_sequence).or_insert_with(|| self.offsets.clone());
+        let sources = self.offsets.entry(dataset_id).or_default();
+        sources.insert(update.source.clone(), offsets);
+        store_checksums(sources, update);
+        true
     }
 }
 

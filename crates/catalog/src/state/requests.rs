@@ -3,20 +3,16 @@
 //! Each node chooses the version that its command replaces when the request arrives, so the versions alone would let a
 //! late copy of a request undo what the client did after its retry.
 //!
-//! Invariants:
-//! - Within [`REQUEST_RETENTION`], only the first command with a key has an effect, even if that one failed.
-//! - The [`KeyScope`] of a dataset never changes while that dataset exists.
+//! Invariant: within [`REQUEST_RETENTION`], only the first command with a key has an effect, even if that one failed.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    CatalogState, ChangeReport, CommitLoad, Dataset, DatasetId, DropDataset, DropTable, ExtendDataset, IdempotencyKey,
-    Proposal, Sequence, SetTimeToLive, remove_where,
+    CatalogState, ChangeReport, CommitLoad, DatasetId, DropDataset, DropTable, ExtendDataset, IdempotencyKey, Proposal,
+    Sequence, SetTimeToLive, remove_where,
 };
 use crate::Rejection;
 
@@ -56,10 +52,6 @@ pub(super) struct KeyScope {
     recorded_at: Duration,
 }
 
-fn hash_name(dataset: &Dataset) -> IdempotencyKey {
-    IdempotencyKey::hash_request(&dataset.name)
-}
-
 /// What a request changes. The index of a variant is its tag on disk: append only.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum RequestedChange {
@@ -96,53 +88,13 @@ impl RequestedChange {
                 state.check_table_is_new(state.get_load(command.load_id)?.dataset_id)?;
                 state.apply(command)
             }
-            Self::ExtendDataset(command) => {
-                let is_new = !state.datasets.contains_key(&command.definition.name);
-                let dataset = state.apply(command)?;
-                if is_new {
-                    // XXH3 XORs its seed into a short input, so different keys would collide under two small ids.
-                    let dataset_id = DatasetId(xxh3_64(&dataset.id.0.to_le_bytes()));
-                    let scope = KeyScope { dataset_id, recorded_at: state.clock };
-                    state.key_scopes.entry(hash_name(&dataset)).or_insert(scope);
-                }
-                Ok(state.last_sequence)
-            }
-            Self::DropDatasetKeepingKeys(command) => {
-                let dataset = state.datasets.get(&command.name).cloned();
-                let sequence = state.apply(command)?;
-                if let Some(dataset) = dataset.filter(|_| !state.datasets.contains_key(&command.name)) {
-                    state.record_key_scope(&dataset);
-                }
-                Ok(sequence)
-            }
+            Self::ExtendDataset(command) => state.apply(command).map(|_| state.last_sequence),
+            Self::DropDatasetKeepingKeys(command) => state.apply(command),
         }
     }
 }
 
 impl CatalogState {
-    /// Returns the key of a live batch of `dataset` that has the client's key `text` and events with `fingerprint`. It
-    /// conflicts with every use of `text` in a dropped dataset of the same name, of which it may be a late copy.
-    pub fn create_batch_key(&self, dataset: &Dataset, text: &str, fingerprint: u32) -> IdempotencyKey {
-        let scope_id = self.get_key_scope_id(dataset);
-        IdempotencyKey::new(scope_id, text).with_fingerprint(fingerprint ^ dataset.id.0.abs_diff(scope_id.0) as u32)
-    }
-
-    fn get_key_scope_id(&self, dataset: &Dataset) -> DatasetId {
-        self.key_scopes.get(&hash_name(dataset)).map_or(dataset.id, |scope| scope.dataset_id)
-    }
-
-    /// Records the scope of `dataset`, which was just dropped. Removes the expired scopes that no dataset has.
-    fn record_key_scope(&mut self, dataset: &Dataset) {
-        let scope = KeyScope { dataset_id: self.get_key_scope_id(dataset), recorded_at: self.clock };
-        self.key_scopes.insert(hash_name(dataset), scope);
-        let used_hashes = BTreeSet::from_iter(self.datasets.values().map(|dataset| hash_name(dataset)));
-        for (hash, scope) in &self.key_scopes.clone() {
-            if self.clock > scope.recorded_at + REQUEST_RETENTION && !used_hashes.contains(hash) {
-                self.key_scopes.remove(hash);
-            }
-        }
-    }
-
     fn find_request_outcome(&self, key: IdempotencyKey) -> Option<Result<Sequence, Refusal>> {
         let record = self.requests.get(&key).filter(|record| self.clock <= record.applied_at + REQUEST_RETENTION);
         record.map(|record| record.outcome)
@@ -225,49 +177,5 @@ mod tests {
         state.clock += 2 * REQUEST_RETENTION;
         assert_eq!(drop_dataset(&mut state, "third"), Ok(Sequence(2)));
         assert_eq!(state.requests.len(), 1);
-    }
-
-    #[test]
-    fn short_batch_keys_of_different_datasets_differ() {
-        let (mut state, mut keys) = (CatalogState::default(), BTreeSet::new());
-        for name in ["first", "second", "third"] {
-            let definition = PutDataset { name: name.into(), properties: Vec::new(), event_order: None };
-            let command = ExtendDataset { definition, is_provisional: false, known_names: None };
-            let change = RequestedChange::ExtendDataset(command);
-            state.apply(&ApplyOnce { key: IdempotencyKey::hash_request(&name), change }).unwrap().unwrap();
-            for text in (0..100).map(|number| format!("{}000{}", number / 10, number % 10)) {
-                assert!(keys.insert(state.create_batch_key(&state.datasets[name], &text, 7)), "{text} of {name}");
-            }
-        }
-    }
-
-    #[test]
-    fn a_batch_key_is_constant_within_a_dataset_and_conflicts_in_its_successors() {
-        let mut state = CatalogState::default();
-        let create_key = |state: &mut CatalogState, name: &str| {
-            let command = PutDataset { name: name.into(), properties: Vec::new(), event_order: None };
-            let dataset = state.apply(&command).unwrap();
-            state.create_batch_key(&dataset, "monday", 7)
-        };
-        let drop_dataset = |state: &mut CatalogState, name: &str| {
-            let (key, dataset_id) = (IdempotencyKey::hash_request(&state.last_id), Some(state.datasets[name].id));
-            let change = RequestedChange::DropDatasetKeepingKeys(DropDataset { name: name.into(), dataset_id, key });
-            state.apply(&ApplyOnce { key, change }).unwrap().unwrap();
-        };
-        let mut keys = vec![create_key(&mut state, "ads")];
-        assert_eq!(keys[0], IdempotencyKey::new(state.datasets["ads"].id, "monday").with_fingerprint(7));
-        for _ in 0..2 {
-            drop_dataset(&mut state, "ads");
-            let key = create_key(&mut state, "ads");
-            assert!(keys.iter().all(|earlier| key.get_name_range().contains(earlier) && key.conflicts_with(*earlier)));
-            keys.push(key);
-        }
-        for name in ["first", "second"] {
-            state.clock += 2 * REQUEST_RETENTION;
-            create_key(&mut state, name);
-            drop_dataset(&mut state, name);
-        }
-        assert_eq!(create_key(&mut state, "ads"), keys[2]);
-        assert_eq!(state.key_scopes.len(), 2);
     }
 }

@@ -117,7 +117,7 @@ fn a_commit_has_the_same_effect_without_its_keys() {
     let reply = voter_state.apply(&command).unwrap();
     assert_eq!(reply, [[1, 2, 1, 3, 7, 3].map(Sequence)]);
     command.remove_keys(&reply);
-    assert!(command.segments[0].batches.iter().all(|batch| batch.key.is_none()));
+    assert!(command.segments[0].batches.iter().all(|batch| batch.key == CommitKey::None));
     assert_eq!(follower_state.apply(&command), Ok(reply));
     assert_eq!(follower_state, voter_state);
 }

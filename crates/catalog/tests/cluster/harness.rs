@@ -175,7 +175,7 @@ impl Cluster {
         let state = catalog.get_state();
         let holders =
             state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).map(|member| member.peer.id);
-        let batches = vec![NewBatch::new(dataset.id, 10, Some(IdempotencyKey::new(dataset.id, key)))];
+        let batches = vec![NewBatch::new(dataset.id, 10, Some(IdempotencyKey::hash_legacy(dataset.id, key)))];
         let segment = NewSegment { number: 0, holders: holders.take(3).collect(), byte_count: 100, batches };
         Ok(catalog.propose(CommitSegments { lease_id, segments: vec![segment] }).await?[0][0].0)
     }

@@ -150,7 +150,7 @@ impl Node {
         self.catalog().check_ready()?;
         let state = self.catalog().read_linearizable().await?;
         let dataset_id = state.get_dataset(dataset_name)?.id;
-        let key = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key));
+        let key = idempotency_key.map(|key| state.resolve_load_key(dataset_id, key));
         let key = key.map(|key| fingerprint.map_or(key, |fingerprint| key.with_fingerprint(fingerprint)));
         let key = key.unwrap_or_else(|| self.context.generate_idempotency_key(dataset_id));
         let check_dataset = |load: &Load| match load.dataset_id == dataset_id {
@@ -193,7 +193,7 @@ impl Node {
         self.catalog().check_ready()?;
         let state = self.catalog().read_linearizable().await?;
         let dataset_id = state.get_dataset(dataset_name)?.id;
-        let load = state.find_load(IdempotencyKey::new(dataset_id, idempotency_key));
+        let load = state.find_load(state.resolve_load_key(dataset_id, idempotency_key));
         let load = load.filter(|load| load.dataset_id == dataset_id).ok_or_else(|| {
             let message = format!(
                 "dataset {dataset_name:?} has no load {idempotency_key:?}; it was never begun, was aborted or has expired"

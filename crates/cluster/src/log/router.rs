@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use userseq_catalog::{DatasetId, IdempotencyKey, KEY_CONFLICT, OFFSET_CONFLICT, Sequence};
+use userseq_catalog::{CommitKey, Dataset, DatasetId, KEY_CONFLICT, OFFSET_CONFLICT, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Result};
 use userseq_runtime::{NodeId, Request};
 
@@ -20,6 +20,7 @@ use super::plan::WritePlan;
 use super::writer::Writer;
 use crate::context::Context;
 use crate::slices::SliceFiles;
+use crate::widening::widen_for_batch;
 
 /// An entry node sends its batches to this many writers in turn. More would even out the load, and cost connections.
 const WRITERS_PER_ENTRY: usize = 4;
@@ -34,7 +35,7 @@ const REFUSAL_PAUSE_DIVISOR: u32 = 4;
 pub(crate) struct AppendBatch {
     pub dataset_id: DatasetId,
     pub inputs: Vec<EventBatch>,
-    pub key: Option<IdempotencyKey>,
+    pub key: CommitKey,
     pub offsets: Option<OffsetUpdate>,
 }
 
@@ -83,14 +84,18 @@ impl Log {
     }
 
     /// Commits `batch` and returns its sequence. After an error other than `overloaded` it may still commit.
-    pub async fn append(&self, _: IngestTicket, batch: AppendBatch) -> Result<Sequence> {
+    pub async fn append(&self, _: IngestTicket, dataset: &Dataset, batch: AppendBatch) -> Result<Sequence> {
         let permit = self.admission.admit(batch.count_events())?;
         let event_types = Vec::from_iter(batch.inputs.iter().flat_map(list_event_types));
         let removal = self.context.add_event_types(batch.dataset_id, None, &event_types).await?;
-        let outcome = self.route_batch(batch, permit).await;
+        // After the other checks, so that a batch that they refuse changes no type.
+        let outcome = match widen_for_batch(&self.context, dataset, &batch).await.transpose() {
+            None => self.route_batch(batch, permit).await,
+            Some(outcome) => outcome,
+        };
         let is_refused = match &outcome {
             Ok(sequence) => [KEY_CONFLICT, OFFSET_CONFLICT].contains(sequence),
-            Err(error) => error.code == ErrorCode::Overloaded,
+            Err(error) => matches!(error.code, ErrorCode::Overloaded | ErrorCode::InvalidRequest),
         };
         if is_refused && let Some(removal) = removal {
             // The client needs the refusal of its batch, whether or not this succeeds.
@@ -123,7 +128,9 @@ impl Log {
             let writer_ids = self.list_remote_writers().map_err(|error| choose_error(first_error.clone(), error))?;
             let turn = self.forward_count.fetch_add(1, Ordering::Relaxed);
             let Some(node_id) = turn.checked_rem(writer_ids.len()).map(|index| writer_ids[index]) else { break };
-            batch.key.get_or_insert_with(|| self.context.generate_idempotency_key(batch.dataset_id));
+            if batch.key == CommitKey::None {
+                batch.key = CommitKey::Plain(self.context.generate_idempotency_key(batch.dataset_id));
+            }
             let error = match self.forward(node_id, &batch).await {
                 Ok(sequence) => {
                     permit.record_commit();

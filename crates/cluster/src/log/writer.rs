@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use userseq_catalog::{
-    CloseLease, DatasetId, IdempotencyKey, LeaseId, NewBatch, NewSegment, OpenLease, SegmentId, Sequence,
+    CloseLease, CommitKey, DatasetId, LeaseId, NewBatch, NewSegment, OpenLease, SegmentId, Sequence,
 };
 use userseq_model::{EventBatch, HashRange, OffsetUpdate, Result};
 use userseq_runtime::JobPriority;
@@ -33,7 +33,7 @@ struct QueuedBatch {
     dataset_id: DatasetId,
     inputs: Vec<EventBatch>,
     event_count: usize,
-    key: Option<IdempotencyKey>,
+    key: CommitKey,
     offsets: Option<OffsetUpdate>,
     reply: Reply,
     permit: Permit,

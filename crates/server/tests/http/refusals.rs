@@ -6,6 +6,20 @@ use serde_json::json;
 use crate::harness::{DATASET, Reply, TestCluster};
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_batch_with_a_used_key_widens_no_type() {
+    let cluster = TestCluster::start_single_node().await;
+    let path = format!("/v1/datasets/{DATASET}");
+    let expected = cluster.send(Method::PUT, &path, r#"{"properties": {"price": "integer"}}"#).await.expect_json();
+    for (price, status) in [("1", 200), ("1.5", 409)] {
+        let request = cluster.build_request(0, Method::POST, &format!("{path}/events"));
+        let request = request.header("content-type", "text/csv").header("idempotency-key", "monday");
+        let body = format!("user_id,timestamp,event_type,price\nana,2026-11-05,purchase,{price}\n");
+        assert_eq!(Reply::receive(request.body(body)).await.status, status);
+    }
+    assert_eq!(cluster.send(Method::GET, &path, "").await.expect_json()["properties"], expected["properties"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_refused_slice_widens_no_type() {
     let cluster = TestCluster::start_single_node().await;
     let path = format!("/v1/datasets/{DATASET}");
