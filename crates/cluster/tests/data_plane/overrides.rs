@@ -109,7 +109,7 @@ async fn stores_that_the_lost_history_has_split_are_joined() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn stores_that_the_lost_history_has_split_and_moved_are_joined() {
+async fn stores_that_only_the_lost_placement_assigned_are_not_deleted_while_a_part_is_missing() {
     let mut config = create_config();
     (config.catalog.max_partition_event_count, config.catalog.snapshot_retention) = (300, Duration::from_secs(600));
     let mut scenario = Scenario::start_with(config).await;
@@ -117,7 +117,7 @@ async fn stores_that_the_lost_history_has_split_and_moved_are_joined() {
     scenario.cluster.wait_until_log_is_truncated().await;
     scenario.copy_disk().await;
     let surviving_placement = scenario.cluster.get_state().placement.clone();
-    // Only one partition grows, so some of its parts move to the other group.
+    // Only one partition grows, so some of its parts move to the group of the voters, where they are lost.
     let other_id = scenario.cluster.node(scenario.others[0]).catalog().node_id();
     let partition = surviving_placement.partitions.iter().find(|partition| partition.is_stored_on(other_id)).unwrap();
     let batch = create_batch(2_000..8_000, 0);
@@ -133,9 +133,16 @@ async fn stores_that_the_lost_history_has_split_and_moved_are_joined() {
     };
     wait_until("a part has moved", has_moved_part).await;
     sleep(Duration::from_secs(30)).await;
-    scenario.cluster.check_events().await;
+    let others = scenario.others.clone();
+    let list_runs = |cluster: &Cluster| {
+        let paths = others.iter().flat_map(|index| cluster.list_files(*index, "replicas/"));
+        Vec::from_iter(paths.filter(|path| path.ends_with(".run")))
+    };
+    let paths = list_runs(&scenario.cluster);
     scenario.override_quorum().await;
-    scenario.check_surviving_commits().await;
+    sleep(Duration::from_secs(60)).await;
+    let remaining_paths = list_runs(&scenario.cluster);
+    assert!(!paths.is_empty() && paths.iter().all(|path| remaining_paths.contains(path)), "{remaining_paths:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -239,7 +246,7 @@ async fn a_replica_copies_a_peer_if_the_lost_history_has_deleted_the_files_of_th
 }
 
 #[tokio::test(start_paused = true)]
-async fn stores_that_only_the_lost_placement_assigned_are_not_deleted() {
+async fn stores_that_the_lost_history_has_moved_are_copied() {
     let mut scenario = Scenario::start_with_truncated_log().await;
     for _ in 0..3 {
         scenario.cluster.add_node().await;
@@ -251,13 +258,9 @@ async fn stores_that_only_the_lost_placement_assigned_are_not_deleted() {
         retry(async || node.remove_node(&Cluster::get_address(index)).await).await;
     }
     sleep(Duration::from_secs(30)).await;
-    let list_runs = |cluster: &Cluster| {
-        let paths = (6..9).flat_map(|index| cluster.list_files(index, "replicas/"));
-        Vec::from_iter(paths.filter(|path| path.ends_with(".run")))
-    };
-    let paths = list_runs(&scenario.cluster);
     scenario.override_quorum().await;
-    sleep(Duration::from_secs(60)).await;
-    let remaining_paths = list_runs(&scenario.cluster);
-    assert!(!paths.is_empty() && paths.iter().all(|path| remaining_paths.contains(path)), "{remaining_paths:?}");
+    scenario.cluster.ingest(scenario.voters[2], 1_000..1_100).await;
+    scenario.cluster.check_events().await;
+    scenario.cluster.wait_until_log_is_truncated().await;
+    scenario.cluster.check_events().await;
 }
