@@ -7,7 +7,8 @@ use futures::future::{join, join_all};
 use tokio::time::sleep;
 use userseq_catalog::CatalogConfig;
 use userseq_cluster::Settings;
-use userseq_simulation::{Client, Cluster, MessageCost};
+use userseq_runtime::Traffic;
+use userseq_simulation::{Client, Cluster, Interference, MessageCost};
 
 use crate::support::*;
 
@@ -81,11 +82,37 @@ fn an_overload_is_refused_and_disturbs_neither_members_nor_queries() {
     });
 }
 
+/// Each read waits for seconds, as on a saturated core, while its holder answers every probe.
+#[test]
+fn probes_back_off_while_reads_of_the_log_are_slow() {
+    check_seeds(0..2, async |simulation| {
+        let cluster = &simulation.cluster;
+        cluster.configure(|config| (config.catalog, config.settings) = (CatalogConfig::default(), Settings::default()));
+        let client = simulation.start(6).await?;
+        cluster.network.interfere("slices.read_segments", Interference::HoldRequests);
+        client.ingest(200).await;
+        let mut message_counts = Vec::new();
+        for _ in 0..2 {
+            let count_messages = || sum_sent_traffic(cluster, "log.probe", |traffic| traffic.sent.message_count);
+            let initial_count = count_messages();
+            sleep_seconds(5).await;
+            message_counts.push(count_messages() - initial_count);
+        }
+        cluster.network.heal();
+        ensure!(2 * message_counts[1] < message_counts[0], "probe messages in each 5 s: {message_counts:?}");
+        Ok(())
+    });
+}
+
 /// Returns the bytes of the requests and responses of the services whose names start with `prefix`.
 fn count_sent_bytes(cluster: &Cluster, prefix: &str) -> u64 {
+    sum_sent_traffic(cluster, prefix, |traffic| traffic.sent.byte_count)
+}
+
+fn sum_sent_traffic(cluster: &Cluster, prefix: &str, get_count: fn(Traffic) -> u64) -> u64 {
     let nodes = cluster.list_machines().into_iter().filter_map(|index| cluster.get_node(index).ok());
     let traffic = nodes.flat_map(|node| node.get_rpc_traffic()).filter(|(service, _)| service.starts_with(prefix));
-    traffic.map(|(_, traffic)| traffic.sent.byte_count).sum()
+    traffic.map(|(_, traffic)| get_count(traffic)).sum()
 }
 
 /// Requires during the overload and after it that queries succeed and that no member is declared down.

@@ -9,12 +9,14 @@ use userseq_runtime::NodeId;
 use super::Inputs;
 use super::node_loads::NodeLoads;
 use crate::leader::progress::find_copy;
-use crate::{LoadStatus, Partition, Placement};
+use crate::{Commit, LoadStatus, Partition, Placement};
 
 /// Imaginary events spread evenly over the hash space, so that a cluster with little data is balanced by width.
 const BASE_EVENT_COUNT: f64 = 1_000.0;
 /// Groups whose loads differ by less than this share are balanced.
 const IMBALANCE_TOLERANCE: f64 = 0.1;
+/// Sizes are compared only while the live events that some partitions have applied and others lack are at most this share.
+const MAX_SKEW_SHARE: f64 = 0.02;
 /// A partition moves only if the difference in load is this many times its weight, so that noise cannot move it back.
 pub(super) const MIN_GAIN_FACTOR: f64 = 1.5;
 /// Only this many of the lightest groups are searched for room, so that planning is not quadratic in the group count.
@@ -42,18 +44,29 @@ pub(super) fn estimate_weight(inputs: Inputs, partition: &Partition) -> f64 {
         + BASE_EVENT_COUNT * get_share(partition.range)
 }
 
-/// Sizes are comparable only once every partition has applied the newest load. Before that, the first to apply it would
-/// look overloaded.
-fn is_fully_reported(Inputs { state, reports, .. }: Inputs, placement: &Placement) -> bool {
+/// Sizes are comparable only once every partition has applied the newest load, and about the same live events. Before
+/// that, the first to apply them would look overloaded, and their moves would compete with the replicas that are behind.
+fn is_fully_reported(inputs: Inputs, placement: &Placement) -> bool {
+    let Inputs { state, reports, .. } = inputs;
     let load_sequences = state.loads.values().filter_map(|load| match load.status {
         LoadStatus::Committed(sequence) => Some(sequence),
         LoadStatus::Open | LoadStatus::Sealed => None,
     });
     let load_sequence = load_sequences.max().unwrap_or(Sequence::ZERO);
-    placement.partitions.iter().all(|partition| {
-        let mut copies = partition.replicas.iter().filter_map(|node_id| find_copy(state, reports, partition, *node_id));
-        copies.any(|copy| copy.applied_sequence >= load_sequence)
-    })
+    let find_applied_sequence = |partition: &Partition| {
+        let copies = partition.replicas.iter().filter_map(|node_id| find_copy(state, reports, partition, *node_id));
+        copies.map(|copy| copy.applied_sequence).max()
+    };
+    let sequences: BTreeSet<Option<Sequence>> = placement.partitions.iter().map(find_applied_sequence).collect();
+    let (Some(&Some(first_sequence)), Some(&Some(last_sequence))) = (sequences.first(), sequences.last()) else {
+        return false;
+    };
+    let skew_counts = state.iter_commits(first_sequence, last_sequence).map(|(_, commit)| match commit {
+        Commit::Segment(segment) => segment.batches.iter().map(|batch| batch.event_count as f64).sum(),
+        Commit::Load(_) | Commit::Deletion(_) | Commit::Gap(_) => 0.0,
+    });
+    let total_weight: f64 = placement.partitions.iter().map(|partition| estimate_weight(inputs, partition)).sum();
+    first_sequence >= load_sequence && skew_counts.sum::<f64>() <= MAX_SKEW_SHARE * total_weight
 }
 
 /// Halves the partitions that are too large, too coarse for the number of groups, or in `coarse_ranges`. Returns whether

@@ -6,8 +6,8 @@ use userseq_model::Sequence;
 use super::*;
 use crate::state::tests::create_registration;
 use crate::{
-    BeginLoad, BootId, CommitLoad, DrainMember, IdempotencyKey, MarkDown, Progress, PutDataset, REPLICA_COUNT,
-    RangeProgress, SealLoad, Voter, VoterId,
+    BeginLoad, BootId, CommitLoad, CommitSegments, DrainMember, IdempotencyKey, MarkDown, NewBatch, NewSegment,
+    OpenLease, Progress, PutDataset, REPLICA_COUNT, RangeProgress, SealLoad, Voter, VoterId,
 };
 
 /// Drives the planner by hand. Move targets never finish unless a test reports for them.
@@ -269,6 +269,28 @@ fn sizes_are_not_compared_until_every_partition_has_applied_the_newest_load() {
     state.apply(&SealLoad { load_id }).unwrap();
     state.apply(&CommitLoad::new(load_id, state.placement.version)).unwrap();
     assert!(plan(&fixture).is_none());
+}
+
+#[test]
+fn sizes_are_not_compared_while_some_partitions_lack_many_live_events() {
+    for (event_count, is_change_expected) in [(1_000, true), (500_000, false)] {
+        let mut fixture = Fixture::with_zones(9);
+        fixture.count_events = |range| if range.first == 0 { 1_000_000 } else { 0 };
+        fixture.report_all(true);
+        let state = &mut fixture.state;
+        let dataset_id =
+            state.apply(&PutDataset { name: "ads".into(), properties: Vec::new(), event_order: None }).unwrap().id;
+        let holders = state.placement.partitions[0].replicas.clone();
+        let lease_id = state.apply(&OpenLease { owner: holders[0], boot_id: BootId(1), token: 1 }).unwrap();
+        let batches = vec![NewBatch::new(dataset_id, event_count, None)];
+        let segment = NewSegment { number: 0, holders: holders.clone(), byte_count: 1, batches };
+        state.apply(&CommitSegments { lease_id, segments: vec![segment] }).unwrap();
+        // Only the partitions of one node have applied the segment.
+        let mut progress = fixture.reports.get_progress(state, holders[0]).unwrap().clone();
+        progress.ranges.iter_mut().for_each(|range| range.applied_sequence = state.last_sequence);
+        fixture.reports.insert((holders[0], BootId(1)), u64::MAX, Arc::new(progress));
+        assert_eq!(fixture.plan().is_some(), is_change_expected, "{event_count} events");
+    }
 }
 
 #[test]
