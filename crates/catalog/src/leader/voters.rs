@@ -68,7 +68,7 @@ impl Leader<'_> {
     fn plan_voter_step(&self, state: &CatalogState) -> Option<Step> {
         let membership = self.voter.raft.metrics().borrow_watched().membership_config.clone();
         if let [_, new_voters] = membership.membership().get_joint_config().as_slice() {
-            return Some(Step::Change(ChangeMembers::ReplaceAllVoters(new_voters.clone())));
+            return plan_joint_step(self.voter.id.0, new_voters, |id| self.is_caught_up(id));
         }
         let is_forming = state.placement.partitions.is_empty();
         if state.initial_node_count == 0
@@ -164,6 +164,15 @@ impl Leader<'_> {
     }
 }
 
+/// Returns the step that ends a joint membership. A leader outside `new_voters` hands over: if only its log had the final
+/// membership, no omitted voter would restart, and the others would still need their votes.
+fn plan_joint_step(own_id: u64, new_voters: &BTreeSet<u64>, is_caught_up: impl Fn(u64) -> bool) -> Option<Step> {
+    if new_voters.contains(&own_id) {
+        return Some(Step::Change(ChangeMembers::ReplaceAllVoters(new_voters.clone())));
+    }
+    new_voters.iter().copied().find(|id| is_caught_up(*id)).map(Step::TransferLeadership)
+}
+
 /// Returns whether a voter is leaving, and every partition is on all the live nodes of its group while some node is down.
 /// The next voters then include a stand-in for such a node, and no move would anchor them.
 fn awaits_down_node(state: &CatalogState) -> bool {
@@ -187,4 +196,17 @@ fn find_moved_voters(state: &CatalogState) -> BTreeMap<u64, RaftNode> {
         Some((id.0, RaftNode { peer, first_boot_id: voter.first_boot_id }))
     };
     state.voters.nodes.iter().filter_map(correct).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_new_voter_ends_a_joint_membership() {
+        let new_voters = BTreeSet::from([2, 3]);
+        assert!(matches!(plan_joint_step(2, &new_voters, |_| true), Some(Step::Change(_))));
+        assert!(matches!(plan_joint_step(1, &new_voters, |id| id == 3), Some(Step::TransferLeadership(3))));
+        assert!(plan_joint_step(1, &new_voters, |_| false).is_none());
+    }
 }
