@@ -134,7 +134,8 @@ stands for 1,000, in the bytes of the calls that carry events and in the setting
 That found a real collapse on nine nodes: slow log reads were hedged to all holders, so a log of 0.95 MB caused 24.6 MB of
 reads and no batch was accepted for 40 s. With hedges only after a failed probe it was 10.7 MB. The case at first also
 required an accepted batch in the second half of the overload. That was dropped, because back-pressure is documented to
-refuse all batches; so the case does not guard the goodput. After the fix, one seed's events compressed so well that 100 MB/s
+refuse all batches. Since [admission follows the capacity](overload.md), the case requires an accepted batch in every
+3 s of the last two thirds of the overload. After the fix, one seed's events compressed so well that 100 MB/s
 per machine was no overload, and the rate is now 40 MB/s.
 
 | found | by | outcome |
