@@ -20,11 +20,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{
-    AbandonNodes, AbandonSegments, AbortLoad, CatalogState, DatasetId, DeleteEvents, DeletionKind, IdempotencyKey,
-    LoadStatus, LostCommits, LostInterval, RecordLosses, SegmentId, Sequence,
+    AbandonNodes, AbandonSegments, AbortLoad, CatalogState, DatasetId, DeleteEvents, DeletionKind, DrainMember,
+    IdempotencyKey, LoadStatus, LostCommits, LostInterval, RecordLosses, SegmentId, Sequence,
 };
 use userseq_model::{DeletionFilter, Error, ErrorCode, HashRange, Result, Timestamp};
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{NodeId, Peer, Request};
 
 use crate::Node;
 use crate::context::Context;
@@ -149,8 +149,17 @@ impl Node {
     pub async fn abandon_data(&self, lost_nodes: &[String]) -> Result<()> {
         let catalog = self.catalog();
         let state = catalog.read_linearizable().await?;
-        let node_ids = lost_nodes.iter().map(|name| state.resolve_node_name(name)).collect::<Result<_>>()?;
+        let node_ids = lost_nodes.iter().map(|name| state.resolve_node_name(name)).collect::<Result<Vec<_>>>()?;
+        let (lost_peers, other_peers): (Vec<_>, Vec<_>) =
+            state.iter_displaced_peers().partition(|peer| node_ids.contains(&peer.id));
+        if let Some(Peer { id, address }) = other_peers.into_iter().find(|peer| state.refers_to(peer.id)) {
+            let message = format!("node {id}, formerly at {address}, is down; start it or name its id as lost");
+            return Err(Error::invalid_request(message));
+        }
         let member_version = catalog.propose(AbandonNodes { node_ids }).await?;
+        for peer in lost_peers {
+            catalog.propose(DrainMember { node_id: peer.id }).await?;
+        }
         tracing::warn!(?lost_nodes, "the operator abandons the data that no running node has");
         let segment_ids = find_unreadable_segments(&self.context).await?;
         let member_version = catalog.propose(AbandonSegments { member_version, segment_ids }).await?;

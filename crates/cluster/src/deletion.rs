@@ -142,7 +142,11 @@ impl Node {
             let reason = outcome.unwrap_or_else(|error| Some(error.message))?;
             Some(UnpurgedNode { address: peer.address.clone(), reason })
         };
-        Ok(members().filter_map(describe_node).collect())
+        let displaced_nodes = state.iter_displaced_peers().map(|Peer { id, address }| UnpurgedNode {
+            address: address.clone(),
+            reason: format!("node {id} is down and has lost this address; start it, or run `cluster remove-node {id}`"),
+        });
+        Ok(members().filter_map(describe_node).chain(displaced_nodes).collect())
     }
 
     pub(crate) fn register_purge_check(&self) {

@@ -1,13 +1,14 @@
 //! Pins keep a snapshot readable beyond the catalog's retention, for exports and backups.
 //!
 //! A pin lives in the memory of the replicas and expires unless it is renewed. A replica that has missed or lost one
-//! refuses to read the snapshot, and another is asked.
+//! refuses to read the snapshot, and another is asked. The catalog also records the pins of clients, so that a replica
+//! which restarts or moves retains their snapshots.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{DatasetId, Sequence};
+use userseq_catalog::{DatasetId, RecordPin, Sequence};
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Request, Task};
 
@@ -101,24 +102,35 @@ impl Node {
     pub async fn renew_pin(&self, dataset_name: &str, pin_id: u64, duration: Duration) -> Result<Sequence> {
         let renew = || async move {
             let dataset_id = self.get_dataset(dataset_name).await?.id;
-            self.send_pin(PinSnapshot { dataset_id, pin_id, sequence: None, duration }).await
+            let state = self.catalog().get_state();
+            let sequence = state.iter_pins(dataset_id).find_map(|(id, sequence)| (id == pin_id).then_some(sequence));
+            self.send_pin(PinSnapshot { dataset_id, pin_id, sequence, duration }).await
         };
         self.context.retry_if_recreated(dataset_name, renew).await
     }
 
     async fn send_pin(&self, request: PinSnapshot) -> Result<Sequence> {
-        let PinSnapshot { pin_id, duration, .. } = request;
+        let PinSnapshot { dataset_id, pin_id, duration, .. } = request;
         if duration > MAX_PIN_DURATION {
             return Err(Error::invalid_request(format!("a pin lasts at most {MAX_PIN_DURATION:?}, not {duration:?}")));
         }
         let outcomes = call_storing_nodes(&self.context, request).await;
-        outcomes.values().flatten().flatten().copied().next().ok_or_else(|| {
+        let pinned_sequence = outcomes.values().flatten().flatten().copied().next();
+        if let Some(sequence) = request.sequence.or(pinned_sequence) {
+            // A replica refuses a given snapshot only if it blocks a purge, which the record must not do in its place.
+            let is_refused = request.sequence.is_some() && outcomes.values().flatten().any(Option::is_none);
+            let duration = if is_refused { Duration::ZERO } else { duration };
+            let proposal = self.catalog().propose(RecordPin { dataset_id, pin_id, sequence, duration });
+            // Without a quorum the pins in memory suffice, and the next renewal records them.
+            let _ = tokio::time::timeout(self.context.settings().rpc_timeout, proposal).await;
+        }
+        pinned_sequence.ok_or_else(|| {
             if outcomes.is_empty() || outcomes.values().any(Result::is_err) {
                 return ClusterError::MissingData(format!("no reachable node has pin {pin_id}")).into();
             }
             Error::new(
                 ErrorCode::SnapshotExpired,
-                format!("pin {pin_id} has expired, blocks the purge of an old deletion, or its nodes have restarted"),
+                format!("pin {pin_id} has expired, or blocks the purge of an old deletion"),
             )
         })
     }

@@ -122,4 +122,6 @@ define_commands![
     RecordBranch,
     RecordLoadReadings,
     RoundIdentities,
+    RedactLoadReports,
+    RecordPin,
 ];

@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, LoadReport, Timestamp};
 
-use super::{CatalogState, Dataset, DatasetId, IdempotencyKey, LogRecord, Proposal, Sequence, define_id, remove_where};
+use super::{CatalogState, Dataset, DatasetId, IdempotencyKey, LogRecord, Proposal, Sequence, define_id};
 use crate::Rejection;
 
 /// How long a committed load answers retries with its idempotency key.
@@ -304,6 +304,7 @@ impl Proposal for AbortLoad {
         }
         state.prune_staged_event_types();
         state.prune_load_readings();
+        state.remove_load_report(&load);
         let dataset = state.get_dataset_by_id(load.dataset_id)?;
         if dataset.is_provisional && state.loads.values().all(|other| other.dataset_id != dataset.id) {
             state.drop_dataset(Dataset::clone(dataset), None);
@@ -322,9 +323,11 @@ impl Proposal for ExpireLoads {
     type Reply = ();
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        let mut loads = state.loads.clone();
-        remove_where(&mut loads, |load| state.is_load_expired(load, self.timeout));
-        state.loads = loads;
+        let loads = state.loads.values().filter(|load| state.is_load_expired(load, self.timeout));
+        for load in Vec::from_iter(loads.cloned()) {
+            state.loads.remove(&load.id);
+            state.remove_load_report(&load);
+        }
         state.prune_staged_event_types();
         state.prune_load_readings();
         Ok(())

@@ -132,7 +132,15 @@ impl CatalogState {
                 || (member.peer.address == name && member.lifecycle != Lifecycle::Replaced)
         };
         let node_id = self.members.values().find(is_named).map(|member| member.peer.id);
+        let node_id = node_id.or_else(|| self.displaced_members.keys().copied().find(|id| id.to_string() == name));
         node_id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {name:?} is not a member")))
+    }
+
+    /// Returns the down members whose address another has taken, and that are not removed. The address is the former one.
+    pub fn iter_displaced_peers(&self) -> impl Iterator<Item = &Peer> {
+        let is_present =
+            |member: &&Member| member.lifecycle == Lifecycle::Active || self.members.contains_key(&member.peer.id);
+        self.displaced_members.values().filter(is_present).map(|member| &member.peer)
     }
 
     /// Returns whether `node_id` is a member that is up.
@@ -215,7 +223,7 @@ impl Proposal for RegisterMember {
 }
 
 /// Like [`RegisterMember`], but a removed member at the address stays removed. It only loses its address, and its data
-/// directory is refused from then on.
+/// directory is refused from then on. A draining member resumes its removal if it returns after losing its address.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AdmitMember(pub(crate) RegisterMember);
 
@@ -235,7 +243,21 @@ impl Proposal for AdmitMember {
         if let Some(node_id) = state.members.values().find(is_removed_predecessor).map(|member| member.peer.id) {
             state.update_member(node_id, |member| member.peer.address.clear());
         }
-        self.0.apply(state)
+        // Only a new data directory can have replaced the disk of the member at its address.
+        let has_moved = state.members.contains_key(&peer.id) || state.displaced_members.contains_key(&peer.id);
+        let is_displaced = |member: &&Member| {
+            member.peer.address == peer.address
+                && member.peer.id != peer.id
+                && (member.lifecycle == Lifecycle::Draining || (member.lifecycle == Lifecycle::Active && has_moved))
+        };
+        if let Some(member) = state.members.values().find(is_displaced).cloned() {
+            state.displaced_members.insert(member.peer.id, member);
+        }
+        self.0.apply(state)?;
+        if let Some(member) = state.displaced_members.remove(&peer.id) {
+            state.members[&peer.id].lifecycle = member.lifecycle;
+        }
+        Ok(())
     }
 }
 
@@ -271,6 +293,10 @@ impl Proposal for DrainMember {
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         let node_id = self.node_id;
+        if let Some(member) = state.displaced_members.get_mut(&node_id) {
+            member.lifecycle = Lifecycle::Draining;
+            return Ok(());
+        }
         let member = state.members.get(&node_id);
         let member =
             member.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {node_id} is not a member")))?;
@@ -327,5 +353,63 @@ impl Proposal for RetireMember {
             _ => {}
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admit_member(state: &mut CatalogState, id: u64, address: &str) {
+        let command = RegisterMember {
+            peer: Peer { id: NodeId(id), address: address.to_owned() },
+            zone: String::new(),
+            machine: String::new(),
+            boot_id: BootId(1),
+            previous_boot_id: None,
+            initial_node_count: None,
+        };
+        state.apply(&AdmitMember(command)).unwrap();
+    }
+
+    fn create_state() -> CatalogState {
+        let mut state = CatalogState::default();
+        [(1, "a"), (2, "b"), (3, "c")].into_iter().for_each(|(id, address)| admit_member(&mut state, id, address));
+        state
+    }
+
+    #[test]
+    fn a_removal_survives_the_loss_of_the_address() {
+        let node_id = NodeId(3);
+        for (successor_id, is_drained_first, is_retired) in
+            [(2, true, false), (2, true, true), (4, true, false), (2, false, false), (2, false, true)]
+        {
+            let state = &mut create_state();
+            if is_drained_first {
+                state.apply(&DrainMember { node_id }).unwrap();
+            }
+            admit_member(state, successor_id, "c");
+            if is_retired {
+                state.apply(&RetireMember { node_id }).unwrap();
+            }
+            if !is_drained_first {
+                state.apply(&DrainMember { node_id: state.resolve_node_name(&node_id.to_string()).unwrap() }).unwrap();
+            }
+            assert_eq!(state.iter_displaced_peers().count(), usize::from(!is_retired));
+            admit_member(state, 3, "d");
+            assert_eq!(state.members[&node_id].lifecycle, Lifecycle::Draining);
+        }
+    }
+
+    #[test]
+    fn a_member_is_displaced_by_another_member_and_replaced_by_a_new_directory() {
+        for (successor_id, expected_count) in [(2, 1), (4, 0)] {
+            let state = &mut create_state();
+            admit_member(state, successor_id, "c");
+            state.apply(&RetireMember { node_id: NodeId(3) }).unwrap();
+            assert_eq!(state.iter_displaced_peers().count(), expected_count);
+            admit_member(state, 3, "d");
+            assert!(state.members[&NodeId(3)].accepts_data() && state.iter_displaced_peers().count() == 0);
+        }
     }
 }

@@ -25,6 +25,7 @@ mod losses;
 mod members;
 mod offsets;
 mod overrides;
+mod pins;
 mod placement;
 mod precision;
 mod properties;
@@ -64,6 +65,7 @@ pub use losses::*;
 pub use members::*;
 pub use offsets::*;
 pub use overrides::*;
+pub use pins::*;
 pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
 pub use precision::*;
@@ -194,6 +196,12 @@ pub struct CatalogState {
     /// [`Self::get_identity_precision`].
     #[serde(default)]
     exact_datasets: OrdMap<DatasetId, bool>,
+    /// The members that may return although another has taken their address, with the lifecycle that they then have.
+    #[serde(default)]
+    displaced_members: OrdMap<NodeId, Member>,
+    /// The pins of exports and backups, by dataset and pin id. Read them with [`Self::iter_pins`].
+    #[serde(default)]
+    pins: OrdMap<(DatasetId, u64), Pin>,
 }
 
 impl CatalogState {

@@ -4,13 +4,15 @@
 //! - The scope of a sequence has nothing that was created after its deletions, so later writes do not extend it.
 //! - No command reads the records. They may be missing for the deletions of an earlier release.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::USER_KEY;
 
-use super::{CatalogState, Dataset, Deletion, DeletionKind, Load, LoadId, LoadStatus, LostCommits, Sequence};
+use super::{CatalogState, Dataset, Deletion, DeletionKind, Load, LoadId, LoadStatus, LostCommits, Proposal, Sequence};
+use crate::Rejection;
 
 /// How long after a deletion an older snapshot can be pinned, and an older load can stay uncommitted. It is below
 /// [`super::DELETION_RETENTION`] by more than a pin lasts, so that no renewal misses the deletion.
@@ -80,6 +82,9 @@ impl CatalogState {
                 "load {} of dataset {dataset_name:?} began before the deletion and may have its rows; commit or abort it",
                 load.id
             ));
+        }
+        if self.has_unredacted_load_reports() {
+            return Some("the rows that earlier loads quote are being removed from the catalog".to_owned());
         }
         (self.log_floor < self.get_purge_scope(sequence).last_sequence)
             .then(|| format!("the log is truncated only through sequence {}", self.log_floor))
@@ -156,6 +161,30 @@ impl CatalogState {
         }
     }
 
+    /// Returns whether an earlier release has left a quoted row that a deletion may have matched.
+    pub fn has_unredacted_load_reports(&self) -> bool {
+        self.iter_unredacted_reports().next().is_some()
+    }
+
+    fn iter_unredacted_reports(&self) -> impl Iterator<Item = LoadId> {
+        let precedes_deletion = |load: &Arc<Load>| {
+            let LoadStatus::Committed(commit_sequence) = load.status else { return false };
+            let mut deletions = self.deletions.range(commit_sequence.next()..);
+            deletions.any(|(sequence, it)| *sequence <= self.log_floor && it.dataset_id == load.dataset_id)
+        };
+        let load_ids = self.load_reports.iter().filter(|(_, report)| report.conflict.is_some()).map(|(id, _)| *id);
+        load_ids.filter(move |load_id| self.loads.get(load_id).is_none_or(precedes_deletion))
+    }
+
+    /// Removes the report of `load`, which is being aborted or forgotten, as part of any purge that it has blocked.
+    pub(super) fn remove_load_report(&mut self, load: &Load) {
+        let has_quote = self.load_reports.remove(&load.id).is_some_and(|report| report.conflict.is_some());
+        let sequence = self.iter_later_deletions(load).next().map(|(sequence, _)| sequence);
+        if let Some(sequence) = sequence.filter(|_| has_quote) {
+            self.redact_entries(sequence);
+        }
+    }
+
     fn find_purge_record(&self, sequence: Sequence) -> Option<&PurgeRecord> {
         self.purges.as_ref()?.records.get(&sequence)
     }
@@ -206,11 +235,28 @@ impl CatalogState {
     }
 }
 
+/// Removes the quoted rows for which [`CatalogState::has_unredacted_load_reports`] holds, as part of every purge.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RedactLoadReports;
+
+impl Proposal for RedactLoadReports {
+    type Reply = ();
+    const IS_RELAYED: bool = true;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        for load_id in Vec::from_iter(state.iter_unredacted_reports()) {
+            Arc::make_mut(&mut state.load_reports[&load_id]).conflict = None;
+        }
+        state.redact_entries(Sequence::ZERO);
+        Ok(())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
-    use userseq_model::DeletionFilter;
+    use userseq_model::{DeletionFilter, LoadReport};
 
     use super::super::*;
 
@@ -311,6 +357,40 @@ mod tests {
         assert_eq!(state.list_overdue_loads(), [load_id]);
         state.apply(&AbortLoad { load_id }).unwrap();
         assert_eq!(state.find_purge_blocker(sequence), None);
+    }
+
+    fn record_quote(state: &mut CatalogState, load_id: LoadId) {
+        let report = LoadReport { conflict: Some("ana".to_owned()), ..LoadReport::default() };
+        state.apply(&SealLoad { load_id }).unwrap();
+        state.apply(&RecordLoadReport { load_id, report: Arc::new(report) }).unwrap();
+    }
+
+    #[test]
+    fn a_quote_that_outlasted_its_deletion_is_part_of_the_purge() {
+        for is_of_earlier_release in [true, false] {
+            let state = &mut CatalogState::default();
+            let dataset_id = create_dataset(state, "ads");
+            let load_id = begin_load(state, dataset_id);
+            record_quote(state, load_id);
+            if is_of_earlier_release {
+                state.apply(&CommitLoad::new(load_id, 0)).unwrap();
+            }
+            let (reports, sequence) =
+                (state.load_reports.clone(), delete_events(state, dataset_id, DeletionFilter::Before(5)));
+            truncate_log(state, Duration::ZERO);
+            (state.load_reports, state.position.index) = (reports, 100);
+            assert!(state.find_purge_blocker(sequence).is_some());
+            if is_of_earlier_release {
+                state.apply(&RedactLoadReports).unwrap();
+            } else {
+                state.apply(&AbortLoad { load_id }).unwrap();
+            }
+            assert!(state.load_reports.values().all(|report| report.conflict.is_none()));
+            assert_eq!(
+                (state.find_purge_blocker(sequence), state.get_purge_scope(sequence).redacted_index),
+                (None, 100)
+            );
+        }
     }
 
     #[test]

@@ -74,16 +74,12 @@ impl Follower {
         let mut cursor = LogCursor::new(replica.key.dataset_id, replica.key.range);
         loop {
             let change = store.catalog_change.notified();
-            let state = self.context.catalog.get_state();
+            let (state, history_check) = read_state_and_check_history(store, || self.context.catalog.get_state());
             let Ok(dataset) = state.get_dataset_by_id(replica.key.dataset_id).cloned() else {
                 // The dataset was dropped, so the replica is about to be released.
                 return std::future::pending().await;
             };
-            match store.check_history(&state) {
-                // The task that skips for idle stores may have moved this one past `state`.
-                Err(_) if !Arc::ptr_eq(&state, &self.context.catalog.get_state()) => continue,
-                outcome => outcome?,
-            }
+            history_check?;
             match plan_action(&state, &self.context.config, replica, store.applied_sequence())? {
                 Some(Action::Skip { sequence }) => {
                     let epoch_hash = state.epochs.get(&sequence).map(|epoch| epoch.hash);
@@ -252,6 +248,21 @@ impl Follower {
     }
 }
 
+/// Returns a state from `read_state`, and whether `store` has its history.
+fn read_state_and_check_history(
+    store: &OpenStore,
+    mut read_state: impl FnMut() -> Arc<CatalogState>,
+) -> (Arc<CatalogState>, Result<(), Interruption>) {
+    loop {
+        let state = read_state();
+        match store.check_history(&state) {
+            // The task that skips for idle stores may have moved this one past `state`.
+            Err(_) if !Arc::ptr_eq(&state, &read_state()) => {}
+            outcome => return (state, outcome),
+        }
+    }
+}
+
 /// Returns the action after `applied_sequence`, or `None` if every closed epoch is applied or the next
 /// segment has no holder.
 fn plan_action(
@@ -326,9 +337,28 @@ fn plan_deletions(state: &CatalogState, dataset_id: DatasetId, applied_sequence:
 
 #[cfg(test)]
 mod tests {
-    use userseq_catalog::{DeleteEvents, Epoch, IdempotencyKey, PutDataset};
+    use userseq_catalog::{DeleteEvents, Epoch, HistoryId, IdempotencyKey, PutDataset};
+    use userseq_storage::{MemoryDisk, Store, StoreOptions};
 
+    use super::super::directories::Directory;
     use super::*;
+
+    #[test]
+    fn a_store_that_skips_past_the_state_being_read_has_not_diverged() {
+        let key = ReplicaKey { dataset_id: DatasetId(1), range: HashRange::FULL };
+        let directory = Directory { path: "store".to_owned(), key, history_id: HistoryId::default() };
+        let store = Store::open(Arc::new(MemoryDisk::new()), &directory.path, key.range, StoreOptions::default());
+        let store = OpenStore::new(store.unwrap(), Arc::new(directory));
+        let (old_state, mut new_state) = (Arc::new(CatalogState::default()), CatalogState::default());
+        (new_state.last_sequence, new_state.closed_sequence, new_state.closed_hash) = (Sequence(1), Sequence(1), 7);
+        store.skip_unless_frozen(new_state.closed_sequence, Some(new_state.closed_hash));
+
+        let (mut first_state, new_state) = (Some(old_state.clone()), Arc::new(new_state));
+        let (state, outcome) =
+            read_state_and_check_history(&store, || first_state.take().unwrap_or_else(|| new_state.clone()));
+        assert!(Arc::ptr_eq(&state, &new_state) && outcome.is_ok());
+        assert!(matches!(read_state_and_check_history(&store, || old_state.clone()).1, Err(Interruption::Diverged(_))));
+    }
 
     #[test]
     fn the_deletions_of_an_epoch_take_one_job_in_each_store() {

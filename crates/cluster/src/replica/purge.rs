@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use userseq_catalog::{AbortLoad, CatalogState, DELETION_RETENTION, DatasetId, Load, LoadStatus, Sequence};
+use userseq_catalog::{
+    AbortLoad, CatalogState, DELETION_RETENTION, DatasetId, Load, LoadStatus, RedactLoadReports, Sequence,
+};
 use userseq_model::HashRange;
 use userseq_runtime::JobPriority;
 use userseq_storage::StorageError;
@@ -66,12 +68,16 @@ pub(super) fn is_retention_allowed(replicas: &Replicas, dataset_id: DatasetId, s
     state.is_pin_allowed(dataset_id, snapshot) && stores.all(|store| store.find_purging_floor(sequence) <= snapshot)
 }
 
-/// Aborts the uncommitted loads that have blocked a purge for too long.
+/// Aborts the uncommitted loads that have blocked a purge for too long, and removes the quotes that block one.
 pub(super) async fn abort_overdue_loads(replicas: Arc<Replicas>) {
     let context = &replicas.context;
     loop {
         tokio::time::sleep(context.settings().flush_interval).await;
         let state = context.catalog.get_state();
+        // The states of the nodes differ in this if they began from different checkpoints of an earlier release.
+        if state.has_unredacted_load_reports() {
+            let _ = context.catalog.propose(RedactLoadReports).await;
+        }
         let has_overdue_base = |load: &Load| {
             let replacement = state.find_replacement(load.id);
             !matches!(load.status, LoadStatus::Committed(_))

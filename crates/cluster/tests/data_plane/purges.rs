@@ -154,3 +154,21 @@ async fn erasures_during_an_open_replacement_do_not_multiply_the_runs() {
     node.abort_load(load_id).await.unwrap();
     cluster.wait_until_purged(cluster.get_state().last_sequence.0).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_down_member_whose_address_another_has_taken_stays_pending() {
+    let mut cluster = Cluster::start_with_secrets(5).await;
+    let node_id = cluster.node(4).catalog().node_id();
+    for index in [3, 4] {
+        cluster.cut_power(index).await;
+    }
+    cluster.disks.swap(3, 4);
+    cluster.start_node(4).await;
+    wait_until("the member has no data", async || !cluster.get_state().members.contains_key(&node_id)).await;
+    let sequence = Sequence(cluster.erase_user("key").await);
+    sleep(SETTLING_TIME).await;
+    let nodes = cluster.node(0).list_unpurged_nodes(sequence).await.unwrap();
+    assert!(nodes.len() == 1 && nodes[0].reason.contains(&node_id.to_string()), "{nodes:?}");
+    cluster.start_node(3).await;
+    cluster.check_purge(sequence).await;
+}

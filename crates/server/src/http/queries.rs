@@ -109,7 +109,7 @@ pub(super) fn parse_result_format(name: Option<&str>) -> Result<Option<Format>> 
 }
 
 /// Writes the text of a query to the audit log. `id` is that by which it can be cancelled.
-pub(super) fn audit_query(caller: &str, dataset: &str, id: Option<&str>, query_json: &str) {
+fn audit_query(caller: &str, dataset: &str, id: Option<&str>, query_json: &str) {
     let query = redact_user_id(query_json);
     let query = &query[..query.floor_char_boundary(MAX_LOGGED_QUERY_BYTES)];
     tracing::info!(target: AUDIT_TARGET, caller, dataset, id, query);

@@ -23,7 +23,7 @@ use super::events::get_content_type;
 use super::export::start_export;
 use super::extract::{CreateOnly, Path, QueryString, RequestKey};
 use super::loads::convert_receipt;
-use super::queries::audit_query;
+use super::queries::run_audited_query;
 use super::{Api, ApiState};
 use crate::security::Role;
 
@@ -165,8 +165,9 @@ pub(super) async fn save_audience(
             if let Ok(table) = Table::find(&tables, &table) {
                 TableDefinition::from(&**table).check_audience()?;
             }
-            audit_query(&access.claims.name, dataset, None, &query_json);
-            api.node.save_audience(dataset, &table, &query_json, create_commit_options(key, is_create_only)).await?
+            let execution =
+                api.node.save_audience(dataset, &table, &query_json, create_commit_options(key, is_create_only));
+            run_audited_query(&api, (&access.claims.name, dataset, None), &query_json, execution).await?
         }
     };
     let commit = convert_receipt(receipt).into();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use userseq_model::{DeletionFilter, ErrorCode};
+use userseq_model::{DeletionFilter, ErrorCode, HashRange};
 
 use crate::harness::*;
 
@@ -37,4 +37,24 @@ async fn a_pin_between_a_deletion_and_its_rewrite_ends_after_a_day() {
     }
     assert!(renewal_count >= 48, "the pin ended after {renewal_count} renewals");
     cluster.wait_until_purged(sequence.0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_survives_a_rolling_restart_and_the_moves_of_its_partitions() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    cluster.ingest(0, 0..400).await;
+    let snapshot = cluster.node(0).create_pin(DATASET, 1, None, HOUR).await.unwrap();
+    cluster.load(0, 200..600).await;
+    for index in 0..3 {
+        cluster.cut_power(index).await;
+        cluster.start_node(index).await;
+        cluster.add_node().await;
+        cluster.wait_until_healthy().await;
+    }
+    sleep(3 * create_config().catalog.snapshot_retention).await;
+    cluster.wait_until_healthy().await;
+    let node = cluster.node(0);
+    assert_eq!(node.renew_pin(DATASET, 1, HOUR).await, Ok(snapshot));
+    let events = read_events(node.export_range(DATASET, snapshot, HashRange::FULL, None).await.unwrap()).await;
+    cluster.compare_events(&events.unwrap(), snapshot.0);
 }
