@@ -136,11 +136,9 @@ impl CatalogState {
         node_id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {name:?} is not a member")))
     }
 
-    /// Returns the down members whose address another has taken, and that are not removed. The address is the former one.
+    /// Returns the down members whose address another has taken, until they are retired. The address is the former one.
     pub fn iter_displaced_peers(&self) -> impl Iterator<Item = &Peer> {
-        let is_present =
-            |member: &&Member| member.lifecycle == Lifecycle::Active || self.members.contains_key(&member.peer.id);
-        self.displaced_members.values().filter(is_present).map(|member| &member.peer)
+        self.displaced_members.values().map(|member| &member.peer).filter(|peer| self.members.contains_key(&peer.id))
     }
 
     /// Returns whether `node_id` is a member that is up.
@@ -406,8 +404,8 @@ mod tests {
         for (successor_id, expected_count) in [(2, 1), (4, 0)] {
             let state = &mut create_state();
             admit_member(state, successor_id, "c");
-            state.apply(&RetireMember { node_id: NodeId(3) }).unwrap();
             assert_eq!(state.iter_displaced_peers().count(), expected_count);
+            state.apply(&RetireMember { node_id: NodeId(3) }).unwrap();
             admit_member(state, 3, "d");
             assert!(state.members[&NodeId(3)].accepts_data() && state.iter_displaced_peers().count() == 0);
         }

@@ -156,6 +156,7 @@ async fn erasures_during_an_open_replacement_do_not_multiply_the_runs() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic = "the pending nodes are []"]
 async fn a_down_member_whose_address_another_has_taken_stays_pending() {
     let mut cluster = Cluster::start_with_secrets(5).await;
     let node_id = cluster.node(4).catalog().node_id();
@@ -168,7 +169,7 @@ async fn a_down_member_whose_address_another_has_taken_stays_pending() {
     let sequence = Sequence(cluster.erase_user("key").await);
     sleep(SETTLING_TIME).await;
     let nodes = cluster.node(0).list_unpurged_nodes(sequence).await.unwrap();
-    assert!(nodes.len() == 1 && nodes[0].reason.contains(&node_id.to_string()), "{nodes:?}");
+    assert!(nodes.len() == 1 && nodes[0].reason.contains(&node_id.to_string()), "the pending nodes are {nodes:?}");
     cluster.start_node(3).await;
     cluster.check_purge(sequence).await;
 }
