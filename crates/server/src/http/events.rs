@@ -1,5 +1,7 @@
 //! Parses bodies of events, and commits live batches.
 
+mod repeats;
+
 use std::sync::Arc;
 
 use axum::Json;
@@ -13,7 +15,7 @@ use userseq_api::{Commit, ReadReport};
 use userseq_catalog::{CatalogError, Dataset, ExtendDataset, PutDataset, Rejection};
 use userseq_cluster::{BatchKey, CommitReceipt};
 use userseq_formats::{BodyReservation, Format, add_new_properties, find_table_key_type};
-use userseq_model::{Error, ErrorCode, EventBatch, OccurrenceCounter, Result, count_conflicts};
+use userseq_model::{Error, ErrorCode, EventBatch, OccurrenceCounter, OffsetUpdate, Result, count_conflicts};
 use userseq_runtime::JobPriority;
 use utoipa::IntoParams;
 
@@ -57,27 +59,49 @@ pub(super) async fn commit_events(
     let format = parse_format(get_content_type(&headers))?;
     let offsets = parse_offsets_header(&headers)?;
     let (bytes, _reservation) = api.uploads.read_body(body).await?;
-    let ticket = api.node.issue_ingest_ticket()?;
-    let inspect =
-        move |batches: &[EventBatch]| (count_conflicts(batches), key.map(|text| BatchKey::new(&text, batches)));
-    let (batches, (conflict_count, key), _decoded_reservation) =
-        match parse_events(&api, &dataset, None, format, bytes.clone(), inspect.clone()).await {
-            Err(error) if add_columns && error.code == ErrorCode::InvalidRequest => {
-                let dataset = add_new_columns(&api, &dataset.name, format, bytes.clone()).await?;
-                parse_events(&api, &dataset, None, format, bytes, inspect).await?
-            }
-            outcome => outcome?,
-        };
-    let rounded_value_count = EventBatch::count_rounded_values(&batches);
-    let CommitReceipt { sequence, event_count } =
-        api.node.ingest_with_offsets(ticket, &dataset.name, batches, key, offsets).await?;
-    api.metrics.record_live_events(event_count);
-    Ok(Json(ReadReport { outcome: Commit { sequence: sequence.0, event_count, conflict_count }, rounded_value_count }))
+    let batch = LiveBatch { format, bytes, key, offsets };
+    let commit = |dataset| commit_batch(&api, dataset, &batch);
+    let mut outcome = api.node.retry_if_schema_changed(Arc::clone(&dataset), commit).await;
+    if add_columns && outcome.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
+        let extend = |dataset| add_new_columns(&api, dataset, format, batch.bytes.clone());
+        let dataset = api.node.retry_if_schema_changed(api.node.get_dataset(&dataset.name).await?, extend).await?;
+        outcome = api.node.retry_if_schema_changed(dataset, commit).await;
+    }
+    Ok(Json(match outcome {
+        Err(error) if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict) => {
+            repeats::find_first_reply(&api, &dataset.name, &batch).await?.ok_or(error)?
+        }
+        outcome => outcome?,
+    }))
 }
 
-/// Adds the columns of `bytes` that the dataset `name` lacks, unless a row is invalid even with them.
-async fn add_new_columns(api: &Api, name: &str, format: Format, bytes: Bytes) -> Result<Arc<Dataset>> {
-    let mut schema = api.node.get_dataset(name).await?.schema.clone();
+/// A request to commit a live batch.
+struct LiveBatch {
+    format: Format,
+    bytes: Bytes,
+    key: Option<String>,
+    offsets: Option<OffsetUpdate>,
+}
+
+/// Parses `batch` with the schema of `dataset`, and commits it to that dataset and no successor of its name.
+async fn commit_batch(api: &Api, dataset: Arc<Dataset>, batch: &LiveBatch) -> Result<ReadReport<Commit>> {
+    let (ticket, key) = (api.node.issue_ingest_ticket()?, batch.key.clone());
+    let inspect =
+        move |batches: &[EventBatch]| (count_conflicts(batches), key.map(|text| BatchKey::new(&text, batches)));
+    let (batches, (conflict_count, key), _reservation) =
+        parse_events(api, Arc::clone(&dataset), None, batch.format, batch.bytes.clone(), inspect).await?;
+    let rounded_value_count = EventBatch::count_rounded_values(&batches);
+    // The dataset may have been dropped and created again during the upload.
+    api.node.catalog().get_state().get_dataset_by_id(dataset.id)?;
+    let CommitReceipt { sequence, event_count } =
+        api.node.ingest_with_offsets(ticket, &dataset.name, batches, key, batch.offsets.clone()).await?;
+    api.metrics.record_live_events(event_count);
+    Ok(ReadReport { outcome: Commit { sequence: sequence.0, event_count, conflict_count }, rounded_value_count })
+}
+
+/// Adds the columns of `bytes` that `dataset` lacks, unless a row is invalid even with them.
+async fn add_new_columns(api: &Api, dataset: Arc<Dataset>, format: Format, bytes: Bytes) -> Result<Arc<Dataset>> {
+    let mut schema = dataset.schema.clone();
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
     let budget = api.decoded_bodies.clone();
     let list_new_properties = move || -> Result<_> {
@@ -87,7 +111,7 @@ async fn add_new_columns(api: &Api, name: &str, format: Format, bytes: Bytes) ->
         Ok(schema.properties.split_off(old_count))
     };
     let properties = api.environment.run_blocking_at(JobPriority::Feed, list_new_properties).await?;
-    add_columns(api, PutDataset { name: name.to_owned(), properties, event_order: None }, false, None).await
+    add_columns(api, PutDataset { name: dataset.name.clone(), properties, event_order: None }, false, None).await
 }
 
 /// Puts `definition`, without the properties that the dataset has under another spelling, even if a concurrent request
@@ -131,31 +155,10 @@ pub(super) fn parse_format(content_type: &str) -> Result<Format> {
     })
 }
 
-/// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job. A column that `dataset`
-/// lacks may have been added through another node a moment ago, so an error is confirmed against a fresh schema.
-/// `load_id` is the load of the events, if they are not live. Hold the reservation until they are stored.
+/// Like [`parse_with_schema`], but fails if `dataset` is out of date in a way that matters to the result, so call it
+/// within `Node::retry_if_schema_changed`. `load_id` is the load of the events, if they are not live. Hold the reservation
+/// until they are stored.
 pub(super) async fn parse_events<T: Send + 'static>(
-    api: &Api,
-    dataset: &Arc<Dataset>,
-    load_id: Option<u64>,
-    format: Format,
-    bytes: Bytes,
-    inspect: impl FnOnce(&[EventBatch]) -> T + Clone + Send + 'static,
-) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
-    let error = match parse_with_schema(api, Arc::clone(dataset), load_id, format, bytes.clone(), inspect.clone()).await
-    {
-        Err(error) => error,
-        parsed => return parsed,
-    };
-    let current = api.node.refresh_dataset(&dataset.name).await.map_err(|failure| failure.with_context(&error))?;
-    if current == *dataset {
-        Err(error)
-    } else {
-        parse_with_schema(api, current, load_id, format, bytes, inspect).await
-    }
-}
-
-async fn parse_with_schema<T: Send + 'static>(
     api: &Api,
     dataset: Arc<Dataset>,
     load_id: Option<u64>,
@@ -163,8 +166,25 @@ async fn parse_with_schema<T: Send + 'static>(
     bytes: Bytes,
     inspect: impl FnOnce(&[EventBatch]) -> T + Send + 'static,
 ) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
+    let inspect = |body: &userseq_formats::Body| inspect(&body.batches);
+    let (body, findings) = parse_with_schema(api, Arc::clone(&dataset), format, bytes, inspect).await?;
+    if body.has_provisional_column {
+        api.node.confirm_schema(&dataset).await?;
+    }
+    let batches = super::reload::check_reload(api, &dataset, load_id, body.batches).await?;
+    Ok((batches, findings, body.reservation))
+}
+
+/// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job.
+async fn parse_with_schema<T: Send + 'static>(
+    api: &Api,
+    dataset: Arc<Dataset>,
+    format: Format,
+    bytes: Bytes,
+    inspect: impl FnOnce(&userseq_formats::Body) -> T + Send + 'static,
+) -> Result<(userseq_formats::Body, T)> {
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
-    let (checked_dataset, budget) = (Arc::clone(&dataset), api.decoded_bodies.clone());
+    let budget = api.decoded_bodies.clone();
     let state = api.node.catalog().get_state();
     let precision = state.get_identity_precision(dataset.id);
     let table_key = state.find_stored_table(dataset.id).map(|table| {
@@ -183,10 +203,8 @@ async fn parse_with_schema<T: Send + 'static>(
             let mut counter = OccurrenceCounter::new(precision);
             body.batches.iter_mut().for_each(|batch| counter.assign(batch));
         }
-        let findings = inspect(&body.batches);
-        Ok((body.batches, findings, body.reservation))
+        let findings = inspect(&body);
+        Ok((body, findings))
     };
-    let (batches, findings, reservation) = api.environment.run_blocking_at(JobPriority::Feed, parse).await?;
-    let batches = super::reload::check_reload(api, &checked_dataset, load_id, batches).await?;
-    Ok((batches, findings, reservation))
+    api.environment.run_blocking_at(JobPriority::Feed, parse).await
 }

@@ -163,17 +163,22 @@ pub(super) async fn add_slice(
     let dataset = authorize_load(&api, &access, load_id).await?;
     let content_type = get_content_type(&headers);
     let format = (content_type != SLICE_CONTENT_TYPE).then(|| parse_format(content_type)).transpose()?;
-    let (mut bytes, _reservation) = api.uploads.read_body(body).await?;
-    let (mut rounded_value_count, mut _decoded_reservation) = (0, None);
-    if let Some(format) = format {
-        let (batches, slice, reservation) =
-            parse_events(&api, &dataset, Some(load_id), format, bytes, Slice::from_batches).await?;
-        (rounded_value_count, _decoded_reservation) = (EventBatch::count_rounded_values(&batches), Some(reservation));
-        bytes = slice.map_err(Error::from)?.as_bytes().clone();
-    }
+    let (bytes, _reservation) = api.uploads.read_body(body).await?;
     let address = SliceAddress { part, attempt, slice_index: index };
-    let outcome = StagedSlice { event_count: api.node.add_load_slice(load_id, address, bytes).await? };
-    Ok(Json(ReadReport { outcome, rounded_value_count }))
+    let Some(format) = format else {
+        let outcome = StagedSlice { event_count: api.node.add_load_slice(load_id, address, bytes).await? };
+        return Ok(Json(ReadReport { outcome, rounded_value_count: 0 }));
+    };
+    let (api, bytes) = (&api, &bytes);
+    let stage = |dataset| async move {
+        let (batches, slice, _reservation) =
+            parse_events(api, dataset, Some(load_id), format, bytes.clone(), Slice::from_batches).await?;
+        let rounded_value_count = EventBatch::count_rounded_values(&batches);
+        drop(batches);
+        let event_count = api.node.add_load_slice(load_id, address, slice?.as_bytes().clone()).await?;
+        Ok(ReadReport { outcome: StagedSlice { event_count }, rounded_value_count })
+    };
+    Ok(Json(api.node.retry_if_schema_changed(dataset, stage).await?))
 }
 
 /// Adds a part to the load, once all its slices are staged.

@@ -1,5 +1,6 @@
 //! Parts of a bulk load that this node reads from object storage.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use axum::Json;
@@ -8,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use jiff::tz::TimeZone;
 use serde::Deserialize;
 use userseq_api::{DatasetDefinition, FinishedPart, ObjectInput, ObjectList, ObjectLocation, ReadReport, ReadSettings};
-use userseq_catalog::LoadPart;
+use userseq_catalog::{Dataset, LoadPart};
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
 use userseq_model::{Error, ErrorCode, EventBatch, Result};
@@ -104,10 +105,21 @@ pub(super) async fn load_object(
     JsonBody(request): JsonBody<ObjectInput>,
 ) -> ApiResult<Json<ReadReport<FinishedPart>>> {
     authorize_load(&api, &access, load_id).await?;
-    let dataset = api.node.refresh_dataset(access.authorize(Role::Write)?).await?;
     let _slot = api.object_slots.acquire().await;
+    let dataset = api.node.refresh_dataset(access.authorize(Role::Write)?).await?;
+    let stage = |dataset| stage_object(&api, dataset, (load_id, part), request.clone());
+    Ok(Json(api.node.retry_if_schema_changed(dataset, stage).await?))
+}
+
+/// Stages and finishes an object as a new attempt of `part`.
+async fn stage_object(
+    api: &Api,
+    dataset: Arc<Dataset>,
+    (load_id, part): (u64, u32),
+    request: ObjectInput,
+) -> Result<ReadReport<FinishedPart>> {
     let lacks_survey = request.has_siblings && request.load_survey.is_none();
-    let mut input = open_object(&api, request, 0).await?;
+    let mut input = open_object(api, request, 0).await?;
     let survey_use = lacks_survey.then(|| input.detect_survey_use());
     let schema = dataset.schema.clone();
     let batches = api.environment.run_blocking(move || input.read_batches(&schema)).await;
@@ -119,14 +131,14 @@ pub(super) async fn load_object(
         (group, batches) = api.environment.run_blocking(move || (take_slice_batches(&mut batches), batches)).await;
         if survey_use.as_ref().is_some_and(|is_used| is_used.load(Ordering::Relaxed)) {
             let message = format!("part {part} has a value that other objects may settle; repeat it with load_survey");
-            return Err(Error::new(ErrorCode::Conflict, message).into());
+            return Err(Error::new(ErrorCode::Conflict, message));
         }
         let group = group.map_err(Error::from)?;
         if group.is_empty() {
             break;
         }
         rounded_value_count += EventBatch::count_rounded_values(&group);
-        let group = check_reload(&api, &dataset, Some(load_id), group).await?;
+        let group = check_reload(api, &dataset, Some(load_id), group).await?;
         let slice = api.environment.run_blocking(move || Slice::from_batches(&group)).await;
         let slice = slice.map_err(Error::from)?.as_bytes().clone();
         let address = SliceAddress { part, attempt, slice_index: slice_count };
@@ -134,7 +146,7 @@ pub(super) async fn load_object(
         slice_count += 1;
     }
     api.node.finish_load_part(load_id, part, LoadPart { attempt, slice_count, event_count }).await?;
-    Ok(Json(ReadReport { outcome: FinishedPart { attempt, slice_count, event_count }, rounded_value_count }))
+    Ok(ReadReport { outcome: FinishedPart { attempt, slice_count, event_count }, rounded_value_count })
 }
 
 async fn open_object(api: &Api, request: ObjectInput, first_byte: u64) -> Result<Input> {

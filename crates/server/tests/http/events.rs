@@ -125,3 +125,98 @@ async fn a_load_adds_no_property_that_the_dataset_has_in_another_spelling() {
     let properties = cluster.client.add_columns(DATASET, &definition).await.unwrap().properties;
     assert_eq!(Vec::from_iter(properties.keys()), ["campaign", "revenue", "Ad Group"]);
 }
+
+/// Sends `body` to `path` once the node has begun to handle the request and `change` is done. Returns the response.
+async fn send_after_change(cluster: &TestCluster, method_and_path: &str, body: &str, change: impl Future) -> Value {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let address = cluster.servers[0].address();
+    let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+    let head = format!(
+        "{method_and_path} HTTP/1.1\r\nHost: {address}\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\
+         Expect: 100-continue\r\nConnection: close\r\n\r\n",
+        body.len()
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut interim_response = *b"HTTP/1.1 100 Continue\r\n\r\n";
+    stream.read_exact(&mut interim_response).await.unwrap();
+    change.await;
+    stream.write_all(body.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+    serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
+async fn put_property(cluster: &TestCluster, name: &str, property_type: &str) {
+    let definition = json!({"properties": {name: property_type}}).to_string();
+    cluster.send(Method::PUT, &format!("/v1/datasets/{DATASET}"), definition).await.expect_json();
+}
+
+async fn list_values(cluster: &TestCluster, name: &str, commit: &Value) -> Vec<Value> {
+    let mut answer =
+        cluster.query(json!({"type": "count", "breakdown": [name], "min_snapshot": commit["sequence"]})).await;
+    let values = answer["rows"].as_array_mut().unwrap().iter_mut().map(|row| row["group"][0].take());
+    values.filter(|value| !value.is_null()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_is_read_with_the_schema_that_was_acknowledged_before_it_arrived() {
+    let cluster = TestCluster::start_single_node().await;
+    let path = format!("/v1/datasets/{DATASET}");
+    // The property that exists at first, its type, the column that then becomes a string, and its value.
+    let cases = [("a", "unknown", "a", "NULL"), ("b", "unknown", "b", "2026"), ("c_d", "string", "cD", "x")];
+    for (is_load, suffix) in [(false, "1"), (true, "2")] {
+        for (first_name, first_type, name, value) in cases {
+            let (first_name, name) = (format!("{first_name}{suffix}"), format!("{name}{suffix}"));
+            put_property(&cluster, &first_name, first_type).await;
+            let body = format!("user_id,timestamp,event_type,{name}\n{name},1790000000,click,{value}\n");
+            let change = put_property(&cluster, &name, "string");
+            let commit = if is_load {
+                let load = cluster.send(Method::POST, &format!("{path}/loads"), "").await.expect_json();
+                let path = format!("{path}/loads/{}", load["load_id"]);
+                send_after_change(&cluster, &format!("PUT {path}/parts/0/attempts/1/slices/0"), &body, change).await;
+                let part = r#"{"attempt": 1, "slice_count": 1, "event_count": 1}"#;
+                cluster.send(Method::PUT, &format!("{path}/parts/0"), part).await.expect_json();
+                cluster.send(Method::POST, &format!("{path}/commit"), "").await.expect_json()
+            } else {
+                send_after_change(&cluster, &format!("POST {path}/events"), &body, change).await
+            };
+            assert_eq!(list_values(&cluster, &name, &commit).await, [value], "{name}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_is_not_read_with_the_types_of_a_dropped_dataset() {
+    let cluster = TestCluster::start_single_node().await;
+    let path = format!("/v1/datasets/{DATASET}");
+    let recreate_dataset = async {
+        cluster.send(Method::DELETE, &path, "").await.expect_json();
+        put_property(&cluster, "campaign", "unknown").await;
+    };
+    let body = "user_id,timestamp,event_type,campaign\n1,1790000000,click,7\n";
+    let commit = send_after_change(&cluster, &format!("POST {path}/events"), body, recreate_dataset).await;
+    assert_eq!(list_values(&cluster, "campaign", &commit).await, [7]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_of_null_words_can_be_repeated_after_its_property_has_become_a_string() {
+    let cluster = TestCluster::start_single_node().await;
+    let send = async |key: &str, row: &str| {
+        let request =
+            cluster.build_request(0, Method::POST, crate::harness::EVENTS_PATH).header("idempotency-key", key);
+        let body = format!("user_id,timestamp,event_type,event_id,campaign,country\n1,1790000000,click,{row}\n");
+        Reply::receive(request.header("content-type", "text/csv").body(body)).await
+    };
+    put_property(&cluster, "country", "unknown").await;
+    let requests = [("derived", ",NULL,NULL"), ("explicit", "7,summer,NULL")];
+    let mut first_replies = Vec::new();
+    for (key, row) in requests {
+        first_replies.push(send(key, row).await.expect_json());
+    }
+    put_property(&cluster, "country", "string").await;
+    for ((key, row), first_reply) in requests.into_iter().zip(first_replies) {
+        assert_eq!(send(key, row).await.expect_json(), first_reply, "{key}");
+    }
+    assert_eq!(send("explicit", "8,summer,NULL").await.status, 409);
+}
