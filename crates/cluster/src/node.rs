@@ -221,7 +221,8 @@ impl Node {
         idempotency_key: Option<&str>,
     ) -> Result<CommitReceipt> {
         let key = idempotency_key.map(|text| BatchKey::new(text, &batches));
-        self.ingest_with_offsets(self.issue_ingest_ticket()?, dataset_name, batches, key, None).await
+        let ticket = self.issue_ingest_ticket()?;
+        self.ingest_with_offsets(ticket, self.get_dataset(dataset_name).await?, batches, key, None).await
     }
 
     /// Returns the sequence of the batch that `dataset` has committed with `key` and the same events, within the last hour.
@@ -247,13 +248,14 @@ impl Node {
     pub async fn ingest_with_offsets(
         &self,
         ticket: IngestTicket,
-        dataset_name: &str,
+        dataset: Arc<Dataset>,
         batches: Vec<EventBatch>,
         key: Option<BatchKey>,
         offsets: Option<OffsetUpdate>,
     ) -> Result<CommitReceipt> {
         offsets.as_ref().map(OffsetUpdate::validate).transpose()?;
-        let dataset = self.get_dataset(dataset_name).await?;
+        // The events were parsed for `dataset`, and no other of its name may take them.
+        self.catalog().get_state().get_dataset_by_id(dataset.id)?;
         self.context.check_in_service()?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
         let key = key.map_or(CommitKey::None, |key| CommitKey::bind(&dataset, &key.text, key.fingerprint));

@@ -158,6 +158,7 @@ fn check_table_rows(table: &StoredTable, counts: TypeCounts, on_conflict: Confli
 fn sum_counts(polls: &Polls) -> (DuplicateCounts, u64) {
     let outcomes = polls.values().flatten().flatten();
     let mut summaries = Vec::from_iter(outcomes.filter_map(|(range, outcome)| Some((range, outcome.as_ref().ok()?))));
+    summaries.retain(|(_, summary)| summary.is_exact());
     // Ranges are only ever split, so two of them are either disjoint or nested.
     summaries.sort_by_key(|(range, summary)| (range.first, Reverse(range.last), Reverse(summary.counted_sequence)));
     summaries.dedup_by(|(range, _), (kept_range, _)| kept_range.covers(**range));
@@ -180,6 +181,7 @@ fn assess_placement(state: &CatalogState, polls: &Polls, copies: &Copies) -> Res
 
 fn assess_partition(state: &CatalogState, partition: &Partition, polls: &Polls, copies: &Copies) -> Result<Readiness> {
     let (mut prepared_nodes, mut preparing_nodes, mut failure) = (Vec::new(), Vec::new(), None);
+    let (mut has_exact_counts, mut required_sequence) = (false, Sequence::ZERO);
     for node_id in partition.iter_nodes() {
         let outcome = match polls.get(&node_id) {
             None => continue,
@@ -189,7 +191,11 @@ fn assess_partition(state: &CatalogState, partition: &Partition, polls: &Polls, 
             }
         };
         match outcome {
-            Some(Ok(_)) => prepared_nodes.push(node_id),
+            Some(Ok(summary)) => {
+                prepared_nodes.push(node_id);
+                has_exact_counts |= summary.is_exact();
+                required_sequence = summary.required_sequence;
+            }
             Some(Err(error)) => failure = Some(error),
             None => preparing_nodes.push(node_id),
         }
@@ -210,7 +216,15 @@ fn assess_partition(state: &CatalogState, partition: &Partition, polls: &Polls, 
     };
     if are_enough(&prepared_nodes) {
         let has_straggler = preparing_nodes.iter().any(|node_id| partition.replicas.contains(node_id));
-        return Ok(if has_straggler { Readiness::Sufficient } else { Readiness::Complete });
+        return match (has_exact_counts, has_straggler) {
+            (true, false) => Ok(Readiness::Complete),
+            (true, true) => Ok(Readiness::Sufficient),
+            (false, true) => Ok(Readiness::Preparing),
+            (false, false) => Err(Error::from(ClusterError::ReplicaBehind(required_sequence)).with_context(format!(
+                "hash range {} cannot count the events that the load replaces",
+                partition.range
+            ))),
+        };
     }
     if are_enough(&[prepared_nodes, preparing_nodes].concat()) {
         return Ok(Readiness::Preparing);
@@ -235,7 +249,13 @@ mod tests {
     fn the_counts_of_a_range_are_those_of_its_most_advanced_store() {
         let polls = [(1, 5, 5000), (2, 9, 7), (3, 2, 0)].map(|(node_id, sequence, replaced_count)| {
             let (counted_sequence, counts) = (Sequence(sequence), Arc::default());
-            let summary = PreparationSummary { latest_timestamp: None, replaced_count, counted_sequence, counts };
+            let summary = PreparationSummary {
+                latest_timestamp: None,
+                replaced_count,
+                counted_sequence,
+                required_sequence: Sequence::ZERO,
+                counts,
+            };
             (NodeId(node_id), Ok(vec![(HashRange::FULL, Ok(summary))]))
         });
         assert_eq!(sum_counts(&polls.into()).1, 7);

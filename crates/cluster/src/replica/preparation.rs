@@ -84,18 +84,19 @@ impl LoadPreparer {
                 self.context.environment().run_blocking(|| drop(obsolete)).await;
             }
             _guards = Vec::from_iter(loads.iter().map(|load| self.staged.register_preparation(load.id)));
-            let mut has_failed = false;
+            let mut needs_retry = false;
             for load in loads {
                 if matches!(store.preparations.lock().get(&load.id), None | Some(Preparation::Failed(_))) {
                     let preparation = self.prepare_load(store, &load).await?;
-                    has_failed |= matches!(preparation, Preparation::Failed(_));
+                    needs_retry |= matches!(preparation, Preparation::Failed(_));
                     store.preparations.lock().insert(load.id, preparation);
                     self.replicas.notify_change();
                 } else if load.status == LoadStatus::Sealed {
                     self.update_load(store, load.id).await?;
                 }
+                needs_retry |= load.status == LoadStatus::Sealed && self.recount_load(store, load.id).await?;
             }
-            if has_failed {
+            if needs_retry {
                 self.context.sleep_before_retry().await;
             } else {
                 change.await;
@@ -115,7 +116,13 @@ impl LoadPreparer {
                 return Ok(Preparation::Failed(error.into()));
             }
         }
-        let earlier_sequence = find_last_unapplied_sequence(&self.context.catalog.get_state(), store, load);
+        let state = self.context.catalog.get_state();
+        let earlier_sequence = find_last_unapplied_sequence(&state, store, load);
+        let commits = state.iter_commits(store.applied_sequence(), state.last_sequence);
+        let last_commit = commits.filter(|(_, commit)| is_related(commit, load)).last();
+        // A store that has yet to apply the truncated part of the log cannot tell what that holds.
+        let required_sequence = last_commit.map_or(state.log_floor, |(sequence, _)| sequence);
+        drop(state);
         let permit = self.permits.acquire().await;
         loop {
             let (selection, _reservation) = match self.select_rows(store, load).await {
@@ -153,7 +160,7 @@ impl LoadPreparer {
                 Ok(prepared_load) => {
                     drop(permit);
                     self.replicas.warm_up_requests.add_dataset(load.dataset_id);
-                    self.summarize_load(store, prepared_load, earlier_sequence).await
+                    self.summarize_load(store, prepared_load, earlier_sequence, required_sequence).await
                 }
                 // The store is intact, and the next selection copies the damaged rows from a peer.
                 Err(StorageError::Corrupt { .. }) if selection.is_damaged() => continue,
@@ -169,6 +176,7 @@ impl LoadPreparer {
         store: &Arc<OpenStore>,
         mut load: PreparedLoad,
         earlier_sequence: Sequence,
+        required_sequence: Sequence,
     ) -> Result<Preparation, StorageError> {
         let application =
             wait_for(&self.replicas.changes, || (store.applied_sequence() >= earlier_sequence).then_some(()));
@@ -178,6 +186,7 @@ impl LoadPreparer {
             let written_bytes = store.statistics().written_bytes;
             let summary = PreparationSummary {
                 counted_sequence: store.applied_sequence(),
+                required_sequence,
                 replaced_count: store.count_replaced_events(&mut load)?,
                 latest_timestamp: load.find_latest_timestamp(wall_time)?,
                 counts: Arc::new(load.get_counts().clone()),
@@ -185,6 +194,23 @@ impl LoadPreparer {
             Ok(Preparation::Prepared { load, written_bytes, summary })
         };
         store.run_job_at(&self.context, JobPriority::Low, summarize).await
+    }
+
+    /// Counts again if `store` was behind when it counted, and has caught up. Returns whether it is still behind.
+    async fn recount_load(&self, store: &Arc<OpenStore>, load_id: LoadId) -> Result<bool, StorageError> {
+        let required_sequence = match store.preparations.lock().get(&load_id) {
+            Some(Preparation::Prepared { summary, .. }) if !summary.is_exact() => summary.required_sequence,
+            _ => return Ok(false),
+        };
+        if store.applied_sequence() < required_sequence {
+            return Ok(true);
+        }
+        if let Some((load, _)) = store.take_prepared_load(load_id, |_| true) {
+            let preparation = self.summarize_load(store, load, Sequence::ZERO, required_sequence).await?;
+            store.preparations.lock().insert(load_id, preparation);
+            self.replicas.notify_change();
+        }
+        Ok(false)
     }
 
     /// Returns the rows of `load` for `store`, and the disk space for their runs.
@@ -263,15 +289,19 @@ fn list_pending_loads(state: &CatalogState, replica: &Replica, store: &OpenStore
     loads
 }
 
-/// Returns the last commit that `store` has yet to apply and that may add events for the sealed `load` to replace, or 0.
-/// It is also 0 for a store that lags behind the published snapshot: waiting would delay it further, and others count.
-fn find_last_unapplied_sequence(state: &CatalogState, store: &OpenStore, load: &Load) -> Sequence {
-    let is_related = |commit: &Commit| match commit {
+/// Returns whether `commit` may change the events that `load` replaces.
+fn is_related(commit: &Commit, load: &Load) -> bool {
+    match commit {
         Commit::Segment(segment) => get_dataset_id(segment) == load.dataset_id,
         Commit::Load(other) => other.dataset_id == load.dataset_id,
         Commit::Deletion(deletion) => deletion.dataset_id == load.dataset_id,
         Commit::Gap(_) => false,
-    };
+    }
+}
+
+/// Returns the last commit that `store` has yet to apply and that may add events for the sealed `load` to replace, or 0.
+/// It is also 0 for a store that lags behind the published snapshot: waiting would delay it further, so it counts again later.
+fn find_last_unapplied_sequence(state: &CatalogState, store: &OpenStore, load: &Load) -> Sequence {
     // The task that waits is the one that prepares loads, so `store` cannot pass a load that is unprepared now.
     let is_unprepared_load = |commit: &Commit| {
         matches!(commit, Commit::Load(other) if other.dataset_id == load.dataset_id
@@ -279,7 +309,7 @@ fn find_last_unapplied_sequence(state: &CatalogState, store: &OpenStore, load: &
     };
     let commits = state.iter_commits(store.applied_sequence(), state.last_sequence);
     let commits = commits.take_while(|(_, commit)| !is_unprepared_load(commit));
-    let mut commits = commits.filter(|(_, commit)| load.status == LoadStatus::Sealed && is_related(commit));
+    let mut commits = commits.filter(|(_, commit)| load.status == LoadStatus::Sealed && is_related(commit, load));
     let first_commit = commits.next().filter(|(sequence, _)| *sequence > state.published.sequence);
     first_commit.map_or(Sequence::ZERO, |first_commit| commits.last().unwrap_or(first_commit).0)
 }

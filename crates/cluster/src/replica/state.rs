@@ -162,8 +162,16 @@ pub(crate) struct PreparationSummary {
     pub replaced_count: u64,
     /// The commits that `replaced_count` reflects, at least.
     pub counted_sequence: Sequence,
+    /// The commits that it must reflect to be exact, which include those that were acknowledged before the seal.
+    pub required_sequence: Sequence,
     /// Empty in a poll that does not ask for it.
     pub counts: Arc<DuplicateCounts>,
+}
+
+impl PreparationSummary {
+    pub fn is_exact(&self) -> bool {
+        self.counted_sequence >= self.required_sequence
+    }
 }
 
 /// A store and the state that its tasks share. Its directory is not collected while it exists.

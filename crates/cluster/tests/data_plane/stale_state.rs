@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use userseq_catalog::{LoadId, SealLoad};
 use userseq_model::{DeletionFilter, ErrorCode, EventSelection, HashRange, MICROS_PER_DAY, Sequence};
 
 use crate::harness::*;
@@ -95,5 +96,27 @@ async fn a_restarted_node_aborts_the_load_of_its_audience_and_none_of_a_client()
     cluster.start_node(1).await;
     wait_until("the load is aborted", async || cluster.get_state().loads.keys().map(|id| id.0).eq([client_load_id]))
         .await;
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_counts_the_events_that_its_replicas_have_yet_to_replay() {
+    let mut config = create_config();
+    config.settings.flush_interval = Duration::from_secs(600);
+    let mut cluster = Cluster::start(3, config).await;
+    for first_id in (0..3000).step_by(100) {
+        cluster.ingest(0, first_id..first_id + 100).await;
+        sleep(Duration::from_secs(2)).await;
+    }
+    let (load_id, _) = cluster.stage_load(0, 2900..3000).await;
+    cluster.node(0).catalog().propose(SealLoad { load_id: LoadId(load_id) }).await.unwrap();
+    for index in 0..3 {
+        cluster.cut_power(index).await;
+    }
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    let receipt = retry(async || cluster.node(0).commit_load(load_id).await).await;
+    assert_eq!(receipt.report.unwrap().replaced_count, 100);
     cluster.shut_down().await;
 }

@@ -91,10 +91,8 @@ async fn commit_batch(api: &Api, dataset: Arc<Dataset>, batch: &LiveBatch) -> Re
     let (batches, (conflict_count, key), _reservation) =
         parse_events(api, Arc::clone(&dataset), None, batch.format, batch.bytes.clone(), inspect).await?;
     let rounded_value_count = EventBatch::count_rounded_values(&batches);
-    // The dataset may have been dropped and created again during the upload.
-    api.node.catalog().get_state().get_dataset_by_id(dataset.id)?;
     let CommitReceipt { sequence, event_count } =
-        api.node.ingest_with_offsets(ticket, &dataset.name, batches, key, batch.offsets.clone()).await?;
+        api.node.ingest_with_offsets(ticket, dataset, batches, key, batch.offsets.clone()).await?;
     api.metrics.record_live_events(event_count);
     Ok(ReadReport { outcome: Commit { sequence: sequence.0, event_count, conflict_count }, rounded_value_count })
 }
