@@ -2,6 +2,7 @@
 
 Steps, without a fault: `zip` has the type integer by mistake. While a live batch with the zip code `02134` is being
 uploaded, drop the dataset and create it with an untyped `zip`. With --control the upload starts after that.
+The same with `1` in a `boolean`, which the dropped type reads without an error.
 
 Got: the batch gets 200. The new dataset stores 2134, and its `zip` has the type integer for good.
 Expected: the text `02134`, as for any other batch of the new dataset. A refusal is accepted too.
@@ -18,7 +19,6 @@ import time
 from harness import IS_CONTROL, Cluster, check, run_case
 
 PATH = "/v1/datasets/ads"
-BODY = b"user_id,timestamp,event_type,zip\n1,2026-11-01T10:00:00Z,click,02134\n"
 
 
 def recreate_dataset(cluster):
@@ -26,26 +26,34 @@ def recreate_dataset(cluster):
     assert cluster.request("PUT", PATH, {"properties": {"zip": "unknown"}})[0] == 200
 
 
-def case():
+def check_batch(dropped_type, text, expected):
+    body = f"user_id,timestamp,event_type,zip\n1,2026-11-01T10:00:00Z,click,{text}\n".encode()
     with Cluster() as cluster:
-        assert cluster.request("PUT", PATH, {"properties": {"zip": "integer"}})[0] == 200
+        assert cluster.request("PUT", PATH, {"properties": {"zip": dropped_type}})[0] == 200
         if IS_CONTROL:
             recreate_dataset(cluster)
         connection = http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=30)
         connection.putrequest("POST", f"{PATH}/events")
         connection.putheader("Content-Type", "text/csv")
-        connection.putheader("Content-Length", len(BODY))
-        connection.endheaders(BODY[:10])
+        connection.putheader("Content-Length", len(body))
+        connection.endheaders(body[:10])
         time.sleep(0.5)
         if not IS_CONTROL:
             recreate_dataset(cluster)
-        connection.send(BODY[10:])
+        connection.send(body[10:])
         response = connection.getresponse()
         if response.status != 200 and not IS_CONTROL:
             return
         query = {"type": "count", "breakdown": ["zip"], "min_snapshot": json.load(response)["sequence"]}
         groups = [row["group"] for row in cluster.query("ads", query)[1]["rows"]]
-        check(groups == [["02134"]], f"the new dataset has the zip codes {groups}, expected [['02134']]")
+        check(
+            json.dumps(groups) == json.dumps([[expected]]), f"the new dataset has {groups}, expected [[{expected!r}]]"
+        )
+
+
+def case():
+    check_batch("integer", "02134", "02134")
+    check_batch("boolean", "1", 1)
 
 
 run_case(case)
