@@ -13,6 +13,7 @@ copy, which binds `country` to property index 0. `export_selection` (crates/clus
 state to find the snapshot, and looks the dataset up by name again. Index 0 of that dataset is `campaign`.
 """
 
+import csv
 import json
 import signal
 import time
@@ -63,7 +64,7 @@ def run_attempt(cluster, dataset_name):
         cluster.signal_node(paused_index, signal.SIGCONT)
     files = [content for status, content in (future.result() for future in futures) if status == 200]
     for content in files:
-        countries = sorted(line.rpartition(",")[2] for line in content.decode().splitlines()[1:])
+        countries = sorted(row[-1] for row in csv.reader(content.decode().splitlines()[1:]))
         check(countries == ["us"], f"the export with country ne 'de' has the countries {countries}, expected ['us']")
     return len(files)
 
