@@ -1,12 +1,22 @@
-# A failed write leaves a widened type (open)
+# A failed write left a widened type
 
 **Found by** the project's review of types, and reproduced by the script. No event is lost, and no stored value changes.
 
-**Cause.** `WidenDataset` is a command of its own, which precedes the write.
+**Cause.** `WidenDataset` is a command of its own, which preceded every check of the write.
 
-**Narrowed.** A slice of a load is validated before it widens a type, and a slice of a finished part widens none
-(`a_refused_slice_widens_no_type` in `crates/server/tests/http/refusals.rs`).
+**Fix.** A live batch widens a type only after its admission, and only if neither its key nor its offsets would void it. Its key is also
+looked up before it adds columns (`late_batch_changes_recreated_schema`). A load's slices record `decimal` in the load, and the dataset gets it
+when the commit begins. A slice that is refused, or that belongs to a finished part, records nothing.
 
-**What remains,** and was not attempted: a load that is aborted later, and a live batch that is refused at its commit. The commit would have to
-carry the types. Replicas build a load's runs before that, with the dataset's schema, and two open loads may give an `unknown`
-property different types. Undoing the widening is unsound, since another write may have relied on it.
+**Cost.** One more call to the leader for a batch with a key that changes the schema.
+
+**What remains.** Undoing a widening is unsound, since another write may have relied on it.
+
+| case | reason | script |
+|---|---|---|
+| An aborted load has typed an `unknown` property. | That type decides how other nodes and loaders read the load's other slices, and they take it from the dataset. | `aborted_load_leaves_inferred_type` |
+| A load is refused after its commit has begun. | Replicas build its runs with the dataset's schema. They could use `get_load_dataset`, and `CommitLoad` could widen; that was not tried. | `refused_commit_leaves_widened_type` |
+| A load's begin has a definition. | It takes effect at once. A late copy has the bytes of a rerun, which needs the columns. | `late_load_begin_adds_columns` |
+| A batch fails between its lookup and its commit. | The commit would have to carry the types, in a segment of its own. | none; it needs a race or a fault |
+
+**Tests.** `crates/server/tests/http/refusals.rs`.

@@ -1,13 +1,20 @@
 # Different keys of two datasets were one key
 
 **Found by** the simulation, during [an attempt to widen the fingerprint](bug-reused-key-passes-with-equal-fingerprint.md), and then reproduced
-on 0.3.0: a batch with the key `00000` got the sequence of another dataset's batch, which had another key and the same events.
+on 0.3.0: a batch with the key `00000` got the sequence of another dataset's batch, which had another key and the same events. A load got 409.
 
 **Cause.** The dataset's id was the seed of XXH3, which XORs the seed into a short input. Two small ids cancel a difference between two keys.
+Erasures and the other requests hash their whole content with a fixed seed, and were not affected.
 
-**Fix.** A new dataset's [key scope](bug-late-copy-writes-to-recreated-dataset.md) is a hash of its id.
+**Fix.** The dataset is part of the hashed input. A batch also carries the key that 0.3.0 would have recorded, which the voters look up but
+never record. A load of an earlier release is found by its old key only if it belongs to the requested dataset.
 
-**Limit.** A dataset of an earlier release keeps its id as the scope, or a retry across the upgrade would commit again. Two such datasets can
-still collide. Loads keep the id too; a load of events checks its dataset, and gets 409. Random keys, as the clients draw them, are not affected.
+**First fix.** It hashed the id of a new dataset, which left out older datasets and all loads.
 
-**Test.** `short_batch_keys_of_different_datasets_differ` in `crates/catalog/src/state/requests.rs`.
+**Cost.** About 20 more bytes in the Raft log, and a second lookup, for each batch with a key.
+
+**Limit** (`legacy_key_matches_other_dataset`). A batch's record of 0.3.0 names no dataset. The same record results from the key `00000` in one dataset
+and from its twin in another, and only one of the two makes the next request a repeat. So for the hour that such records last, they
+can match in another dataset that existed when they were written. Ignoring them would commit every retry across the upgrade again.
+
+**Tests.** `crates/catalog/src/state/idempotency.rs`, and the script `keys_of_two_upgraded_datasets_collide`.

@@ -7,15 +7,13 @@ dataset, and that of a `PUT` its properties.
 
 **Cause.** A batch's key was hashed with the id that the name had on arrival. `PUT` of a dataset ignored its key.
 
-**Fix.** A dropped dataset passes its *key scope*, the id with which its keys are hashed, to the next dataset of its name. There
-the fingerprint also covers the new id, so a key of the dropped dataset gets 409. `PUT` goes through `ApplyOnce`, and the Rust and
+**Fix.** The name of a batch's key is a hash of the dataset's name, and its fingerprint covers the dataset's id, so a key of the dropped
+dataset gets 409. `PUT` goes through `ApplyOnce`, and the Rust and
 Python clients send a key with it. The workbench sends one with every `PUT` and `DELETE`, and reuses it when the user repeats a
 write that got no answer. The Kafka consumer's keys were random already.
 
-**Failed attempt.** The scopes were first stored by name, which left the name of a dropped dataset in the checkpoint after its
-purge. They are stored by a hash.
-
-**Not chosen.** Hashing every key with the name would forget the keys of the hour before an upgrade.
+**Failed attempt.** A dropped dataset first passed the seed of its keys to its successor, to keep the keys of the hour before an upgrade.
+That needed state for each name, and [older datasets still collided](bug-keys-of-two-datasets-collide.md).
 
 **Cost.** For an hour after a drop, its batch keys cannot be reused in a dataset of that name: a rerun has the same bytes as a late copy.
 

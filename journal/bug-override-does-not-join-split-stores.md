@@ -7,7 +7,12 @@
 **Fix.** If a node's stale stores of one history tile the range, it rewinds them to their common sequence and links them into one
 stale store, which then takes the usual path.
 
-**Limit.** Parts that have moved to different nodes are not joined, nor are parts that differ in commits of the surviving log. Their
+A replica that still has no source asks every node for its unassigned stores, and copies those that tile its range. The copies keep their
+history, so they are joined and checked like local ones. This also recovers a partition that the lost history had moved whole.
+
+**Cost.** Until the override is complete, such a replica calls every node after each fourth failed attempt.
+
+**Limit.** A range of which one part is on lost nodes only is not joined, nor are parts that differ in commits of the surviving log. Their
 files are kept, and `abandon-data` refuses and names them.
 
-**Test.** `stores_that_the_lost_history_has_split_are_joined` in `crates/cluster/tests/data_plane/overrides.rs`.
+**Tests.** The three `stores_that_the_lost_history_has_*` in `crates/cluster/tests/data_plane/overrides.rs`.

@@ -1,12 +1,20 @@
-# A reused key acknowledges other events once in 2^32 (open)
+# A reused key acknowledged other events once in 2^32
 
 **Found by** the project's review of [keys](idempotency-keys.md), and reproduced with two batches from a birthday search.
 
-**Cause.** A key holds 32 bits of the events' fingerprint. One that 0.2.0 stored holds none, until it expires.
+**Cause.** A key held 32 bits of the events' fingerprint.
 
-**Failed attempt.** A batch's key became 64 bits of name and 64 of fingerprint, in the same 16 bytes. The script passed, and so did a retry
-across an upgrade, but in 4 of the simulation's 300 seeds writes did not commit; the two that were traced got 409 for unused keys. The first 64 bits of short keys
-[collide across datasets](bug-keys-of-two-datasets-collide.md). The shorter name would also have voided batches in the replay of an old log.
+**Failed attempt.** A key became 64 bits of name and 64 of fingerprint. In 4 of the simulation's 300 seeds writes did not commit; the two
+that were traced got 409 for unused keys. That was [a bug of its own](bug-keys-of-two-datasets-collide.md): the first 64 bits of short keys
+collided across datasets. The shorter name would also have voided batches in the replay of an old log.
 
-**What remains.** A wider key needs a new command for segments and a new format of the voters' key files. The fault needs a client that
-reuses keys, which gets 409 in every other case.
+**Fix.** A batch's key is 72 bits of name and 56 of a hash of its dataset's id, its text and the 128-bit sum of its rows' hashes. It is a
+new variant of the command's key, so old logs replay as before, and the voters' key files keep their format and size.
+
+**Cost.** A reuse goes unnoticed once in 2^56. The shorter name gives an unused key 409 about once in 20,000 years at 1,500 batches a second
+(calculated).
+
+**What remains** (`reused_load_key_passes_with_equal_fingerprint`). The fingerprint of a load, and of a part, is computed by the client and has
+32 bits in the HTTP interface.
+
+**Test.** `a_batch_key_conflicts_with_other_events_and_in_a_recreated_dataset` in `crates/catalog/src/state/idempotency.rs`.

@@ -99,7 +99,7 @@ impl Node {
         let dataset_id = self.context.refresh_state().await?.datasets.get(name).map(|dataset| dataset.id);
         let key = self.create_deletion_key(idempotency_key, &name);
         let command = DropDataset { name: name.to_owned(), dataset_id, key };
-        self.apply_once(Some(key), Ok(RequestedChange::DropDatasetKeepingKeys(command))).await
+        self.apply_once(Some(key), Ok(RequestedChange::DropDataset(command))).await
     }
 
     /// Sets the age at which the events of a dataset are deleted. `None` keeps them forever. `request_key` is as for

@@ -1,7 +1,5 @@
 //! Widens the property types of a dataset before it takes events that need wider ones.
 
-use std::sync::Arc;
-
 use userseq_catalog::{CommitKey, Dataset, OFFSET_CONFLICT, Sequence, WidenDataset};
 use userseq_model::{EventBatch, Property, Result};
 
@@ -31,15 +29,6 @@ pub(crate) async fn widen_for_batch(
         context.catalog.propose(WidenDataset { dataset_id: dataset.id, properties }).await?;
     }
     Ok(reply)
-}
-
-/// Gives `dataset` types that hold those of `properties`.
-pub(crate) async fn widen_dataset(context: &Context, dataset: Arc<Dataset>, properties: Vec<Property>) -> Result<()> {
-    let properties = list_wider_properties(context, &dataset, properties).await?;
-    if !properties.is_empty() {
-        context.catalog.propose(WidenDataset { dataset_id: dataset.id, properties }).await?;
-    }
-    Ok(())
 }
 
 /// Returns those of `properties` whose types `dataset` does not hold; it must have all of them. If there are any, the local

@@ -124,4 +124,5 @@ define_commands![
     RoundIdentities,
     RedactLoadReports,
     RecordPin,
+    WidenLoad,
 ];

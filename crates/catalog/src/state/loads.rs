@@ -155,6 +155,7 @@ impl Proposal for BeginLoad {
         state.loads.insert(id, load.clone());
         state.prune_staged_event_types();
         state.prune_load_readings();
+        state.prune_load_types();
         Ok(load)
     }
 }
@@ -214,6 +215,8 @@ impl Proposal for SealLoad {
     type Reply = Arc<Load>;
 
     fn apply(&self, state: &mut CatalogState) -> Result<Arc<Load>, Rejection> {
+        // The replicas build the runs of a sealed load with the dataset's schema.
+        state.commit_load_types(self.load_id)?;
         let load = state.touch_load(self.load_id)?;
         if load.status == LoadStatus::Open {
             load.status = LoadStatus::Sealed;
@@ -304,6 +307,7 @@ impl Proposal for AbortLoad {
         }
         state.prune_staged_event_types();
         state.prune_load_readings();
+        state.prune_load_types();
         state.remove_load_report(&load);
         let dataset = state.get_dataset_by_id(load.dataset_id)?;
         if dataset.is_provisional && state.loads.values().all(|other| other.dataset_id != dataset.id) {
@@ -330,6 +334,7 @@ impl Proposal for ExpireLoads {
         }
         state.prune_staged_event_types();
         state.prune_load_readings();
+        state.prune_load_types();
         Ok(())
     }
 }

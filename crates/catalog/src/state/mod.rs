@@ -19,6 +19,7 @@ mod event_types;
 mod idempotency;
 mod invariants;
 mod legacy;
+mod load_types;
 mod loads;
 mod log;
 mod losses;
@@ -59,6 +60,7 @@ pub use epochs::*;
 pub use event_types::*;
 pub use idempotency::*;
 pub use legacy::*;
+pub use load_types::WidenLoad;
 pub use loads::*;
 pub use log::*;
 pub use losses::*;
@@ -183,9 +185,6 @@ pub struct CatalogState {
     /// The event types that each uncommitted load would add to `event_type_hashes`.
     #[serde(default)]
     staged_event_types: OrdMap<LoadId, StagedEventTypes>,
-    /// The key scopes of dropped datasets, by the hash of the name, which a purge must not leave on disk.
-    #[serde(default)]
-    key_scopes: OrdMap<IdempotencyKey, KeyScope>,
     /// Read them with [`Self::get_branch_ids`].
     #[serde(default)]
     branches: Branches,
@@ -202,6 +201,9 @@ pub struct CatalogState {
     /// The pins of exports and backups, by dataset and pin id. Read them with [`Self::iter_pins`].
     #[serde(default)]
     pins: OrdMap<(DatasetId, u64), Pin>,
+    /// What [`WidenLoad`] has recorded for each open load. Read it with [`Self::get_load_dataset`].
+    #[serde(default)]
+    load_types: OrdMap<LoadId, Vec<userseq_model::Property>>,
 }
 
 impl CatalogState {

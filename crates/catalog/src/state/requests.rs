@@ -43,15 +43,6 @@ impl Refusal {
     }
 }
 
-/// The namespace of a dataset's batch keys, which it passes on to the next dataset of its name.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct KeyScope {
-    /// The id with which the keys are hashed. It is itself a hash, unless a dataset without a scope has passed on its id.
-    dataset_id: DatasetId,
-    /// When the dataset was created or, later, dropped.
-    recorded_at: Duration,
-}
-
 /// What a request changes. The index of a variant is its tag on disk: append only.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum RequestedChange {
@@ -69,10 +60,8 @@ pub enum RequestedChange {
     ChangeReport(ChangeReport),
     /// Like [`Self::CommitLoad`], but a load that would replace a table is a `conflict`.
     CommitNewTable(CommitLoad),
-    /// Like [`ExtendDataset`], and a dataset that it creates gets a scope for its batch keys.
+    /// See [`ExtendDataset`].
     ExtendDataset(ExtendDataset),
-    /// Like [`Self::DropDataset`], and the batch keys of the dataset stay used in the next dataset of its name.
-    DropDatasetKeepingKeys(DropDataset),
 }
 
 impl RequestedChange {
@@ -89,7 +78,6 @@ impl RequestedChange {
                 state.apply(command)
             }
             Self::ExtendDataset(command) => state.apply(command).map(|_| state.last_sequence),
-            Self::DropDatasetKeepingKeys(command) => state.apply(command),
         }
     }
 }

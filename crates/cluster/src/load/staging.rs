@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use userseq_catalog::{CatalogState, LoadId, LoadStatus, PartAttempt, REPLICA_COUNT, Replacement, TouchLoad};
+use userseq_catalog::{
+    CatalogState, LoadId, LoadStatus, PartAttempt, REPLICA_COUNT, Replacement, TouchLoad, WidenLoad,
+};
 use userseq_model::{Error, HashRange, Result, describe_range, format_timestamp};
 use userseq_runtime::NodeId;
 use userseq_storage::{Slice, StorageError};
@@ -21,7 +23,6 @@ use crate::context::Context;
 use crate::error::ClusterError;
 use crate::log::{MAX_STAND_IN_COUNT, take_next_holder};
 use crate::multicast::{CallGroup, join_calls, list_calls};
-use crate::widening::widen_dataset;
 
 /// A command reaches every node, so not every slice restarts the inactivity timeout of its load.
 const TOUCHES_PER_LOAD_TIMEOUT: u32 = 60;
@@ -56,14 +57,14 @@ pub(crate) async fn stage_slice(
         let message = format!("part {} cannot be added: the commit of load {load_id} has begun", address.part);
         return Err(Error::invalid_request(message));
     }
-    let (dataset, job_state) = (state.get_dataset_by_id(load.dataset_id)?.clone(), state.clone());
+    let (dataset, job_state) = (state.get_load_dataset(load)?, state.clone());
     let describe = |error: &dyn Display| {
         Error::invalid_request(format!("slice {} of part {}: {error}", address.slice_index, address.part))
     };
     let slice =
         context.environment().run_blocking(move || Slice::decode(bytes)).await.map_err(|error| describe(&error))?;
     let (dataset_id, properties, mut schema) = (dataset.id, slice.list_properties(), dataset.schema.clone());
-    schema.widen(properties.clone())?;
+    let properties = schema.widen(properties)?;
     if !is_part_finished {
         let part_attempt = PartAttempt { load_id, part_number: address.part, attempt: address.attempt };
         context.add_event_types(dataset.id, Some(part_attempt), slice.get_event_types()).await?;
@@ -80,8 +81,8 @@ pub(crate) async fn stage_slice(
     let result: Result<_, StorageError> = context.environment().run_blocking(cut_slice).await;
     let (row_count, writes) = result.map_err(|error| describe(&error))?;
     // Only now, so that a slice that is refused or ignored changes no type.
-    if !is_part_finished {
-        widen_dataset(context, dataset, properties).await?;
+    if !is_part_finished && !properties.is_empty() {
+        context.catalog.propose(WidenLoad { load_id, properties }).await?;
     }
     replicate_rows(context, staged, &state, load_id, writes).await?;
     Ok(row_count)

@@ -264,3 +264,30 @@ async fn stores_that_the_lost_history_has_moved_are_copied() {
     scenario.cluster.wait_until_log_is_truncated().await;
     scenario.cluster.check_events().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn stores_that_the_lost_history_has_split_across_nodes_are_joined() {
+    let mut config = create_config();
+    (config.catalog.max_partition_event_count, config.catalog.snapshot_retention) = (300, Duration::from_secs(600));
+    let mut scenario = Scenario::start_with(config).await;
+    scenario.cluster.load(0, 0..400).await;
+    scenario.cluster.wait_until_log_is_truncated().await;
+    scenario.copy_disk().await;
+    let surviving_placement = scenario.cluster.get_state().placement.clone();
+    scenario.cluster.load(scenario.voters[0], 2_000..3_400).await;
+    for _ in 0..3 {
+        scenario.cluster.add_node().await;
+    }
+    let [old_id, new_id] = [scenario.others[0], 6].map(|index| scenario.cluster.node(index).catalog().node_id());
+    let is_split_across_nodes = async || {
+        let placement = scenario.cluster.get_state().placement.clone();
+        surviving_placement.partitions.iter().any(|partition| {
+            let parts = placement.find_partitions(partition.range);
+            [old_id, new_id].iter().all(|node_id| parts.iter().any(|part| part.replicas.contains(node_id)))
+        })
+    };
+    wait_until("a part has moved", is_split_across_nodes).await;
+    sleep(Duration::from_secs(30)).await;
+    scenario.override_quorum().await;
+    scenario.check_surviving_commits().await;
+}

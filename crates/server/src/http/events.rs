@@ -63,7 +63,7 @@ pub(super) async fn commit_events(
     let commit = |dataset| commit_batch(&api, dataset, &batch);
     let mut outcome = api.node.retry_if_schema_changed(Arc::clone(&dataset), commit).await;
     if add_columns && outcome.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
-        let extend = |dataset| add_new_columns(&api, dataset, format, batch.bytes.clone());
+        let extend = |dataset| add_new_columns(&api, dataset, &batch);
         let dataset = api.node.retry_if_schema_changed(api.node.get_dataset(&dataset.name).await?, extend).await?;
         outcome = api.node.retry_if_schema_changed(dataset, commit).await;
     }
@@ -97,9 +97,9 @@ async fn commit_batch(api: &Api, dataset: Arc<Dataset>, batch: &LiveBatch) -> Re
     Ok(ReadReport { outcome: Commit { sequence: sequence.0, event_count, conflict_count }, rounded_value_count })
 }
 
-/// Adds the columns of `bytes` that `dataset` lacks, unless a row is invalid even with them.
-async fn add_new_columns(api: &Api, dataset: Arc<Dataset>, format: Format, bytes: Bytes) -> Result<Arc<Dataset>> {
-    let mut schema = dataset.schema.clone();
+/// Adds the columns of `batch` that `dataset` lacks, unless a row is invalid even with them or its key was used.
+async fn add_new_columns(api: &Api, dataset: Arc<Dataset>, batch: &LiveBatch) -> Result<Arc<Dataset>> {
+    let (mut schema, format, bytes) = (dataset.schema.clone(), batch.format, batch.bytes.clone());
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
     let budget = api.decoded_bodies.clone();
     let list_new_properties = move || -> Result<_> {
@@ -109,6 +109,9 @@ async fn add_new_columns(api: &Api, dataset: Arc<Dataset>, format: Format, bytes
         Ok(schema.properties.split_off(old_count))
     };
     let properties = api.environment.run_blocking_at(JobPriority::Feed, list_new_properties).await?;
+    if let Some(key) = batch.key.as_ref().filter(|_| !properties.is_empty()) {
+        api.node.check_batch_key_is_unused(&dataset, key).await?;
+    }
     add_columns(api, PutDataset { name: dataset.name.clone(), properties, event_order: None }, false, None).await
 }
 

@@ -6,6 +6,24 @@ use serde_json::json;
 use crate::harness::{DATASET, Reply, TestCluster};
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_load_widens_a_type_only_with_its_commit() {
+    let cluster = TestCluster::start_single_node().await;
+    let path = format!("/v1/datasets/{DATASET}");
+    cluster.send(Method::PUT, &path, r#"{"properties": {"price": "integer"}}"#).await.expect_json();
+    for (method, suffix, expected) in [(Method::DELETE, "", "integer"), (Method::POST, "/commit", "decimal")] {
+        let load_id = cluster.send(Method::POST, &format!("{path}/loads"), "{}").await.expect_json()["load_id"].take();
+        let load_path = format!("{path}/loads/{load_id}");
+        let request = cluster.build_request(0, Method::PUT, &format!("{load_path}/parts/0/attempts/1/slices/0"));
+        let body = "user_id,timestamp,event_type,price\nana,2026-11-05,purchase,1.5\n";
+        Reply::receive(request.header("content-type", "text/csv").body(body)).await.expect_json();
+        let part = json!({"attempt": 1, "slice_count": 1, "event_count": 1}).to_string();
+        cluster.send(Method::PUT, &format!("{load_path}/parts/0"), part).await.expect_json();
+        cluster.send(method, &format!("{load_path}{suffix}"), "").await.expect_json();
+        assert_eq!(cluster.send(Method::GET, &path, "").await.expect_json()["properties"]["price"], expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_batch_with_a_used_key_widens_no_type() {
     let cluster = TestCluster::start_single_node().await;
     let path = format!("/v1/datasets/{DATASET}");
