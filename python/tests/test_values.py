@@ -105,6 +105,13 @@ def test_a_sample_becomes_a_frame_of_user_ids(client: Client, dataset: str) -> N
     assert sorted(client.query(dataset, funnel).to_pandas()["user_id"]) == ["ana", "ben", "cho"]
 
 
+def test_a_slice_of_narrow_rows_has_at_most_a_million() -> None:
+    slices = _frames.split_table(pa.table({"user_id": np.zeros(2_400_000, dtype=np.int32)}))
+    assert [(first_row, rows.num_rows) for first_row, rows in slices] == [
+        (first_row, 600_000) for first_row in range(0, 2_400_000, 600_000)
+    ]
+
+
 def test_slices_carry_only_the_dictionary_entries_that_they_use(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(_frames, "MAX_SLICE_BYTES", 100_000)
     texts = [None, *(f"{index:0100}" for index in range(5000))]

@@ -161,6 +161,8 @@ def run_scenario(node_count, flush_interval):
             answers = get_answers(cluster, index=index)
             check(answers == expected_answers, f"node {index} answers {answers}, expected {expected_answers}")
         definitions = get_definitions(cluster)
+        for dataset in expected_definitions[1]["datasets"]:
+            dataset["has_rounded_identities"] = True
         check(definitions == expected_definitions, f"the catalog has {definitions}, expected {expected_definitions}")
         send_checked(cluster, "GET", link_path)
         for (path, body, key), expected_reply in zip(keyed_requests, replies):

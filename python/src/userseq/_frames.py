@@ -14,6 +14,8 @@ ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 # Well below the server's limits on one request body.
 MAX_SLICE_BYTES = 32 << 20
 MAX_SLICE_CELL_COUNT = 8 << 20
+# The smallest memory budget of a node for decoded bodies holds this many narrow rows.
+MAX_SLICE_ROW_COUNT = 1_000_000
 KEY_COLUMNS = ("user_id", "timestamp", "event_type", "event_id")
 IGNORED_COLUMNS = ("_occurrence",)
 EVENT_ORDER_KEY = b"userseq.event_order"
@@ -156,7 +158,7 @@ def split_table(table: pa.Table, first_row: int = 0) -> Iterator[tuple[int, pa.T
     """Yield slices that each fit one request, with the index of their first row."""
     is_small = table.nbytes <= MAX_SLICE_BYTES and table.num_rows * table.num_columns <= MAX_SLICE_CELL_COUNT
     middle = table.num_rows // 2
-    if is_small or table.num_rows <= 256:
+    if (is_small and table.num_rows <= MAX_SLICE_ROW_COUNT) or table.num_rows <= 256:
         yield first_row, table
     else:
         yield from split_table(_trim_dictionaries(table.slice(0, middle)), first_row)
