@@ -4,9 +4,9 @@
 
 **Cause.** `load` declares the properties before a node sees the frame.
 
-**Fix.** It applies the same naming rule, and adds no property that the dataset has under another spelling.
+**Open; a fix was undone.** It applied the naming rule of the command line in Python. An independent model test then found that
+`Cost (€)` went into the property of an earlier `Cost ($)` (`python_load_merges_columns_by_punctuation`), and that names with
+vowel signs were refused, because the two languages split them differently (`python_load_refuses_names_with_vowel_signs`). A
+wrong sum is worse than another name. The node should apply the rule, and remember the spelling that a name came from.
 
-**Cost.** The rule exists in both languages.
-
-**Test.** The script, and `test_a_load_names_properties_as_the_command_line_does` in `python/tests/test_schemas.py`, which
-compares the two.
+**Test.** The script is expected to fail. The other two pass.

@@ -1,12 +1,9 @@
 """Datasets that gain columns, against a real node."""
 
-import subprocess
 from datetime import UTC, datetime
-from pathlib import Path
 
 import pandas as pd
 import pytest
-from conftest import BINARY
 
 from userseq import Client, Count, RequestError
 
@@ -27,17 +24,3 @@ def test_new_columns_are_added_only_on_request_and_with_valid_rows(client: Clien
     assert description.properties == {"cost": "decimal", "slot": "integer", "geo.city": "string"}
     assert description.event_order == ["open", "click"]
     assert client.query(dataset, Count(sum="cost")).rows[0]["sum"] == 3.5
-
-
-@pytest.mark.parametrize("user_column", ["User ID", "user_id"])
-def test_a_load_names_properties_as_the_command_line_does(
-    client: Client, node_url: str, dataset: str, tmp_path: Path, user_column: str
-) -> None:
-    names = ["Ad Group", "XMLHttp2Request", "$os", "Cost (€)", "utmURL", "A1B2c", "Größe", "%", "Geo.CityName", "ABc"]
-    frame = pd.DataFrame([EVENT | dict.fromkeys(names, "text")]).rename(columns={"user_id": user_column})
-    frame.to_parquet(tmp_path / "day.parquet")
-    subprocess.run([BINARY, "load", f"{dataset}_file", tmp_path / "day.parquet", "--url", node_url], check=True)
-    expected = client.get_dataset(f"{dataset}_file").properties
-    client.load(dataset, frame)
-    client.load(dataset, frame.rename(columns={"Ad Group": "adgroup"}), add_columns=True)
-    assert client.get_dataset(dataset).properties == expected

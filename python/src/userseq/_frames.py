@@ -3,7 +3,7 @@
 import json
 import re
 import zlib
-from collections.abc import Collection, Container, Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import Literal, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -88,30 +88,6 @@ def infer_properties(table: pa.Table, key_columns: Sequence[str] = KEY_COLUMNS) 
         for field, column in zip(table.schema, table.columns, strict=True)
         if field.name not in (*key_columns, *IGNORED_COLUMNS) and _fold_name(field.name) not in absent_keys
     }
-
-
-def infer_new_properties(table: pa.Table, existing_names: Collection[str]) -> dict[str, PropertyType]:
-    """Return the properties that the events `table` adds to `existing_names`, named as `userseq load` names them."""
-    absent_keys = {_fold_name(name) for name in KEY_COLUMNS if name not in table.column_names}
-    is_restyled = any(_fold_name(name) in absent_keys for name in table.column_names)
-    properties: dict[str, PropertyType] = {}
-    for spelling, property_type in infer_properties(table).items():
-        segments = [_convert_to_snake_case(segment) for segment in spelling.split(".")]
-        name = ".".join(segments) if is_restyled and all(segments) else spelling
-        similar_count = sum(_fold_name(other) == _fold_name(name) for other in existing_names)
-        if spelling not in existing_names and name not in existing_names and similar_count != 1:
-            properties[name] = property_type
-    return properties
-
-
-def _convert_to_snake_case(text: str) -> str:
-    """Split at punctuation, and at a capital that follows a small letter or is the last of several before one."""
-    words: list[str] = []
-    for part in re.findall(r"[^\W_]+", text):
-        cases = "".join("U" if letter.isupper() else "l" if letter.islower() else "0" for letter in part)
-        starts = [0, *(match.end() for match in re.finditer(r"l0*(?=U)|U0*(?=Ul)", cases))]
-        words.extend(part[start:end] for start, end in zip(starts, [*starts[1:], None], strict=True))
-    return "_".join(word.lower() for word in words)
 
 
 def _is_extension(column_type: pa.DataType) -> bool:

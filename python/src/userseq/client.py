@@ -397,8 +397,11 @@ class Client:
 
     def _define_additions(self, dataset: str, table: pa.Table, add_columns: bool) -> dict[str, Any]:
         if (existing := self._find_dataset(dataset)) is None:
-            return {"properties": _frames.infer_new_properties(table, ())}
-        return {"properties": _frames.infer_new_properties(table, existing.properties)} if add_columns else {}
+            return {"properties": _frames.infer_properties(table)}
+        if not add_columns:
+            return {}
+        properties = _frames.infer_properties(table).items()
+        return {"properties": {name: type_name for name, type_name in properties if name not in existing.properties}}
 
     def _stage_table(self, part_path: str, table: pa.Table) -> None:
         attempt, slices = secrets.randbits(63), list(_frames.split_table(table))
