@@ -1,0 +1,11 @@
+# Events of release 0.2.0 that are moved to a new dataset, as the manual advises, are duplicated by a reload of their file
+
+Found by an independent model test of the fixes of release 0.4.0.
+
+**Result:** every command exits with 0, and the new dataset has each event twice, with 0.333333 and 0.3333333333.
+
+**Cause:** the new dataset has exact identities and rounded values, and the reload check has no reading for a rounded decimal.
+
+**Open.** No fix has been attempted.
+
+**Test:** `checks/regressions/cluster/moved_rounded_events_duplicate_on_reload.py`, which is expected to fail.

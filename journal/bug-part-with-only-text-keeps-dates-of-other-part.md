@@ -1,0 +1,11 @@
+# `load-add` accepts a part whose text overturns the date reading of an earlier part, so the values differ from those of `load`
+
+Found by an independent model test of the fixes of release 0.4.0.
+
+**Result:** both parts are accepted, and `2026-03-13` is stored. One `load` of both files stores `13/03/2026`.
+
+**Cause:** `are_dates_text` (crates/formats/src/parse/respell.rs) records no reading for a part that has text and no such date.
+
+**Open.** No fix has been attempted.
+
+**Test:** `checks/regressions/input/part_with_only_text_keeps_dates_of_other_part.py`, which is expected to fail.
