@@ -7,12 +7,16 @@ Its second lead, from reading the code, was that a down member left `purge-statu
 its lifecycle, and the catalog then forgot it.
 
 **Fix.** The catalog keeps the record of a member that was draining, or whose address an existing member took. It resumes its
-lifecycle when it returns. Until its data has moved to other nodes, it keeps purges pending, and `abandon-data` asks for it.
+lifecycle when it returns. It keeps purges pending until it returns or `remove-node` names its id. Until its data has moved to other
+nodes, `abandon-data` asks for it.
 
-**Open.** After that it still leaves the purge status. Keeping it pending until `remove-node` made two seeds of the simulation
-wait for a purge for good. Presumably its disk had been emptied at its new address, which the catalog cannot tell from a new node.
+**Failed attempt.** Keeping every such member pending made two seeds of the simulation wait for a purge for good. A disk that is emptied
+and then restored from a copy displaced its own successor, which no longer exists. Now only a member that comes from another address,
+or was displaced itself, displaces one.
 
-**Limit.** A new directory at a member's address still replaces that member, whose disk no purge covers.
+**Cost.** The operator must remove a displaced member whose disk is gone.
+
+**Limit.** A new directory at a member's address, or one restored at its own, still replaces that member, whose disk no purge covers.
 
 **Tests.** Those of `crates/catalog/src/state/members.rs`, and `a_down_member_whose_address_another_has_taken_stays_pending` in
-`crates/cluster/tests/data_plane/purges.rs`, which is expected to fail. The refusal of `abandon-data` has no test.
+`crates/cluster/tests/data_plane/purges.rs`. The refusal of `abandon-data` has no test.

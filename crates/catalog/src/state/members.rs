@@ -136,9 +136,11 @@ impl CatalogState {
         node_id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {name:?} is not a member")))
     }
 
-    /// Returns the down members whose address another has taken, until they are retired. The address is the former one.
+    /// Returns the down members whose address another has taken, until they return or are removed. The address is the former one.
     pub fn iter_displaced_peers(&self) -> impl Iterator<Item = &Peer> {
-        self.displaced_members.values().map(|member| &member.peer).filter(|peer| self.members.contains_key(&peer.id))
+        let is_awaited =
+            |member: &&Member| member.lifecycle == Lifecycle::Active || self.members.contains_key(&member.peer.id);
+        self.displaced_members.values().filter(is_awaited).map(|member| &member.peer)
     }
 
     /// Returns whether `node_id` is a member that is up.
@@ -241,8 +243,9 @@ impl Proposal for AdmitMember {
         if let Some(node_id) = state.members.values().find(is_removed_predecessor).map(|member| member.peer.id) {
             state.update_member(node_id, |member| member.peer.address.clear());
         }
-        // Only a new data directory can have replaced the disk of the member at its address.
-        let has_moved = state.members.contains_key(&peer.id) || state.displaced_members.contains_key(&peer.id);
+        // Only a new data directory, or one that is restored at its own address, can have replaced the disk of the member there.
+        let has_moved = state.get_peer(peer.id).is_some_and(|known_peer| known_peer != peer)
+            || state.displaced_members.contains_key(&peer.id);
         let is_displaced = |member: &&Member| {
             member.peer.address == peer.address
                 && member.peer.id != peer.id
@@ -400,12 +403,23 @@ mod tests {
     }
 
     #[test]
+    fn a_restored_directory_replaces_its_successor_but_displaces_a_member_that_had_moved() {
+        for (successor_id, expected_count) in [(4, 0), (2, 1)] {
+            let state = &mut create_state();
+            admit_member(state, successor_id, "c");
+            admit_member(state, 3, "c");
+            assert_eq!(state.iter_displaced_peers().count(), expected_count);
+        }
+    }
+
+    #[test]
     fn a_member_is_displaced_by_another_member_and_replaced_by_a_new_directory() {
         for (successor_id, expected_count) in [(2, 1), (4, 0)] {
             let state = &mut create_state();
             admit_member(state, successor_id, "c");
             assert_eq!(state.iter_displaced_peers().count(), expected_count);
             state.apply(&RetireMember { node_id: NodeId(3) }).unwrap();
+            assert_eq!(state.iter_displaced_peers().count(), expected_count);
             admit_member(state, 3, "d");
             assert!(state.members[&NodeId(3)].accepts_data() && state.iter_displaced_peers().count() == 0);
         }

@@ -156,7 +156,6 @@ async fn erasures_during_an_open_replacement_do_not_multiply_the_runs() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "the pending nodes are []"]
 async fn a_down_member_whose_address_another_has_taken_stays_pending() {
     let mut cluster = Cluster::start_with_secrets(5).await;
     let node_id = cluster.node(4).catalog().node_id();
