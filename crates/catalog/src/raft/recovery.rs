@@ -315,18 +315,31 @@ impl VoterStatuses {
 
     /// Returns whether `node_id` votes, and not just as the successor of another voter in an unfinished change.
     fn is_established_voter(&self, node_id: NodeId) -> bool {
-        let is_promoted = |id: &VoterId| {
-            let mut statuses = self.responses.values().flatten();
-            statuses.any(|status| status.voters.position == self.voters.position && status.promoted_ids.contains(id))
-        };
-        self.voters.nodes.iter().any(|(id, voter)| voter.peer.id == node_id && !voter.is_learner && !is_promoted(id))
+        self.voters
+            .nodes
+            .iter()
+            .any(|(id, voter)| voter.peer.id == node_id && !voter.is_learner && !self.is_promoted(id))
+    }
+
+    fn is_promoted(&self, id: &VoterId) -> bool {
+        let mut statuses = self.responses.values().flatten();
+        statuses.any(|status| status.voters.position == self.voters.position && status.promoted_ids.contains(id))
+    }
+
+    /// Returns whether `peer` votes only in an unfinished change, whose membership has it at the address of `predecessor`.
+    fn is_successor(&self, peer: &Peer, predecessor: &Peer) -> bool {
+        let is_listed = |peer: &Peer| self.voters.iter_peers().any(|voter| voter == peer);
+        peer.address == predecessor.address
+            && is_listed(peer)
+            && is_listed(predecessor)
+            && !self.is_established_voter(peer.id)
     }
 
     fn has_answered(&self, context: &Context, peer: &Peer) -> bool {
         let is_replacement = |status: &VoterStatus| {
             status.responder.address == peer.address
                 && status.is_at_registered_address(context)
-                && !self.is_established_voter(status.responder.id)
+                && (!self.is_established_voter(status.responder.id) || self.is_successor(peer, &status.responder))
         };
         self.responses.values().flatten().any(|status| status.responder.id == peer.id || is_replacement(status))
     }

@@ -65,6 +65,28 @@ async fn successor_of_an_emptied_voter_answers_for_it_in_a_joint_membership() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn restored_voter_answers_for_its_successor_in_a_joint_membership() {
+    // With some delay, the joint membership is appended and cannot commit.
+    for delay in (0..10).map(|step| from_seconds(step) / 25) {
+        let mut cluster = Cluster::start(3, 48).await;
+        let [leader, emptied, stopped] = [0, 1, 2].map(|offset| (cluster.find_leader() + offset) % 3);
+        let old_disk = cluster.nodes[emptied].disk.fork();
+        assert_eq!(cluster.commit(leader, "a").await, Ok(1));
+        cluster.restart_with_disk(emptied, MemoryDisk::new()).await;
+        cluster.nodes[stopped].catalog.wait_until(|state| state.voters.nodes.len() == 4).await;
+        sleep(delay).await;
+        cluster.kill(stopped);
+        sleep(from_seconds(5)).await;
+        cluster.restart_with_disk(emptied, old_disk).await;
+        for index in [leader, stopped] {
+            cluster.restart(index).await;
+        }
+        cluster.wait_until_settled().await;
+        assert_eq!((cluster.commit(emptied, "b").await, cluster.list_voters().len()), (Ok(2), 3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn copy_of_a_sole_voter_without_a_join_list_rejoins_a_running_cluster() {
     let (mut cluster, old_disk) = start_grown_cluster().await;
     cluster.config.join.clear();
