@@ -16,3 +16,4 @@ history, so they are joined and checked like local ones. This also recovers a pa
 files are kept, and `abandon-data` refuses and names them.
 
 **Tests.** The three `stores_that_the_lost_history_has_*` in `crates/cluster/tests/data_plane/overrides.rs`.
+`the_rest_of_a_range_is_served_if_one_part_is_only_on_lost_nodes` shows the limit, and is expected to fail.

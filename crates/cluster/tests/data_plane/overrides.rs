@@ -265,8 +265,8 @@ async fn stores_that_the_lost_history_has_moved_are_copied() {
     scenario.cluster.check_events().await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn stores_that_the_lost_history_has_split_across_nodes_are_joined() {
+/// Returns a scenario whose lost history has split a partition, and moved a part of it to the new nodes 6 to 8.
+async fn split_partition_across_nodes() -> Scenario {
     let mut config = create_config();
     (config.catalog.max_partition_event_count, config.catalog.snapshot_retention) = (300, Duration::from_secs(600));
     let mut scenario = Scenario::start_with(config).await;
@@ -288,6 +288,26 @@ async fn stores_that_the_lost_history_has_split_across_nodes_are_joined() {
     };
     wait_until("a part has moved", is_split_across_nodes).await;
     sleep(Duration::from_secs(30)).await;
+    scenario
+}
+
+#[tokio::test(start_paused = true)]
+async fn stores_that_the_lost_history_has_split_across_nodes_are_joined() {
+    let mut scenario = split_partition_across_nodes().await;
     scenario.override_quorum().await;
     scenario.check_surviving_commits().await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "no loss is recorded"]
+async fn the_rest_of_a_range_is_served_if_one_part_is_only_on_lost_nodes() {
+    let mut scenario = split_partition_across_nodes().await;
+    for index in 6..9 {
+        scenario.cluster.cut_power(index).await;
+    }
+    scenario.override_quorum().await;
+    sleep(Duration::from_secs(60)).await;
+    scenario.abandon_lost_voters().await.unwrap();
+    let node = scenario.cluster.node(scenario.voters[2]);
+    retry(async || node.query(DATASET, r#"{"type": "count"}"#).await).await;
 }
