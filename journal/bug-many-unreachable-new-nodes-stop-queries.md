@@ -9,6 +9,18 @@ with `partition_unavailable`.
 the probes to the leader's children, and omits the share of a child that does not answer. The new nodes are such children.
 `probe_targets` (targets.rs) takes every target that is not listed as failed for reachable.
 
-**Open.** No fix has been attempted.
+Such a node never got a vote, since it cannot catch up as a learner. But it was chosen for one, and for a replica group. Two of them
+kept a dead voter from being replaced by a healthy spare node.
 
-**Test:** `checks/regressions/availability/many_unreachable_new_nodes_stop_queries.py`, which is expected to fail.
+**Fix:** the leader probes every target itself. A child's verdict is useless even if it arrives, since the child may be behind the same
+firewall. A node that fails and is a replica of nothing joins no group and is not chosen as a voter, until it passes.
+
+A node that awaits its first probe still joins a group. Otherwise the replacement of a disk would arrange the groups twice.
+
+**Cost:** while partitions move, the leader sends each target a probe every 4 s.
+
+**Limit:** the first placement of a new cluster is not probed.
+
+**Test:** `checks/regressions/availability/many_unreachable_new_nodes_stop_queries.py`, and
+`many_unreachable_nodes_get_no_partition_and_no_vote` and `dead_node_is_replaced_beside_unreachable_nodes` in
+`crates/catalog/tests/cluster/placement.rs`.
