@@ -5,12 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use userseq_model::{Amount, Error, EventBatch, EventKey, Id, OldValue, Respelling, Result, StoredDecimal, Value};
-use userseq_model::{format_timestamp, parse_fixed_point};
+use userseq_model::{IdentityPrecision, format_timestamp, parse_fixed_point};
 
 use crate::names::Reserved;
 use crate::parse::{format_instant_key, is_same_instant};
 
-/// The decimal places that count towards the identity of an event.
+/// The decimal places that count towards the identity of an event under [`IdentityPrecision::Rounded`].
 const IDENTITY_PLACE_COUNT: u32 = 6;
 
 /// The values that identify an event besides its timestamp and occurrence, as text and by column.
@@ -31,8 +31,9 @@ pub fn list_reload_keys(batches: &[EventBatch]) -> Vec<EventKey> {
     keys
 }
 
-/// Fails if `stored_batches` have a row of `batches` in another reading, and lack it in the current one.
-pub fn check_reload(batches: &[EventBatch], stored_batches: &[EventBatch]) -> Result<()> {
+/// Fails if `stored_batches` have a row of `batches` in another reading, and lack it in the current one. `precision`
+/// is that of their dataset.
+pub fn check_reload(batches: &[EventBatch], stored_batches: &[EventBatch], precision: IdentityPrecision) -> Result<()> {
     if stored_batches.is_empty() {
         return Ok(());
     }
@@ -65,6 +66,7 @@ pub fn check_reload(batches: &[EventBatch], stored_batches: &[EventBatch]) -> Re
         let mut stored = StoredEvents {
             respelled_columns: list_columns(false),
             time_columns: list_columns(true),
+            precision,
             ..StoredEvents::default()
         };
         let mut stored_rows = stored_rows.peekable();
@@ -105,25 +107,30 @@ fn find_old_key(batch: &EventBatch, row: usize, respelling: &Respelling) -> Opti
     }
 }
 
-fn get_identity(batch: &EventBatch, row: usize) -> Identity<'_> {
+fn get_identity(batch: &EventBatch, row: usize, precision: IdentityPrecision) -> Identity<'_> {
     let mut identity = Identity::from([
         (Reserved::UserId.name(), batch.user_ids.get(row).to_string()),
         (Reserved::EventType.name(), batch.event_types.get(row).unwrap_or_default().to_owned()),
     ]);
     match batch.event_ids.get(row) {
         Id::Derived(_) => identity.extend(
-            batch.properties.iter().filter_map(|(name, column)| Some((name.as_str(), format_value(column.get(row))?))),
+            batch
+                .properties
+                .iter()
+                .filter_map(|(name, column)| Some((name.as_str(), format_value(column.get(row), precision)?))),
         ),
         event_id => _ = identity.insert(Reserved::EventId.name(), event_id.to_string()),
     }
     identity
 }
 
-fn format_value(value: Value) -> Option<String> {
+fn format_value(value: Value, precision: IdentityPrecision) -> Option<String> {
     match value {
         Value::Null => None,
         Value::String(text) => Some(text),
-        Value::Decimal(amount) => Some(format_millionths(StoredDecimal::from_amount(amount)?.to_millionths())),
+        Value::Decimal(amount) if precision == IdentityPrecision::Rounded => {
+            Some(format_millionths(StoredDecimal::from_amount(amount)?.to_millionths()))
+        }
         value => Some(value.to_string()),
     }
 }
@@ -135,6 +142,7 @@ fn format_millionths(millionths: i128) -> String {
 /// Stored events, indexed by what no respelling changes.
 #[derive(Default)]
 struct StoredEvents<'a> {
+    precision: IdentityPrecision,
     respelled_columns: BTreeSet<&'a str>,
     /// The columns whose times may have another spelling. Their instants are stable.
     time_columns: BTreeSet<&'a str>,
@@ -153,9 +161,10 @@ impl<'a> StoredEvents<'a> {
         let old_text = match &respelling.old_value {
             OldValue::SameInstant => return,
             OldValue::Null => None,
-            OldValue::Text(text) => format_old_text(text, value.to_amount().is_some()),
+            OldValue::Text(text) => format_old_text(text, value.to_amount().is_some(), self.precision),
         };
-        let mut roots = [old_text, format_value(value)].map(|text| self.find_stable_value(column, text?));
+        let mut roots =
+            [old_text, format_value(value, self.precision)].map(|text| self.find_stable_value(column, text?));
         roots.sort();
         if let [root, Some(child)] = roots
             && root.as_ref() != Some(&child)
@@ -176,7 +185,7 @@ impl<'a> StoredEvents<'a> {
 
     fn add_rows(&mut self, rows: impl Iterator<Item = (EventKey, &'a EventBatch, usize)>) {
         for (key, batch, row) in rows {
-            let identity = get_identity(batch, row);
+            let identity = get_identity(batch, row, self.precision);
             for (column, text) in identity.iter().filter(|(_, text)| text.contains('\t') && text.contains('\n')) {
                 self.multiline_values.entry(key).or_default().insert(column, text.clone());
             }
@@ -197,7 +206,7 @@ impl<'a> StoredEvents<'a> {
 
     /// `respellings` are those of `row`.
     fn check_row(&self, batch: &'a EventBatch, row: usize, respellings: &[&Respelling]) -> Result<()> {
-        let (key, identity) = (get_key(batch, row), get_identity(batch, row));
+        let (key, identity) = (get_key(batch, row), get_identity(batch, row, self.precision));
         let find_events = |key| self.by_stable_values.get(&(key, self.get_stable_values(&identity)));
         if find_events(key).is_some_and(|events| events.contains(&identity)) {
             return Ok(());
@@ -205,8 +214,9 @@ impl<'a> StoredEvents<'a> {
         let is_old_reading = |column: &str, stored_text: Option<&String>| {
             let is_number = batch.find_property(column).is_some_and(|values| values.get(row).to_amount().is_some());
             let mut respellings = respellings.iter().filter(|respelling| respelling.column == column);
-            respellings
-                .any(|respelling| is_old_value(&respelling.old_value, stored_text, identity.get(column), is_number))
+            respellings.any(|respelling| {
+                is_old_value(&respelling.old_value, stored_text, identity.get(column), is_number, self.precision)
+            })
         };
         let find_copy = |stored: &Identity<'a>| {
             let has_event_id = [stored, &identity].iter().any(|values| values.contains_key(Reserved::EventId.name()));
@@ -242,8 +252,12 @@ impl<'a> StoredEvents<'a> {
 }
 
 /// Returns the text of an [`OldValue::Text`] as an identity has it.
-fn format_old_text(text: &str, is_number: bool) -> Option<String> {
-    if is_number { parse_fixed_point(text, IDENTITY_PLACE_COUNT).map(format_millionths) } else { Some(text.to_owned()) }
+fn format_old_text(text: &str, is_number: bool, precision: IdentityPrecision) -> Option<String> {
+    match precision {
+        _ if !is_number => Some(text.to_owned()),
+        IdentityPrecision::Rounded => parse_fixed_point(text, IDENTITY_PLACE_COUNT).map(format_millionths),
+        IdentityPrecision::Exact => parse_fixed_point(text, Amount::PLACE_COUNT).map(|units| Amount(units).to_string()),
+    }
 }
 
 fn is_old_value(
@@ -251,11 +265,12 @@ fn is_old_value(
     stored_text: Option<&String>,
     new_text: Option<&String>,
     is_number: bool,
+    precision: IdentityPrecision,
 ) -> bool {
     match (old_value, stored_text) {
         (OldValue::Null, stored_text) => stored_text.is_none(),
         (_, None) => false,
-        (OldValue::Text(text), Some(_)) => format_old_text(text, is_number).as_ref() == stored_text,
+        (OldValue::Text(text), Some(_)) => format_old_text(text, is_number, precision).as_ref() == stored_text,
         (OldValue::SameInstant, Some(stored_text)) => new_text.is_some_and(|text| is_same_instant(text, stored_text)),
     }
 }

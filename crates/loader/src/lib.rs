@@ -56,15 +56,20 @@ pub async fn check_reload(
     for keys in keys.chunks(MAX_LOOKUP_KEY_COUNT) {
         bodies.push(client.find_events(dataset, keys, load_id).await?);
     }
+    bodies.retain(|body| !body.is_empty());
+    if bodies.is_empty() {
+        return Ok(batches);
+    }
+    let precision = client.get_dataset(dataset).await?.get_identity_precision();
     let check = move || -> userseq_model::Result<_> {
         let mut stored_batches = Vec::new();
-        for body in bodies.into_iter().filter(|body| !body.is_empty()) {
+        for body in bodies {
             let input = Input::from_bytes("stored events", body, Some(Format::Arrow), &ReadOptions::default())?;
             for batch in input.read_batches(&infer_schema(std::slice::from_ref(&input))?)? {
                 stored_batches.push(batch?);
             }
         }
-        userseq_formats::check_reload(&batches, &stored_batches).map(|()| batches)
+        userseq_formats::check_reload(&batches, &stored_batches, precision).map(|()| batches)
     };
     Ok(tokio::task::spawn_blocking(check).await??)
 }

@@ -5,19 +5,35 @@ use std::sync::Arc;
 use arrow_array::types::Int32Type;
 use arrow_array::{ArrayRef, DictionaryArray, Float32Array, StringArray, TimestampSecondArray};
 use userseq_formats::{check_reload, list_reload_keys};
-use userseq_model::{Event, EventBatch, EventKey, OwnedId, PropertyType, Schema, Value};
+use userseq_model::{Event, EventBatch, EventKey, IdentityPrecision, OwnedId, PropertyType, Schema, Value};
 
 use crate::readings::{MARCH_FIRST, create_schema, encode_arrow, read_files};
 use crate::support::*;
 
-/// Returns whether writing `batches` to a dataset of `schema` with the `stored` events is refused.
+/// Returns whether writing `batches` to a dataset of `schema` with the `stored` events is refused, which must not
+/// depend on its precision.
 fn is_refused(batches: &[EventBatch], schema: &Schema, stored: &[Event]) -> bool {
+    let outcome = is_refused_at_precision(batches, schema, stored, IdentityPrecision::Rounded);
+    assert_eq!(is_refused_at_precision(batches, schema, stored, IdentityPrecision::Exact), outcome, "{stored:?}");
+    outcome
+}
+
+fn is_refused_at_precision(
+    batches: &[EventBatch],
+    schema: &Schema,
+    stored: &[Event],
+    precision: IdentityPrecision,
+) -> bool {
     let keys = list_reload_keys(batches);
     let is_found = |event: &&Event| {
         keys.contains(&EventKey { user_hash: event.user_id.as_id().hash_user(), timestamp: event.timestamp })
     };
-    check_reload(batches, &[EventBatch::from_events(schema, &Vec::from_iter(stored.iter().filter(is_found).cloned()))])
-        .is_err()
+    check_reload(
+        batches,
+        &[EventBatch::from_events(schema, &Vec::from_iter(stored.iter().filter(is_found).cloned()))],
+        precision,
+    )
+    .is_err()
 }
 
 fn set_property(event: &Event, name: &str, value: Value) -> Event {
@@ -65,6 +81,27 @@ fn every_other_reading_of_a_value_is_found() {
             "{old_event:?}"
         );
         assert!(!is_refused(&batches, &schema, &[old_event, event.clone()]), "{event:?}");
+    }
+}
+
+#[test]
+fn decimals_are_compared_at_the_precision_of_the_dataset() {
+    let schema = Schema::with_properties([("bid", PropertyType::Decimal), ("region", PropertyType::String)]).unwrap();
+    let read_row = |values: &str| {
+        let text = format!("user_id,timestamp,event_type,bid,region\nu,1800000000,bid,{values}\n");
+        read_files(&[("0", text)], &schema).unwrap()
+    };
+    for (stored_values, precision, expected) in [
+        ("0.0000121,", IdentityPrecision::Exact, false),
+        ("0.0000124,", IdentityPrecision::Exact, true),
+        ("0.000012,", IdentityPrecision::Rounded, true),
+    ] {
+        let stored = [read_row(stored_values)[0].get_event(0)];
+        assert_eq!(
+            is_refused_at_precision(&read_row("0.0000124,NA"), &schema, &stored, precision),
+            expected,
+            "{stored_values}"
+        );
     }
 }
 

@@ -66,7 +66,8 @@ pub(super) async fn check_reload(
     let list_keys = move || (list_reload_keys(&batches), batches);
     let (keys, batches) = api.environment.run_blocking_at(JobPriority::Feed, list_keys).await;
     let stored_batches = find_stored_events(api, dataset, load_id, keys).await?;
-    let check = move || userseq_formats::check_reload(&batches, &stored_batches).map(|()| batches);
+    let precision = api.node.catalog().get_state().get_identity_precision(dataset.id);
+    let check = move || userseq_formats::check_reload(&batches, &stored_batches, precision).map(|()| batches);
     api.environment.run_blocking_at(JobPriority::Feed, check).await
 }
 
