@@ -113,7 +113,8 @@ fn rows_that_are_cut_at_random_and_sent_by_every_path_are_the_events_of_one_load
     }
     shell.write_file("all", encode_rows(&rows, Format::Parquet));
     shell.run("load expected all");
-    for path in ["http", "stream", "ingest", "load-add", "load"] {
+    let paths = ["http", "stream", "ingest", "load-add", "load"];
+    for path in paths {
         let (mut remaining_rows, mut files) = (&rows[..], Vec::new());
         for format in Format::ALL.into_iter().cycle().skip(random.random_range(0..4)) {
             let Some(part) = remaining_rows
@@ -135,7 +136,7 @@ fn rows_that_are_cut_at_random_and_sent_by_every_path_are_the_events_of_one_load
             _ => format!("userseq load-add actual --load parts --part {index} {name}"),
         };
         let steps = Vec::from_iter(files.iter().enumerate().map(format_step)).join(" && ");
-        run_script(match path {
+        let script = match path {
             "load" => format!("userseq load actual {names}"),
             "ingest" => {
                 Vec::from_iter(files.iter().map(|(name, _)| format!("userseq ingest actual {name}"))).join(" && ")
@@ -145,10 +146,16 @@ fn rows_that_are_cut_at_random_and_sent_by_every_path_are_the_events_of_one_load
                 files.len()
             ),
             _ => steps,
-        });
+        };
+        // In a dataset of its own, no earlier path supplies a row that this one drops.
+        shell.run(&format!("dataset put {path} due=string bid=decimal label=string"));
+        run_script(script.replace("actual", path));
+        run_script(script);
     }
     shell.write_file("export.csv", export("expected", "csv"));
     shell.run("load actual export.csv");
     assert_eq!(shell.count_events("actual"), rows.len() as u64);
-    assert_eq!(export("actual", "ndjson"), export("expected", "ndjson"));
+    for dataset in paths.into_iter().chain(["actual"]) {
+        assert_eq!(export(dataset, "ndjson"), export("expected", "ndjson"), "{dataset}");
+    }
 }
