@@ -6,6 +6,8 @@ Found by an independent model test of the fixes of release 0.4.0.
 
 **Cause:** `are_dates_text` (crates/formats/src/parse/respell.rs) records no reading for a part that has text and no such date.
 
-**Open.** No fix has been attempted.
+**Fix:** any text in the column records that reading, so the later of the two parts is refused. It costs one catalog entry per
+text column of an open load.
 
-**Test:** `checks/regressions/input/part_with_only_text_keeps_dates_of_other_part.py`, which is expected to fail.
+**Test:** `checks/regressions/input/part_with_only_text_keeps_dates_of_other_part.py`, and
+`parts_conflict_only_if_one_overturns_a_reading_of_the_other`.

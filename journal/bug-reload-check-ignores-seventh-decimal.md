@@ -7,6 +7,7 @@ event.
 
 **Cause:** `format_value` and IDENTITY_PLACE_COUNT (crates/formats/src/reload.rs) round to six places in every dataset.
 
-**Open.** No fix has been attempted.
+**Fix:** the check takes the dataset's precision. A client asks for it in one more request, only if the lookup found events.
 
-**Test:** `checks/regressions/input/reload_check_ignores_seventh_decimal.py`, which is expected to fail.
+**Test:** `checks/regressions/input/reload_check_ignores_seventh_decimal.py`, and
+`decimals_are_compared_at_the_precision_of_the_dataset`.
