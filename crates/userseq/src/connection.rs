@@ -83,7 +83,16 @@ pub fn parse_duration(text: &str) -> userseq_model::Result<Duration> {
 
 /// Returns the schema of `dataset`, or `None` if the dataset does not exist.
 pub async fn find_schema(client: &Client, dataset: &str) -> Result<Option<Schema>> {
-    match client.get_dataset(dataset).await {
+    extract_schema(client.get_dataset(dataset).await)
+}
+
+/// Like [`find_schema`], but a node without a quorum returns its own, possibly stale, state.
+pub async fn find_schema_allowing_stale(client: &Client, dataset: &str) -> Result<Option<Schema>> {
+    extract_schema(client.get_dataset_allowing_stale(dataset).await)
+}
+
+fn extract_schema(reply: Result<userseq_client::wire::Dataset, userseq_client::ClientError>) -> Result<Option<Schema>> {
+    match reply {
         Ok(dataset) => Ok(Some(dataset.to_schema())),
         Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
         Err(error) => Err(error.into()),

@@ -13,7 +13,7 @@ use userseq_model::{EventSelection, Schema, Timestamp};
 use super::export::print_warning;
 use super::load_objects::{ObjectLoad, find_object_urls};
 use super::replacement::{LoadOpener, ReplacementArguments};
-use crate::connection::{ClientArguments, find_schema, wait_until_visible};
+use crate::connection::{ClientArguments, find_schema, find_schema_allowing_stale, wait_until_visible};
 use crate::fingerprint::fingerprint_inputs;
 use crate::inputs::{InputArguments, extend_schema, infer_schema};
 use crate::output::{OutputFormat, print_json, print_text};
@@ -132,7 +132,7 @@ impl LoadArguments {
         let options = ReadOptions { replaced_range: replaced_range.clone(), ..self.input.create_read_options()? };
         let inputs = open_inputs(&self.source.files, &options)?;
         let schema = match arguments.get_urls() {
-            Ok(_) => find_schema(&arguments.create_reader()?, &self.dataset).await?,
+            Ok(_) => find_schema_allowing_stale(&arguments.create_reader()?, &self.dataset).await?,
             Err(_) => None,
         };
         let schema = schema.map(|schema| self.choose_schema(Some(schema), &inputs)).transpose()?;
