@@ -19,4 +19,12 @@ when the commit begins. A slice that is refused, or that belongs to a finished p
 | A load's begin has a definition. | It takes effect at once. A late copy has the bytes of a rerun, which needs the columns. | `late_load_begin_adds_columns` |
 | A batch fails between its lookup and its commit. | The commit would have to carry the types, in a segment of its own. | none; it needs a race or a fault |
 
+**An untested design for the three cases of loads.** Keep new columns and first types in `load_types` too, and apply them in `CommitLoad`.
+
+- Append commands. `WidenLoad` and `SealLoad` must replay as they did, since a later batch may have relied on their types.
+- Slices, objects, `confirm_schema` and `load-add` must read the load's schema instead of the dataset's.
+- Runs identify a property by index, so a replica must prepare a load again if a column was added between its seal and its commit.
+  Duplicate probes compare names, and are not affected.
+- The commit must fail if another write has meanwhile chosen an incompatible type, or another spelling of a new name.
+
 **Tests.** `crates/server/tests/http/refusals.rs`.

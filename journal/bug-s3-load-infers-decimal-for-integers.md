@@ -6,6 +6,7 @@ Found by an independent model test of the fixes of release 0.4.0.
 
 **Cause:** `collect_type_evidence` (crates/formats/src/infer.rs) resolves each object without the survey of the load.
 
-**Open.** No fix has been attempted.
+**Open.** No fix has been attempted. The evidence could flag a column whose type depends on an unsettled separator, and `load` could
+then collect it again with `load_survey`, which the endpoint already accepts.
 
 **Test:** `checks/regressions/clients/s3_load_infers_decimal_for_integers.py`, which is expected to fail.
