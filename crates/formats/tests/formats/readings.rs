@@ -281,7 +281,7 @@ fn a_lookup_key_is_read_like_its_property() {
         (PropertyType::Decimal, r#"{"code":0.25}"#, "0.25"),
         (PropertyType::Unknown, "code,label\n19.5,a", "19.5"),
         (PropertyType::Unknown, "code,label\n7,a", "7"),
-        (PropertyType::Unknown, "code,label\n1.10,a\n2.0.1,b", "1.10"),
+        (PropertyType::String, "code,label\n1.10,a\n2.0.1,b", "1.10"),
         (PropertyType::Unknown, r#"{"code":"1.10"}"#, "1.10"),
         (PropertyType::Integer, "code,label\nother,a", "other"),
         (PropertyType::Boolean, "code,label\nNULL,a", "NULL"),
