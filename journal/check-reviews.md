@@ -62,3 +62,34 @@ found one change that had no row. The last row is its own:
 |---|---|---|
 | The workload no longer pauses during a slow move. | Restored. | A copy is of pinned files, and the log after it is not throttled, so a move takes its bytes divided by the rate. At 30 KB/s, after five minutes of writes and with these going on, 12 seeds moved 0.6 to 2.7 MB in 29 to 121 s. A scripted case keeps this. A seed whose retained snapshots exceed five minutes of its rate would fail again; the copy needs them for older snapshots and open replacements. |
 | The operator overrides the quorum only where the guarantees let commits wait. | Stricter. | The destroyed machine must still vote and be named in the error, the voters that kept running must be no majority, and more than one voter's process must have restarted. It still asks with a linearizable read, since a node that is ready can wait too. |
+
+## Changes for 0.4.0
+
+Nothing was run for these verdicts.
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| A removal beside a dead node leaves two voters after 20 s (a7a00a8). | No. | The cluster still has three members, for which `docs/guarantees.md` promises to rebuild one lost disk on top of any crashes. That now needs `override-quorum`, even after the dead node returns, and only `docs/operations.md` says so. No commit is lost. To restore it, drop `is_awaited` from `choose_voters`; the removal then waits again. |
+| The lookup key `1.10` beside `2.0.1` is read as `string` instead of `unknown` (a3a69fc). | No. | The test required that this table be accepted. It is now refused, which prevents a silent miss. To restore it, put the `Unknown` case back; that needs keys that are converted once the property has a type. |
+| Placement tests pass empty exclusions, two setups became functions, and `docs/operations.md` gives an unreachable node no vote. | Yes. | No assertion or workload changed. |
+| The tests of reloads, randomly cut rows and displaced members; six scripts are no longer expected to fail. | Stricter. | They check both precisions, each path in its own dataset, and the member after its retirement. |
+| `upgrade_from_0_3_0_keeps_answers` expects `has_rounded_identities` (cc3e8ad). | Yes. | The documented field is required, and all others must still be equal. |
+| `rolling_upgrade_within_wire_version_3` needs the version in the readiness error (c5e2629). | Stricter. | A log line or another `--version` no longer passes, nor does advice to override. |
+| Three tests and `s3_reload_doubles_events` use `NULL` or `N/A` instead of `NA`. | For reloads, yes. For accepted input, no. | The assertions are the same, and `every_other_reading_of_a_value_is_found` keeps `NA`. But an untyped column of only `NA` used to load and is now refused. Putting `NA` back needs that load to succeed. |
+| The data directory of a newer release has format version 3 instead of 2. | Yes. | It must still be refused by its version, and kept. |
+| `open_load_does_not_retain_the_staged_slices_of_a_concurrent_load` polls the files (95ca85e). | No, slightly. | The bytes must still go while the load is open, but no file is searched once the purge is confirmed. To restore it, add `assert_eq!(cluster.search_files("secret"), [""; 0]);` after `wait_until_purged`. |
+| Browser tests expect `is_complete` and quoted text in CSV files. | Yes. | The same values are compared exactly. |
+| The test of split and moved stores requires only that their files remain (7a685a0). | No; restored in part. | It required the events. `stores_that_the_lost_history_has_split_across_nodes_are_joined` (edd266e) does again, and a range with a lost part has an expected failure. The `check_events` before the override is still missing: add it before `let others`. The commit's test of whole moved stores is stricter. |
+| The slow move has a write every 400 ms instead of 150, and starts after 30 s instead of 60 (7fcc3a2). | No. | About a fifth of the data and three eighths of the write rate meet the same repair rate and timeout. To restore it, use `from_millis(150)` and `sleep_seconds(60)`, outside CI if necessary. |
+| Exports and restored backups are compared by the number of copies (fa54730). | No for backups. | Files had no numbers then, but the old check failed on a gap, which a restore did close. Backups now keep `_occurrence`, and the promise check still ignores it. To restore it, download with `occurrences=true` in `download_export`, and set `has_occurrences` in both callers. |
+| Six fixes of CI tests (4e184eb, 62df81c, 98da606, ef7359b, e3c9462, 2be7bfa). | Yes. | No assertion was lost. The isolated test must report one pass, and an unclosed quote fails. |
+| A voter's process restarts beside a dead voter (fd9e841). | Yes. | Three cases now cut the power to reach the same wait, and new ones cover an old disk and a copy that ran elsewhere. The record is written after the sync and before the acknowledgement, a fence deletes it, and every voter that knows a lineage must agree. Reading found no way to lose a commit, unless `/dev/shm` is rolled back with the disk, as by a snapshot of a machine's memory. |
+
+## Arguments that no fix exists
+
+| argument | sound? | reason |
+|---|---|---|
+| [Identical events](bug-identical-events-depend-on-batches.md), [a sole voter's copy](bug-sole-voter-copy-without-join-list-loses-writes.md), [an empty node](bug-empty-node-joins-other-cluster.md), [a node that is cut off](bug-cut-off-node-returns-expired-snapshot.md) | Yes. | Each gives two histories that the node cannot distinguish and that need different outcomes. |
+| [An undone erasure](bug-override-undoes-erasure.md) | Yes for an override, and for a restore into a new cluster. | The same cluster could refuse a backup that precedes an erasure from its sequence alone, without any id. |
+| [Keys of 0.3.0](bug-keys-of-two-datasets-collide.md) | Not shown. | It considers only the key's record. That has a sequence, whose commit names its dataset while the log retains it. Only the remaining cases are ambiguous. |
+| [A recreated topic](bug-recreated-topic-without-id-is-unnoticed.md) | For a broker without ids, yes. For truncation, no. | Since Kafka 2.1, a consumer that keeps the leader epoch of its offset can detect a truncation (KIP-320). The source does not use leader epochs. |
