@@ -1,5 +1,7 @@
 //! The bodies that define and describe tables and audiences.
 
+use std::collections::BTreeMap;
+
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Property, PropertyType, Table, TableVersion, USER_KEY};
@@ -15,7 +17,7 @@ pub struct TableDefinition {
     pub key: String,
     /// The type of each other column.
     #[serde(default)]
-    #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
+    #[schema(value_type = BTreeMap<String, PropertyType>)]
     pub columns: IndexMap<String, PropertyType>,
 }
 
@@ -61,7 +63,7 @@ pub struct TableSummary {
     /// See [`TableDefinition::key`].
     pub key: String,
     /// See [`TableDefinition::columns`].
-    #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
+    #[schema(value_type = BTreeMap<String, PropertyType>)]
     pub columns: IndexMap<String, PropertyType>,
     /// The exact number of its keys.
     pub row_count: u64,
@@ -84,6 +86,9 @@ pub struct TableList {
     pub snapshot: u64,
     /// The tables, by name.
     pub tables: Vec<TableSummary>,
+    /// By name, the sequence of the commit that put each table.
+    #[serde(default)]
+    pub sequences: BTreeMap<String, u64>,
 }
 
 /// The acknowledgement of a table's rows.

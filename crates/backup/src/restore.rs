@@ -38,15 +38,16 @@ pub async fn restore_backup(
     let (has_events, tables) = match client.list_tables(dataset, None).await {
         Err(error) if error.code() == Some(ErrorCode::NotFound) => (false, None),
         outcome => {
-            let TableList { snapshot, tables } = outcome?;
-            (count_events(client, dataset, &ExportFilter::default(), Some(snapshot)).await?.0 > 0, Some(tables))
+            let tables = outcome?;
+            (count_events(client, dataset, &ExportFilter::default(), Some(tables.snapshot)).await?.0 > 0, Some(tables))
         }
     };
+    let find_table_sequence = |name: &str| tables.as_ref()?.sequences.get(name).copied();
     if !has_events {
-        if let Some(tables) = tables {
-            check_no_other_content(dataset, manifest, &tables, &client.list_reports(dataset).await?)?;
-            for table in &tables {
-                check_table_is_restored(client, dataset, manifest, table).await?;
+        if let Some(TableList { tables, .. }) = &tables {
+            check_no_other_content(dataset, manifest, tables, &client.list_reports(dataset).await?)?;
+            for table in tables {
+                check_table_is_restored(client, dataset, manifest, table, find_table_sequence(&table.name)).await?;
             }
         }
         let event_order = Some(schema.event_order.clone());
@@ -77,7 +78,16 @@ pub async fn restore_backup(
     }
     for table in iter_restored_tables(manifest) {
         let load = begin_table_load(client, dataset, manifest, table).await?;
-        if load.committed.is_none() {
+        if let Some(LoadCommit { sequence, .. }) = load.committed {
+            let is_visible = tables.as_ref().is_some_and(|tables| sequence <= tables.snapshot);
+            if is_visible && find_table_sequence(&table.name).is_none() {
+                return Err(BackupError::Refused(format!(
+                    "table {:?} was dropped after commit {sequence} restored it into dataset {dataset:?}; drop the \
+                     dataset, or restore into a new one",
+                    table.name
+                )));
+            }
+        } else {
             let (loader, table) = (Loader { load_id: load.load_id, ..loader }, table.to_definition().to_table());
             restore_parts(&loader, &load, (location, manifest), Some(&table), concurrency, report_progress).await?;
             loader.commit(ConflictPolicy::Fail).await?;
@@ -102,19 +112,22 @@ async fn begin_table_load(client: &Client, dataset: &str, manifest: &Manifest, t
     Ok(client.begin_load_with(dataset, Some(&key), &request).await?)
 }
 
-/// Fails unless an earlier run has restored `table`, which `dataset` has. Equal columns do not prove equal rows.
+/// Fails unless an earlier run has restored `table`, which the commit `sequence` put. Equal columns do not prove equal
+/// rows.
 async fn check_table_is_restored(
     client: &Client,
     dataset: &str,
     manifest: &Manifest,
     table: &TableSummary,
+    sequence: Option<u64>,
 ) -> Result<()> {
     if let Some(saved_table) = iter_restored_tables(manifest).find(|saved_table| *saved_table == table) {
         let load = begin_table_load(client, dataset, manifest, saved_table).await?;
-        if load.committed.is_some() {
-            return Ok(());
+        match load.committed {
+            Some(commit) if Some(commit.sequence) == sequence => return Ok(()),
+            Some(_) => {}
+            None => client.abort_load(dataset, load.load_id).await?,
         }
-        client.abort_load(dataset, load.load_id).await?;
     }
     Err(create_content_error(dataset, &table.name, "is not that of the backup"))
 }

@@ -93,11 +93,17 @@ pub(super) async fn list_tables(
     QueryString(SnapshotParameter { snapshot }): QueryString<SnapshotParameter>,
 ) -> ApiResult<Json<TableList>> {
     let (tables, snapshot) = api.node.list_tables(access.authorize(Role::Read)?, snapshot.map(Sequence)).await?;
+    let state = api.node.catalog().get_state();
+    let find_sequence = |table: &Table| {
+        let sequences = state.find_stored_table(DatasetId(table.version.storage_id))?.sequences.as_ref()?;
+        Some((table.name.clone(), sequences.start.0))
+    };
+    let sequences = tables.iter().filter_map(|table| find_sequence(table)).collect();
     let mut summaries = Vec::new();
     for table in tables {
         summaries.push(summarize_table(&api, &table, snapshot).await?);
     }
-    Ok(Json(TableList { snapshot: snapshot.0, tables: summaries }))
+    Ok(Json(TableList { snapshot: snapshot.0, tables: summaries, sequences }))
 }
 
 /// Creates or replaces a table with the rows of one file, whose column types are inferred.
