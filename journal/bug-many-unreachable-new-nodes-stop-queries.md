@@ -1,5 +1,7 @@
 # A cluster moves partitions to new nodes that it cannot connect to, if more than 16 of them join
 
+**Open.** The fix below (a7a00a8) was undone with its tests, because that commit [could lose data](bug-removal-beside-unreachable-node-drops-copies.md).
+
 Found by an independent model test of the fixes of release 0.4.0.
 
 **Result:** the new nodes receive partitions, whose reachable replicas are deleted. Every query through the old nodes then fails

@@ -1,5 +1,7 @@
 # `load-add` accepts a part whose text overturns the date reading of an earlier part, so the values differ from those of `load`
 
+**Open.** The fix below (2bd5e1a) was undone with its tests, because that commit [doubled events and merged values](bug-punctuated-names-change-property.md).
+
 Found by an independent model test of the fixes of release 0.4.0.
 
 **Result:** both parts are accepted, and `2026-03-13` is stored. One `load` of both files stores `13/03/2026`.

@@ -1,5 +1,7 @@
 # `remove-node` of a live node does not end while a node is down and only two others run
 
+**Open.** The fix below (a7a00a8) was undone with its tests, because that commit [could lose data](bug-removal-beside-unreachable-node-drops-copies.md).
+
 Found by an independent model test of the fixes of release 0.4.0.
 
 **Result:** the node stays `draining` and keeps its vote until the dead node returns or is removed.

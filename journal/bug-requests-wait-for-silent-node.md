@@ -1,5 +1,7 @@
 # Deletions, slices and removals waited for a silent node
 
+**Open.** The fix below (a7a00a8) was undone with its tests, because that commit [could lose data](bug-removal-beside-unreachable-node-drops-copies.md).
+
 **Found by** an independent model test of availability.
 
 | how it showed | cause | fix | cost |

@@ -1,5 +1,7 @@
 # Snake case merged the columns of two loads
 
+**Open.** The fix below (2bd5e1a) was undone with its tests, because that commit [doubled events and merged values](bug-punctuated-names-change-property.md).
+
 Found by an independent model test of the Python client. `load` put `Cost (€)` into the property that an earlier load had named
 `cost` after `Cost ($)`.
 

@@ -13,8 +13,7 @@ use crate::evidence::Evidence;
 use crate::infer::LazySchema;
 use crate::limits::MAX_COLUMN_COUNT;
 use crate::names::{
-    ColumnNames, Reserved, Role, convert_to_snake_case, describe_merged_columns, describe_missing_columns,
-    is_same_name, is_within,
+    ColumnNames, Reserved, Role, describe_merged_columns, describe_missing_columns, is_same_name, is_within,
 };
 use crate::parse::{Cell, Conventions, Problem};
 use crate::{Error, ReadOptions, Result};
@@ -84,10 +83,7 @@ impl Binding {
         let name = &self.schema.properties[index].name;
         // If the inference fails, so does the read of the same bytes, which reports the cause.
         let schema = self.inferred_schema.as_ref().and_then(|schema| schema.as_ref().as_ref().ok());
-        let property = schema.and_then(|schema| match find_property(schema, name, name) {
-            Some(index) => schema.properties.get(index),
-            None => schema.properties.iter().find(|other| is_same_name(&convert_to_snake_case(&other.name), name)),
-        });
+        let property = schema.and_then(|schema| schema.properties.get(find_property(schema, name, name)?));
         property.map_or_else(
             || Evidence::observe(cell, false).resolve(self.conventions.options.decimal_separator).get_property_type(),
             |property| property.property_type,
@@ -220,18 +216,13 @@ impl Binding {
 }
 
 /// Returns the index of the property that is called `spelling` or `name`, or else of the only one with a similar name.
-/// If `name` lacks punctuation of `spelling`, a property that has it takes precedence.
 pub(crate) fn find_property(schema: &Schema, name: &str, spelling: &str) -> Option<usize> {
-    let find_exact = |name: &str| schema.find_property(name).map(|(index, _)| index);
-    let find_similar = |name: &str| {
+    let exact = [spelling, name].into_iter().find_map(|name| schema.find_property(name));
+    exact.map(|(index, _)| index).or_else(|| {
         let mut similar =
             (0..schema.properties.len()).filter(|&index| is_same_name(&schema.properties[index].name, name));
         similar.next().filter(|_| similar.next().is_none())
-    };
-    find_exact(spelling)
-        .or_else(|| (!is_same_name(name, spelling)).then(|| find_similar(spelling))?)
-        .or_else(|| find_exact(name))
-        .or_else(|| find_similar(name))
+    })
 }
 
 /// Checks that `header` has the required columns, and not too many others.

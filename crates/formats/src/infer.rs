@@ -20,23 +20,17 @@ use crate::{DecimalSeparator, Error, Input, Result};
 pub(crate) type LazySchema = Arc<LazyLock<Result<Schema>, Box<dyn FnOnce() -> Result<Schema> + Send>>>;
 
 pub(crate) fn infer_lazily(inputs: Vec<Input>) -> LazySchema {
-    Arc::new(LazyLock::new(Box::new(move || Ok(infer_schema_with_notes(&inputs, &Schema::default())?.0))))
+    Arc::new(LazyLock::new(Box::new(move || infer_schema(&inputs))))
 }
 
 /// Returns the schema under which every value of `inputs` is read unchanged: each property gets the narrowest type
-/// that holds all its values. Text files are read whole for this; Parquet and Arrow declare their types. Snake-case
-/// names have no punctuation, since the dataset may have them so.
+/// that holds all its values. Text files are read whole for this; Parquet and Arrow declare their types.
 pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
-    infer_inputs(inputs, None).map(|(schema, _)| schema)
+    infer_schema_with_notes(inputs).map(|(schema, _)| schema)
 }
 
 /// Like [`infer_schema`], with a note for the user on each column that has numbers and is nevertheless a `string`.
-/// The names suit a dataset that has `existing_schema`.
-pub fn infer_schema_with_notes(inputs: &[Input], existing_schema: &Schema) -> Result<(Schema, Vec<String>)> {
-    infer_inputs(inputs, Some(existing_schema))
-}
-
-fn infer_inputs(inputs: &[Input], existing_schema: Option<&Schema>) -> Result<(Schema, Vec<String>)> {
+pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)> {
     let parts = inputs.iter().map(infer_part).collect::<Result<Vec<_>>>()?;
     // No rows and no columns would replace the table.
     if let Some(input) = inputs.first().filter(|_| parts.iter().all(|part| part.is_blank))
@@ -44,7 +38,7 @@ fn infer_inputs(inputs: &[Input], existing_schema: Option<&Schema>) -> Result<(S
     {
         return Err(Error::from_input(input.name(), format!("the file is empty, but a table needs the column {key}")));
     }
-    join_parts(parts.into_iter().map(Ok), existing_schema)
+    join_parts(parts.into_iter().map(Ok))
 }
 
 /// What one input contributes to the schema of its load.
@@ -62,9 +56,9 @@ impl Input {
     }
 
     /// Like [`infer_schema_with_notes`], from the result of [`Self::collect_type_evidence`] for each input.
-    pub fn join_type_evidence(evidence: &[String], existing_schema: &Schema) -> Result<(Schema, Vec<String>)> {
+    pub fn join_type_evidence(evidence: &[String]) -> Result<(Schema, Vec<String>)> {
         let describe = |cause| Error::from_input("the inferred types", cause);
-        join_parts(evidence.iter().map(|json| serde_json::from_str(json).map_err(describe)), Some(existing_schema))
+        join_parts(evidence.iter().map(|json| serde_json::from_str(json).map_err(describe)))
     }
 }
 
@@ -81,16 +75,10 @@ fn infer_part(input: &Input) -> Result<PartInference> {
     Ok(PartInference { candidates, event_order, is_blank: layout.is_blank() })
 }
 
-fn join_parts(
-    parts: impl Iterator<Item = Result<PartInference>>,
-    existing_schema: Option<&Schema>,
-) -> Result<(Schema, Vec<String>)> {
+fn join_parts(parts: impl Iterator<Item = Result<PartInference>>) -> Result<(Schema, Vec<String>)> {
     let (mut schema, mut properties) = (Schema::default(), Vec::<Candidate>::new());
     for part in parts {
-        let PartInference { mut candidates, event_order, .. } = part?;
-        if let Some(existing_schema) = existing_schema {
-            candidates.iter_mut().for_each(|candidate| candidate.restore_punctuation(existing_schema));
-        }
+        let PartInference { candidates, event_order, .. } = part?;
         schema.event_order = event_order.unwrap_or(schema.event_order);
         let names: Vec<String> = candidates.iter().map(|candidate| candidate.name.clone()).collect();
         for candidate in candidates {
@@ -106,7 +94,7 @@ fn join_parts(
         candidate.evidence != Evidence::default() || !names.iter().any(|name| is_within(name, &candidate.name))
     });
     let mut notes = Vec::new();
-    for Candidate { name, input, evidence, first_text, .. } in properties {
+    for Candidate { name, input, evidence, first_text } in properties {
         let property_type = evidence.get_property_type();
         if property_type == PropertyType::Unknown && evidence.has_null_marker() {
             notes.push(describe_null_column(&name));
@@ -136,7 +124,7 @@ pub fn describe_null_words(inputs: &[Input], schema: &Schema) -> Result<Vec<Stri
     let mut evidence = vec![Evidence::default(); schema.properties.len()];
     for input in inputs.iter().filter(|_| schema.properties.iter().any(is_untyped)) {
         for candidate in list_candidates(input, &input.open_reader()?.layout)? {
-            find_property(schema, &candidate.name, &candidate.spelling)
+            find_property(schema, &candidate.name, &candidate.name)
                 .inspect(|index| evidence[*index] |= candidate.evidence);
         }
     }
@@ -179,8 +167,6 @@ pub fn add_new_properties(schema: &mut Schema, inferred: &[Property]) -> userseq
 #[derive(Serialize, Deserialize)]
 struct Candidate {
     name: String,
-    /// The name of its column, after renames.
-    spelling: String,
     /// The first input that has it.
     input: String,
     evidence: Evidence,
@@ -189,15 +175,6 @@ struct Candidate {
 }
 
 impl Candidate {
-    /// Names a new property like its column if snake case would drop what distinguishes `Cost ($)` from `Cost (€)`.
-    /// A column that `existing_schema` has without its punctuation is not new, or a reload would duplicate its events.
-    fn restore_punctuation(&mut self, existing_schema: &Schema) {
-        if !is_same_name(&self.name, &self.spelling) {
-            let index = find_property(existing_schema, &self.name, &self.spelling);
-            self.name = index.map_or(&self.spelling, |index| &existing_schema.properties[index].name).clone();
-        }
-    }
-
     fn merge(&mut self, later: Self) {
         self.evidence |= later.evidence;
         self.first_text = self.first_text.take().or(later.first_text);
@@ -215,7 +192,7 @@ fn list_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
     let empty_columns = if layout.is_export() { Vec::new() } else { input.open_reader()?.list_empty_columns()? };
     let mut candidates = Vec::new();
     for field in schema.fields().iter().filter(|field| !field.name().is_empty()) {
-        let Role::Property { name, spelling } = names.get_role(field.name()) else { continue };
+        let Role::Property { name, .. } = names.get_role(field.name()) else { continue };
         let property_type = if empty_columns.contains(field.name()) {
             PropertyType::Unknown
         } else {
@@ -229,7 +206,7 @@ fn list_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
             let surveyed = get_survey(input)?.columns.iter().find(|column| column.name == *field.name());
             evidence |= surveyed.map(|column| column.evidence).unwrap_or_default();
         }
-        candidates.push(Candidate { name, spelling, input: input.name().to_owned(), evidence, first_text: None });
+        candidates.push(Candidate { name, input: input.name().to_owned(), evidence, first_text: None });
     }
     Ok(candidates)
 }
@@ -237,7 +214,7 @@ fn list_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
 fn add_partition_candidates(input: &Input, layout: &Layout, candidates: &mut Vec<Candidate>) {
     let names = ColumnNames::new(&layout.get_header(), &input.descriptor.options);
     for (column, value) in &input.descriptor.options.partition_values {
-        if let Role::Property { name, spelling } = names.get_role(column)
+        if let Role::Property { name, .. } = names.get_role(column)
             && !candidates.iter().any(|candidate| is_same_name(&candidate.name, &name))
         {
             let cell = match value.as_deref() {
@@ -249,7 +226,7 @@ fn add_partition_candidates(input: &Input, layout: &Layout, candidates: &mut Vec
             };
             let evidence = Evidence::observe(cell, false);
             let evidence = evidence.resolve(Some(DecimalSeparator::Point));
-            candidates.push(Candidate { name, spelling, input: input.name().to_owned(), evidence, first_text: None });
+            candidates.push(Candidate { name, input: input.name().to_owned(), evidence, first_text: None });
         }
     }
 }
@@ -268,7 +245,7 @@ fn list_surveyed_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candid
     let load_survey = load_survey.get(&survey.delimiter).unwrap_or(survey);
     let number_evidence = load_survey.join_number_evidence(|_| false);
     let candidates = survey.columns.iter().filter_map(|column| match &column.role {
-        Role::Property { name, spelling } if !name.is_empty() => {
+        Role::Property { name, .. } if !name.is_empty() => {
             let separator = input
                 .descriptor
                 .options
@@ -282,7 +259,6 @@ fn list_surveyed_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candid
             };
             Some(Candidate {
                 name: name.clone(),
-                spelling: spelling.clone(),
                 input: input.name().to_owned(),
                 evidence: evidence.resolve(separator),
                 first_text: column

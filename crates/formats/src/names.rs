@@ -44,8 +44,7 @@ impl Reserved {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Role {
     Reserved(Reserved),
-    /// `spelling` is what the file calls the property after renames. `name` is its snake case if the header calls for
-    /// that, which drops punctuation, and otherwise equal to it.
+    /// `name` is what a new dataset calls the property, and `spelling` what the file calls it after renames.
     Property {
         name: String,
         spelling: String,
@@ -108,7 +107,8 @@ impl ColumnNames {
         if self.drops_properties || (spelling.is_empty() && is_renamed) || spelling == PANDAS_INDEX_COLUMN {
             return Role::Dropped;
         }
-        let restyled = (self.is_restyled && !is_renamed).then(|| convert_to_snake_case(spelling));
+        let restyled = (self.is_restyled && !is_renamed)
+            .then(|| Vec::from_iter(spelling.split('.').map(str::to_snake_case)).join("."));
         let name = restyled.filter(|name| !name.split('.').any(str::is_empty)).unwrap_or_else(|| spelling.to_owned());
         Role::Property { name, spelling: spelling.to_owned() }
     }
@@ -157,11 +157,6 @@ impl ColumnNames {
     fn find_restyled(&self, name: &str) -> Option<Reserved> {
         Reserved::find_similar(name).filter(|reserved| !self.exact_columns.contains(reserved))
     }
-}
-
-/// Returns `column` in snake case, without any punctuation but the dots between nested names.
-pub(crate) fn convert_to_snake_case(column: &str) -> String {
-    Vec::from_iter(column.split('.').map(str::to_snake_case)).join(".")
 }
 
 /// Returns the required columns that `header` lacks.

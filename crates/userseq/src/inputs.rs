@@ -130,13 +130,8 @@ pub fn read_text_file(path: &Path) -> Result<String> {
 
 /// Infers the properties of a new dataset from `inputs`.
 pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
-    infer_columns(inputs, &Schema::default())
-}
-
-/// Infers the properties of `inputs`, with names that suit a dataset that has `existing_schema`.
-fn infer_columns(inputs: &[Input], existing_schema: &Schema) -> Result<Schema> {
     let spinner = start_spinner("Inferring column types");
-    let (schema, notes) = userseq_formats::infer_schema_with_notes(inputs, existing_schema)?;
+    let (schema, notes) = userseq_formats::infer_schema_with_notes(inputs)?;
     drop(spinner);
     notes.iter().for_each(|note| print_warning(note));
     Ok(schema)
@@ -144,8 +139,7 @@ fn infer_columns(inputs: &[Input], existing_schema: &Schema) -> Result<Schema> {
 
 /// Returns `schema` with the columns of `inputs` that it lacks.
 pub fn extend_schema(mut schema: Schema, inputs: &[Input]) -> Result<Schema> {
-    let inferred = infer_columns(inputs, &schema)?;
-    userseq_formats::add_new_properties(&mut schema, &inferred.properties)?;
+    userseq_formats::add_new_properties(&mut schema, &infer_schema(inputs)?.properties)?;
     Ok(schema)
 }
 

@@ -12,6 +12,7 @@ mod retirement;
 mod targets;
 mod voters;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -21,16 +22,15 @@ use futures::future::join;
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use userseq_runtime::BranchId;
+use userseq_runtime::{BranchId, NodeId};
 
 pub(crate) use failure_detector::register_services;
 
 use self::retirement::Retirements;
-use self::targets::TargetProbes;
 use crate::context::Context;
 use crate::raft::RunningVoter;
 use crate::tree::ReportTable;
-use crate::{AbortLoad, CatalogState, Command, ExpireEvents, ExpireLoads, RecordBranch, RecordUpgrade, RetireMember};
+use crate::{CatalogState, Command, ExpireEvents, ExpireLoads, RecordBranch, RecordUpgrade, RetireMember};
 
 /// Planning reads every partition, so a larger cluster plans less often and spends the same share of a core on it.
 const PLANNED_PARTITIONS_PER_INTERVAL: usize = 512;
@@ -45,7 +45,8 @@ struct Leader<'a> {
     reconfiguration: tokio::sync::Mutex<()>,
     /// Whether most voters have reached this leader for so long that a node whose reports fail is itself at fault.
     is_reachable: AtomicBool,
-    target_probes: watch::Sender<TargetProbes>,
+    /// The nodes to which partitions may move.
+    reachable_targets: watch::Sender<BTreeSet<NodeId>>,
 }
 
 /// Performs the duties whenever `voter` leads. Returns the error with which Raft stops.
@@ -57,7 +58,7 @@ pub(crate) async fn lead_when_elected(context: &Arc<Context>, voter: &RunningVot
             voter,
             reconfiguration: Default::default(),
             is_reachable: AtomicBool::new(false),
-            target_probes: watch::Sender::default(),
+            reachable_targets: watch::Sender::default(),
         };
         tokio::select! {
             biased;
@@ -90,7 +91,6 @@ impl Leader<'_> {
     async fn run(&self, term: u64) {
         self.context.feed.wait_until(|state| state.position.term >= term).await;
         tracing::info!(node = %self.context.get_peer(), term, "leading the catalog");
-        self.target_probes.send_replace(TargetProbes::from_state(&self.get_state()));
         tokio::join!(
             biased;
             self.close_epochs(),
@@ -126,8 +126,8 @@ impl Leader<'_> {
         loop {
             let guard = self.lock_voters().await;
             let reports = report_changes.borrow_and_update().clone();
-            let target_probes = self.target_probes.borrow().clone();
-            if let Some(command) = planner.plan(&self.get_state(), &reports, &target_probes, config)
+            let reachable_targets = self.reachable_targets.borrow().clone();
+            if let Some(command) = planner.plan(&self.get_state(), &reports, &reachable_targets, config)
                 && !self.propose(command).await
             {
                 planner = placement::Planner::default();
@@ -183,10 +183,6 @@ impl Leader<'_> {
 
     async fn collect_garbage(&self, retirements: &mut Retirements, reports: &ReportTable) {
         let (state, timeout) = (self.get_state(), self.context.config.load_timeout);
-        // This precedes the retirements, after which a replaced node is unknown.
-        for load_id in retirement::list_orphaned_loads(&state, self.context.config.repair_delay) {
-            self.propose(AbortLoad { load_id }).await;
-        }
         for node_id in retirements.list_due_members(&state, reports) {
             self.propose(RetireMember { node_id }).await;
         }

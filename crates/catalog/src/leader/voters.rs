@@ -82,8 +82,7 @@ impl Leader<'_> {
         }
         let logs = self.list_usable_logs(state);
         let current: BTreeSet<NodeId> = logs.keys().copied().collect();
-        let voters = state.voters.list_node_ids();
-        let mut goal = choose_voters(state, &current, &self.target_probes.borrow().excluded_ids, &self.context.config);
+        let (voters, mut goal) = (state.voters.list_node_ids(), choose_voters(state, &current, &self.context.config));
         if goal != voters
             && goal.len() >= REPLICA_COUNT
             && state.are_voters_anchored()

@@ -7,7 +7,7 @@ use userseq_catalog::*;
 use userseq_disk::MemoryDisk;
 use userseq_runtime::NodeId;
 
-use crate::harness::{Cluster, count_events, from_seconds, get_address};
+use crate::harness::{Cluster, count_events, from_seconds};
 
 fn assert_replicated(state: &CatalogState, zone_count: usize) {
     for partition in &state.placement.partitions {
@@ -185,62 +185,4 @@ async fn returning_voter_counts_as_lost_for_at_most_two_seconds() {
     let start_time = tokio::time::Instant::now();
     cluster.wait_until("the voters are anchored", CatalogState::are_voters_anchored).await;
     assert!(start_time.elapsed() <= from_seconds(2), "{:?}", start_time.elapsed());
-}
-
-/// Adds `node_count` nodes to which the present ones cannot connect.
-async fn add_unreachable_nodes(cluster: &mut Cluster, node_count: usize) {
-    let old_count = cluster.nodes.len();
-    for new_index in old_count..old_count + node_count {
-        (0..old_count).for_each(|index| cluster.network.block_calls(&get_address(index), &get_address(new_index)));
-    }
-    cluster.add_nodes(node_count).await;
-    cluster.wait_until("the nodes have joined", |state| state.members.len() == old_count + node_count).await;
-    sleep(from_seconds(60)).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn many_unreachable_nodes_get_no_partition_and_no_vote() {
-    let mut cluster = Cluster::start(3, 29).await;
-    add_unreachable_nodes(&mut cluster, 18).await;
-    let state = cluster.get_state();
-    assert_eq!(Vec::from_iter((0..21).filter(|index| state.refers_to(cluster.get_id(*index)))), [0, 1, 2]);
-
-    cluster.network.unblock_links();
-    cluster.wait_until_settled().await;
-    assert!((0..21).all(|index| cluster.get_state().refers_to(cluster.get_id(index))));
-}
-
-#[tokio::test(start_paused = true)]
-async fn dead_node_is_replaced_beside_unreachable_nodes() {
-    for unreachable_count in [2, 18] {
-        let mut cluster = Cluster::start(4, 30).await;
-        add_unreachable_nodes(&mut cluster, unreachable_count).await;
-        let index = cluster.find_leader();
-        cluster.kill(index);
-        sleep(from_seconds(20)).await;
-        assert!(!cluster.list_voters().contains(&index), "the dead node votes beside {unreachable_count} nodes");
-        sleep(from_seconds(120)).await;
-        assert_eq!(cluster.get_state().count_under_replicated_partitions(), 0);
-        assert_eq!(cluster.list_voters(), Vec::from_iter((0..4).filter(|other| *other != index)));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn node_leaves_while_one_is_down_and_two_others_are_up() {
-    for (down_index, leaving_index) in [(2, 3), (2, 0), (0, 1), (3, 2)] {
-        let mut cluster = Cluster::start_with(4, 31, CatalogConfig::default()).await;
-        cluster.kill(down_index);
-        sleep(from_seconds(8)).await;
-        let node_id = cluster.get_id(leaving_index);
-        cluster.nodes[leaving_index].catalog.propose(DrainMember { node_id }).await.unwrap();
-        sleep(from_seconds(5)).await;
-        assert_eq!(cluster.list_voters().len(), 3, "node {down_index} may only be restarting");
-        sleep(from_seconds(40)).await;
-        assert_eq!(cluster.get_state().members[&node_id].lifecycle, Lifecycle::Removed);
-        cluster.kill(leaving_index);
-        assert_eq!(cluster.commit(cluster.find_leader(), "a").await, Ok(1));
-        cluster.restart(down_index).await;
-        cluster.wait_until_settled().await;
-        assert!(cluster.list_voters().len() == 3 && cluster.get_state().are_voters_anchored());
-    }
 }

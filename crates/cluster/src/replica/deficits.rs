@@ -175,7 +175,7 @@ impl DeficitReporter {
                         Err(FetchError::Missing(_)) if self.context.refresh_state().await?.is_load_garbage(load.id) => {
                         }
                         Err(FetchError::Missing(_)) => sequences.push(sequence),
-                        Err(FetchError::Failed(error) | FetchError::Unavailable(error)) => return Err(error),
+                        Err(FetchError::Failed(error)) => return Err(error),
                     }
                 }
                 _ => {}

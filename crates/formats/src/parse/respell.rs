@@ -84,9 +84,9 @@ impl LabelEvidence {
         if self.has_text_id { Some(FloatLabels::Text) } else { self.has_whole_float.then_some(FloatLabels::Integer) }
     }
 
-    /// Returns whether dates such as `13/03/2026` stay text, if the column has one or proves that they do.
+    /// Returns whether dates such as `13/03/2026` stay text, if the column has one.
     pub(crate) fn are_dates_text(self) -> Option<bool> {
-        (self.has_respelled_date || self.has_non_date).then_some(self.has_non_date)
+        self.has_respelled_date.then_some(self.has_non_date)
     }
 
     /// pandas turns integers into floats where a column has nulls, so short values are ambiguous only there.

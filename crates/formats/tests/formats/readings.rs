@@ -232,34 +232,6 @@ fn distinct_columns_do_not_become_one_property() {
 }
 
 #[test]
-fn columns_of_two_loads_that_differ_in_punctuation_are_distinct_properties() {
-    let format_file = |column: &str| format!("User ID,timestamp,event_type,{column}\n{KEYS},5\n");
-    let add_column = |schema: &mut Schema, column: &str| {
-        let inputs = [open_bytes(format_file(column), &ReadOptions::default())];
-        let (inferred, _) = userseq_formats::infer_schema_with_notes(&inputs, schema).unwrap();
-        add_new_properties(schema, &inferred.properties).unwrap();
-        let event = read_files(&[("0", format_file(column))], schema).unwrap()[0].get_event(0);
-        event.properties.into_keys().next().unwrap()
-    };
-    let mut schema = Schema::with_properties([("price", PropertyType::Unknown)]).unwrap();
-    assert_eq!(add_column(&mut schema, "Cost ($)"), "Cost ($)");
-    let outcome = read_files(&[("0", format_file("Cost (€)"))], &schema);
-    assert_error(outcome.map(|batches| list_events(&batches)), &["Cost (€)", "unknown column"]);
-    for (column, expected) in [
-        ("Cost (€)", "Cost (€)"),
-        ("Cost", "cost"),
-        ("COST($)", "Cost ($)"),
-        ("Price ($)", "price"),
-        ("Ad Group", "ad_group"),
-        ("कीमत", "कीमत"),
-        ("ราคาสินค้า", "ราคาสินค้า"),
-    ] {
-        assert_eq!(add_column(&mut schema, column), expected);
-    }
-    assert_eq!(schema.properties.len(), 7);
-}
-
-#[test]
 fn an_empty_column_may_be_the_parent_of_others() {
     let encode = |parent: Option<&str>| {
         let [parent, city] = [parent, Some("Lyon")].map(|text| Arc::new(StringArray::from(vec![text])) as ArrayRef);
@@ -410,9 +382,6 @@ fn parts_conflict_only_if_one_overturns_a_reading_of_the_other() {
     }
     for parts in [[&["120.0"][..], &["17.2"]], [&["1.250", "0.5"], &["\"3,5\""]], [&["1.250"], &["2"]]] {
         assert!(!has_conflict(PropertyType::Decimal, parts, &default_options), "{parts:?}");
-    }
-    for (field, expected) in [("13/03/2026", true), ("2026-03-13", false), ("NULL", false), ("soon", false)] {
-        assert_eq!(has_conflict(PropertyType::String, [&[field], &["TBD"]], &default_options), expected, "{field}");
     }
     let options = ReadOptions { float_labels: "text".parse().ok(), ..ReadOptions::default() };
     assert!(has_conflict(PropertyType::String, [&["120.0"], &["119.0.1"]], &default_options));

@@ -25,12 +25,8 @@ pub(super) use voters::choose_voters;
 
 use self::node_loads::NodeLoads;
 use super::progress::is_lost;
-use super::targets::TargetProbes;
 use crate::tree::ReportTable;
-use crate::{CatalogConfig, CatalogState, ChangePlacement, Lifecycle, Member, Partition, Placement, REPLICA_COUNT};
-
-/// A removal that leaves two live nodes waits until the others have been down for this many failure timeouts.
-const RESTART_TIMEOUT_FACTOR: u32 = 10;
+use crate::{CatalogConfig, CatalogState, ChangePlacement, Lifecycle, Member, Partition, Placement};
 
 /// What the controller decides from.
 #[derive(Clone, Copy)]
@@ -54,19 +50,18 @@ impl Planner {
         &mut self,
         state: &CatalogState,
         reports: &ReportTable,
-        TargetProbes { reachable_ids, excluded_ids }: &TargetProbes,
+        reachable_targets: &BTreeSet<NodeId>,
         config: &CatalogConfig,
     ) -> Option<ChangePlacement> {
-        let inputs = Inputs { state, reports, reachable_targets: reachable_ids, config };
+        let inputs = Inputs { state, reports, reachable_targets, config };
         if state.placement.partitions.is_empty() {
             // No commit is acknowledged before the voters are where they belong.
             let current = state.voters.list_node_ids();
-            let placement = plan_first_placement(state, config)
-                .filter(|_| choose_voters(state, &current, excluded_ids, config) == current)?;
+            let placement =
+                plan_first_placement(state, config).filter(|_| choose_voters(state, &current, config) == current)?;
             return describe_change(state, placement);
         }
-        let mut members = list_usable_members(state, config);
-        members.retain(|member| !excluded_ids.contains(&member.peer.id));
+        let members = list_usable_members(state, config);
         if members.is_empty() {
             return None;
         }
@@ -99,16 +94,12 @@ fn list_usable_members<'a>(state: &'a CatalogState, config: &CatalogConfig) -> V
     let urgent: BTreeSet<&NodeId> =
         state.placement.partitions.iter().filter(has_last_copy).flat_map(|partition| &partition.replicas).collect();
     let grouped: BTreeSet<&NodeId> = state.placement.groups.iter().flatten().collect();
-    let is_removal_blocked = state.members.values().any(|member| member.lifecycle == Lifecycle::Draining)
-        && state.members.values().filter(|member| member.accepts_data()).count() == REPLICA_COUNT - 1;
     let is_usable = |member: &&Member| {
         // A node that was given up for a last copy stays so once there are two, or the repair would stop halfway.
         let delay = if !grouped.is_empty() && !grouped.contains(&member.peer.id) {
             Duration::ZERO
         } else if urgent.contains(&member.peer.id) {
             config.last_copy_repair_delay.min(config.repair_delay)
-        } else if is_removal_blocked {
-            config.repair_delay.min(config.failure_timeout * RESTART_TIMEOUT_FACTOR)
         } else {
             config.repair_delay
         };

@@ -8,9 +8,8 @@ use std::collections::BTreeSet;
 use userseq_runtime::NodeId;
 
 use super::groups::count_conflicts;
-use super::{RESTART_TIMEOUT_FACTOR, plan_first_placement};
+use super::plan_first_placement;
 
-use crate::leader::progress::is_lost;
 use crate::{CatalogConfig, CatalogState, Lifecycle, Member, Placement, REPLICA_COUNT};
 
 const LARGE_VOTER_COUNT: usize = 5;
@@ -18,16 +17,12 @@ const LARGE_VOTER_COUNT: usize = 5;
 const MIN_DISTANCE_DIVISOR: usize = 4;
 
 /// Returns the nodes that should vote, preferring `current`. A dead voter stays only while no live node can replace it.
-/// None of `excluded_ids` gains a vote.
 pub(in crate::leader) fn choose_voters(
     state: &CatalogState,
     current: &BTreeSet<NodeId>,
-    excluded_ids: &BTreeSet<NodeId>,
     config: &CatalogConfig,
 ) -> BTreeSet<NodeId> {
-    let mut members: Vec<&Member> =
-        state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).collect();
-    members.retain(|member| !excluded_ids.contains(&member.peer.id) || state.voters.contains(member.peer.id));
+    let members: Vec<&Member> = state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).collect();
     let first_placement = plan_first_placement(state, config);
     let is_large = members.len() >= config.five_voter_node_count;
     let groups = choose_groups(state, first_placement.as_ref().unwrap_or(&state.placement), current, is_large);
@@ -50,11 +45,8 @@ pub(in crate::leader) fn choose_voters(
         let Some(member) = candidates.min_by_key(get_cost) else { break };
         chosen.push(member);
     }
-    // Two voters survive no failure, so a draining one stays while the node that should replace it may be restarting.
-    let restart_timeout = config.failure_timeout * RESTART_TIMEOUT_FACTOR;
-    let has_two_live_voters = chosen.iter().filter(|member| member.is_up()).count() >= 2;
-    let is_awaited = |member: &&&Member| !has_two_live_voters || !is_lost(state, member.peer.id, restart_timeout);
-    let missing_count = members.iter().filter(is_awaited).count().min(REPLICA_COUNT).saturating_sub(chosen.len());
+    // Two voters survive no failure, so a draining one stays while the node that should replace it is down.
+    let missing_count = members.len().min(REPLICA_COUNT).saturating_sub(chosen.len());
     let is_draining_voter = |member: &&Member| member.lifecycle == Lifecycle::Draining && is_current(member);
     let mut draining_voters: Vec<&Member> = state.members.values().filter(is_draining_voter).collect();
     draining_voters.sort_by_key(|member| !member.is_up());

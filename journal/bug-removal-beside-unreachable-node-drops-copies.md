@@ -1,0 +1,12 @@
+# A removal beside unreachable nodes dropped copies
+
+**Found by** an independent model test of a7a00a8, which caused it.
+
+**How it showed.** Two of three nodes were replaced in turn while the leader could not connect to the new ones. Both removals
+succeeded, and left one copy and one vote.
+
+**Cause.** The planner and the choice of voters omitted unreachable members, and so planned for fewer than three nodes.
+
+**Fix.** The whole commit is undone. Its changes to returning replicas and range deletions were not at fault.
+
+**Test.** `removal_beside_unreachable_node_drops_copies`.
