@@ -47,7 +47,10 @@ impl Binding {
                     "--event-type is for files without this column; omit it, or drop the column with --rename COLUMN=";
                 Err(Problem::Column(message.into()))
             }
-            Role::Reserved(reserved) => Ok(Target::Reserved(reserved)),
+            Role::Reserved(reserved) => {
+                self.has_provisional_column.fetch_or(self.names.is_restyled_event_id(column), Ordering::Relaxed);
+                Ok(Target::Reserved(reserved))
+            }
             Role::Dropped => Ok(Target::Dropped),
             Role::Property { name, spelling } => self.find_property(&name, &spelling).map(Target::Property),
         }

@@ -37,6 +37,8 @@ pub(crate) struct BatchBuilder<'a> {
     binding: &'a Binding,
     /// The target of each column seen so far, by its index in the header.
     targets: Vec<Result<Target, Problem>>,
+    /// The indexes of the columns for which [`ColumnNames::was_event_id`](crate::names::ColumnNames::was_event_id) holds.
+    former_id_columns: Vec<usize>,
     batch: EventBatch,
     event_types: DictionaryBuilder,
     /// Indexed like the schema's properties.
@@ -54,6 +56,7 @@ impl<'a> BatchBuilder<'a> {
         Self {
             binding,
             targets: Vec::new(),
+            former_id_columns: Vec::new(),
             batch: EventBatch::default(),
             event_types: DictionaryBuilder::default(),
             properties: binding
@@ -71,7 +74,8 @@ impl<'a> BatchBuilder<'a> {
 
     /// Returns the builder with its rows, and continues as an empty one for the same header.
     pub(crate) fn take_rows(&mut self) -> Self {
-        std::mem::replace(self, Self { targets: self.targets.clone(), ..Self::new(self.binding) })
+        let (targets, former_id_columns) = (self.targets.clone(), self.former_id_columns.clone());
+        std::mem::replace(self, Self { targets, former_id_columns, ..Self::new(self.binding) })
     }
 
     /// Returns whether the input has the reserved column, as far as its rows have been pushed.
@@ -99,11 +103,12 @@ impl<'a> BatchBuilder<'a> {
         cells: impl Iterator<Item = (usize, Cell<'r>)>,
     ) -> Result<(), Box<RowProblem>> {
         for column in &header[self.targets.len()..] {
+            self.former_id_columns.extend(self.binding.names.was_event_id(column).then_some(self.targets.len()));
             self.targets.push(self.binding.find_distinct_target(column, header.iter().zip(&self.targets)));
         }
         self.attempt_count += 1;
         self.pending_values.clear();
-        let mut reserved_cells = ReservedCells::default();
+        let (mut reserved_cells, mut former_id) = (ReservedCells::default(), None);
         for (column_index, cell) in cells {
             let column = header[column_index].as_str();
             let result = match self.targets[column_index] {
@@ -113,7 +118,12 @@ impl<'a> BatchBuilder<'a> {
                         .choose_user_id([other, (column, cell)])
                         .map(|chosen| reserved_cells[reserved as usize] = Some(chosen)),
                 },
-                Ok(Target::Property(index)) => self.convert_property(index, column, cell),
+                Ok(Target::Property(index)) => {
+                    if self.former_id_columns.contains(&column_index) {
+                        former_id = Some((index, column, cell));
+                    }
+                    self.convert_property(index, column, cell)
+                }
                 Ok(Target::Dropped) => Ok(()),
                 // In JSON, an object whose members are properties may itself be null.
                 Err(_) if matches!(cell, Cell::Null) => Ok(()),
@@ -123,6 +133,12 @@ impl<'a> BatchBuilder<'a> {
         }
         self.append_reserved_columns(header, &reserved_cells)?;
         self.append_properties();
+        let row = self.batch.len() - 1;
+        if let Some((index, column, cell)) = former_id
+            && matches!(self.batch.event_ids.get(row), Id::Derived(_))
+        {
+            self.respellings.add_former_id(self.binding, Target::Property(index), row, column, cell);
+        }
         Ok(())
     }
 

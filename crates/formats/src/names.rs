@@ -61,6 +61,8 @@ pub(crate) struct ColumnNames {
     exact_columns: Vec<Reserved>,
     /// Whether the header spells reserved columns like `User ID`; properties then become snake case too.
     is_restyled: bool,
+    /// Whether the header lacks `event_id`, and only the dataset's schema makes a similar name a property.
+    has_event_id_property: bool,
     /// If the input is a table: its spelling of the key column, which is then the only reserved one.
     table_key: Option<String>,
     drops_properties: bool,
@@ -79,6 +81,7 @@ impl ColumnNames {
             user_id_columns: options.user_id_columns.clone(),
             exact_columns: Vec::new(),
             is_restyled: false,
+            has_event_id_property: false,
             table_key: None,
             drops_properties: options.drops_properties,
         };
@@ -89,8 +92,11 @@ impl ColumnNames {
             return Self { table_key: Some(spelling.unwrap_or(key).to_owned()), ..names };
         }
         names.exact_columns = header.iter().filter_map(|name| Reserved::find_exact(names.rename(name))).collect();
-        names.exact_columns.extend(options.requires_exact_event_id.then_some(Reserved::EventId));
+        // This precedes the next step, so that the schema does not change the properties of the other columns.
         names.is_restyled = header.iter().any(|name| names.find_restyled(names.rename(name)).is_some());
+        names.has_event_id_property =
+            options.requires_exact_event_id && !names.exact_columns.contains(&Reserved::EventId);
+        names.exact_columns.extend(names.has_event_id_property.then_some(Reserved::EventId));
         names
     }
 
@@ -109,8 +115,19 @@ impl ColumnNames {
         }
         let restyled = (self.is_restyled && !is_renamed)
             .then(|| Vec::from_iter(spelling.split('.').map(str::to_snake_case)).join("."));
-        let name = restyled.filter(|name| !name.split('.').any(str::is_empty)).unwrap_or_else(|| spelling.to_owned());
+        let is_valid = |name: &String| !name.split('.').any(str::is_empty) && Reserved::find_exact(name).is_none();
+        let name = restyled.filter(is_valid).unwrap_or_else(|| spelling.to_owned());
         Role::Property { name, spelling: spelling.to_owned() }
+    }
+
+    /// Returns whether `column` was the event id in release 0.3.0, and before the dataset had a property of its name.
+    pub(crate) fn was_event_id(&self, column: &str) -> bool {
+        self.has_event_id_property && Reserved::find_similar(self.rename(column)) == Some(Reserved::EventId)
+    }
+
+    /// Returns whether `column` is a name such as `eventId`, which a later schema can make a property.
+    pub(crate) fn is_restyled_event_id(&self, column: &str) -> bool {
+        self.table_key.is_none() && self.find_restyled(self.rename(column)) == Some(Reserved::EventId)
     }
 
     /// Returns the index of `column` among the columns that `user_id` is taken from.

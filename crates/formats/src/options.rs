@@ -5,9 +5,10 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use jiff::tz::TimeZone;
-use userseq_model::{PropertyType, Timestamp};
+use userseq_model::{PropertyType, Schema, Timestamp};
 
 use crate::RejectedRows;
+use crate::names::{Reserved, is_same_name};
 
 /// A file format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -183,4 +184,14 @@ pub struct ReadOptions {
     pub drops_properties: bool,
     /// Where invalid rows go. By default the first one is an error.
     pub rejected_rows: Option<Arc<RejectedRows>>,
+}
+
+impl ReadOptions {
+    /// Sets [`Self::requires_exact_event_id`] if `schema` has a property such as `eventId`. Every read does so; an input
+    /// that is opened with the result also infers the type and the readings of that column as those of a property.
+    pub fn adapt_to_schema(mut self, schema: &Schema) -> Self {
+        self.requires_exact_event_id |=
+            schema.properties.iter().any(|property| is_same_name(&property.name, Reserved::EventId.name()));
+        self
+    }
 }

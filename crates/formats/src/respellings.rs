@@ -5,7 +5,8 @@ use userseq_model::{OldValue, Respelling};
 
 use crate::binding::{Binding, Target};
 use crate::formula::unescape_formula;
-use crate::parse::{Cell, Number, is_null_marker, may_be_instant};
+use crate::names::Reserved;
+use crate::parse::{Cell, IdValue, Number, is_null_marker, may_be_instant};
 
 /// Collects the respellings of one batch.
 #[derive(Default)]
@@ -77,6 +78,31 @@ impl RespellingLog {
         }
         if let Some(text) = cell.find_other_separator_reading(number) {
             self.add(binding, target, row, OldValue::Text(text));
+        }
+    }
+
+    /// Adds the readings of `cell` as an event id, which `column` was before it became the property `target`.
+    #[cold]
+    pub(crate) fn add_former_id(
+        &mut self,
+        binding: &Binding,
+        target: Target,
+        row: usize,
+        column: &str,
+        cell: Cell<'_>,
+    ) {
+        let respelled = cell.respell_key(Reserved::EventId, column, &binding.conventions).ok().flatten();
+        for reading in std::iter::once(cell).chain(respelled).filter(|_| !matches!(cell, Cell::Null)) {
+            let text = match reading.to_id() {
+                Ok(Some(IdValue::Integer(id))) => id.to_string(),
+                Ok(Some(IdValue::Parsed(id))) => id.to_string(),
+                Ok(None) => {
+                    self.add(binding, target, row, OldValue::Null);
+                    continue;
+                }
+                Err(_) => continue,
+            };
+            self.add(binding, Target::Reserved(Reserved::EventId), row, OldValue::Text(text));
         }
     }
 

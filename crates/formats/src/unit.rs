@@ -45,7 +45,7 @@ impl Units {
     ) -> Result<Self> {
         let (survey, inferred_schema) =
             input.map(|input| (input.get_load_survey(), input.get_inferred_schema())).unzip();
-        let (header, options) = (reader.layout.get_header(), descriptor.options.clone());
+        let (header, options) = (reader.layout.get_header(), descriptor.options.clone().adapt_to_schema(schema));
         let names = ColumnNames::new(&header, &options);
         let has_occurrence_column = names.has_column(&header, Reserved::Occurrence).into();
         let mut string_properties = schema.clone();

@@ -53,7 +53,8 @@ pub(crate) fn convert_record_batch(
         float_ties,
         respellings: RefCell::default(),
     };
-    if binding.is_table() || binding.conventions.options.user_id_columns.len() > 1 {
+    let has_former_id = converter.header.iter().any(|column| binding.names.was_event_id(column));
+    if binding.is_table() || binding.conventions.options.user_id_columns.len() > 1 || has_former_id {
         return converter.convert_by_row(first_row);
     }
     converter.convert_by_column().or_else(|_| converter.convert_by_row(first_row))

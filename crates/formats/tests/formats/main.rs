@@ -5,6 +5,7 @@ mod corruption;
 mod csv;
 mod inference;
 mod inputs;
+mod names;
 mod ndjson;
 mod readings;
 mod reload;

@@ -12,11 +12,12 @@ use userseq_api::{DatasetDefinition, FinishedPart, ObjectInput, ObjectList, Obje
 use userseq_catalog::{Dataset, LoadPart};
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
-use userseq_model::{Error, ErrorCode, EventBatch, Result};
+use userseq_model::{Error, ErrorCode, EventBatch, Result, Schema};
 use userseq_storage::Slice;
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
+use super::datasets::read_dataset;
 use super::error::ApiResult;
 use super::extract::{JsonBody, Path, QueryString};
 use super::loads::{PartPath, authorize_load};
@@ -67,15 +68,18 @@ pub(super) async fn infer_definition(
     QueryString(InferenceParameters { evidence, survey }): QueryString<InferenceParameters>,
     JsonBody(request): JsonBody<ObjectInput>,
 ) -> ApiResult<Response> {
-    access.authorize(Role::Write)?;
+    let schema = match read_dataset(&api, access.authorize(Role::Write)?).await {
+        Err(error) if error.code == ErrorCode::NotFound => Schema::default(),
+        outcome => outcome?.schema.clone(),
+    };
     let _slot = api.object_slots.acquire().await;
     if survey {
-        let input = open_object(&api, request, 0).await?;
+        let input = open_object(&api, request, &schema, 0).await?;
         let survey = api.environment.run_blocking(move || input.encode_survey()).await;
         return Ok(Json(survey.map_err(Error::from)?).into_response());
     }
     let infer_from = async |first_byte| {
-        let input = open_object(&api, request.clone(), first_byte).await?;
+        let input = open_object(&api, request.clone(), &schema, first_byte).await?;
         let infer = move || match evidence {
             true => input.collect_type_evidence().map(|evidence| Json(evidence).into_response()),
             false => infer_schema(&[input]).map(|schema| Json(DatasetDefinition::from_schema(&schema)).into_response()),
@@ -119,7 +123,7 @@ async fn stage_object(
     request: ObjectInput,
 ) -> Result<ReadReport<FinishedPart>> {
     let lacks_survey = request.has_siblings && request.load_survey.is_none();
-    let mut input = open_object(api, request, 0).await?;
+    let mut input = open_object(api, request, &dataset.schema, 0).await?;
     let survey_use = lacks_survey.then(|| input.detect_survey_use());
     let schema = dataset.schema.clone();
     let batches = api.environment.run_blocking(move || input.read_batches(&schema)).await;
@@ -149,9 +153,9 @@ async fn stage_object(
     Ok(ReadReport { outcome: FinishedPart { attempt, slice_count, event_count }, rounded_value_count })
 }
 
-async fn open_object(api: &Api, request: ObjectInput, first_byte: u64) -> Result<Input> {
+async fn open_object(api: &Api, request: ObjectInput, schema: &Schema, first_byte: u64) -> Result<Input> {
     let ObjectInput { object, settings, load_survey, .. } = request;
-    let options = parse_settings(settings).map_err(Error::invalid_request)?;
+    let options = parse_settings(settings).map_err(Error::invalid_request)?.adapt_to_schema(schema);
     let read_available_bytes = || async { Ok(api.node.read_progress().await?.available_bytes) };
     let bytes = api.objects.download_object(&object, first_byte, read_available_bytes).await?;
     let mut input = Input::from_named_bytes(&object.url, bytes, &options)?;

@@ -61,7 +61,7 @@ impl IngestArguments {
         let mut schema = find_schema(&client, &self.dataset).await?.with_context(|| {
             format!("dataset {:?} does not exist; `userseq load` or `userseq dataset put` creates it", self.dataset)
         })?;
-        let options = self.input.create_read_options()?;
+        let options = self.input.create_read_options()?.adapt_to_schema(&schema);
         if self.add_columns {
             ensure!(self.file != Path::new("-"), "--add-columns requires a file or a directory");
             schema = extend_schema(schema, &open_inputs(std::slice::from_ref(&self.file), &options)?)?;

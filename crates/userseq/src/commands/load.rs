@@ -107,8 +107,9 @@ impl LoadArguments {
         replaced_range: Option<Range<Timestamp>>,
     ) -> Result<ReadReport<LoadCommit>> {
         let options = ReadOptions { replaced_range, ..self.input.create_read_options()? };
-        let inputs = open_inputs(&self.source.files, &options)?;
         let existing_schema = find_schema(client, &self.dataset).await?;
+        let options = existing_schema.iter().fold(options, ReadOptions::adapt_to_schema);
+        let inputs = open_inputs(&self.source.files, &options)?;
         let schema = self.choose_schema(existing_schema.clone(), &inputs)?;
         let fingerprint = self.idempotency_key.as_ref().map(|_| fingerprint_inputs(&inputs, &self.input));
         let fingerprint = fingerprint.transpose()?;
@@ -130,11 +131,11 @@ impl LoadArguments {
     async fn check_files(&self, arguments: &ClientArguments) -> Result<()> {
         let replaced_range = self.replacement.parse_range(&self.input)?;
         let options = ReadOptions { replaced_range: replaced_range.clone(), ..self.input.create_read_options()? };
-        let inputs = open_inputs(&self.source.files, &options)?;
         let schema = match arguments.get_urls() {
             Ok(_) => find_schema_allowing_stale(&arguments.create_reader()?, &self.dataset).await?,
             Err(_) => None,
         };
+        let inputs = open_inputs(&self.source.files, &schema.iter().fold(options, ReadOptions::adapt_to_schema))?;
         let schema = schema.map(|schema| self.choose_schema(Some(schema), &inputs)).transpose()?;
         let spinner = start_spinner("Checking");
         let mut report = check_inputs(&inputs, schema.as_ref(), self.conflicts.on_conflict)?;

@@ -79,9 +79,10 @@ impl ReferenceArguments {
             Some(path) => read_commit_entries(path)?,
             None => vec![CommitEntry { kind: EntryKind::Bulk, files: self.files, deletion: None, sequence: None }],
         };
-        let options = self.input.create_read_options()?;
+        let declared_schema = self.schema.as_deref().map(read_schema).transpose()?;
+        let options = declared_schema.iter().fold(self.input.create_read_options()?, ReadOptions::adapt_to_schema);
         let inputs = entries.iter().map(|entry| open_inputs(&entry.files, &options)).collect::<Result<Vec<_>, _>>()?;
-        let mut schema = self.schema.as_deref().map_or_else(|| infer_schema(&inputs.concat()), read_schema)?;
+        let mut schema = declared_schema.map_or_else(|| infer_schema(&inputs.concat()), Ok)?;
         let contents = self.table.iter().map(|argument| read_table(argument)).collect::<Result<Vec<_>>>()?;
         let tables = Vec::from_iter(contents.iter().map(|content| content.table.clone()));
         let watermark = self.watermark.unwrap_or_else(|| jiff::Timestamp::now().as_microsecond());

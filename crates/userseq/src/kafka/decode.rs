@@ -6,7 +6,7 @@ use std::io::Cursor;
 use rdkafka::Message;
 use rdkafka::message::OwnedMessage;
 use serde::de::IgnoredAny;
-use userseq_formats::{Error, ReadOptions, find_earlier_name, read_stream};
+use userseq_formats::{Error, ReadOptions, read_stream};
 use userseq_model::{EventBatch, Schema};
 
 /// A message that is not an event of the dataset.
@@ -31,14 +31,11 @@ pub(super) fn decode_messages<'a>(
     schema: &Schema,
 ) -> (Vec<EventBatch>, Vec<InvalidMessage<'a>>) {
     let (mut batches, mut invalid_messages) = (Vec::new(), Vec::new());
-    // Otherwise the first message of a group would decide whether a property such as `EventID` is the id.
-    let names = schema.properties.iter().map(|property| &property.name);
-    let requires_exact_event_id = find_earlier_name(names, "event_id", &[]).is_some();
-    let (options, mut schema) = (ReadOptions { requires_exact_event_id, ..options.clone() }, schema.clone());
+    let mut schema = schema.clone();
     // Parsing many messages at once is far cheaper than one by one, so only a group that fails is halved.
     let mut pending_groups = vec![messages];
     while let Some(group) = pending_groups.pop() {
-        let outcome = parse_messages(group, &options, &schema).and_then(|events| {
+        let outcome = parse_messages(group, options, &schema).and_then(|events| {
             let mut widened_schema = schema.clone();
             let properties = events.iter().flat_map(EventBatch::iter_properties);
             widened_schema.widen(properties).map_err(|error| error.to_string())?;

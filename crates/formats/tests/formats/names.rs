@@ -1,0 +1,66 @@
+//! The property or reserved column that a column's name maps to in an existing dataset.
+
+use std::sync::Arc;
+
+use arrow_array::StringArray;
+use userseq_formats::{Format, ReadOptions, check_reload, read_body};
+use userseq_model::{EventBatch, Id, IdentityPrecision, PropertyType, Schema, Value};
+
+use crate::readings::encode_arrow;
+use crate::support::*;
+
+fn create_string_schema(names: &[&str]) -> Schema {
+    Schema::with_properties(names.iter().map(|name| (*name, PropertyType::String))).unwrap()
+}
+
+/// Returns one row with `text` in the column `eventId`, in each format.
+fn encode_event_id_rows(text: &str) -> [(Vec<u8>, Format); 3] {
+    let json = format!(r#"{{"user_id":"u","timestamp":1800000000,"event_type":"click","eventId":"{text}"}}"#);
+    [
+        (format!("user_id,timestamp,event_type,eventId\nu,1800000000,click,{text}\n").into_bytes(), Format::Csv),
+        (json.into_bytes(), Format::Ndjson),
+        (encode_arrow(vec![("eventId", Arc::new(StringArray::from(vec![text])))]), Format::Arrow),
+    ]
+}
+
+fn read_body_batches(bytes: &[u8], format: Format, schema: &Schema) -> Vec<EventBatch> {
+    read_body(bytes.to_vec().into(), format, schema).unwrap().batches
+}
+
+#[test]
+fn a_declared_property_is_not_the_event_id() {
+    for property in ["eventId", "Event ID"] {
+        for (bytes, format) in encode_event_id_rows("concert") {
+            let batches = read_body_batches(&bytes, format, &create_string_schema(&[property]));
+            let event = batches[0].iter_events().next().unwrap();
+            assert_eq!((event.event_id.as_id(), &event.properties[property]), (Id::Derived(0), &"concert".into()));
+        }
+    }
+}
+
+#[test]
+fn a_row_that_is_stored_with_its_property_as_the_id_is_not_loaded_again() {
+    let schema = create_string_schema(&["eventId"]);
+    for text in ["concert", "7", "007", "101.0", "undefined"] {
+        for (bytes, format) in encode_event_id_rows(text) {
+            let batches = read_body_batches(&bytes, format, &schema);
+            let old_body = read_body(bytes.into(), format, &Schema::default()).unwrap();
+            assert!(old_body.has_provisional_column);
+            let error = check_reload(&batches, &old_body.batches, IdentityPrecision::Rounded).unwrap_err();
+            assert!(error.message.contains("duplicate"), "{error}");
+            check_reload(&batches, &batches, IdentityPrecision::Rounded).unwrap();
+            let other_batches = read_body_batches(&encode_event_id_rows("opera")[0].0, Format::Csv, &Schema::default());
+            check_reload(&batches, &other_batches, IdentityPrecision::Rounded).unwrap();
+        }
+    }
+}
+
+#[test]
+fn an_untyped_event_id_property_gets_the_type_of_all_its_values() {
+    let schema = Schema::with_properties([("eventId", PropertyType::Unknown)]).unwrap();
+    let content = build_value_csv(',', &["3", "03"]).replace("value", "eventId");
+    let input = open_bytes(content, &ReadOptions::default().adapt_to_schema(&schema));
+    let events = collect_events(input.read_batches(&schema).unwrap()).unwrap();
+    let values = Vec::from_iter(events.iter().map(|event| event.properties["eventId"].clone()));
+    assert_eq!(values, [Value::from("3"), Value::from("03")]);
+}
