@@ -11,7 +11,7 @@ catalog how its CSV files read such values, and what they prove (`formats/src/pa
 refused.
 
 **Cost.** An S3 load with such a value downloads its objects once more. `load-add` reads CSV files twice, and may need an option that
-one `load` of the same files does not. Numbers in JSON or Parquet strings, and parts that a program stages over HTTP, are not compared.
+one `load` of the same files does not. Parts that a program stages over HTTP are not compared; other formats [now are](bug-parts-omit-readings.md).
 
 **Test.** `a_joined_survey_gives_separate_readers_the_readings_of_one_load`, `parts_conflict_only_if_one_overturns_a_reading_of_the_other`,
 and the script `parts_of_load_read_differently`.

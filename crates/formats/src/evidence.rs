@@ -117,6 +117,11 @@ impl Evidence {
         self.has(Self::NULL_MARKER) && !self.has(Self::NULL_NAME)
     }
 
+    /// Returns whether the column has a word that is text in a `string` property, and null in any other.
+    pub(crate) fn has_null_word(self) -> bool {
+        self.has(Self::NULL_MARKER | Self::QUOTED_NULL_MARKER)
+    }
+
     pub(crate) fn replace_null_name(self, replacement: Self) -> Self {
         if self.has(Self::NULL_NAME) { Self(self.0 & !Self::NULL_NAME.0) | replacement } else { self }
     }
@@ -143,14 +148,20 @@ impl Evidence {
         }
     }
 
-    /// Returns a comma if the column proves it, and a point if the column has an ambiguous number and neither it nor
-    /// `file` proves a separator.
-    pub(crate) fn find_exclusive_separator(self, file: Self) -> Option<DecimalSeparator> {
-        if self.has(Self::COMMA_ONLY) && !self.has(Self::POINT_ONLY) {
-            return Some(DecimalSeparator::Comma);
-        }
-        let has_proof = (self | file).has(Self::POINT_ONLY | Self::COMMA_ONLY);
-        (self.has(Self::AMBIGUOUS_NUMBER) && !has_proof).then_some(DecimalSeparator::Point)
+    pub(crate) fn has_ambiguous_number(self) -> bool {
+        self.has(Self::AMBIGUOUS_NUMBER)
+    }
+
+    /// Returns whether the column has an ambiguous number, and no value that proves a separator.
+    pub(crate) fn needs_decimal_separator(self) -> bool {
+        self.has_ambiguous_number() && !self.has(Self::POINT_ONLY | Self::COMMA_ONLY)
+    }
+
+    pub(crate) fn proves_separator(self, separator: DecimalSeparator) -> bool {
+        self.has(match separator {
+            DecimalSeparator::Point => Self::POINT_ONLY,
+            DecimalSeparator::Comma => Self::COMMA_ONLY,
+        })
     }
 
     /// Replaces the observations that depend on the separator, so that the evidence of several files can be joined.

@@ -219,10 +219,12 @@ pub(crate) fn is_within(column: &str, object: &str) -> bool {
 
 /// Compares names without regard to letter case and word separators.
 pub(crate) fn is_same_name(left: &str, right: &str) -> bool {
-    fn fold(name: &str) -> impl Iterator<Item = char> {
-        name.chars()
-            .filter(|&character| !character.is_whitespace() && !"_-".contains(character))
-            .flat_map(char::to_lowercase)
-    }
-    fold(left).eq(fold(right))
+    fold_name(left).eq(fold_name(right))
+}
+
+/// Returns the characters of `name` that [`is_same_name`] compares.
+pub(crate) fn fold_name(name: &str) -> impl Iterator<Item = char> {
+    name.chars()
+        .filter(|&character| !character.is_whitespace() && !"_-".contains(character))
+        .flat_map(char::to_lowercase)
 }

@@ -2,7 +2,7 @@
 //!
 //! It runs at most once per input, and only to infer a schema or to settle an ambiguous value.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use crate::arrow::{ArrowColumn, get_header};
 use crate::error::shorten_text;
 use crate::evidence::Evidence;
 use crate::limits::MAX_COLUMN_COUNT;
-use crate::names::{ColumnNames, Reserved, Role};
+use crate::names::{ColumnNames, Reserved, Role, fold_name};
 use crate::parallel::map_in_parallel;
 use crate::parse::{Cell, DateReadings, LabelEvidence, MAX_NUMBER_LENGTH, is_null_key, parse_plain_date};
 use crate::reader::{Block, BlockReader, Descriptor};
@@ -37,12 +37,24 @@ pub(crate) fn join_surveys_lazily(inputs: &[Input]) -> LazyLoadSurvey {
 
 /// Joins the `surveys` of single files.
 pub(crate) fn join_surveys<'a>(surveys: impl Iterator<Item = &'a Survey>) -> LoadSurvey {
-    let mut joined = LoadSurvey::new();
+    let (mut joined, mut repeated_keys) = (LoadSurvey::new(), BTreeSet::new());
     for survey in surveys {
         let new_survey = || Survey { delimiter: survey.delimiter, ..Survey::default() };
         joined.entry(survey.delimiter).or_insert_with(new_survey).merge(survey.clone());
+        let mut keys = BTreeSet::new();
+        repeated_keys
+            .extend(survey.columns.iter().flat_map(ColumnSurvey::list_keys).filter_map(|key| keys.replace(key)));
     }
+    joined.values_mut().for_each(|survey| survey.merge_similar_columns(&repeated_keys));
     joined
+}
+
+/// What every spelling of a column's name has in common.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum ColumnKey {
+    Reserved(&'static str),
+    ReservedSource(String),
+    Property(String),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -58,6 +70,29 @@ pub(crate) struct ColumnSurvey {
     /// Whether some date is valid only in this order.
     has_day_first_date: bool,
     has_month_first_date: bool,
+    /// Whether some date depends on the order.
+    has_ambiguous_date: bool,
+}
+
+impl ColumnSurvey {
+    /// Returns the column's keys in order of preference. The second one distinguishes the columns of `--user-id`.
+    fn list_keys(&self) -> Vec<ColumnKey> {
+        match &self.role {
+            Role::Reserved(reserved) => {
+                vec![ColumnKey::Reserved(reserved.name()), ColumnKey::ReservedSource(fold_name(&self.name).collect())]
+            }
+            Role::Property { spelling, .. } => vec![ColumnKey::Property(fold_name(spelling).collect())],
+            Role::Dropped => Vec::new(),
+        }
+    }
+
+    fn merge_evidence(&mut self, other: &Self) {
+        self.evidence |= other.evidence;
+        self.label_evidence.merge(other.label_evidence);
+        self.has_day_first_date |= other.has_day_first_date;
+        self.has_month_first_date |= other.has_month_first_date;
+        self.has_ambiguous_date |= other.has_ambiguous_date;
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -95,8 +130,21 @@ impl Survey {
     }
 
     pub(crate) fn proves_both_date_orders(&self) -> bool {
-        self.columns.iter().any(|column| column.has_day_first_date)
-            && self.columns.iter().any(|column| column.has_month_first_date)
+        self.proves_date_order(DateOrder::DayFirst) && self.proves_date_order(DateOrder::MonthFirst)
+    }
+
+    pub(crate) fn proves_date_order(&self, order: DateOrder) -> bool {
+        self.columns.iter().any(|column| match order {
+            DateOrder::DayFirst => column.has_day_first_date,
+            DateOrder::MonthFirst => column.has_month_first_date,
+        })
+    }
+
+    /// Returns whether a value is read by the result of [`Self::get_date_order`].
+    pub(crate) fn needs_date_order(&self) -> bool {
+        self.columns
+            .iter()
+            .any(|column| column.has_ambiguous_date && column.label_evidence.are_dates_text() != Some(true))
     }
 
     /// Returns the order that the timestamps prove, or else the one that the dates in properties do.
@@ -168,6 +216,7 @@ impl Survey {
                 first_text: None,
                 has_day_first_date: false,
                 has_month_first_date: false,
+                has_ambiguous_date: false,
             });
         }
     }
@@ -207,6 +256,23 @@ impl Survey {
         let column = &mut self.columns[column_index];
         column.has_day_first_date |= readings.is_some_and(|readings| readings.month_first.is_none());
         column.has_month_first_date |= readings.is_some_and(|readings| readings.day_first.is_none());
+        let dates = readings.and_then(|readings| readings.day_first.zip(readings.month_first));
+        column.has_ambiguous_date |= dates.is_some_and(|(day_first, month_first)| day_first != month_first);
+    }
+
+    /// Gives each column the evidence of the other spellings of its name. Those with one of `repeated_keys` are distinct
+    /// columns, since one file has two of them.
+    fn merge_similar_columns(&mut self, repeated_keys: &BTreeSet<ColumnKey>) {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for column in &mut self.columns {
+            if let Some(key) = column.list_keys().into_iter().find(|key| !repeated_keys.contains(key)) {
+                groups.entry(key).or_default().push(column);
+            }
+        }
+        for (first, others) in groups.values_mut().filter_map(|group| group.split_first_mut()) {
+            others.iter().for_each(|other| first.merge_evidence(other));
+            others.iter_mut().for_each(|other| other.merge_evidence(first));
+        }
     }
 
     /// Adds the survey of later rows.
@@ -214,10 +280,7 @@ impl Survey {
         for later_column in later.columns {
             match self.columns.iter_mut().find(|column| column.name == later_column.name) {
                 Some(column) => {
-                    column.evidence |= later_column.evidence;
-                    column.label_evidence.merge(later_column.label_evidence);
-                    column.has_day_first_date |= later_column.has_day_first_date;
-                    column.has_month_first_date |= later_column.has_month_first_date;
+                    column.merge_evidence(&later_column);
                     column.first_text = column.first_text.take().or(later_column.first_text);
                 }
                 None => self.columns.push(later_column),

@@ -8,7 +8,7 @@ use userseq_model::{Error, ErrorCode};
 use super::{CatalogState, LoadId, LoadStatus, Proposal};
 use crate::Rejection;
 
-/// Two readings for each property of the widest schema take about 1 MiB.
+/// Three readings for each property of the widest schema take about 1.1 MiB.
 const MAX_READING_BYTES: usize = 2 << 20;
 
 impl CatalogState {

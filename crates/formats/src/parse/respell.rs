@@ -84,9 +84,15 @@ impl LabelEvidence {
         if self.has_text_id { Some(FloatLabels::Text) } else { self.has_whole_float.then_some(FloatLabels::Integer) }
     }
 
-    /// Returns whether dates such as `13/03/2026` stay text, if the column has one.
+    /// Returns whether dates such as `13/03/2026` stay text, if the column has one or proves that they do.
     pub(crate) fn are_dates_text(self) -> Option<bool> {
-        self.has_respelled_date.then_some(self.has_non_date)
+        (self.has_respelled_date || self.has_non_date).then_some(self.has_non_date)
+    }
+
+    /// Returns whether the column has nulls, if only they decide whether labels such as `7.0` are ambiguous.
+    pub(crate) fn find_decisive_nulls(self) -> Option<bool> {
+        let is_settled = self.has_dotted_text || self.has_long_whole_float;
+        (!is_settled && (self.has_null || self.has_whole_float)).then_some(self.has_null)
     }
 
     /// pandas turns integers into floats where a column has nulls, so short values are ambiguous only there.

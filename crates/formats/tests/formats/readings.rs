@@ -1,5 +1,6 @@
 //! A value's reading depends neither on how rows are divided, nor on the format, the path or an unrelated column.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Float32Array, Int64Array, RecordBatch, StringArray, TimestampSecondArray};
@@ -373,19 +374,119 @@ fn parts_conflict_only_if_one_overturns_a_reading_of_the_other() {
             )
             .unwrap()
         });
-        left.iter().any(|(key, reading)| right.get(key).is_some_and(|other| other != reading))
+        do_readings_conflict(&left, &right)
     };
     let default_options = ReadOptions::default();
     for (property_type, field, other_field) in OVERTURNED_READINGS {
         assert!(has_conflict(property_type, [&[field], &[field, other_field]], &default_options), "{field}");
         assert!(!has_conflict(property_type, [&[field], &[field, ""]], &default_options), "{field}");
     }
-    for parts in [[&["120.0"][..], &["17.2"]], [&["1.250", "0.5"], &["\"3,5\""]], [&["1.250"], &["2"]]] {
+    for parts in [[&["120.0"][..], &["17.2"]], [&["0.5"], &["\"3,5\""]], [&["1.250"], &["2"]]] {
         assert!(!has_conflict(PropertyType::Decimal, parts, &default_options), "{parts:?}");
     }
+    assert!(has_conflict(PropertyType::Decimal, [&["1.250", "0.5"], &["\"3,5\""]], &default_options));
+    for (field, expected) in [("13/03/2026", true), ("2026-03-13", false), ("NULL", false), ("soon", false)] {
+        assert_eq!(has_conflict(PropertyType::String, [&[field], &["TBD"]], &default_options), expected, "{field}");
+    }
     let options = ReadOptions { float_labels: "text".parse().ok(), ..ReadOptions::default() };
+    assert!(has_conflict(PropertyType::String, [&["7.0"], &[""]], &default_options));
+    assert!(!has_conflict(PropertyType::String, [&["7.0"], &[""]], &options));
+    assert!(!has_conflict(PropertyType::String, [&["7.0", "7.1"], &[""]], &default_options));
     assert!(has_conflict(PropertyType::String, [&["120.0"], &["119.0.1"]], &default_options));
     assert!(!has_conflict(PropertyType::String, [&["120.0"], &["119.0.1"]], &options));
+}
+
+#[test]
+fn every_spelling_of_a_column_name_shares_its_evidence() {
+    for (property_type, field, other_field) in OVERTURNED_READINGS {
+        let read_events = |name: &str| {
+            let texts =
+                [("0", build_value_csv(',', &[field])), ("1", format!("{HEADER},{name}\n{KEYS},{other_field}\n"))];
+            list_events(&read_files(&texts, &create_schema(property_type)).unwrap())
+        };
+        assert_eq!(read_events("Value"), read_events("value"), "{field}");
+    }
+    let schema = Schema::with_properties([("value", PropertyType::String), ("Value", PropertyType::String)]).unwrap();
+    let batches = read_files(&[("0", format!("{HEADER},value,Value\n{KEYS},120.0,119.0.1\n"))], &schema).unwrap();
+    assert_eq!(get_values(&list_events(&batches)), [Value::String("120".into())]);
+}
+
+#[test]
+fn parts_conflict_whatever_their_headers_formats_and_other_columns() {
+    use PropertyType::{Decimal, String, Unknown};
+    let schema =
+        Schema::with_properties([("cost", Decimal), ("rate", Decimal), ("version", String), ("note", Unknown)])
+            .unwrap();
+    let build_csv = |columns: &str, fields: &str| format!("{HEADER},{columns}\n{KEYS},{fields}\n").into_bytes();
+    let build_dates = |first: &str, second: &str| format!("{HEADER}\nu,{first},buy\nu,{second},buy\n").into_bytes();
+    let build_ids = |name: &str, id: &str| format!("{name},timestamp,event_type\n{id},1800000000,buy\n").into_bytes();
+    let build_json = |cost: &str| {
+        format!(r#"{{"user_id":"u","timestamp":1800000000,"event_type":"buy","cost":"{cost}"}}"#).into_bytes()
+    };
+    let build_arrow = |cost: &str| encode_arrow(vec![("cost", Arc::new(StringArray::from(vec![cost])) as ArrayRef)]);
+    let cases = [
+        (build_csv("Cost", "\"3,5\""), build_csv("cost", "1.250"), true),
+        (build_ids("User ID", "7.1"), build_ids("user_id", "7.0"), true),
+        (build_csv("cost", "\"3,5\""), build_csv("cost,version", "1.250,1.5"), true),
+        (build_csv("cost", "\"3,5\""), build_csv("cost,rate", "1.250,1.5"), true),
+        (build_csv("cost", "3.5"), build_csv("cost,rate", "\"1,250\",\"1,5\""), true),
+        (build_csv("cost", "3.5"), build_csv("cost,rate", "1.250,1.5"), false),
+        (build_json("3,5"), build_json("1.250"), true),
+        (build_json("3.5"), build_json("1.250"), false),
+        (build_arrow("3,5"), build_arrow("1.250"), true),
+        (build_dates("13/03/2026", "03/04/2026"), build_dates("03/13/2026", "03/14/2026"), true),
+        (build_dates("13/03/2026", "03/04/2026"), build_dates("14/03/2026", "03/04/2026"), false),
+        (build_dates("13/03/2026", "03/03/2026"), build_dates("03/13/2026", "03/14/2026"), false),
+        (build_csv("note", "NULL"), build_csv("note", "soon"), true),
+        (build_csv("note", "NULL"), build_csv("note", "7"), false),
+        (build_csv("note", ""), build_csv("note", "soon"), false),
+        (build_csv("note", "NULL"), encode_arrow(vec![("note", Arc::new(StringArray::from(vec!["soon"])))]), true),
+    ];
+    for (index, (left, right, expected)) in cases.into_iter().enumerate() {
+        let [left, right] = [left, right]
+            .map(|bytes| Input::list_part_readings(&[open_bytes(bytes, &ReadOptions::default())], &schema).unwrap());
+        assert_eq!(do_readings_conflict(&left, &right), expected, "case {index}: {left:?} and {right:?}");
+    }
+}
+
+fn do_readings_conflict(left: &BTreeMap<String, String>, right: &BTreeMap<String, String>) -> bool {
+    left.iter().any(|(key, reading)| right.get(key).is_some_and(|other| other != reading))
+}
+
+/// Generates a CSV file in which few values are ambiguous or prove a reading.
+fn generate_part() -> impl Strategy<Value = String> {
+    let generate_field = |plain: &'static str, others: &'static [&'static str]| prop_oneof![2 => Just(plain), 1 => prop::sample::select(others)];
+    let generate_number = || generate_field("2", &["1.250", "1.250", "\"1,250\"", "1.5", "\"3,5\""]);
+    let row = [
+        generate_field("u", &["u", "7.0", "07"]),
+        generate_field("2026-03-01", &["13/03/2026", "03/13/2026", "03/04/2026"]),
+        generate_field("buy", &["click"]),
+        generate_number(),
+        generate_number(),
+        generate_field("", &["7.0", "7.0", "101.0", "1.5", "13/03/2026", "03/04/2026", "soon"]),
+    ];
+    let headers = ["user_id,timestamp,event_type,cost,rate,label", "User ID,Timestamp,Event Type,Cost,Rate,Label"];
+    (prop::sample::select(headers.to_vec()), prop::collection::vec(row, 1..3))
+        .prop_map(|(header, rows)| rows.iter().fold(format!("{header}\n"), |text, row| text + &row.join(",") + "\n"))
+}
+
+proptest! {
+    #![proptest_config(get_proptest_config(1500))]
+
+    #[test]
+    fn parts_without_a_conflict_have_the_events_of_one_load(texts in [generate_part(), generate_part()]) {
+        use PropertyType::{Decimal, String};
+        let schema = Schema::with_properties([("cost", Decimal), ("rate", Decimal), ("label", String)]).unwrap();
+        let [left, right] = texts.each_ref().map(|text| {
+            let inputs = [open_bytes(text, &ReadOptions::default())];
+            let events = collect_events(inputs[0].read_batches(&schema).unwrap()).ok()?;
+            Some((events, Input::list_part_readings(&inputs, &schema).unwrap()))
+        });
+        if let Some((left, right)) = left.zip(right).filter(|(left, right)| !do_readings_conflict(&left.1, &right.1)) {
+            let batches = read_files(&[("0", &texts[0]), ("1", &texts[1])], &schema).unwrap();
+            prop_assert_eq!([left.0, right.0].concat(), list_events(&batches));
+        }
+    }
 }
 
 #[test]
