@@ -7,6 +7,11 @@ Found by an independent model test of the fixes of release 0.4.0.
 **Cause:** `create_pin` (crates/cluster/src/pins.rs) chooses a new snapshot although the pin exists, and both the replicas and
 `RecordPin` overwrite the earlier one.
 
-**Open.** No fix has been attempted.
+**Fix.** The replicas and `RecordPin` keep a pin's first snapshot and its latest expiry time. A `PUT` that names another
+snapshot gets 409.
 
-**Test:** `checks/regressions/cluster/late_pin_request_moves_pin.py`, which is expected to fail.
+**Failed attempt.** Answering with the newest snapshot among the replicas' replies still failed the test.
+
+**Cost.** Only a release shortens a pin.
+
+**Test:** `a_late_request_neither_moves_nor_shortens_a_pin`.

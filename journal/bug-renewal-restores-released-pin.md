@@ -7,6 +7,8 @@ Found by an independent model test of the fixes of release 0.4.0.
 **Cause:** a release only sets the expiry time. `PinTable::get_sequence` (crates/cluster/src/replica) ignores it, so the pin can
 be renewed until maintenance removes it.
 
-**Open.** No fix has been attempted.
+**Fix.** A release leaves a tombstone for an hour, on the replicas and in the catalog, which keeps 256 for each dataset.
 
-**Test:** `checks/regressions/access/renewal_restores_released_pin.py`, which is expected to fail.
+**Cost.** The id of a released pin gets 410 for that hour, also in a `PUT`.
+
+**Test:** `a_late_request_does_not_restore_a_released_pin`.

@@ -254,7 +254,15 @@ impl Node {
         sequence: Option<Sequence>,
         selection: Option<EventSelection>,
     ) -> Result<Export> {
-        let (dataset, sequence) = self.find_exported_snapshot(dataset_name, sequence).await?;
+        let (dataset, sequence) = match self.find_exported_snapshot(dataset_name, sequence).await {
+            Err(error) if error.code == ErrorCode::SnapshotExpired => {
+                let state = self.catalog().get_state();
+                let dataset = state.get_dataset(dataset_name)?.clone();
+                let pin = state.iter_pins(state.get_owner_id(dataset.id)).find(|(_, pinned)| Some(*pinned) == sequence);
+                (dataset, pin.ok_or(error)?.1)
+            }
+            outcome => outcome?,
+        };
         let selection = validate_selection(selection, &dataset)?;
         let pin = PinGuard::acquire(self.context.clone(), dataset.id, sequence).await;
         Ok(Export {

@@ -3,6 +3,9 @@
 //! A pin lives in the memory of the replicas and expires unless it is renewed. A replica that has missed or lost one
 //! refuses to read the snapshot, and another is asked. The catalog also records the pins of clients, so that a replica
 //! which restarts or moves retains their snapshots.
+//!
+//! Requests may arrive in any order, so in both places a pin keeps its first snapshot, a renewal never shortens it, and
+//! a release leaves a tombstone.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +24,7 @@ use crate::replica::Replicas;
 /// A pin delays the removal of deleted events, and a base swap needs twice the space until it expires.
 const MAX_PIN_DURATION: Duration = Duration::from_secs(3600);
 
-/// Makes a pin expire `duration` from now.
+/// Makes a pin last at least `duration` from now. Zero releases it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct PinSnapshot {
     pub dataset_id: DatasetId,
@@ -80,8 +83,8 @@ impl Drop for PinGuard {
 }
 
 impl Node {
-    /// Keeps the snapshot `sequence`, or one with every acknowledged commit, readable by [`Self::export_range`] for
-    /// `duration`, and returns its sequence. The caller chooses a random `pin_id`.
+    /// Keeps the snapshot `sequence`, or one with every acknowledged commit, readable by exports for `duration`, and
+    /// returns its sequence. The caller chooses a random `pin_id`. If that pin exists, it is renewed.
     pub async fn create_pin(
         &self,
         dataset_name: &str,
@@ -91,19 +94,29 @@ impl Node {
     ) -> Result<Sequence> {
         let create = || async move {
             // This needs the catalog, so a node that is cut off neither pins its old snapshot nor pins only itself.
-            let (_, sequence) = self.list_retained_tables(dataset_name, sequence).await?;
-            let (dataset, sequence) = self.find_exported_snapshot(dataset_name, Some(sequence)).await?;
-            self.send_pin(PinSnapshot { dataset_id: dataset.id, pin_id, sequence: Some(sequence), duration }).await
+            let (_, new_sequence) = self.list_retained_tables(dataset_name, sequence).await?;
+            let dataset_id = self.get_dataset(dataset_name).await?.id;
+            let check_sequence = |pinned_sequence| match sequence {
+                Some(sequence) if sequence != pinned_sequence => Err(Error::new(
+                    ErrorCode::Conflict,
+                    format!("pin {pin_id} has snapshot {pinned_sequence}, not {sequence}; use a new random pin id"),
+                )),
+                _ => Ok(pinned_sequence),
+            };
+            let (dataset_id, sequence) = match self.catalog().get_state().find_pinned_sequence(dataset_id, pin_id) {
+                Some(pinned_sequence) => (dataset_id, check_sequence(pinned_sequence)?),
+                None => (self.find_exported_snapshot(dataset_name, Some(new_sequence)).await?.0.id, new_sequence),
+            };
+            check_sequence(self.send_pin(PinSnapshot { dataset_id, pin_id, sequence: Some(sequence), duration }).await?)
         };
         self.context.retry_if_recreated(dataset_name, create).await
     }
 
-    /// Makes a pin expire `duration` from now, and returns its snapshot. Zero releases it.
+    /// Makes a pin last at least `duration` from now, and returns its snapshot. Zero releases it.
     pub async fn renew_pin(&self, dataset_name: &str, pin_id: u64, duration: Duration) -> Result<Sequence> {
         let renew = || async move {
             let dataset_id = self.get_dataset(dataset_name).await?.id;
-            let state = self.catalog().get_state();
-            let sequence = state.iter_pins(dataset_id).find_map(|(id, sequence)| (id == pin_id).then_some(sequence));
+            let sequence = self.catalog().get_state().find_pinned_sequence(dataset_id, pin_id);
             self.send_pin(PinSnapshot { dataset_id, pin_id, sequence, duration }).await
         };
         self.context.retry_if_recreated(dataset_name, renew).await
@@ -115,23 +128,34 @@ impl Node {
             return Err(Error::invalid_request(format!("a pin lasts at most {MAX_PIN_DURATION:?}, not {duration:?}")));
         }
         let outcomes = call_storing_nodes(&self.context, request).await;
-        let pinned_sequence = outcomes.values().flatten().flatten().copied().next();
+        // A replica that missed the first request has the newer snapshot of a later copy.
+        let mut pinned_sequence = outcomes.values().flatten().flatten().copied().min();
         if let Some(sequence) = request.sequence.or(pinned_sequence) {
-            // A replica refuses a given snapshot only if it blocks a purge, which the record must not do in its place.
+            // A replica refuses a given snapshot only if the pin is released or blocks a purge. Both end the record.
             let is_refused = request.sequence.is_some() && outcomes.values().flatten().any(Option::is_none);
             let duration = if is_refused { Duration::ZERO } else { duration };
             let proposal = self.catalog().propose(RecordPin { dataset_id, pin_id, sequence, duration });
             // Without a quorum the pins in memory suffice, and the next renewal records them.
-            let _ = tokio::time::timeout(self.context.settings().rpc_timeout, proposal).await;
+            match tokio::time::timeout(self.context.settings().rpc_timeout, proposal).await {
+                Ok(Ok(Some(recorded_sequence))) => pinned_sequence = pinned_sequence.and(Some(recorded_sequence)),
+                Ok(Ok(None)) if !request.duration.is_zero() => {
+                    // A replica that missed the release, or has restarted since, has accepted `request`.
+                    call_storing_nodes(&self.context, PinSnapshot { duration: Duration::ZERO, ..request }).await;
+                    return Err(create_expiry_error(pin_id));
+                }
+                _ => {}
+            }
         }
         pinned_sequence.ok_or_else(|| {
             if outcomes.is_empty() || outcomes.values().any(Result::is_err) {
                 return ClusterError::MissingData(format!("no reachable node has pin {pin_id}")).into();
             }
-            Error::new(
-                ErrorCode::SnapshotExpired,
-                format!("pin {pin_id} has expired, or blocks the purge of an old deletion"),
-            )
+            create_expiry_error(pin_id)
         })
     }
+}
+
+fn create_expiry_error(pin_id: u64) -> Error {
+    let message = format!("pin {pin_id} has expired, was released, or blocks the purge of an old deletion");
+    Error::new(ErrorCode::SnapshotExpired, message)
 }

@@ -231,18 +231,22 @@ impl Replicas {
         replicas.filter_map(|replica| replica.get_store()).for_each(|store| store.scrub_request.notify_one());
     }
 
-    /// Creates or renews a pin, and returns the snapshot that it retains in every store that still has it.
+    /// Creates, renews or releases a pin, and returns the snapshot that it retains in every store that still has it.
     pub fn pin_snapshot(
         &self,
         PinSnapshot { dataset_id, pin_id, sequence, duration }: PinSnapshot,
     ) -> Option<Sequence> {
         let mut pins = self.pins.lock();
-        let sequence = sequence.or_else(|| pins.get_sequence(dataset_id, pin_id))?;
-        if !purge::is_retention_allowed(self, dataset_id, sequence) {
+        let sequence = pins.get_sequence(dataset_id, pin_id).or(sequence)?;
+        if duration.is_zero() {
+            pins.release_pin(dataset_id, pin_id);
+            return Some(sequence);
+        }
+        if pins.is_released(dataset_id, pin_id) || !purge::is_retention_allowed(self, dataset_id, sequence) {
             pins.remove(dataset_id, pin_id);
             return None;
         }
-        pins.insert(dataset_id, pin_id, sequence, Instant::now() + duration);
+        pins.extend_pin(dataset_id, pin_id, sequence, Instant::now() + duration);
         Some(sequence)
     }
 

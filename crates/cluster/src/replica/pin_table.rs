@@ -1,9 +1,9 @@
 //! The pins of this node, indexed so that the floor of a store costs the same whatever their number.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tokio::time::Instant;
-use userseq_catalog::{DatasetId, Sequence};
+use userseq_catalog::{DatasetId, PIN_TOMBSTONE_RETENTION, Sequence};
 
 #[derive(Default)]
 pub(super) struct PinTable {
@@ -11,6 +11,10 @@ pub(super) struct PinTable {
     sequences: BTreeMap<(DatasetId, u64), Sequence>,
     /// By dataset, snapshot and pin id.
     expiry_times: BTreeMap<(DatasetId, Sequence, u64), Instant>,
+    /// The dataset and the id of each released pin.
+    tombstones: BTreeSet<(DatasetId, u64)>,
+    /// The expiry time of each of `tombstones`, in ascending order.
+    tombstone_queue: VecDeque<(Instant, (DatasetId, u64))>,
 }
 
 impl PinTable {
@@ -24,6 +28,23 @@ impl PinTable {
         self.expiry_times.insert((dataset_id, sequence, pin_id), expiry_time);
     }
 
+    /// Makes a pin last at least until `expiry_time`.
+    pub fn extend_pin(&mut self, dataset_id: DatasetId, pin_id: u64, sequence: Sequence, expiry_time: Instant) {
+        let previous_time = self.expiry_times.get(&(dataset_id, sequence, pin_id)).copied();
+        self.insert(dataset_id, pin_id, sequence, previous_time.map_or(expiry_time, |time| time.max(expiry_time)));
+    }
+
+    pub fn release_pin(&mut self, dataset_id: DatasetId, pin_id: u64) {
+        self.remove(dataset_id, pin_id);
+        if self.tombstones.insert((dataset_id, pin_id)) {
+            self.tombstone_queue.push_back((Instant::now() + PIN_TOMBSTONE_RETENTION, (dataset_id, pin_id)));
+        }
+    }
+
+    pub fn is_released(&self, dataset_id: DatasetId, pin_id: u64) -> bool {
+        self.tombstones.contains(&(dataset_id, pin_id))
+    }
+
     pub fn remove(&mut self, dataset_id: DatasetId, pin_id: u64) {
         if let Some(sequence) = self.sequences.remove(&(dataset_id, pin_id)) {
             self.expiry_times.remove(&(dataset_id, sequence, pin_id));
@@ -32,6 +53,10 @@ impl PinTable {
 
     pub fn remove_expired_pins(&mut self) {
         let now = Instant::now();
+        let expired_count = self.tombstone_queue.partition_point(|(expiry_time, _)| *expiry_time <= now);
+        for (_, key) in self.tombstone_queue.drain(..expired_count) {
+            self.tombstones.remove(&key);
+        }
         for ((dataset_id, _, pin_id), _) in self.expiry_times.extract_if(.., |_, expiry_time| *expiry_time <= now) {
             self.sequences.remove(&(dataset_id, pin_id));
         }

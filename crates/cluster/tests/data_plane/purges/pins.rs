@@ -58,3 +58,63 @@ async fn a_pin_survives_a_rolling_restart_and_the_moves_of_its_partitions() {
     let events = read_events(node.export_range(DATASET, snapshot, HashRange::FULL, None).await.unwrap()).await;
     cluster.compare_events(&events.unwrap(), snapshot.0);
 }
+
+/// With 64 other pins, the catalog does not record the pin 1.
+async fn start_with_other_pins(pin_count: u64) -> Cluster {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    cluster.ingest(0, 0..100).await;
+    for pin_id in 100..100 + pin_count {
+        cluster.node(0).create_pin(DATASET, pin_id, None, HOUR).await.unwrap();
+    }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_request_neither_moves_nor_shortens_a_pin() {
+    for pin_count in [0, 64] {
+        let (mut cluster, second) = (start_with_other_pins(pin_count).await, Duration::from_secs(1));
+        let snapshot = cluster.node(0).create_pin(DATASET, 1, None, HOUR).await.unwrap();
+        cluster.ingest(0, 100..200).await;
+        assert_eq!(cluster.node(1).create_pin(DATASET, 1, None, second).await, Ok(snapshot));
+        let moved = cluster
+            .node(1)
+            .create_pin(DATASET, 1, Some(cluster.node(1).catalog().get_state().published.sequence), HOUR)
+            .await;
+        assert_eq!(moved.unwrap_err().code, ErrorCode::Conflict);
+        assert_eq!(cluster.node(2).renew_pin(DATASET, 1, second).await, Ok(snapshot));
+        sleep(60 * second).await;
+        assert_eq!(cluster.node(0).renew_pin(DATASET, 1, HOUR).await, Ok(snapshot));
+        cluster.shut_down().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_request_does_not_restore_a_released_pin() {
+    for pin_count in [0, 64] {
+        let cluster = start_with_other_pins(pin_count).await;
+        let snapshot = cluster.node(0).create_pin(DATASET, 1, None, HOUR).await.unwrap();
+        assert_eq!(cluster.node(0).renew_pin(DATASET, 1, Duration::ZERO).await, Ok(snapshot));
+        let node = cluster.node(1);
+        for outcome in [node.renew_pin(DATASET, 1, HOUR).await, node.create_pin(DATASET, 1, None, HOUR).await] {
+            assert_eq!(outcome.map_err(|error| error.code), Err(ErrorCode::SnapshotExpired));
+        }
+        cluster.shut_down().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_whole_export_reads_a_snapshot_while_it_is_pinned() {
+    let mut cluster = start_with_other_pins(0).await;
+    let (node, retention) = (cluster.node(0).clone(), create_config().catalog.snapshot_retention);
+    let snapshot = node.create_pin(DATASET, 1, None, HOUR).await.unwrap();
+    cluster.load(0, 50..200).await;
+    sleep(3 * retention).await;
+    assert!(cluster.get_state().find_snapshot(snapshot).is_none());
+    let events = read_events(node.export(DATASET, Some(snapshot)).await.unwrap()).await;
+    cluster.compare_events(&events.unwrap(), snapshot.0);
+    assert_eq!(node.create_pin(DATASET, 1, Some(snapshot), HOUR).await, Ok(snapshot));
+    node.renew_pin(DATASET, 1, Duration::ZERO).await.unwrap();
+    sleep(3 * retention).await;
+    let error = node.export(DATASET, Some(snapshot)).await.err();
+    assert_eq!(error.map(|error| error.code), Some(ErrorCode::SnapshotExpired));
+}
