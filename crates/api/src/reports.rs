@@ -1,5 +1,7 @@
 //! The bodies of reports, the saved queries of a dataset.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
@@ -21,6 +23,15 @@ pub struct ReportDefinition {
     /// Saves the query even if it names a property or a table that the dataset lacks.
     #[serde(default)]
     pub is_unchecked: bool,
+}
+
+/// Returns `query_json` as a report stores it: with an empty `user_id`, if it has one, since no erasure would remove the
+/// value. The field stays, so the query remains invalid.
+pub fn redact_user_id(query_json: &str) -> String {
+    let mut fields = serde_json::from_str::<BTreeMap<String, &RawValue>>(query_json).unwrap_or_default();
+    let Some(user_id) = fields.get_mut("user_id") else { return query_json.to_owned() };
+    *user_id = serde_json::from_str(r#""""#).expect("an empty string is JSON");
+    serde_json::to_string(&fields).expect("the keys are strings")
 }
 
 /// A saved query.

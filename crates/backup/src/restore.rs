@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use userseq_client::Client;
 use userseq_client::wire::{
     CommitOptions, DatasetDefinition, ExportFilter, Load, LoadCommit, LoadRequest, OffsetsBySource, Report,
-    ReportDefinition, TableList, TableSummary,
+    ReportDefinition, TableList, TableSummary, redact_user_id,
 };
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_loader::{LoadError, Loader, group_into_slices};
@@ -183,7 +183,7 @@ fn check_no_other_content(
         return Err(create_content_error(dataset, name, "the backup lacks"));
     }
     let get_content = |report: &Report| {
-        (report.name.clone(), report.query.to_string(), report.view.as_ref().map(ToString::to_string))
+        (report.name.clone(), redact_user_id(report.query.get()), report.view.as_ref().map(ToString::to_string))
     };
     let saved_contents = BTreeSet::from_iter(manifest.plan.reports.iter().map(get_content));
     match reports.iter().find(|report| !saved_contents.contains(&get_content(report))) {

@@ -183,7 +183,7 @@ pub(super) async fn put_report(
         owner: owner
             .or(previous.as_ref().map(|report| report.owner.clone()))
             .unwrap_or_else(|| access.claims.name.clone()),
-        query_json,
+        query_json: userseq_api::redact_user_id(&query_json),
         view_json: view.map(|view| view.get().to_owned()),
         saved_at: now,
         link: previous.as_ref().and_then(|report| report.link.clone()),
