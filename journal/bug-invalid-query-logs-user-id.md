@@ -8,7 +8,7 @@ Found by a model's reading of the code, and reproduced on a node: `{"type": "tim
 
 **Cost.** Each query is parsed once more.
 
-**Not changed.** A report that is saved with `is_unchecked` keeps such an invalid text. Refusing it would fail the restore of a
-backup that has one.
+**Reports.** One that was saved with `is_unchecked` kept a `user_id` too. Refusing it would fail the restore of a backup that has
+one, so the value is emptied, and the query stays invalid. Test: `an_unchecked_report_stores_no_user_id_and_stays_invalid`.
 
 **Test.** `a_revoked_token_is_refused_by_every_node_and_after_a_restart` in `crates/userseq/tests/commands/security.rs`.

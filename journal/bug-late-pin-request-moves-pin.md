@@ -10,7 +10,8 @@ Found by an independent model test of the fixes of release 0.4.0.
 **Fix.** The replicas and `RecordPin` keep a pin's first snapshot and its latest expiry time. A `PUT` that names another
 snapshot gets 409.
 
-**Failed attempt.** Answering with the newest snapshot among the replicas' replies still failed the test.
+**Failed attempt.** Answering with the newest snapshot among the replicas' replies still failed the test. So did
+proposing the requested snapshot, which the catalog echoes when it has no room for the pin; the replicas' oldest one is proposed.
 
 **Cost.** Only a release shortens a pin.
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use userseq_client::wire::ExportFilter;
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, read_body};
 use userseq_model::{EventBatch, QueryResponse, format_timestamp};
@@ -72,16 +73,14 @@ impl Session {
     /// Like [`Self::record_export`], but only through `node` if it is given. A node exports its own replicas.
     pub async fn record_export_through(&self, dataset_index: usize, node: Option<&Node>) -> Result<()> {
         let dataset = &self.datasets[dataset_index];
-        let download = |client| download_export(node.map_or(client, |node| node.client.clone()), &dataset.name);
+        // Earlier releases cannot export the occurrence numbers.
+        let has_occurrences = !self.is_earlier_release();
+        let download =
+            |client| download_export(node.map_or(client, |node| node.client.clone()), &dataset.name, has_occurrences);
         let (snapshot, bytes) = self.retry_request(Operation::Export, download).await?;
         let source = format!("an export at {}", format_timestamp(get_wall_time()));
-        let export = Export {
-            has_occurrences: false,
-            source,
-            snapshot,
-            batches: decode_export(bytes, dataset)?,
-            answers: Vec::new(),
-        };
+        let export =
+            Export { has_occurrences, source, snapshot, batches: decode_export(bytes, dataset)?, answers: Vec::new() };
         self.record.lock().histories[dataset_index].exports.push(export);
         Ok(())
     }
@@ -92,8 +91,13 @@ pub fn decode_export(bytes: Vec<u8>, dataset: &Dataset) -> Result<Vec<EventBatch
 }
 
 /// Returns the newest snapshot and its Parquet file.
-pub async fn download_export(client: Client, dataset: &str) -> Result<(u64, Vec<u8>), ClientError> {
-    let (mut export, mut bytes) = (client.export(dataset, None).await?, Vec::new());
+pub async fn download_export(
+    client: Client,
+    dataset: &str,
+    has_occurrences: bool,
+) -> Result<(u64, Vec<u8>), ClientError> {
+    let filter = if has_occurrences { ExportFilter::with_occurrences() } else { ExportFilter::default() };
+    let (mut export, mut bytes) = (client.export_with_filter(dataset, None, &filter).await?, Vec::new());
     while let Some(chunk) = export.read_chunk().await? {
         bytes.extend_from_slice(&chunk);
     }

@@ -28,7 +28,17 @@ impl Export {
 impl Client {
     /// Starts to download `snapshot`, or the newest one, as a Parquet file.
     pub async fn export(&self, dataset: &str, snapshot: Option<u64>) -> Result<Export, ClientError> {
-        let customize = |request: RequestBuilder| request.query(&[("snapshot", snapshot)]);
+        self.export_with_filter(dataset, snapshot, &ExportFilter::default()).await
+    }
+
+    /// Like [`Self::export`], for the events and columns that `filter` selects.
+    pub async fn export_with_filter(
+        &self,
+        dataset: &str,
+        snapshot: Option<u64>,
+        filter: &ExportFilter,
+    ) -> Result<Export, ClientError> {
+        let customize = |request: RequestBuilder| request.query(&[("snapshot", snapshot)]).query(filter);
         self.start_download((Method::GET, &["datasets", dataset, "export"]), customize).await
     }
 

@@ -130,7 +130,7 @@ impl Node {
         let outcomes = call_storing_nodes(&self.context, request).await;
         // A replica that missed the first request has the newer snapshot of a later copy.
         let mut pinned_sequence = outcomes.values().flatten().flatten().copied().min();
-        if let Some(sequence) = request.sequence.or(pinned_sequence) {
+        if let Some(sequence) = pinned_sequence.or(request.sequence) {
             // A replica refuses a given snapshot only if the pin is released or blocks a purge. Both end the record.
             let is_refused = request.sequence.is_some() && outcomes.values().flatten().any(Option::is_none);
             let duration = if is_refused { Duration::ZERO } else { duration };

@@ -55,9 +55,9 @@ async fn read_restored_dataset(session: &Session, client: Client, snapshot: u64)
         let response = QueryResponse::from_json(query_type, &client.query(&dataset.name, &json).await?)?;
         answers.push((json, response));
     }
-    let (_, bytes) = download_export(client, &dataset.name).await?;
+    let (_, bytes) = download_export(client, &dataset.name, true).await?;
     Ok(Export {
-        has_occurrences: false,
+        has_occurrences: true,
         source: "a restored backup".to_owned(),
         snapshot,
         batches: decode_export(bytes, dataset)?,

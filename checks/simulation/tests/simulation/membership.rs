@@ -197,8 +197,8 @@ fn a_move_at_a_low_repair_rate_catches_up_under_writes() {
             config.catalog.snapshot_retention = Duration::from_secs(75);
         });
         simulation.start(3).await?;
-        simulation.start_workload(Duration::from_millis(400));
-        sleep_seconds(30).await;
+        simulation.start_workload(Duration::from_millis(150));
+        sleep_seconds(60).await;
         simulation.cluster.add_machine();
         simulation.remove_machine(2).await
     });

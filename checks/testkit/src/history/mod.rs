@@ -91,7 +91,7 @@ pub struct Export {
     pub snapshot: u64,
     /// Its events.
     pub batches: Vec<EventBatch>,
-    /// Whether events without an id have their occurrence numbers, which a file lacks.
+    /// Whether events without an id have their occurrence numbers, which the export of an earlier release lacks.
     pub has_occurrences: bool,
     /// Queries on the copy, and their responses.
     pub answers: Vec<(String, QueryResponse)>,

@@ -114,6 +114,7 @@ async fn open_load_does_not_retain_the_staged_slices_of_a_concurrent_load() {
     wait_until("no file has the user", async || cluster.search_files("secret").is_empty()).await;
     cluster.commit_load(0, (open_load_id, open_batches.into())).await;
     cluster.wait_until_purged(sequence).await;
+    assert_eq!(cluster.search_files("secret"), [""; 0]);
     cluster.check_events().await;
 }
 

@@ -133,6 +133,7 @@ async fn stores_that_only_the_lost_placement_assigned_are_not_deleted_while_a_pa
     };
     wait_until("a part has moved", has_moved_part).await;
     sleep(Duration::from_secs(30)).await;
+    scenario.cluster.check_events().await;
     let others = scenario.others.clone();
     let list_runs = |cluster: &Cluster| {
         let paths = others.iter().flat_map(|index| cluster.list_files(*index, "replicas/"));

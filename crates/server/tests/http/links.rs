@@ -40,8 +40,7 @@ async fn a_new_link_works_on_another_node() {
 async fn an_unchecked_report_stores_no_user_id_and_stays_invalid() {
     let cluster = TestCluster::start_single_node().await;
     let definition = r#"{"query": {"type": "count", "user_id": "erased-user"}, "is_unchecked": true}"#;
-    cluster.send(Method::PUT, REPORT_PATH, definition).await.expect_json();
-    assert_eq!(cluster.send(Method::GET, REPORT_PATH, "").await.expect_json()["query"]["user_id"], "");
+    assert_eq!(cluster.send(Method::PUT, REPORT_PATH, definition).await.expect_json()["query"]["user_id"], "");
     let reply = cluster.send(Method::GET, &format!("{REPORT_PATH}/result"), "").await;
     reply.expect_error(400, "invalid_request", "user_id");
 }
