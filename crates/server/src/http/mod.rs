@@ -24,6 +24,7 @@ mod queries;
 mod readings;
 mod reload;
 mod reports;
+mod response_length;
 mod revocations;
 mod tables;
 
@@ -43,6 +44,7 @@ use self::body::UploadBudget;
 use self::export_budget::ExportBudget;
 use self::metrics::Metrics;
 use self::queries::RunningQueries;
+use self::response_length::ResponseBudget;
 use crate::objects::ObjectReader;
 use crate::security::ClusterSecret;
 
@@ -62,6 +64,7 @@ pub(crate) struct Api {
     uploads: UploadBudget,
     decoded_bodies: BodyBudget,
     exports: Arc<ExportBudget>,
+    buffered_responses: ResponseBudget,
     /// Bounds the bodies that are parsed at one time, and with them the threads and the memory for decompression.
     parser_slots: Arc<Semaphore>,
     objects: ObjectReader,
@@ -85,16 +88,18 @@ impl Api {
     ) -> Arc<Self> {
         let max_object_count =
             config.memory_limit.map_or(usize::MAX, |limit| (limit / MEMORY_BYTES_PER_OBJECT) as usize);
+        let body_budget_bytes = config.memory_limit.map_or(DEFAULT_UPLOAD_BYTES, |limit| limit / 16) as usize;
         Arc::new(Self {
             environment,
             node,
             secret,
             advertised_host: advertised_host.to_owned(),
-            uploads: UploadBudget::new(config.memory_limit.map_or(DEFAULT_UPLOAD_BYTES, |limit| limit / 16) as usize),
+            uploads: UploadBudget::new(body_budget_bytes),
             decoded_bodies: BodyBudget::new(
                 config.memory_limit.map_or(u64::MAX, |limit| (limit / 2).max(MIN_DECODED_BODY_BYTES)),
             ),
             exports: ExportBudget::new(config),
+            buffered_responses: ResponseBudget::new(body_budget_bytes),
             // A live batch need not wait for the slices of a bulk load, even on one core.
             parser_slots: Arc::new(Semaphore::new(config.thread_count + 2)),
             objects,
@@ -117,6 +122,7 @@ pub(crate) fn create_router(api: Arc<Api>, rpc: Rpc) -> Router {
         .route("/v1/openapi.json", get(|| async { document }))
         .method_not_allowed_fallback(error::reject_method)
         .fallback(error::reject_route)
+        .layer(from_fn_with_state(api.clone(), response_length::add_content_length))
         .layer(from_fn_with_state(api.clone(), audit::audit_request))
         .merge(
             health_routes.merge(userseq_workbench::create_router()).method_not_allowed_fallback(error::reject_method),
