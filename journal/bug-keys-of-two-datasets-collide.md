@@ -17,4 +17,8 @@ never record. A load of an earlier release is found by its old key only if it be
 and from its twin in another, and only one of the two makes the next request a repeat. So for the hour that such records last, they
 can match in another dataset that existed when they were written. Ignoring them would commit every retry across the upgrade again.
 
+This shows only that the record cannot decide, not that no fix exists. The catalog knows the dataset of a sequence until the log floor
+passes it, and the replicas know whether the dataset has the batch's events, unless they were deleted since. Asking them would settle
+most cases with equal events, but not the 409 for other events. That was not built.
+
 **Tests.** `crates/catalog/src/state/idempotency.rs`, and the script `keys_of_two_upgraded_datasets_collide`.

@@ -8,6 +8,26 @@ Found by an independent model test of the fixes of release 0.4.0.
 contents. `Selection::new` (crates/cluster/src/load/staged/selection.rs) takes each node's first copy, and the commit compares
 only row counts.
 
-**Open.** No fix has been attempted.
+**Fix:** the catalog records a 128-bit hash of each slice before any node stores it (`RecordSlice`), and refuses other content at
+that address with 409. This also covers a client that sends other rows, and concurrent copies. The record has the property types of
+the first parse, so a body that is refused is parsed again with those, and an unchanged repeat succeeds. Finishing a part removes its
+records; a copy that is not recorded by then is not stored.
 
-**Test:** `checks/regressions/cluster/repeated_slice_makes_replicas_differ.py`, which is expected to fail.
+**Rejected:** fixing the schema when the load begins would read `NULL` as null after the load's own slices have typed the property,
+and leaves clients free to send other rows. Comparing the replicas at the commit finds the difference only when the whole load must
+be sent again, and misses a node that is down.
+
+**Too few copies:** by reading, a slice cannot be committed with too few. Whatever the staging achieved, `assess_partition` needs the
+minimum of nodes that have each fetched and synced every slice.
+
+**Cost:** one catalog command per slice, whose time was not measured, and a second parse of a repeat after a change of the schema.
+
+**Open** (`legacy_slice_repeat_makes_replicas_differ`)**:** a slice that an earlier release staged has no record, and the nodes that
+have it may be down when its repeat arrives. Refusing every slice of such a load would stop loads that are in no danger. Nothing
+was built. The changelog says to send its part as a new attempt, as the command line and Python do when they are run again.
+
+**Limit:** the record lacks the type of a lookup table's key property. If that changes how the keys are spelled between two copies,
+the second gets 409, which asks for a new attempt. This is by reading.
+
+**Tests:** `a_repeated_slice_keeps_the_rows_of_its_first_copy` in `crates/server/tests/http/request_contents.rs`,
+`crates/catalog/src/state/load_inputs.rs`, and the script `repeated_slice_makes_replicas_differ`.

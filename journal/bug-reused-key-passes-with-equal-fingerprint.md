@@ -14,7 +14,19 @@ new variant of the command's key, so old logs replay as before, and the voters' 
 **Cost.** A reuse goes unnoticed once in 2^56. The shorter name gives an unused key 409 about once in 20,000 years at 1,500 batches a second
 (calculated).
 
-**What remains** (`reused_load_key_passes_with_equal_fingerprint`). The fingerprint of a load, and of a part, is computed by the client and has
-32 bits in the HTTP interface.
-
 **Test.** `a_batch_key_conflicts_with_other_events_and_in_a_recreated_dataset` in `crates/catalog/src/state/idempotency.rs`.
+
+## Loads and parts
+
+**Cause** (`reused_load_key_passes_with_equal_fingerprint`). The client computes their fingerprint, which had 32 bits: a key and an
+attempt have room for no more.
+
+**Fix.** It has 64 bits. The low 32 are computed and used as before, so a load of an earlier release still resumes. The catalog
+records the whole value beside the load (`RecordFingerprint`), and another one with the same low bits gets 409.
+
+**Rejected.** Using more bits of the attempt: those of an earlier release are random there, and would look like other input.
+
+**Cost.** One catalog command for each keyed load and each `load-add`. A client that sends only 32 bits is compared by those.
+A node of 0.3.0 refuses a 64-bit fingerprint, so the Python client is upgraded after the nodes.
+
+**Test.** `all_64_bits_of_the_fingerprint_of_a_load_or_a_part_are_compared` in `crates/server/tests/http/request_contents.rs`.

@@ -5,7 +5,7 @@ uploaded, drop the dataset and create it with an untyped `zip`. With --control t
 The same with `1` in a `boolean`, which the dropped type reads without an error.
 
 Got: the batch gets 200. The new dataset stores 2134, and its `zip` has the type integer for good.
-Expected: the text `02134`, as for any other batch of the new dataset. A refusal is accepted too.
+Expected: 200 and the text `02134`, as for any other batch of the new dataset.
 
 Cause: `commit_events` (crates/server/src/http/events.rs) reads the schema before the body, and `ingest_with_offsets`
 (crates/cluster/src/node.rs) looks the dataset up by name again without comparing ids. A node whose catalog state is
@@ -42,9 +42,9 @@ def check_batch(dropped_type, text, expected):
             recreate_dataset(cluster)
         connection.send(body[10:])
         response = connection.getresponse()
-        if response.status != 200 and not IS_CONTROL:
-            return
-        query = {"type": "count", "breakdown": ["zip"], "min_snapshot": json.load(response)["sequence"]}
+        reply = json.load(response)
+        check(response.status == 200, f"expected 200 for the batch, got {response.status} {reply}")
+        query = {"type": "count", "breakdown": ["zip"], "min_snapshot": reply["sequence"]}
         groups = [row["group"] for row in cluster.query("ads", query)[1]["rows"]]
         check(
             json.dumps(groups) == json.dumps([[expected]]), f"the new dataset has {groups}, expected [[{expected!r}]]"

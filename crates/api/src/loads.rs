@@ -18,7 +18,7 @@ pub struct LoadRequest {
     pub dataset: Option<DatasetDefinition>,
     /// A checksum of the input. Repeating the idempotency key with another one does not return the first load.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub fingerprint: Option<u32>,
+    pub fingerprint: Option<u64>,
     /// Makes the commit delete the events that this range has now. All rows must lie in it. It needs the role `admin`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replace: Option<TimeRange>,

@@ -75,6 +75,18 @@ impl Client {
         self.execute((Method::PUT, &path), |request| request.json(readings)).await
     }
 
+    /// Records the `fingerprint` of the input of `part`. Fails with `conflict` if another one has the same low 32 bits.
+    pub async fn record_part_fingerprint(
+        &self,
+        dataset: &str,
+        load_id: u64,
+        part: u32,
+        fingerprint: u64,
+    ) -> Result<(), ClientError> {
+        let path = ["datasets", dataset, "loads", &load_id.to_string(), "parts", &part.to_string(), "fingerprint"];
+        self.execute((Method::PUT, &path), |request| request.json(&fingerprint)).await
+    }
+
     /// Has a node read `input` and add it to a load as `part`.
     pub async fn load_object(
         &self,

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use userseq_catalog::{
-    Catalog, CatalogState, CommitKey, Dataset, DrainMember, ExtendDataset, KEY_CONFLICT, Lifecycle, LoadStatus,
-    OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, Sequence,
+    Catalog, CatalogState, CommitKey, Dataset, DrainMember, ExtendDataset, IdempotencyKey, KEY_CONFLICT, Lifecycle,
+    LoadStatus, OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, Sequence,
 };
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, Result, fingerprint_events};
 use userseq_runtime::{Rpc, Traffic};
@@ -32,13 +32,23 @@ const KEY_CONFLICT_MESSAGE: &str = "the Idempotency-Key was used for other event
 pub struct BatchKey {
     text: String,
     fingerprint: u128,
+    body_hashes: Option<[u128; 2]>,
 }
 
 impl BatchKey {
     /// Binds the client's key `text` to `batches`. It reads every event.
     pub fn new(text: &str, batches: &[EventBatch]) -> Self {
-        Self { text: text.to_owned(), fingerprint: fingerprint_events(batches) }
+        Self { text: text.to_owned(), fingerprint: fingerprint_events(batches), body_hashes: None }
     }
+
+    /// Also binds the key to hashes of its body that depend on no schema, for [`Node::find_batch_sequence`].
+    pub fn with_body_hashes(self, body_hashes: Option<[u128; 2]>) -> Self {
+        Self { body_hashes, ..self }
+    }
+}
+
+fn hash_body_key(dataset: &Dataset, text: &str, body_hash: u128) -> IdempotencyKey {
+    IdempotencyKey::hash_request(&("body", dataset.id, text, body_hash))
 }
 
 /// The acknowledgement of a live batch.
@@ -225,11 +235,48 @@ impl Node {
         self.ingest_with_offsets(ticket, self.get_dataset(dataset_name).await?, batches, key, None).await
     }
 
-    /// Returns the sequence of the batch that `dataset` has committed with `key` and the same events, within the last hour.
-    pub async fn find_batch_sequence(&self, dataset: &Dataset, key: &BatchKey) -> Result<Option<Sequence>> {
-        let key = CommitKey::bind(dataset, &key.text, key.fingerprint);
+    /// Returns the sequence of the batch that `dataset` has committed within the last hour with the client's key `text` and
+    /// with `body_hash` among the arguments of [`BatchKey::with_body_hashes`].
+    pub async fn find_batch_sequence(
+        &self,
+        dataset: &Dataset,
+        text: &str,
+        body_hash: u128,
+    ) -> Result<Option<Sequence>> {
+        self.find_key_sequence(CommitKey::Plain(hash_body_key(dataset, text, body_hash))).await
+    }
+
+    /// Returns the sequence of the batch that a release up to 0.3.0 has committed to `dataset` within the last hour, with
+    /// the client's key `text` and, if that is given, the `fingerprint` of its events.
+    pub async fn find_legacy_batch_sequence(
+        &self,
+        dataset: &Dataset,
+        text: &str,
+        fingerprint: Option<u128>,
+    ) -> Result<Option<Sequence>> {
+        let sequence = self.find_key_sequence(CommitKey::for_legacy_lookup(dataset.id, text, fingerprint)).await?;
+        Ok(sequence.filter(|sequence| *sequence > dataset.created_sequence))
+    }
+
+    async fn find_key_sequence(&self, key: CommitKey) -> Result<Option<Sequence>> {
         let reply = self.catalog().find_repeated_reply(key).await?;
         Ok(reply.filter(|sequence| ![KEY_CONFLICT, OFFSET_CONFLICT].contains(sequence)))
+    }
+
+    /// Binds `key` to `dataset`. Fails with `conflict` if a release up to 0.3.0 has used it in a dropped dataset of that
+    /// name. No such use is recorded any more, so this check need not be atomic with the commit.
+    async fn bind_batch_key(&self, dataset: &Dataset, key: Option<BatchKey>) -> Result<CommitKey> {
+        let Some(BatchKey { text, fingerprint, body_hashes }) = key else { return Ok(CommitKey::None) };
+        let predecessor_ids = self.catalog().get_state().list_predecessor_ids(&dataset.name);
+        for dataset_id in predecessor_ids {
+            let sequence = self.find_key_sequence(CommitKey::for_legacy_lookup(dataset_id, &text, None)).await?;
+            if sequence.is_some_and(|sequence| sequence <= dataset.created_sequence) {
+                return Err(Error::new(ErrorCode::Conflict, KEY_CONFLICT_MESSAGE));
+            }
+        }
+        let key = CommitKey::bind(dataset, &text, fingerprint);
+        let body_keys = body_hashes.map(|hashes| hashes.map(|hash| hash_body_key(dataset, &text, hash)));
+        Ok(body_keys.map_or(key, |body_keys| key.with_body_keys(body_keys)))
     }
 
     /// Fails with `conflict` if a batch of the last hour has used the client's key `text` in a dataset of this name.
@@ -258,7 +305,7 @@ impl Node {
         self.catalog().get_state().get_dataset_by_id(dataset.id)?;
         self.context.check_in_service()?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
-        let key = key.map_or(CommitKey::None, |key| CommitKey::bind(&dataset, &key.text, key.fingerprint));
+        let key = self.bind_batch_key(&dataset, key).await?;
         let conflict = match self
             .log
             .append(ticket, &dataset, AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets })

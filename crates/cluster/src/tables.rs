@@ -75,7 +75,7 @@ impl Node {
         dataset_name: &str,
         table: TableDefinition,
         idempotency_key: Option<&str>,
-        fingerprint: Option<u32>,
+        fingerprint: Option<u64>,
     ) -> Result<LoadHandle> {
         self.catalog().check_ready()?;
         let state = self.catalog().read_linearizable().await?;
@@ -90,7 +90,7 @@ impl Node {
                 .await;
         };
         let types = BTreeMap::from_iter(table.columns.iter().map(|column| (&column.name, column.property_type)));
-        let key = plain_key.with_content(&(&table.name, &table.key, &types, fingerprint));
+        let key = plain_key.with_content(&(&table.name, &table.key, &types, fingerprint.map(|bits| bits as u32)));
         let command = table.clone().into_command(BeginLoad { dataset_id, key }, None);
         let (load, state) = (self.catalog().propose(command).await?, self.catalog().get_state());
         // An earlier release bound its keys to nothing, so only the stored table tells its definition.
@@ -106,6 +106,7 @@ impl Node {
         if load.key != key && !is_earlier_repeat() {
             return Err(create_key_conflict(&load, "whose table definition or input differs"));
         }
+        self.record_fingerprint(load.id, None, fingerprint).await?;
         Ok(LoadHandle::new(&state, &load))
     }
 

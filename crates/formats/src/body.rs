@@ -1,10 +1,11 @@
 //! Request bodies: read whole, and therefore bounded in every dimension that compression can inflate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 
 use bytes::Bytes;
-use userseq_model::{EventBatch, PropertyType, Schema, Value};
+use userseq_model::{EventBatch, PropertyType, Schema, Value, fingerprint_events};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::arrow::{ParquetFile, count_decompressed_ipc_bytes};
 use crate::grouping::{count_batch_bytes, count_text_bytes};
@@ -33,9 +34,32 @@ pub struct Body {
     pub has_provisional_column: bool,
     /// The memory of the events until they are stored.
     pub reservation: BodyReservation,
+    /// The decompressed bytes, which `reservation` covers.
+    bytes: Bytes,
 }
 
 impl Body {
+    /// Returns a hash of the decompressed bytes. Unlike the events, it depends on no schema.
+    pub fn hash_bytes(&self) -> u128 {
+        xxh3_128(&self.bytes)
+    }
+
+    /// Returns a fingerprint of the events of a CSV body that was read with `schema`, with each property that has only
+    /// nulls read as a `string`. Unlike [`fingerprint_events`], it is the same whichever type such a property gets.
+    pub fn fingerprint_with_null_words(&self, schema: &Schema) -> Result<u128> {
+        let columns = self.batches.iter().flat_map(|batch| &batch.properties);
+        let (used_names, mut schema) = (BTreeSet::from_iter(columns.map(|(name, _)| name)), schema.clone());
+        for property in schema.properties.iter_mut().filter(|property| !used_names.contains(&property.name)) {
+            property.property_type = PropertyType::String;
+        }
+        let input = Input::from_bytes(BODY_NAME, self.bytes.clone(), Some(Format::Csv), &ReadOptions::default())?;
+        let mut fingerprint = 0_u128;
+        for batch in input.read_batches(&schema)? {
+            fingerprint = fingerprint.wrapping_add(fingerprint_events(&[batch?]));
+        }
+        Ok(fingerprint)
+    }
+
     /// Returns the `string` properties whose only values are words such as `NULL`, which are null in an `unknown` one.
     pub fn list_null_word_properties(&self) -> Vec<String> {
         let mut has_only_null_words = BTreeMap::<&String, bool>::new();
@@ -60,7 +84,9 @@ impl BodyBudget {
     /// Decompresses, decodes and validates a whole request body, within the body [`limits`](crate::limits).
     pub fn read_body(&self, bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> {
         let mut reservation = self.create_reservation();
-        read_input(&open_body(bytes, Some(format), &ReadOptions::default(), &mut reservation)?, schema, reservation)
+        let bytes = decompress_body(bytes, &mut reservation)?;
+        let input = open_body(bytes.clone(), Some(format), &ReadOptions::default(), &mut reservation)?;
+        read_input(&input, bytes, schema, reservation)
     }
 
     /// Returns the schema that the columns of a request body imply.
@@ -83,9 +109,9 @@ impl BodyBudget {
         let bytes = decompress_body(bytes, &mut reservation)?;
         let options =
             ReadOptions { table_key: Some(key.to_owned()), table_key_type: key_type, ..ReadOptions::default() };
-        let input = open_body(bytes, format, &options, &mut reservation)?;
+        let input = open_body(bytes.clone(), format, &options, &mut reservation)?;
         let schema = schema.cloned().map_or_else(|| infer_schema(std::slice::from_ref(&input)), Ok)?;
-        read_input(&input, &schema, reservation).map(|body| (schema, body))
+        read_input(&input, bytes, &schema, reservation).map(|body| (schema, body))
     }
 }
 
@@ -102,7 +128,7 @@ fn open_body(
     Input::from_bytes(BODY_NAME, bytes, format, options)
 }
 
-fn read_input(input: &Input, schema: &Schema, mut reservation: BodyReservation) -> Result<Body> {
+fn read_input(input: &Input, bytes: Bytes, schema: &Schema, mut reservation: BodyReservation) -> Result<Body> {
     let mut units = input.read_units(schema)?;
     let (mut batches, mut cell_count, mut text_byte_count) = (Vec::new(), 0, 0);
     for unit in &mut units {
@@ -119,7 +145,7 @@ fn read_input(input: &Input, schema: &Schema, mut reservation: BodyReservation) 
     }
     let (has_occurrence_column, has_provisional_column) =
         (units.has_occurrence_column(), units.has_provisional_column());
-    Ok(Body { batches, has_occurrence_column, has_provisional_column, reservation })
+    Ok(Body { batches, has_occurrence_column, has_provisional_column, reservation, bytes })
 }
 
 /// Removes one layer of gzip or zstd. A second layer is refused, since its size would go unchecked.

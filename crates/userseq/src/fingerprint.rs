@@ -12,15 +12,15 @@ use crate::inputs::InputArguments;
 
 /// Returns a fingerprint of everything that decides the events of `inputs`: their bytes, the values in the names of
 /// their directories, and the options that they are read with.
-pub fn fingerprint_inputs(inputs: &[Input], arguments: &InputArguments) -> Result<u32> {
+pub fn fingerprint_inputs(inputs: &[Input], arguments: &InputArguments) -> Result<u64> {
     let hash_named_input = |input: &Input| hash_input(input).with_context(|| format!("cannot read {}", input.name()));
     let hashes = inputs.par_iter().map(hash_named_input).collect::<Result<Vec<u64>>>()?;
     fingerprint_value(&(hashes, arguments.describe_settings()))
 }
 
-/// Returns a fingerprint of the JSON form of `value`.
-pub fn fingerprint_value(value: &impl Serialize) -> Result<u32> {
-    Ok(xxh3_64(&serde_json::to_vec(value)?) as u32)
+/// Returns a fingerprint of the JSON form of `value`. Its low 32 bits are the fingerprint of earlier releases.
+pub fn fingerprint_value(value: &impl Serialize) -> Result<u64> {
+    Ok(xxh3_64(&serde_json::to_vec(value)?))
 }
 
 fn hash_input(input: &Input) -> io::Result<u64> {

@@ -62,14 +62,21 @@ impl Part {
         self,
         loader: &Loader<'_>,
         number: u32,
-        fingerprint: Option<u32>,
+        fingerprint: Option<u64>,
         before_finishing: impl FnOnce() -> Result<()>,
     ) -> Result<ReadReport<FinishedPart>> {
         let report_progress = |event_count| self.progress.set_message(format!("{} events", format_count(event_count)));
         let mut rounded_value_count = 0;
         let groups = self.groups.inspect_ok(|batches| rounded_value_count += EventBatch::count_rounded_values(batches));
-        let totals =
-            loader.stage_part(number, draw_attempt(fingerprint), groups, self.concurrency, report_progress).await;
+        let totals = loader
+            .stage_part(
+                number,
+                draw_attempt(fingerprint.map(|bits| bits as u32)),
+                groups,
+                self.concurrency,
+                report_progress,
+            )
+            .await;
         self.progress.finish_and_clear();
         let totals = totals?;
         before_finishing()?;

@@ -1,5 +1,6 @@
 """Encodes data frames as Arrow streams. The server validates and converts their values."""
 
+import hashlib
 import json
 import re
 import zlib
@@ -123,11 +124,13 @@ def encode_table(table: pa.Table) -> bytes:
 
 
 def fingerprint_table(table: pa.Table) -> int:
-    """Return a 32-bit checksum of the columns and values of `table`."""
-    checksum = 0
+    """Return a 64-bit hash of the columns and values of `table`. Earlier releases sent only its low 32 bits."""
+    checksum, hasher = 0, hashlib.sha256()
     for _, rows in split_table(table.replace_schema_metadata()):
-        checksum = zlib.crc32(encode_table(rows.combine_chunks()), checksum)
-    return checksum
+        body = encode_table(rows.combine_chunks())
+        checksum = zlib.crc32(body, checksum)
+        hasher.update(body)
+    return int.from_bytes(hasher.digest()[:4], "big") << 32 | checksum
 
 
 def split_table(table: pa.Table, first_row: int = 0) -> Iterator[tuple[int, pa.Table]]:

@@ -125,4 +125,6 @@ define_commands![
     RedactLoadReports,
     RecordPin,
     WidenLoad,
+    RecordSlice,
+    RecordFingerprint,
 ];

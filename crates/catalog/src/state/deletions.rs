@@ -186,6 +186,7 @@ impl CatalogState {
         });
         self.offsets.remove(&dataset.id);
         self.losses.remove(&dataset.id);
+        self.record_predecessor(&dataset);
         self.exact_datasets.remove(&dataset.id);
         self.remove_latest_timestamps(dataset.id);
         let (id, name) = (dataset.id, dataset.name.clone());

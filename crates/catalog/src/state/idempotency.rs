@@ -117,6 +117,17 @@ pub enum CommitKey {
         /// The [`Dataset::created_sequence`]. A use of `legacy_key` up to it was in another dataset.
         created_sequence: Sequence,
     },
+    /// Like [`Self::Bound`], for a body that has other events under a later schema. See [`Self::with_body_keys`].
+    BoundToBody {
+        /// As in [`Self::Bound`].
+        key: IdempotencyKey,
+        /// As in [`Self::Bound`].
+        legacy_key: IdempotencyKey,
+        /// As in [`Self::Bound`].
+        created_sequence: Sequence,
+        /// They are recorded with the reply to the first use of `key`, and may be equal.
+        body_keys: [IdempotencyKey; 2],
+    },
 }
 
 impl CommitKey {
@@ -130,11 +141,23 @@ impl CommitKey {
         Self::Bound { key, legacy_key, created_sequence: dataset.created_sequence }
     }
 
+    /// Makes a [`Self::Bound`] key also record `body_keys`, which [`Self::Plain`] then finds.
+    pub fn with_body_keys(self, body_keys: [IdempotencyKey; 2]) -> Self {
+        let Self::Bound { key, legacy_key, created_sequence } = self else { return self };
+        Self::BoundToBody { key, legacy_key, created_sequence, body_keys }
+    }
+
+    /// Returns the key that finds only a use of `text` by a release up to 0.3.0. Without a `fingerprint`, any events match.
+    pub fn for_legacy_lookup(dataset_id: DatasetId, text: &str, fingerprint: Option<u128>) -> Self {
+        let name = *IdempotencyKey::hash_legacy(dataset_id, text).get_name_range().start();
+        Self::Plain(fingerprint.map_or(name, |fingerprint| name.with_fingerprint(fingerprint as u32)))
+    }
+
     /// Returns the key under which the first use is recorded.
     pub(crate) fn get_recorded_key(self) -> Option<IdempotencyKey> {
         match self {
             Self::None => None,
-            Self::Plain(key) | Self::Bound { key, .. } => Some(key),
+            Self::Plain(key) | Self::Bound { key, .. } | Self::BoundToBody { key, .. } => Some(key),
         }
     }
 
@@ -152,9 +175,12 @@ impl CommitKey {
         match self {
             Self::None => None,
             Self::Plain(key) => find_plain_reply(key, None),
-            Self::Bound { key, legacy_key, created_sequence } => find_first_use(key.get_prefix_range(BATCH_NAME_SIZE))
-                .map(|(first_key, sequence)| if first_key == key { sequence } else { KEY_CONFLICT })
-                .or_else(|| find_plain_reply(legacy_key, Some(created_sequence))),
+            Self::Bound { key, legacy_key, created_sequence }
+            | Self::BoundToBody { key, legacy_key, created_sequence, .. } => {
+                find_first_use(key.get_prefix_range(BATCH_NAME_SIZE))
+                    .map(|(first_key, sequence)| if first_key == key { sequence } else { KEY_CONFLICT })
+                    .or_else(|| find_plain_reply(legacy_key, Some(created_sequence)))
+            }
         }
     }
 

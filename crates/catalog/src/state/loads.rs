@@ -156,6 +156,7 @@ impl Proposal for BeginLoad {
         state.prune_staged_event_types();
         state.prune_load_readings();
         state.prune_load_types();
+        state.prune_load_inputs();
         Ok(load)
     }
 }
@@ -183,7 +184,9 @@ impl Proposal for FinishPart {
             let message = format!("part {part_number} cannot be added: the commit of load {load_id} has begun");
             return Err(Error::invalid_request(message).into());
         }
-        Ok(*load.parts.entry(part_number).or_insert(part))
+        let first_part = *load.parts.entry(part_number).or_insert(part);
+        state.remove_slice_records(load_id, part_number);
+        Ok(first_part)
     }
 }
 
@@ -308,6 +311,7 @@ impl Proposal for AbortLoad {
         state.prune_staged_event_types();
         state.prune_load_readings();
         state.prune_load_types();
+        state.prune_load_inputs();
         state.remove_load_report(&load);
         let dataset = state.get_dataset_by_id(load.dataset_id)?;
         if dataset.is_provisional && state.loads.values().all(|other| other.dataset_id != dataset.id) {
@@ -335,6 +339,7 @@ impl Proposal for ExpireLoads {
         state.prune_staged_event_types();
         state.prune_load_readings();
         state.prune_load_types();
+        state.prune_load_inputs();
         Ok(())
     }
 }

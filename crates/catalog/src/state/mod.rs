@@ -19,6 +19,7 @@ mod event_types;
 mod idempotency;
 mod invariants;
 mod legacy;
+mod load_inputs;
 mod load_types;
 mod loads;
 mod log;
@@ -29,6 +30,7 @@ mod overrides;
 mod pins;
 mod placement;
 mod precision;
+mod predecessors;
 mod properties;
 mod purges;
 mod readings;
@@ -60,6 +62,8 @@ pub use epochs::*;
 pub use event_types::*;
 pub use idempotency::*;
 pub use legacy::*;
+use load_inputs::LoadInputs;
+pub use load_inputs::{RecordFingerprint, RecordSlice, SliceRecord};
 pub use load_types::WidenLoad;
 pub use loads::*;
 pub use log::*;
@@ -71,6 +75,7 @@ pub use pins::*;
 pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
 pub use precision::*;
+use predecessors::Predecessor;
 pub use properties::*;
 pub use purges::*;
 pub use readings::RecordLoadReadings;
@@ -204,6 +209,12 @@ pub struct CatalogState {
     /// What [`WidenLoad`] has recorded for each open load. Read it with [`Self::get_load_dataset`].
     #[serde(default)]
     load_types: OrdMap<LoadId, Vec<userseq_model::Property>>,
+    /// What [`RecordSlice`] and [`RecordFingerprint`] have recorded for each load.
+    #[serde(default)]
+    load_inputs: OrdMap<LoadId, LoadInputs>,
+    /// Read them with [`Self::list_predecessor_ids`].
+    #[serde(default)]
+    predecessors: OrdMap<DatasetId, Predecessor>,
 }
 
 impl CatalogState {

@@ -15,10 +15,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{
     AbortLoad, BeginLoad, BeginReplacement, CatalogState, DisableEventTypeLimit, FinishPart, IdempotencyKey,
-    InheritReplacement, Load, LoadId, LoadPart, LoadStatus, Sequence, TouchLoad,
+    InheritReplacement, Load, LoadId, LoadPart, LoadStatus, RecordFingerprint, Sequence, TouchLoad,
 };
 use userseq_model::{
-    ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, RESTORE_KEY_PREFIX, Result, Timestamp,
+    ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, RESTORE_KEY_PREFIX, Result, Schema, Timestamp,
 };
 
 pub(crate) use self::staged::{FetchError, Selection, StagedLoads};
@@ -34,7 +34,7 @@ pub struct SliceAddress {
     pub part: u32,
     /// Drawn at random each time that a loader starts the part, so that two runs never mix their slices.
     pub attempt: u64,
-    /// The index of the slice within the attempt, from 0. A repeated address must carry the same rows.
+    /// The index of the slice within the attempt, from 0. Other rows at the same address are a `conflict`.
     pub slice_index: u32,
 }
 
@@ -131,7 +131,7 @@ impl Node {
         &self,
         dataset_name: &str,
         idempotency_key: Option<&str>,
-        fingerprint: Option<u32>,
+        fingerprint: Option<u64>,
         replaced_range: Option<Range<Timestamp>>,
     ) -> Result<LoadHandle> {
         self.begin_load_with_base(dataset_name, idempotency_key, fingerprint, replaced_range, None).await
@@ -143,7 +143,7 @@ impl Node {
         &self,
         dataset_name: &str,
         idempotency_key: Option<&str>,
-        fingerprint: Option<u32>,
+        fingerprint: Option<u64>,
         replaced_range: Option<Range<Timestamp>>,
         base_load_id: Option<u64>,
     ) -> Result<LoadHandle> {
@@ -151,7 +151,7 @@ impl Node {
         let state = self.catalog().read_linearizable().await?;
         let dataset_id = state.get_dataset(dataset_name)?.id;
         let key = idempotency_key.map(|key| state.resolve_load_key(dataset_id, key));
-        let key = key.map(|key| fingerprint.map_or(key, |fingerprint| key.with_fingerprint(fingerprint)));
+        let key = key.map(|key| fingerprint.map_or(key, |fingerprint| key.with_fingerprint(fingerprint as u32)));
         let key = key.unwrap_or_else(|| self.context.generate_idempotency_key(dataset_id));
         let check_dataset = |load: &Load| match load.dataset_id == dataset_id {
             true => Ok(()),
@@ -181,10 +181,23 @@ impl Node {
         if fingerprint.is_some() && !is_replacement && state.find_replacement(load.id).is_some() {
             return Err(create_key_conflict(&load, "which replaces a time range"));
         }
+        self.record_fingerprint(load.id, None, fingerprint).await?;
         if idempotency_key.is_some_and(|key| key.starts_with(RESTORE_KEY_PREFIX)) {
             self.catalog().propose(DisableEventTypeLimit { load_id: load.id }).await?;
         }
         Ok(LoadHandle::new(&state, &load))
+    }
+
+    /// Fails with `conflict` if the load, or its part `part_number`, had a fingerprint that differs from `fingerprint` only
+    /// in the high 32 bits. The clients of earlier releases send none of those bits, so zeros there match any.
+    pub async fn record_fingerprint(
+        &self,
+        load_id: LoadId,
+        part_number: Option<u32>,
+        fingerprint: Option<u64>,
+    ) -> Result<()> {
+        let Some(fingerprint) = fingerprint.filter(|fingerprint| fingerprint >> u32::BITS != 0) else { return Ok(()) };
+        Ok(self.catalog().propose(RecordFingerprint { load_id, part_number, fingerprint }).await?)
     }
 
     /// Returns the load of events that was begun with `idempotency_key`, whatever its input, and restarts its inactivity
@@ -207,7 +220,21 @@ impl Node {
     /// Stages `slice`, the bytes of a [`userseq_storage::Slice`], and returns its row count. Safe to repeat.
     pub async fn add_load_slice(&self, load_id: u64, address: SliceAddress, slice: Bytes) -> Result<u64> {
         self.catalog().check_ready()?;
-        staging::stage_slice(&self.context, &self.staged, LoadId(load_id), address, slice).await
+        staging::stage_slice(&self.context, &self.staged, LoadId(load_id), address, slice, None).await
+    }
+
+    /// Like [`Self::add_load_slice`], for a body that this node has parsed with `schema`. Until its part is finished,
+    /// [`CatalogState::find_slice_dataset`] returns the schema of the first copy.
+    pub async fn add_parsed_slice(
+        &self,
+        load_id: u64,
+        address: SliceAddress,
+        slice: Bytes,
+        schema: &Schema,
+    ) -> Result<u64> {
+        self.catalog().check_ready()?;
+        let property_types = Arc::new(schema.properties.iter().map(|property| property.property_type).collect());
+        staging::stage_slice(&self.context, &self.staged, LoadId(load_id), address, slice, Some(property_types)).await
     }
 
     /// Declares that an attempt has staged all slices of the part `part_number`. The first attempt to finish counts,

@@ -11,11 +11,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use userseq_catalog::{
-    CatalogState, LoadId, LoadStatus, PartAttempt, REPLICA_COUNT, Replacement, TouchLoad, WidenLoad,
+    CatalogState, LoadId, LoadStatus, PartAttempt, REPLICA_COUNT, RecordSlice, Replacement, SliceRecord, TouchLoad,
+    WidenLoad,
 };
-use userseq_model::{Error, HashRange, Result, describe_range, format_timestamp};
+use userseq_model::{Error, HashRange, PropertyType, Result, describe_range, format_timestamp};
 use userseq_runtime::NodeId;
 use userseq_storage::{Slice, StorageError};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::SliceAddress;
 use super::staged::{RowSet, StageRows, StagedLoads};
@@ -38,13 +40,14 @@ struct RangeWrite {
     failure: Option<Error>,
 }
 
-/// Validates and stages the encoded slice `bytes`. Returns its row count.
+/// Validates and stages the encoded slice `bytes`. Returns its row count. For `property_types`, see [`SliceRecord`].
 pub(crate) async fn stage_slice(
     context: &Context,
     staged: &Arc<StagedLoads>,
     load_id: LoadId,
     address: SliceAddress,
     bytes: Bytes,
+    property_types: Option<Arc<Vec<PropertyType>>>,
 ) -> Result<u64> {
     // This state has the load, and every property that was added before this call.
     let state = context.catalog.read_linearizable().await?;
@@ -61,12 +64,14 @@ pub(crate) async fn stage_slice(
     let describe = |error: &dyn Display| {
         Error::invalid_request(format!("slice {} of part {}: {error}", address.slice_index, address.part))
     };
-    let slice =
-        context.environment().run_blocking(move || Slice::decode(bytes)).await.map_err(|error| describe(&error))?;
+    let (content_hash, slice) =
+        context.environment().run_blocking(move || (xxh3_128(&bytes), Slice::decode(bytes))).await;
+    let slice = slice.map_err(|error| describe(&error))?;
     let (dataset_id, properties, mut schema) = (dataset.id, slice.list_properties(), dataset.schema.clone());
     let properties = schema.widen(properties)?;
+    let part_attempt = PartAttempt { load_id, part_number: address.part, attempt: address.attempt };
+    state.check_slice_content(part_attempt, address.slice_index, content_hash)?;
     if !is_part_finished {
-        let part_attempt = PartAttempt { load_id, part_number: address.part, attempt: address.attempt };
         context.add_event_types(dataset.id, Some(part_attempt), slice.get_event_types()).await?;
     }
     let cut_slice = move || {
@@ -84,7 +89,11 @@ pub(crate) async fn stage_slice(
     if !is_part_finished && !properties.is_empty() {
         context.catalog.propose(WidenLoad { load_id, properties }).await?;
     }
-    replicate_rows(context, staged, &state, load_id, writes).await?;
+    let record = SliceRecord { content_hash, property_types };
+    let command = RecordSlice { part: part_attempt, slice_index: address.slice_index, record };
+    if !is_part_finished && context.catalog.propose(command).await? {
+        replicate_rows(context, staged, &state, load_id, writes).await?;
+    }
     Ok(row_count)
 }
 

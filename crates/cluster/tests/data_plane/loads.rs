@@ -154,7 +154,7 @@ async fn a_key_returns_only_the_load_of_the_same_request() {
         (None, Some((USER_KEY, "budget"))),
         (None, Some(("event_type", "plan"))),
     ];
-    let begin_load = async |idempotency_key, (fingerprint, table): (Option<u32>, Option<(&str, &str)>)| match table {
+    let begin_load = async |idempotency_key, (fingerprint, table): (Option<u64>, Option<(&str, &str)>)| match table {
         None => node.begin_load_of_input(DATASET, Some(idempotency_key), fingerprint, None).await,
         Some((key, column)) => {
             let columns = vec![Property { name: column.to_owned(), property_type: PropertyType::String }];

@@ -64,8 +64,10 @@ pub(super) async fn commit_events(
     let mut outcome = api.node.retry_if_schema_changed(Arc::clone(&dataset), commit).await;
     if add_columns && outcome.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
         let extend = |dataset| add_new_columns(&api, dataset, &batch);
-        let dataset = api.node.retry_if_schema_changed(api.node.get_dataset(&dataset.name).await?, extend).await?;
-        outcome = api.node.retry_if_schema_changed(dataset, commit).await;
+        outcome = match api.node.retry_if_schema_changed(api.node.get_dataset(&dataset.name).await?, extend).await {
+            Ok(dataset) => api.node.retry_if_schema_changed(dataset, commit).await,
+            Err(error) => Err(error),
+        };
     }
     Ok(Json(match outcome {
         Err(error) if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict) => {
@@ -86,8 +88,15 @@ struct LiveBatch {
 /// Parses `batch` with the schema of `dataset`, and commits it to that dataset and no successor of its name.
 async fn commit_batch(api: &Api, dataset: Arc<Dataset>, batch: &LiveBatch) -> Result<ReadReport<Commit>> {
     let (ticket, key) = (api.node.issue_ingest_ticket()?, batch.key.clone());
-    let inspect =
-        move |batches: &[EventBatch]| (count_conflicts(batches), key.map(|text| BatchKey::new(&text, batches)));
+    let (parsed_dataset, format) = (Arc::clone(&dataset), batch.format);
+    let inspect = move |body: &userseq_formats::Body| {
+        let bind_key = |text: String| {
+            // Only such a body has other events under a later schema.
+            let hashes = body.has_provisional_column.then(|| repeats::hash_body(body, format, &parsed_dataset));
+            BatchKey::new(&text, &body.batches).with_body_hashes(hashes)
+        };
+        (count_conflicts(&body.batches), key.map(bind_key))
+    };
     let (batches, (conflict_count, key), _reservation) =
         parse_events(api, Arc::clone(&dataset), None, batch.format, batch.bytes.clone(), inspect).await?;
     let rounded_value_count = EventBatch::count_rounded_values(&batches);
@@ -165,9 +174,8 @@ pub(super) async fn parse_events<T: Send + 'static>(
     load_id: Option<u64>,
     format: Format,
     bytes: Bytes,
-    inspect: impl FnOnce(&[EventBatch]) -> T + Send + 'static,
+    inspect: impl FnOnce(&userseq_formats::Body) -> T + Send + 'static,
 ) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
-    let inspect = |body: &userseq_formats::Body| inspect(&body.batches);
     let (body, findings) = parse_with_schema(api, Arc::clone(&dataset), format, bytes, inspect).await?;
     if body.has_provisional_column {
         api.node.confirm_schema(&dataset).await?;
@@ -177,7 +185,7 @@ pub(super) async fn parse_events<T: Send + 'static>(
 }
 
 /// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job.
-async fn parse_with_schema<T: Send + 'static>(
+pub(super) async fn parse_with_schema<T: Send + 'static>(
     api: &Api,
     dataset: Arc<Dataset>,
     format: Format,

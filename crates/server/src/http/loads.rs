@@ -11,7 +11,7 @@ use userseq_api::{
     Empty, FinishedPart, Load, LoadCommit, LoadCounts, LoadList, LoadRequest, LoadSummary, ReadReport,
     SLICE_CONTENT_TYPE, StagedSlice, parse_range,
 };
-use userseq_catalog::{CatalogState, Dataset, InheritLoss, LoadId, LoadPart, LoadStatus, Replacement};
+use userseq_catalog::{CatalogState, Dataset, InheritLoss, LoadId, LoadPart, LoadStatus, PartAttempt, Replacement};
 use userseq_cluster::{CommitOptions, LoadReceipt, SliceAddress};
 use userseq_model::{
     ConflictPolicy, Error, ErrorCode, EventBatch, LoadReport, MAX_TIMESTAMP, Result, describe_range, parse_timestamp,
@@ -23,7 +23,7 @@ use super::access::DatasetAccess;
 use super::audit::AUDIT_TARGET;
 use super::datasets::convert_definition;
 use super::error::ApiResult;
-use super::events::{add_columns, get_content_type, parse_events, parse_format};
+use super::events::{add_columns, get_content_type, parse_events, parse_format, parse_with_schema};
 use super::extract::{IdempotencyKey, JsonBody, Path, QueryString};
 use super::tables::convert_table;
 use super::{Api, ApiState};
@@ -170,15 +170,52 @@ pub(super) async fn add_slice(
         return Ok(Json(ReadReport { outcome, rounded_value_count: 0 }));
     };
     let (api, bytes) = (&api, &bytes);
-    let stage = |dataset| async move {
-        let (batches, slice, _reservation) =
-            parse_events(api, dataset, Some(load_id), format, bytes.clone(), Slice::from_batches).await?;
-        let rounded_value_count = EventBatch::count_rounded_values(&batches);
-        drop(batches);
-        let event_count = api.node.add_load_slice(load_id, address, slice?.as_bytes().clone()).await?;
+    let encode = |body: &userseq_formats::Body| {
+        (Slice::from_batches(&body.batches), EventBatch::count_rounded_values(&body.batches))
+    };
+    let stage = |dataset: Arc<Dataset>, slice: Slice, rounded_value_count| async move {
+        let event_count =
+            api.node.add_parsed_slice(load_id, address, slice.as_bytes().clone(), &dataset.schema).await?;
         Ok(ReadReport { outcome: StagedSlice { event_count }, rounded_value_count })
     };
-    Ok(Json(api.node.retry_if_schema_changed(dataset, stage).await?))
+    let parse_and_stage = |dataset| async move {
+        let (batches, (slice, rounded_value_count), _reservation) =
+            parse_events(api, Arc::clone(&dataset), Some(load_id), format, bytes.clone(), encode).await?;
+        drop(batches);
+        stage(dataset, slice?, rounded_value_count).await
+    };
+    let error = match api.node.retry_if_schema_changed(dataset, parse_and_stage).await {
+        Err(error) if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict) => error,
+        outcome => return Ok(Json(outcome?)),
+    };
+    // A repeated body has the rows of its first copy only under the schema of that copy.
+    let state = api.node.catalog().read_linearizable().await.map_err(Error::from)?;
+    let part = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
+    let Some(dataset) = state.find_slice_dataset(part, index).map(Arc::new) else { return Err(error.into()) };
+    let outcome = parse_with_schema(api, Arc::clone(&dataset), format, bytes.clone(), encode).await;
+    let (body, (slice, rounded_value_count)) =
+        outcome.map_err(|failure| if failure.code == ErrorCode::InvalidRequest { error } else { failure })?;
+    drop(body.batches);
+    Ok(Json(stage(dataset, slice.map_err(Error::from)?, rounded_value_count).await?))
+}
+
+/// Records the 64-bit fingerprint of the input of a part, unless another one has the same low 32 bits.
+/// It serves the command line, whose attempts hold only those bits, and is no stable interface.
+#[utoipa::path(
+    put,
+    path = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}/fingerprint",
+    request_body(content = u64, content_type = "application/json"),
+    responses((status = OK, body = Empty))
+)]
+pub(super) async fn record_part_fingerprint(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(PartPath { load_id, part }): Path<PartPath>,
+    JsonBody(fingerprint): JsonBody<u64>,
+) -> ApiResult<Json<Empty>> {
+    authorize_load(&api, &access, load_id).await?;
+    api.node.record_fingerprint(LoadId(load_id), Some(part), Some(fingerprint)).await?;
+    Ok(Json(Empty {}))
 }
 
 /// Adds a part to the load, once all its slices are staged.

@@ -161,6 +161,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(loads::begin_load))
         .routes(routes!(loads::add_slice))
         .routes(routes!(loads::finish_part))
+        .routes(routes!(loads::record_part_fingerprint))
         .routes(routes!(readings::record_readings))
         .routes(routes!(loads::commit_load))
         .routes(routes!(loads::abort_load))

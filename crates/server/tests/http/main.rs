@@ -11,5 +11,6 @@ mod openapi;
 mod queries;
 mod refusals;
 mod repeats;
+mod request_contents;
 mod requests;
 mod security;

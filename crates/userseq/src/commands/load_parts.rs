@@ -106,6 +106,7 @@ impl AddArguments {
         let options = ReadOptions { replaced_range: replaced_range.transpose()?, ..self.input.create_read_options()? };
         let inputs = open_inputs(&self.source.files, &options)?;
         let fingerprint = fingerprint_inputs(&inputs, &self.input)?;
+        client.record_part_fingerprint(loader.dataset, loader.load_id, self.part, fingerprint).await?;
         if self.is_part_finished(&load, fingerprint)? {
             return print_json(&json!({"part": self.part, "already_finished": true}));
         }
@@ -126,10 +127,10 @@ impl AddArguments {
     }
 
     /// Fails if the part is finished with input that has another `fingerprint`.
-    fn is_part_finished(&self, load: &Load, fingerprint: u32) -> Result<bool> {
+    fn is_part_finished(&self, load: &Load, fingerprint: u64) -> Result<bool> {
         let Ok(index) = load.finished_parts.binary_search(&self.part) else { return Ok(false) };
         ensure!(
-            fingerprint == get_fingerprint(load.finished_attempts[index]),
+            fingerprint as u32 == get_fingerprint(load.finished_attempts[index]),
             "part {} of load {:?} is finished with other files or options; use another --part",
             self.part,
             self.name.key
