@@ -1,9 +1,18 @@
 # Returning directory hides member from purge
 
-**Found by** an independent model test of membership. Open.
+**Found by** an independent model test of membership.
 
-**How it shows:** two nodes are down, a new node takes the address of one, and that one returns at the address of the other: purge-status is complete although the other disk has the erased id.
+**How it showed.** Two nodes were down, a new node took the address of one, and that one returned at the address of the other.
+`purge-status` was complete although the other disk had the erased id.
 
-**Cause:** has_moved in AdmitMember::apply is false for an id that RetireMember has forgotten.
+**Cause.** `has_moved` in `AdmitMember::apply` was false for an id that `RetireMember` had forgotten, so the directory passed for a new disk.
 
-**Test.** `returning_directory_hides_member_from_purge` is expected to fail.
+**Fix.** `AdmitMember` also keeps a replaced member in `displaced_members`, only for its former address. `RetireMember` could not record it:
+nodes replay different parts of an earlier release's log, and their states would differ.
+
+**Cost.** The catalog keeps one member record for each replaced disk.
+
+**Limit.** A directory that a release before 0.4.0 replaced and forgot still passes for a new one.
+
+**Tests.** `returning_directory_hides_member_from_purge`, and `a_forgotten_directory_displaces_a_member_unless_it_returns_at_its_own_address` in
+`crates/catalog/src/state/members.rs`.

@@ -1,6 +1,9 @@
 //! The nodes of the cluster.
 //!
 //! Invariant: at most one member per address is not [`Lifecycle::Replaced`].
+//!
+//! `displaced_members` has each member that lost its address and has not returned. An entry that is
+//! [`Lifecycle::Replaced`] is not awaited: it only shows whether its data directory returns at another address.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -132,14 +135,17 @@ impl CatalogState {
                 || (member.peer.address == name && member.lifecycle != Lifecycle::Replaced)
         };
         let node_id = self.members.values().find(is_named).map(|member| member.peer.id);
-        let node_id = node_id.or_else(|| self.displaced_members.keys().copied().find(|id| id.to_string() == name));
+        let displaced_members = self.displaced_members.values().filter(|member| member.is_present());
+        let node_id =
+            node_id.or_else(|| displaced_members.map(|member| member.peer.id).find(|id| id.to_string() == name));
         node_id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {name:?} is not a member")))
     }
 
     /// Returns the down members whose address another has taken, until they return or are removed. The address is the former one.
     pub fn iter_displaced_peers(&self) -> impl Iterator<Item = &Peer> {
-        let is_awaited =
-            |member: &&Member| member.lifecycle == Lifecycle::Active || self.members.contains_key(&member.peer.id);
+        let is_awaited = |member: &&Member| {
+            member.lifecycle == Lifecycle::Active || (member.is_present() && self.members.contains_key(&member.peer.id))
+        };
         self.displaced_members.values().filter(is_awaited).map(|member| &member.peer)
     }
 
@@ -245,17 +251,17 @@ impl Proposal for AdmitMember {
         }
         // Only a new data directory, or one that is restored at its own address, can have replaced the disk of the member there.
         let has_moved = state.get_peer(peer.id).is_some_and(|known_peer| known_peer != peer)
-            || state.displaced_members.contains_key(&peer.id);
-        let is_displaced = |member: &&Member| {
-            member.peer.address == peer.address
-                && member.peer.id != peer.id
-                && (member.lifecycle == Lifecycle::Draining || (member.lifecycle == Lifecycle::Active && has_moved))
-        };
-        if let Some(member) = state.members.values().find(is_displaced).cloned() {
+            || state.displaced_members.get(&peer.id).is_some_and(|member| member.is_present() || member.peer != *peer);
+        let is_predecessor =
+            |member: &&Member| member.peer.address == peer.address && member.peer.id != peer.id && member.is_present();
+        if let Some(mut member) = state.members.values().find(is_predecessor).cloned() {
+            if member.lifecycle == Lifecycle::Active && !has_moved {
+                member.lifecycle = Lifecycle::Replaced;
+            }
             state.displaced_members.insert(member.peer.id, member);
         }
         self.0.apply(state)?;
-        if let Some(member) = state.displaced_members.remove(&peer.id) {
+        if let Some(member) = state.displaced_members.remove(&peer.id).filter(Member::is_present) {
             state.members[&peer.id].lifecycle = member.lifecycle;
         }
         Ok(())
@@ -294,7 +300,7 @@ impl Proposal for DrainMember {
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         let node_id = self.node_id;
-        if let Some(member) = state.displaced_members.get_mut(&node_id) {
+        if let Some(member) = state.displaced_members.get_mut(&node_id).filter(|member| member.is_present()) {
             member.lifecycle = Lifecycle::Draining;
             return Ok(());
         }
@@ -409,6 +415,19 @@ mod tests {
             admit_member(state, successor_id, "c");
             admit_member(state, 3, "c");
             assert_eq!(state.iter_displaced_peers().count(), expected_count);
+        }
+    }
+
+    #[test]
+    fn a_forgotten_directory_displaces_a_member_unless_it_returns_at_its_own_address() {
+        for (address, expected_ids) in [("b", vec![NodeId(2)]), ("c", Vec::new())] {
+            let state = &mut create_state();
+            admit_member(state, 4, "c");
+            state.apply(&RetireMember { node_id: NodeId(3) }).unwrap();
+            assert!(state.resolve_node_name(&NodeId(3).to_string()).is_err());
+            admit_member(state, 3, address);
+            assert!(state.members[&NodeId(3)].accepts_data());
+            assert_eq!(Vec::from_iter(state.iter_displaced_peers().map(|peer| peer.id)), expected_ids);
         }
     }
 
