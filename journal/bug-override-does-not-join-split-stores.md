@@ -12,8 +12,10 @@ history, so they are joined and checked like local ones. This also recovers a pa
 
 **Cost.** Until the override is complete, such a replica calls every node after each fourth failed attempt.
 
-**Limit.** A range of which one part is on lost nodes only is not joined, nor are parts that differ in commits of the surviving log. Their
-files are kept, and `abandon-data` refuses and names them.
+A range of which one part is on lost nodes only cannot be joined, nor can parts that differ in commits of the surviving log.
+`abandon-data` refused for those, so the operator could only give up the whole range. It now halves such a partition until each remaining
+store covers one, and waits up to two minutes for the replicas to copy them. Only the other parts are recorded as lost. It asks every node
+that is up, since one without partitions may have such a store.
 
-**Tests.** The three `stores_that_the_lost_history_has_*` in `crates/cluster/tests/data_plane/overrides.rs`.
-`the_rest_of_a_range_is_served_if_one_part_is_only_on_lost_nodes` shows the limit, and is expected to fail.
+**Tests.** The three `stores_that_the_lost_history_has_*` and `the_rest_of_a_range_is_served_if_one_part_is_only_on_lost_nodes` in
+`crates/cluster/tests/data_plane/overrides.rs`.

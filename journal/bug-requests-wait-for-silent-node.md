@@ -1,6 +1,6 @@
 # Deletions, slices and removals waited for a silent node
 
-**Open.** The fix below (a7a00a8) was undone with its tests, because that commit [could lose data](bug-removal-beside-unreachable-node-drops-copies.md).
+**Open.** The abort of a lost node's load (second row) was undone with a7a00a8, and is not restored yet.
 
 **Found by** an independent model test of availability.
 

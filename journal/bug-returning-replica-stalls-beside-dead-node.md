@@ -1,7 +1,5 @@
 # A replica that missed a load does not catch up while any other member is down, once the load's holders have left
 
-**Open.** The fix below (a7a00a8) was undone with its tests, because that commit [could lose data](bug-removal-beside-unreachable-node-drops-copies.md).
-
 Found by an independent model test of the fixes of release 0.4.0.
 
 **Result:** the returned node is `up` without the load, and every partition stays under-replicated.

@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - Nothing is recorded as lost that a replica has. One that lacks what another has applied copies that one.
+//! - The replicas are asked before any node is removed, so that a refusal leaves the lost nodes free to return.
 //! - A loss never includes a deletion. Every readable snapshot lacks the events that its commits have deleted, and no
 //!   deletion removes an event that was committed after it or after its base, unless the time to live has passed.
 //!
@@ -19,9 +20,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use userseq_catalog::{
-    AbandonNodes, AbandonSegments, AbortLoad, CatalogState, DatasetId, DeleteEvents, DeletionKind, DrainMember,
-    IdempotencyKey, LoadStatus, LostCommits, LostInterval, RecordLosses, SegmentId, Sequence,
+    AbandonNodes, AbandonSegments, AbortLoad, CatalogState, ChangePlacement, DatasetId, DeleteEvents, DeletionKind,
+    DrainMember, IdempotencyKey, LoadStatus, LostCommits, LostInterval, RecordLosses, SegmentId, Sequence,
 };
 use userseq_model::{DeletionFilter, Error, ErrorCode, HashRange, Result, Timestamp};
 use userseq_runtime::{NodeId, Peer, Request};
@@ -29,7 +31,7 @@ use userseq_runtime::{NodeId, Peer, Request};
 use crate::Node;
 use crate::context::Context;
 use crate::error::ClusterError;
-use crate::multicast::{Multicast, Outcomes, call_storing_nodes, call_targets};
+use crate::multicast::{Multicast, Outcomes, call_nodes, call_targets};
 
 /// What one range of one dataset lacks and cannot obtain from the log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -64,6 +66,21 @@ impl Deficit {
         })
     }
 
+    /// Returns those of `unassigned_stores` that may have events which recording this deficit for `range` would give up.
+    fn iter_better_stores<'a>(
+        &self,
+        dataset_id: DatasetId,
+        range: HashRange,
+        unassigned_stores: &'a [UnassignedStore],
+    ) -> impl Iterator<Item = &'a UnassignedStore> {
+        unassigned_stores.iter().filter(move |(id, store_range, _)| {
+            *id == dataset_id
+                && store_range.intersect(range).is_some()
+                && !self.losses.is_empty()
+                && self.find_source_sequence().is_none()
+        })
+    }
+
     /// Fails if recording this deficit for `range` would delete an intact store that has more.
     fn check_obstacles(
         &self,
@@ -71,14 +88,8 @@ impl Deficit {
         range: HashRange,
         unassigned_stores: &[UnassignedStore],
     ) -> Result<()> {
-        let may_have_more = |(id, store_range, _): &&UnassignedStore| {
-            *id == dataset_id
-                && store_range.intersect(range).is_some()
-                && !self.losses.is_empty()
-                && self.find_source_sequence().is_none()
-        };
         let obstacle = self.obstacle.clone().or_else(|| {
-            let (_, store_range, directory) = unassigned_stores.iter().find(may_have_more)?;
+            let (_, store_range, directory) = self.iter_better_stores(dataset_id, range, unassigned_stores).next()?;
             let remedy = ". To keep them, move it into the `replicas` directory of one of these and restart that node";
             let remedy = if store_range.covers(range) { remedy } else { "" };
             Some(format!("{directory} has events of hash range {range} that its replicas lack{remedy}"))
@@ -125,8 +136,10 @@ impl Multicast for ListUnreadableSegments {
 /// Flushes each of the recipient's replicas and returns its deficit, which may be empty.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListDeficits {
-    /// The recipient first waits for this placement, which follows [`AbandonNodes`].
+    /// The recipient first waits for this placement, which follows [`AbandonNodes`] unless `is_preview` is set.
     pub placement_version: u64,
+    /// Whether the lost nodes are still members. Every commit above the log floor then counts as obtainable.
+    pub is_preview: bool,
 }
 
 impl Request for ListDeficits {
@@ -156,18 +169,19 @@ impl Node {
             let message = format!("node {id}, formerly at {address}, is down; start it or name its id as lost");
             return Err(Error::invalid_request(message));
         }
-        let member_version = catalog.propose(AbandonNodes { node_ids }).await?;
+        let command = AbandonNodes { node_ids };
+        command.check_members(&state)?;
+        Assessment::collect(&self.context, true).await?.check_obstacles()?;
+        let member_version = catalog.propose(command).await?;
         for peer in lost_peers {
             catalog.propose(DrainMember { node_id: peer.id }).await?;
         }
         tracing::warn!(?lost_nodes, "the operator abandons the data that no running node has");
         let segment_ids = find_unreadable_segments(&self.context).await?;
         let member_version = catalog.propose(AbandonSegments { member_version, segment_ids }).await?;
-        let request = ListDeficits { placement_version: catalog.get_state().placement.version };
-        let reports = call_storing_nodes(&self.context, request).await;
-        // Read afterwards, so that no reported range is narrower than a partition.
-        let state = catalog.read_linearizable().await?;
-        let losses = find_losses(&state, reports)?;
+        let assessment = Assessment::collect(&self.context, false).await?;
+        assessment.check_obstacles()?;
+        let (losses, state) = (assessment.list_losses(), assessment.state);
         // A store that skips an interval may lack the base of a replacement.
         let skips_interval = |dataset_id| {
             losses.iter().any(|(id, _, commits)| *id == dataset_id && matches!(commits, LostCommits::Interval(_)))
@@ -233,47 +247,95 @@ async fn find_unreadable_segments(context: &Context) -> Result<Vec<SegmentId>> {
     Ok(segments.map(|segment| segment.id).collect())
 }
 
-/// Returns the smallest deficit of each partition, unless it is empty. Equal ones of adjacent partitions are joined.
-fn find_losses(
-    state: &CatalogState,
-    reports: Outcomes<ListDeficits>,
-) -> Result<Vec<(DatasetId, HashRange, LostCommits)>> {
-    let mut deficits: BTreeMap<(DatasetId, HashRange), BTreeMap<NodeId, Deficit>> = BTreeMap::new();
-    let mut unassigned_stores = Vec::new();
-    for (node_id, report) in reports {
-        let report = report?;
-        unassigned_stores.extend(report.unassigned_stores);
-        for (dataset_id, range, deficit) in report.deficits {
-            for partition in state.placement.find_partitions(range) {
-                deficits.entry((dataset_id, partition.range)).or_default().insert(node_id, deficit.clone());
+/// What the nodes that are up have reported.
+struct Assessment {
+    state: Arc<CatalogState>,
+    /// The smallest deficit of each dataset and partition, in that order.
+    deficits: Vec<(DatasetId, HashRange, Deficit)>,
+    unassigned_stores: Vec<UnassignedStore>,
+}
+
+impl Assessment {
+    /// Asks every node that is up. If an unassigned store has only a part of a partition, it splits that partition and
+    /// waits for the replicas of the part to copy the store. See [`ListDeficits::is_preview`].
+    async fn collect(context: &Context, is_preview: bool) -> Result<Self> {
+        let mut copy_deadline = Instant::now();
+        loop {
+            let state = context.catalog.get_state();
+            let request = ListDeficits { placement_version: state.placement.version, is_preview };
+            let node_ids = state.members.keys().copied().filter(|node_id| state.is_up(*node_id)).collect();
+            let reports = call_nodes(context, node_ids, request).await;
+            // Read afterwards, so that no reported range is narrower than a partition.
+            let assessment = Self::from_reports(context.catalog.read_linearizable().await?, reports, is_preview)?;
+            let ranges = assessment.list_better_store_ranges();
+            if let Some(command) = ChangePlacement::split_partitions(&assessment.state, &ranges) {
+                context.catalog.propose(command).await?;
+                copy_deadline = Instant::now() + context.settings().bulk_rpc_timeout;
+            } else if ranges.is_empty() || Instant::now() >= copy_deadline {
+                return Ok(assessment);
+            } else {
+                tokio::time::sleep(context.settings().rpc_timeout).await;
             }
         }
     }
-    let mut losses: Vec<(DatasetId, HashRange, Vec<LostCommits>)> = Vec::new();
-    for dataset in state.datasets.values() {
-        for partition in &state.placement.partitions {
-            let deficit = deficits
-                .remove(&(dataset.id, partition.range))
-                .filter(|deficits| partition.replicas.iter().all(|node_id| deficits.contains_key(node_id)))
-                .and_then(|deficits| deficits.into_values().min_by_key(Deficit::get_rank))
-                .ok_or_else(|| {
-                    ClusterError::TooFewNodes(format!("a replica of hash range {} is starting", partition.range))
-                })?;
-            deficit.check_obstacles(dataset.id, partition.range, &unassigned_stores)?;
+
+    fn from_reports(state: Arc<CatalogState>, reports: Outcomes<ListDeficits>, is_preview: bool) -> Result<Self> {
+        let mut reported: BTreeMap<(DatasetId, HashRange), BTreeMap<NodeId, Deficit>> = BTreeMap::new();
+        let mut unassigned_stores = Vec::new();
+        for (node_id, report) in reports {
+            let report = report?;
+            unassigned_stores.extend(report.unassigned_stores);
+            for (dataset_id, range, deficit) in report.deficits {
+                for partition in state.placement.find_partitions(range) {
+                    reported.entry((dataset_id, partition.range)).or_default().insert(node_id, deficit.clone());
+                }
+            }
+        }
+        let mut deficits = Vec::new();
+        for dataset in state.datasets.values() {
+            for partition in &state.placement.partitions {
+                let by_node = reported.remove(&(dataset.id, partition.range)).unwrap_or_default();
+                let mut replicas = partition.replicas.iter().filter(|node_id| !is_preview || state.is_up(**node_id));
+                if !replicas.all(|node_id| by_node.contains_key(node_id)) {
+                    let reason = format!("a replica of hash range {} is starting", partition.range);
+                    return Err(ClusterError::TooFewNodes(reason).into());
+                }
+                let smallest = by_node.into_values().min_by_key(Deficit::get_rank);
+                deficits.extend(smallest.map(|deficit| (dataset.id, partition.range, deficit)));
+            }
+        }
+        Ok(Self { state, deficits, unassigned_stores })
+    }
+
+    /// Returns the ranges of the unassigned stores that may have events which the replicas lack.
+    fn list_better_store_ranges(&self) -> Vec<HashRange> {
+        let deficits = self.deficits.iter();
+        let stores = deficits.flat_map(|(id, range, it)| it.iter_better_stores(*id, *range, &self.unassigned_stores));
+        stores.map(|(_, range, _)| *range).collect()
+    }
+
+    fn check_obstacles(&self) -> Result<()> {
+        self.deficits.iter().try_for_each(|(id, range, it)| it.check_obstacles(*id, *range, &self.unassigned_stores))
+    }
+
+    /// Returns the losses of the deficits. Equal ones of adjacent partitions are joined.
+    fn list_losses(&self) -> Vec<(DatasetId, HashRange, LostCommits)> {
+        let mut losses: Vec<(DatasetId, HashRange, &Vec<LostCommits>)> = Vec::new();
+        for (dataset_id, partition_range, deficit) in &self.deficits {
             match losses.last_mut() {
                 Some((id, range, last))
-                    if (*id, &*last) == (dataset.id, &deficit.losses) && range.last + 1 == partition.range.first =>
+                    if (*id, *last) == (*dataset_id, &deficit.losses) && range.last + 1 == partition_range.first =>
                 {
-                    range.last = partition.range.last;
+                    range.last = partition_range.last;
                 }
-                _ => losses.push((dataset.id, partition.range, deficit.losses)),
+                _ => losses.push((*dataset_id, *partition_range, &deficit.losses)),
             }
         }
+        losses
+            .into_iter()
+            .flat_map(|(id, range, losses)| losses.iter().map(move |loss| (id, range, loss.clone())))
+            .collect()
     }
-    Ok(losses
-        .into_iter()
-        .flat_map(|(id, range, losses)| losses.into_iter().map(move |loss| (id, range, loss)))
-        .collect())
 }
 
 /// Returns the warning that accompanies every read of a dataset that has lost events.

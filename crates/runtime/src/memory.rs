@@ -80,6 +80,7 @@ struct Network {
     random: ChaCha8Rng,
     endpoints: BTreeMap<String, Rpc>,
     blocked_links: BTreeSet<(String, String)>,
+    blocked_calls: BTreeSet<(String, String)>,
     received_counts: BTreeMap<String, u64>,
     /// The destinations of each address.
     peers: BTreeMap<String, BTreeSet<String>>,
@@ -93,6 +94,7 @@ impl MemoryNetwork {
             random: ChaCha8Rng::seed_from_u64(seed),
             endpoints: BTreeMap::new(),
             blocked_links: BTreeSet::new(),
+            blocked_calls: BTreeSet::new(),
             received_counts: BTreeMap::new(),
             peers: BTreeMap::new(),
         })))
@@ -118,8 +120,14 @@ impl MemoryNetwork {
         self.0.lock().blocked_links.insert((source.to_owned(), destination.to_owned()));
     }
 
+    /// Drops the requests from `source` to `destination`, as a firewall would. Calls in the other direction succeed.
+    pub fn block_calls(&self, source: &str, destination: &str) {
+        self.0.lock().blocked_calls.insert((source.to_owned(), destination.to_owned()));
+    }
+
     /// Unblocks every link.
     pub fn unblock_links(&self) {
+        self.0.lock().blocked_calls.clear();
         self.0.lock().blocked_links.clear();
     }
 
@@ -157,6 +165,9 @@ impl Transport for MemoryTransport {
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, TransportError>> {
         Box::pin(async move {
+            if self.network.0.lock().blocked_calls.contains(&(self.source.clone(), address.to_owned())) {
+                return std::future::pending().await;
+            }
             self.network.transmit(&self.source, address).await;
             let endpoint = self.network.0.lock().endpoints.get(address).cloned();
             let response = match endpoint.filter(|rpc| !rpc.environment().is_shut_down()) {

@@ -211,7 +211,8 @@ fn is_present(member: &Member) -> bool {
 }
 
 impl AbandonNodes {
-    fn check_members(&self, state: &CatalogState) -> Result<(), Error> {
+    /// Fails unless `node_ids` has exactly the members that are down.
+    pub fn check_members(&self, state: &CatalogState) -> Result<(), Error> {
         for (is_up, problem) in [(true, "up, so not lost"), (false, "down; start each one or name it as lost")] {
             let is_misjudged = |member: &&Member| {
                 is_present(member) && member.is_up() == is_up && self.node_ids.contains(&member.peer.id) == is_up

@@ -147,6 +147,21 @@ pub struct ChangePlacement {
     pub(crate) partitions: Vec<Partition>,
 }
 
+impl ChangePlacement {
+    /// Returns the change that halves each partition which has one of `ranges` in one of its halves, if there is any.
+    pub fn split_partitions(state: &CatalogState, ranges: &[HashRange]) -> Option<Self> {
+        let mut partitions = Vec::new();
+        for partition in &state.placement.partitions {
+            let halves = Vec::from_iter(partition.range.split(2));
+            if halves.len() == 2 && halves.iter().any(|half| ranges.iter().any(|range| half.covers(*range))) {
+                partitions.extend(halves.into_iter().map(|range| Partition { range, ..partition.clone() }));
+            }
+        }
+        let (placement_version, member_version) = (state.placement.version, state.member_version);
+        (!partitions.is_empty()).then_some(Self { placement_version, member_version, groups: None, partitions })
+    }
+}
+
 impl Proposal for ChangePlacement {
     type Reply = ();
 

@@ -230,7 +230,7 @@ fn assess_partition(state: &CatalogState, partition: &Partition, polls: &Polls, 
         return Ok(Readiness::Preparing);
     }
     let error = match failure {
-        Some(FetchError::Failed(error)) => error,
+        Some(FetchError::Failed(error) | FetchError::Unavailable(error)) => error,
         Some(error) => Error::invalid_request(format!("{error}; abort the load and send it again")),
         None => ClusterError::TooFewNodes("too few of its replicas are up".to_owned()).into(),
     };

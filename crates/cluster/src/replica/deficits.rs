@@ -64,7 +64,11 @@ impl DeficitReporter {
         let state = self.context.catalog.read_linearizable().await?;
         let mut report = DeficitReport::default();
         for (key, replica) in &table.replicas {
-            report.deficits.push((key.dataset_id, key.range, self.find_smallest_deficit(&state, replica).await?));
+            report.deficits.push((
+                key.dataset_id,
+                key.range,
+                self.find_smallest_deficit(&state, replica, request.is_preview).await?,
+            ));
         }
         for (path, key) in self.directories.list_unassigned_stores(&self.context, &state).await? {
             report.unassigned_stores.push((key.dataset_id, key.range, self.describe_directory(&path)));
@@ -73,7 +77,12 @@ impl DeficitReporter {
     }
 
     /// Compares the replica's store, or an empty one, with each of its stale stores.
-    async fn find_smallest_deficit(&self, state: &CatalogState, replica: &Replica) -> Result<Deficit> {
+    async fn find_smallest_deficit(
+        &self,
+        state: &CatalogState,
+        replica: &Replica,
+        is_preview: bool,
+    ) -> Result<Deficit> {
         let (store, mut stale_stores) = replica.get_all_stores();
         let mut durable_sequence = replica.may_start_empty(state).then(|| replica.get_start_sequence(state));
         if let Some(store) = store {
@@ -86,20 +95,27 @@ impl DeficitReporter {
             }
         }
         let mut smallest = match durable_sequence.filter(|sequence| *sequence >= state.log_floor) {
-            Some(sequence) => Deficit::new(None, self.list_unobtainable_commits(state, replica, sequence).await?),
-            None => self.find_deficit_without_store(state, replica).await?,
+            Some(sequence) => {
+                Deficit::new(None, self.list_unobtainable_commits(state, replica, sequence, is_preview).await?)
+            }
+            None => self.find_deficit_without_store(state, replica, is_preview).await?,
         };
         for store in stale_stores.iter().filter(|store| store.applied_sequence() > replica.get_start_sequence(state)) {
-            let deficit = self.find_stale_deficit(state, replica, store).await?;
+            let deficit = self.find_stale_deficit(state, replica, store, is_preview).await?;
             smallest = std::cmp::min_by_key(smallest, deficit, Deficit::get_rank);
         }
         Ok(smallest)
     }
 
     /// Gives up the commits up to the log floor, and keeps those that the log still has.
-    async fn find_deficit_without_store(&self, state: &CatalogState, replica: &Replica) -> Result<Deficit> {
+    async fn find_deficit_without_store(
+        &self,
+        state: &CatalogState,
+        replica: &Replica,
+        is_preview: bool,
+    ) -> Result<Deficit> {
         let ReplicaKey { dataset_id, range } = replica.key;
-        let sequences = self.list_unobtainable_commits(state, replica, state.log_floor).await?;
+        let sequences = self.list_unobtainable_commits(state, replica, state.log_floor, is_preview).await?;
         let has_obtainable_events = |(sequence, commit): (Sequence, Commit)| match commit {
             Commit::Segment(segment) => get_dataset_id(segment) == dataset_id && !segment.holders.is_empty(),
             Commit::Load(load) => {
@@ -116,14 +132,20 @@ impl DeficitReporter {
         Ok(Deficit::new(Some(LostInterval { after: Sequence::ZERO, through, source: None }), sequences))
     }
 
-    async fn find_stale_deficit(&self, state: &CatalogState, replica: &Replica, store: &OpenStore) -> Result<Deficit> {
+    async fn find_stale_deficit(
+        &self,
+        state: &CatalogState,
+        replica: &Replica,
+        store: &OpenStore,
+        is_preview: bool,
+    ) -> Result<Deficit> {
         if let Some(through) = find_resume_point(state, replica, store).and_then(|point| point.resume_sequence) {
             // An earlier command has recorded the interval.
-            return Ok(Deficit::new(None, self.list_unobtainable_commits(state, replica, through).await?));
+            return Ok(Deficit::new(None, self.list_unobtainable_commits(state, replica, through, is_preview).await?));
         }
         let (after, applied_sequence) = (find_common_sequence(state, replica, store), store.applied_sequence());
         let through = after.max(state.log_floor).max(replica.get_start_sequence(state));
-        let sequences = self.list_unobtainable_commits(state, replica, through).await?;
+        let sequences = self.list_unobtainable_commits(state, replica, through, is_preview).await?;
         // The newest snapshot has commits that an override lost, but also those whose files the lost history deleted.
         let surviving_log_end = state.get_last_override().map_or(Sequence::ZERO, |last| last.sequence);
         let has_unobtainable_commit =
@@ -154,7 +176,11 @@ impl DeficitReporter {
         state: &CatalogState,
         replica: &Replica,
         after: Sequence,
+        is_preview: bool,
     ) -> Result<Vec<Sequence>> {
+        if is_preview {
+            return Ok(Vec::new());
+        }
         let ReplicaKey { dataset_id, range } = replica.key;
         let mut sequences = Vec::new();
         for (sequence, commit) in Vec::from_iter(state.iter_commits(after, state.last_sequence)) {
@@ -175,7 +201,7 @@ impl DeficitReporter {
                         Err(FetchError::Missing(_)) if self.context.refresh_state().await?.is_load_garbage(load.id) => {
                         }
                         Err(FetchError::Missing(_)) => sequences.push(sequence),
-                        Err(FetchError::Failed(error)) => return Err(error),
+                        Err(FetchError::Failed(error) | FetchError::Unavailable(error)) => return Err(error),
                     }
                 }
                 _ => {}

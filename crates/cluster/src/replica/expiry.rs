@@ -33,6 +33,7 @@ impl Request for PrepareDeletion {
 
 impl Multicast for PrepareDeletion {
     const RELAY_SERVICE: &'static str = "replica.prepare_deletion.relay";
+    const ABANDONS_STRAGGLERS: bool = true;
     type Output = ();
 
     fn get_timeout(context: &Context, _: NodeId) -> Duration {

@@ -280,7 +280,7 @@ impl Recovery {
 fn may_lack_next_commit(state: &CatalogState, store: &OpenStore) -> bool {
     let sequence = store.applied_sequence();
     let lacks_rows = |(load_id, preparation): (&LoadId, &Preparation)| {
-        matches!(preparation, Preparation::Failed(FetchError::Missing(_)))
+        matches!(preparation, Preparation::Failed(FetchError::Missing(_) | FetchError::Unavailable(_)))
             && state.loads.get(load_id).is_some_and(|load| load.status == LoadStatus::Committed(sequence.next()))
     };
     state.get_last_override().is_some_and(|last| sequence < last.sequence)

@@ -302,3 +302,18 @@ async fn a_replacement_does_not_outlast_the_loss_of_an_interval() {
     abandon_and_check(&mut cluster, kept[0], &lost[1..]).await;
     assert_eq!(cluster.node(kept[0]).commit_load(load_id).await.unwrap_err().code, ErrorCode::NotFound);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_removes_no_node() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    let delete_events = async |cluster: &mut Cluster| {
+        cluster.node(0).delete_events(DATASET, DeletionFilter::Before(1), None).await.unwrap();
+    };
+    restore_older_replica(&mut cluster, &lost, delete_events).await;
+    let error = cluster.node(kept[0]).abandon_data(&[lost[1], lost[2]].map(Cluster::get_address)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Conflict, "{error}");
+    cluster.start_node(lost[1]).await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(!cluster.list_files(lost[1], "replicas/").is_empty(), "the last current copy is deleted");
+    cluster.check_events().await;
+}

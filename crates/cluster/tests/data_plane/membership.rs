@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use userseq_model::{ErrorCode, Sequence};
+use userseq_model::{DeletionFilter, ErrorCode, Sequence};
 use userseq_reference::{Commit, CommitKind};
 use userseq_storage::Disk;
 
@@ -71,8 +71,8 @@ async fn a_node_is_removed_while_a_zone_is_down() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_replica_that_missed_a_load_copies_a_peer_if_no_node_has_the_staged_rows() {
+/// Returns a cluster whose nodes are all stopped. Node 2 has missed the load at the sequence, and no node has its staged rows.
+async fn create_cluster_without_staged_rows() -> (Cluster, Sequence) {
     let mut cluster = start_with_long_repair_delay(3).await;
     cut_power_until_down(&mut cluster, &[2]).await;
     let sequence = Sequence(cluster.load(0, 0..200).await);
@@ -82,11 +82,79 @@ async fn a_replica_that_missed_a_load_copies_a_peer_if_no_node_has_the_staged_ro
         cluster.cut_power(index).await;
         cluster.list_files(index, "slices/").iter().for_each(|path| cluster.disks[index].remove_file(path).unwrap());
     }
+    (cluster, sequence)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_missed_a_load_copies_a_peer_if_no_node_has_the_staged_rows() {
+    let (mut cluster, sequence) = create_cluster_without_staged_rows().await;
     for index in 0..3 {
         cluster.start_node(index).await;
     }
     wait_until("every replica has the load", async || cluster.get_state().log_floor >= sequence).await;
     cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_missed_a_load_copies_a_peer_while_another_member_is_down() {
+    for is_silent in [false, true] {
+        let (mut cluster, sequence) = create_cluster_without_staged_rows().await;
+        // The voters need the answer of node 2, which must not reach them.
+        (0..2).for_each(|index| cluster.network.block_calls(&Cluster::get_address(2), &Cluster::get_address(index)));
+        for index in 0..3 {
+            cluster.start_node(index).await;
+        }
+        cluster.add_node().await;
+        wait_until("the node has joined", async || cluster.get_state().members.len() == 4).await;
+        cut_power_until_down(&mut cluster, &[3]).await;
+        cluster.network.unblock_links();
+        if is_silent {
+            cluster.network.block_calls(&Cluster::get_address(2), &Cluster::get_address(3));
+        }
+        let truncation = cluster.node(0).catalog().wait_until(|state| state.log_floor >= sequence);
+        timeout(REMOVAL_TIMEOUT, truncation).await.expect("every replica has the load");
+        cluster.check_events().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_deletion_does_not_wait_for_a_silent_node() {
+    let mut cluster = start_with_long_repair_delay(3).await;
+    cluster.ingest(0, 0..200).await;
+    let entry = block_calls_between_followers(&cluster);
+    let deletion = cluster.node(entry).delete_events(DATASET, DeletionFilter::Before(100), None);
+    timeout(2 * create_config().settings.rpc_timeout, deletion).await.expect("the deletion commits").unwrap();
+}
+
+/// Returns the simulated time in which a second slice is staged through a node that cannot call one replica.
+async fn measure_second_slice() -> Duration {
+    let cluster = start_with_long_repair_delay(3).await;
+    let (entry, batches) = (block_calls_between_followers(&cluster), [create_batch(0..10, 0)]);
+    let load_id = cluster.node(entry).begin_load(DATASET, None).await.unwrap().load_id;
+    cluster.stage_part(entry, load_id, 0, 1, &batches).await;
+    let start_time = tokio::time::Instant::now();
+    cluster.stage_part(entry, load_id, 1, 1, &batches).await;
+    start_time.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_slice_waits_for_the_timeout_of_a_silent_node() {
+    assert!(measure_second_slice().await < 2 * create_config().settings.fallback_delay);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "the slice took"]
+async fn a_slice_does_not_wait_for_a_suspected_node() {
+    let duration = measure_second_slice().await;
+    assert!(duration < create_config().settings.fallback_delay, "the slice took {duration:?}");
+}
+
+/// Returns a node of three that cannot call another, which stays up because the leader can.
+fn block_calls_between_followers(cluster: &Cluster) -> usize {
+    let is_leader = |index: &usize| cluster.get_state().leader == Some(cluster.node(*index).catalog().node_id());
+    let [source, destination] = [1, 2].map(|offset| ((0..3).find(is_leader).unwrap() + offset) % 3);
+    cluster.network.block_calls(&Cluster::get_address(source), &Cluster::get_address(destination));
+    source
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use userseq_catalog::LostCommits;
 use userseq_cluster::NodeConfig;
-use userseq_model::{ErrorCode, Property, PropertyType};
+use userseq_model::{ErrorCode, EventBatch, HashRange, Property, PropertyType};
 use userseq_storage::MemoryDisk;
 
 use crate::abandonment::start_two_groups_with;
@@ -122,7 +122,7 @@ async fn stores_that_only_the_lost_placement_assigned_are_not_deleted_while_a_pa
     let partition = surviving_placement.partitions.iter().find(|partition| partition.is_stored_on(other_id)).unwrap();
     let batch = create_batch(2_000..8_000, 0);
     let events = batch.iter_events().filter(|event| partition.range.contains(event.user_id.as_id().hash_user()));
-    let batches = vec![userseq_model::EventBatch::from_events(&create_schema(), &Vec::from_iter(events))];
+    let batches = vec![EventBatch::from_events(&create_schema(), &Vec::from_iter(events))];
     let load_id = scenario.cluster.node(0).begin_load(DATASET, None).await.unwrap().load_id;
     scenario.cluster.stage_part(0, load_id, 0, 7, &batches).await;
     scenario.cluster.commit_load(0, (load_id, batches)).await;
@@ -195,7 +195,7 @@ async fn stores_without_a_common_snapshot_wait_for_the_operator_and_keep_their_e
     // The users of the other group keep the batch that the surviving log lacks.
     let events = scenario.cluster.commits[1].batches[0].iter_events();
     let events = Vec::from_iter(events.filter(|event| loss.range.contains(event.user_id.as_id().hash_user())));
-    scenario.cluster.commits[1].batches = vec![userseq_model::EventBatch::from_events(&create_schema(), &events)];
+    scenario.cluster.commits[1].batches = vec![EventBatch::from_events(&create_schema(), &events)];
     scenario.surviving_commit_count = 2;
     scenario.check_surviving_commits().await;
 }
@@ -300,15 +300,28 @@ async fn stores_that_the_lost_history_has_split_across_nodes_are_joined() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "no loss is recorded"]
 async fn the_rest_of_a_range_is_served_if_one_part_is_only_on_lost_nodes() {
     let mut scenario = split_partition_across_nodes().await;
+    let cluster = &mut scenario.cluster;
+    let kept_ids = Vec::from_iter(scenario.others.iter().map(|index| cluster.node(*index).catalog().node_id()));
+    let mut kept_partitions = cluster.get_state().placement.partitions.clone();
+    kept_partitions.retain(|partition| kept_ids.iter().any(|node_id| partition.replicas.contains(node_id)));
     for index in 6..9 {
-        scenario.cluster.cut_power(index).await;
+        cluster.cut_power(index).await;
     }
     scenario.override_quorum().await;
     sleep(Duration::from_secs(60)).await;
     scenario.abandon_lost_voters().await.unwrap();
-    let node = scenario.cluster.node(scenario.voters[2]);
-    retry(async || node.query(DATASET, r#"{"type": "count"}"#).await).await;
+
+    let state = scenario.cluster.get_state();
+    let losses = state.get_losses(state.datasets[DATASET].id);
+    let is_lost = |range: HashRange| losses.iter().any(|loss| loss.range.intersect(range).is_some());
+    assert!(!losses.is_empty() && !kept_partitions.iter().any(|partition| is_lost(partition.range)), "{losses:?}");
+    let events = scenario.cluster.commits[0].batches.iter().flat_map(EventBatch::iter_events).filter(|event| {
+        let hash = event.user_id.as_id().hash_user();
+        !is_lost(HashRange::new(hash, hash))
+    });
+    let batch = EventBatch::from_events(&create_schema(), &Vec::from_iter(events));
+    scenario.cluster.commits[0].batches = vec![batch];
+    scenario.check_surviving_commits().await;
 }

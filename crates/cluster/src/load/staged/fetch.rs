@@ -46,6 +46,9 @@ pub(crate) enum FetchError {
     /// Every member answered and none has the rows.
     #[error("no node has slice {} of part {}", .0.slice_index, .0.part)]
     Missing(SliceAddress),
+    /// The live nodes of the partition answered and lack the rows. Only a member that did not answer may have them.
+    #[error(transparent)]
+    Unavailable(Error),
     /// A later attempt may succeed.
     #[error(transparent)]
     Failed(#[from] Error),
@@ -96,11 +99,11 @@ impl StagedLoads {
             let selection = self.select_rows(load_id, addresses, range);
             let Some(&address) = selection.missing_addresses.first() else { return Ok(selection) };
             let request = ReadRows { load_id, addresses: selection.missing_addresses, range };
-            let (failure, exhausted_peers) = (&Mutex::new(None), &Mutex::new(BTreeSet::new()));
+            let (failures, exhausted_peers) = (&Mutex::new(Vec::new()), &Mutex::new(BTreeSet::new()));
             let read = |peer| {
                 let call = self.context.call(peer, &request, StageRows::get_timeout(&self.context, peer));
                 async move {
-                    let row_sets = call.await.inspect_err(|error| *failure.lock() = Some(error.clone()))?;
+                    let row_sets = call.await.inspect_err(|error| failures.lock().push((peer, error.clone())))?;
                     if row_sets.is_empty() {
                         exhausted_peers.lock().insert(peer);
                         return Err(ClusterError::MissingData(format!("node {peer} has none of the slices")).into());
@@ -109,12 +112,25 @@ impl StagedLoads {
                 }
             };
             let Ok(row_sets) = failover.read_from_any(&self.context, peers.clone(), read).await else {
-                let reason = format!("no reachable node has slice {} of part {}", address.slice_index, address.part);
-                let failure = failure.lock().take();
-                return Err(failure.map_or(FetchError::Missing(address), |error| error.with_context(reason).into()));
+                return Err(self.create_fetch_error(address, range, &failures.lock()));
             };
             peers.retain(|peer| !exhausted_peers.lock().contains(peer));
             self.write_file(load_id, row_sets).await?;
+        }
+    }
+
+    /// Returns why no peer has supplied the slice at `address`, given the calls that failed.
+    fn create_fetch_error(&self, address: SliceAddress, range: HashRange, failures: &[(NodeId, Error)]) -> FetchError {
+        let Some((_, error)) = failures.last() else { return FetchError::Missing(address) };
+        let reason = format!("no reachable node has slice {} of part {}", address.slice_index, address.part);
+        let (error, state) = (error.clone().with_context(reason), self.context.catalog.get_state());
+        let partitions = state.placement.find_partitions(range);
+        let is_live_replica =
+            |node_id| state.is_up(node_id) && partitions.iter().any(|partition| partition.is_stored_on(node_id));
+        if failures.iter().any(|(node_id, _)| is_live_replica(*node_id)) {
+            FetchError::Failed(error)
+        } else {
+            FetchError::Unavailable(error)
         }
     }
 

@@ -65,7 +65,8 @@ impl Multicast for StageRows {
     /// A node that this one cannot reach, though the catalog can, would otherwise cost every slice a long timeout.
     fn get_timeout(context: &Context, node_id: NodeId) -> Duration {
         let settings = context.settings();
-        if context.is_suspected(node_id) { settings.rpc_timeout } else { settings.bulk_rpc_timeout }
+        let is_down = !context.catalog.get_state().is_up(node_id);
+        if is_down || context.is_suspected(node_id) { settings.rpc_timeout } else { settings.bulk_rpc_timeout }
     }
 }
 
