@@ -1,7 +1,5 @@
 # A cluster moves partitions to new nodes that it cannot connect to, if more than 16 of them join
 
-**Open.** The fix below (a7a00a8) was undone with its tests, because that commit [could lose data](bug-removal-beside-unreachable-node-drops-copies.md).
-
 Found by an independent model test of the fixes of release 0.4.0.
 
 **Result:** the new nodes receive partitions, whose reachable replicas are deleted. Every query through the old nodes then fails
@@ -17,11 +15,16 @@ kept a dead voter from being replaced by a healthy spare node.
 **Fix:** the leader probes every target itself. A child's verdict is useless even if it arrives, since the child may be behind the same
 firewall. A node that fails and is a replica of nothing joins no group and is not chosen as a voter, until it passes.
 
+That exclusion applies only while three other nodes accept data and no live node is draining. Every plan therefore still has groups of
+three, and a removal waits for the new nodes, as it does without exclusions.
+
+**Failed attempt:** a7a00a8 excluded such nodes unconditionally, and [removals dropped copies](bug-removal-beside-unreachable-node-drops-copies.md).
+
 A node that awaits its first probe still joins a group. Otherwise the replacement of a disk would arrange the groups twice.
 
 **Cost:** while partitions move, the leader sends each target a probe every 4 s.
 
-**Limit:** the first placement of a new cluster is not probed.
+**Limit:** the first placement of a new cluster is not probed. While a live node is draining, a repair can still wait for unreachable nodes.
 
 **Test:** `checks/regressions/availability/many_unreachable_new_nodes_stop_queries.py`, and
 `many_unreachable_nodes_get_no_partition_and_no_vote` and `dead_node_is_replaced_beside_unreachable_nodes` in

@@ -7,6 +7,8 @@ succeeded, and left one copy and one vote.
 
 **Cause.** The planner and the choice of voters omitted unreachable members, and so planned for fewer than three nodes.
 
-**Fix.** The whole commit is undone. Its changes to returning replicas and range deletions were not at fault.
+**Fix.** The whole commit was undone, and its other parts were restored later. An unreachable member is now omitted only
+[if that lowers no count](bug-many-unreachable-new-nodes-stop-queries.md).
 
-**Test.** `removal_beside_unreachable_node_drops_copies`.
+**Tests.** `removal_beside_unreachable_node_drops_copies`, and `removal_beside_unreachable_nodes_keeps_three_copies_and_voters` in
+`crates/catalog/tests/cluster/placement.rs`.

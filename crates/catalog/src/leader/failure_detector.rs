@@ -159,14 +159,12 @@ async fn wait_for_failed_probe(probes: &mut LastProbes) -> (NodeId, BootId) {
 
 /// Returns the `suspects` that fail their probes. Those given to a child that does not answer are left out; their
 /// parents report them again.
-pub(super) async fn find_failed_nodes(context: &Context, suspects: Vec<Peer>, check: CheckLiveness) -> Vec<NodeId> {
+async fn find_failed_nodes(context: &Context, suspects: Vec<Peer>, check: CheckLiveness) -> Vec<NodeId> {
     let (state, failure_timeout) = (context.feed.get_state(), context.config.failure_timeout);
     let children = context.tree.reports.list_live_children(failure_timeout * 3 / 4);
     let children: Vec<&Peer> = children.into_iter().filter_map(|node_id| state.get_peer(node_id)).collect();
     if suspects.len() <= MAX_OWN_SUSPECT_COUNT || children.len() < 2 {
-        let probes = futures::stream::iter(suspects)
-            .map(|peer| async move { (!probe_node(context, &peer, check).await).then_some(peer.id) });
-        return probes.buffer_unordered(MAX_CONCURRENT_PROBES).filter_map(std::future::ready).collect().await;
+        return probe_nodes(context, suspects, check).await;
     }
     let mut calls = Vec::new();
     for (share, child) in suspects.chunks(suspects.len().div_ceil(children.len())).zip(children) {
@@ -174,6 +172,13 @@ pub(super) async fn find_failed_nodes(context: &Context, suspects: Vec<Peer>, ch
         calls.push(async move { context.rpc.call(child, &request, 2 * failure_timeout).await.unwrap_or_default() });
     }
     join_all(calls).await.concat()
+}
+
+/// Returns the `peers` that fail the probes of this node.
+pub(super) async fn probe_nodes(context: &Context, peers: Vec<Peer>, check: CheckLiveness) -> Vec<NodeId> {
+    let probes = futures::stream::iter(peers)
+        .map(|peer| async move { (!probe_node(context, &peer, check).await).then_some(peer.id) });
+    probes.buffer_unordered(MAX_CONCURRENT_PROBES).filter_map(std::future::ready).collect().await
 }
 
 /// Returns whether `peer` answers and passes `check`.

@@ -12,7 +12,6 @@ mod retirement;
 mod targets;
 mod voters;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -22,11 +21,12 @@ use futures::future::join;
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use userseq_runtime::{BranchId, NodeId};
+use userseq_runtime::BranchId;
 
 pub(crate) use failure_detector::register_services;
 
 use self::retirement::Retirements;
+use self::targets::TargetProbes;
 use crate::context::Context;
 use crate::raft::RunningVoter;
 use crate::tree::ReportTable;
@@ -45,8 +45,7 @@ struct Leader<'a> {
     reconfiguration: tokio::sync::Mutex<()>,
     /// Whether most voters have reached this leader for so long that a node whose reports fail is itself at fault.
     is_reachable: AtomicBool,
-    /// The nodes to which partitions may move.
-    reachable_targets: watch::Sender<BTreeSet<NodeId>>,
+    target_probes: watch::Sender<TargetProbes>,
 }
 
 /// Performs the duties whenever `voter` leads. Returns the error with which Raft stops.
@@ -58,7 +57,7 @@ pub(crate) async fn lead_when_elected(context: &Arc<Context>, voter: &RunningVot
             voter,
             reconfiguration: Default::default(),
             is_reachable: AtomicBool::new(false),
-            reachable_targets: watch::Sender::default(),
+            target_probes: watch::Sender::default(),
         };
         tokio::select! {
             biased;
@@ -91,6 +90,7 @@ impl Leader<'_> {
     async fn run(&self, term: u64) {
         self.context.feed.wait_until(|state| state.position.term >= term).await;
         tracing::info!(node = %self.context.get_peer(), term, "leading the catalog");
+        self.target_probes.send_replace(TargetProbes::from_state(&self.get_state()));
         tokio::join!(
             biased;
             self.close_epochs(),
@@ -126,8 +126,8 @@ impl Leader<'_> {
         loop {
             let guard = self.lock_voters().await;
             let reports = report_changes.borrow_and_update().clone();
-            let reachable_targets = self.reachable_targets.borrow().clone();
-            if let Some(command) = planner.plan(&self.get_state(), &reports, &reachable_targets, config)
+            let target_probes = self.target_probes.borrow().clone();
+            if let Some(command) = planner.plan(&self.get_state(), &reports, &target_probes, config)
                 && !self.propose(command).await
             {
                 planner = placement::Planner::default();

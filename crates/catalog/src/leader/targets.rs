@@ -1,7 +1,10 @@
 //! Probes the nodes that are to receive partitions.
 //!
 //! A node joins, copies and reports over connections that it opens, but queries need those that are opened to it. Without
-//! a probe, the replicas of a partition could be exchanged for nodes behind a firewall.
+//! a probe, the replicas of a partition could be exchanged for nodes behind a firewall. The leader delegates no probe, since
+//! its children may be behind the same firewall.
+//!
+//! Invariant: an unreachable node is excluded from the plans only if that lowers no number of copies or voters.
 
 use std::collections::BTreeSet;
 
@@ -9,14 +12,40 @@ use tokio::time::{Instant, sleep};
 use userseq_runtime::NodeId;
 
 use super::Leader;
-use super::failure_detector::{CheckLiveness, find_failed_nodes};
-use crate::{CatalogState, Partition};
+use super::failure_detector::{CheckLiveness, probe_nodes};
+use crate::{CatalogState, Lifecycle, Member, Partition, REPLICA_COUNT};
 
 /// All targets are probed again after this many failure timeouts. A new or unreachable one is probed in each round.
 const PROBE_INTERVAL_FACTOR: u32 = 2;
 
+/// The results of the last probes. A target that awaits its first one is in neither set.
+#[derive(Clone, Default)]
+pub(super) struct TargetProbes {
+    /// The nodes to which partitions may move.
+    pub reachable_ids: BTreeSet<NodeId>,
+    /// The nodes that failed and store no partition. Read them with [`Self::select_excluded_ids`].
+    pub unreachable_ids: BTreeSet<NodeId>,
+}
+
+impl TargetProbes {
+    /// Counts the nodes that an earlier leader has left out of the groups as unreachable, until they are probed.
+    pub fn from_state(state: &CatalogState) -> Self {
+        Self { reachable_ids: BTreeSet::new(), unreachable_ids: select_empty_nodes(state, list_ungrouped_nodes(state)) }
+    }
+
+    /// Returns the nodes that join no replica group and get no vote, so that no repair waits for them. It is empty unless
+    /// [`REPLICA_COUNT`] other nodes accept data, and while a live node is draining, whose successor may be among them.
+    pub fn select_excluded_ids(&self, state: &CatalogState) -> BTreeSet<NodeId> {
+        let is_usable = |member: &&Member| member.accepts_data() && !self.unreachable_ids.contains(&member.peer.id);
+        let is_draining = |member: &Member| member.lifecycle == Lifecycle::Draining && member.is_up();
+        let is_safe = state.members.values().filter(is_usable).count() >= REPLICA_COUNT
+            && !state.members.values().any(is_draining);
+        if is_safe { self.unreachable_ids.clone() } else { BTreeSet::new() }
+    }
+}
+
 impl Leader<'_> {
-    /// Keeps `reachable_targets` at the targets that answered their last probe.
+    /// Keeps `target_probes` current.
     pub(super) async fn probe_targets(&self) {
         let config = &self.context.config;
         let (mut states, mut probed_ids, mut probe_time) =
@@ -34,17 +63,18 @@ impl Leader<'_> {
             let versions = (state.placement.version, state.member_version);
             drop(state);
             let failed_ids =
-                find_failed_nodes(self.context, peers.clone(), CheckLiveness { is_leader_reachable: false }).await;
+                probe_nodes(self.context, peers.clone(), CheckLiveness { is_leader_reachable: false }).await;
             for peer in
                 peers.iter().filter(|peer| failed_ids.contains(&peer.id) && !earlier_failed_ids.contains(&peer.id))
             {
                 tracing::warn!(node = %peer, "the node gets no partitions while the leader cannot connect to it");
             }
-            self.reachable_targets.send_modify(|node_ids| {
-                node_ids.extend(peers.iter().map(|peer| peer.id));
-                node_ids.retain(|node_id| target_ids.contains(node_id) && !failed_ids.contains(node_id));
+            self.target_probes.send_modify(|TargetProbes { reachable_ids, unreachable_ids }| {
+                reachable_ids.extend(peers.iter().map(|peer| peer.id));
+                reachable_ids.retain(|node_id| target_ids.contains(node_id) && !failed_ids.contains(node_id));
+                *unreachable_ids = select_empty_nodes(&self.get_state(), failed_ids.iter().copied().collect());
             });
-            (probed_ids, earlier_failed_ids) = (self.reachable_targets.borrow().clone(), failed_ids);
+            (probed_ids, earlier_failed_ids) = (self.target_probes.borrow().reachable_ids.clone(), failed_ids);
             let change = states.wait_for(|state| (state.placement.version, state.member_version) != versions);
             tokio::select! {
                 biased;
@@ -55,11 +85,27 @@ impl Leader<'_> {
     }
 }
 
-/// Returns the nodes that are up and in the group of a partition of which they are no replica.
+/// Returns the nodes that are up and in the group of a partition of which they are no replica, or in no group.
 fn list_targets(state: &CatalogState) -> BTreeSet<NodeId> {
     let list_missing_nodes = |partition: &Partition| {
         let group = state.placement.groups[partition.group_index].iter().copied();
         Vec::from_iter(group.filter(|node_id| !partition.replicas.contains(node_id) && state.is_up(*node_id)))
     };
-    state.placement.partitions.iter().flat_map(list_missing_nodes).collect()
+    state.placement.partitions.iter().flat_map(list_missing_nodes).chain(list_ungrouped_nodes(state)).collect()
+}
+
+/// Returns the nodes that accept data and are in no replica group, unless the cluster has no groups yet.
+fn list_ungrouped_nodes(state: &CatalogState) -> BTreeSet<NodeId> {
+    let grouped_ids: BTreeSet<&NodeId> = state.placement.groups.iter().flatten().collect();
+    let is_ungrouped =
+        |member: &&Member| member.accepts_data() && !grouped_ids.is_empty() && !grouped_ids.contains(&member.peer.id);
+    state.members.values().filter(is_ungrouped).map(|member| member.peer.id).collect()
+}
+
+/// Returns those of `node_ids` that are a replica of no partition.
+fn select_empty_nodes(state: &CatalogState, mut node_ids: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    for node_id in state.placement.partitions.iter().flat_map(|partition| &partition.replicas) {
+        node_ids.remove(node_id);
+    }
+    node_ids
 }

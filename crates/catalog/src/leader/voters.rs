@@ -82,7 +82,9 @@ impl Leader<'_> {
         }
         let logs = self.list_usable_logs(state);
         let current: BTreeSet<NodeId> = logs.keys().copied().collect();
-        let (voters, mut goal) = (state.voters.list_node_ids(), choose_voters(state, &current, &self.context.config));
+        let voters = state.voters.list_node_ids();
+        let excluded_ids = self.target_probes.borrow().select_excluded_ids(state);
+        let mut goal = choose_voters(state, &current, &excluded_ids, &self.context.config);
         if goal != voters
             && goal.len() >= REPLICA_COUNT
             && state.are_voters_anchored()

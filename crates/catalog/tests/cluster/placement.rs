@@ -7,7 +7,7 @@ use userseq_catalog::*;
 use userseq_disk::MemoryDisk;
 use userseq_runtime::NodeId;
 
-use crate::harness::{Cluster, count_events, from_seconds};
+use crate::harness::{Cluster, count_events, from_seconds, get_address};
 
 fn assert_replicated(state: &CatalogState, zone_count: usize) {
     for partition in &state.placement.partitions {
@@ -185,4 +185,67 @@ async fn returning_voter_counts_as_lost_for_at_most_two_seconds() {
     let start_time = tokio::time::Instant::now();
     cluster.wait_until("the voters are anchored", CatalogState::are_voters_anchored).await;
     assert!(start_time.elapsed() <= from_seconds(2), "{:?}", start_time.elapsed());
+}
+
+/// Adds `node_count` nodes to which the present ones cannot connect.
+async fn add_unreachable_nodes(cluster: &mut Cluster, node_count: usize) {
+    let old_count = cluster.nodes.len();
+    for new_index in old_count..old_count + node_count {
+        (0..old_count).for_each(|index| cluster.network.block_calls(&get_address(index), &get_address(new_index)));
+    }
+    cluster.add_nodes(node_count).await;
+    cluster.wait_until("the nodes have joined", |state| state.members.len() == old_count + node_count).await;
+    sleep(from_seconds(60)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_unreachable_nodes_get_no_partition_and_no_vote() {
+    let mut cluster = Cluster::start(3, 29).await;
+    add_unreachable_nodes(&mut cluster, 18).await;
+    let state = cluster.get_state();
+    let is_stored_on =
+        |index: &usize| state.placement.partitions.iter().any(|it| it.is_stored_on(cluster.get_id(*index)));
+    assert_eq!(Vec::from_iter((0..21).filter(is_stored_on)), [0, 1, 2]);
+    assert_eq!(cluster.list_voters(), [0, 1, 2]);
+
+    cluster.network.unblock_links();
+    cluster.wait_until_settled().await;
+    assert!((0..21).all(|index| cluster.get_state().refers_to(cluster.get_id(index))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_node_is_replaced_beside_unreachable_nodes() {
+    for unreachable_count in [2, 18] {
+        let mut cluster = Cluster::start(4, 30).await;
+        add_unreachable_nodes(&mut cluster, unreachable_count).await;
+        let index = cluster.find_leader();
+        cluster.kill(index);
+        sleep(from_seconds(20)).await;
+        assert!(!cluster.list_voters().contains(&index), "the dead node votes beside {unreachable_count} nodes");
+        sleep(from_seconds(120)).await;
+        assert_eq!(cluster.get_state().count_under_replicated_partitions(), 0);
+        assert_eq!(cluster.list_voters(), Vec::from_iter((0..4).filter(|other| *other != index)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn removal_beside_unreachable_nodes_keeps_three_copies_and_voters() {
+    for (node_count, unreachable_count, leaving_count) in [(3, 1, 1), (3, 2, 2), (4, 2, 2), (3, 18, 2)] {
+        let mut cluster = Cluster::start(node_count, 31).await;
+        add_unreachable_nodes(&mut cluster, unreachable_count).await;
+        let node_ids = Vec::from_iter((1..=leaving_count).map(|index| cluster.get_id(index)));
+        for &node_id in &node_ids {
+            cluster.nodes[0].catalog.propose(DrainMember { node_id }).await.unwrap();
+            for _ in 0..60 {
+                sleep(from_seconds(1)).await;
+                let state = cluster.get_state();
+                assert!(state.placement.partitions.iter().all(|partition| partition.replicas.len() >= REPLICA_COUNT));
+                assert!(cluster.list_voters().len() >= REPLICA_COUNT);
+            }
+        }
+        cluster.network.unblock_links();
+        let is_removed =
+            |state: &CatalogState| node_ids.iter().all(|id| state.members[id].lifecycle == Lifecycle::Removed);
+        cluster.wait_until("the nodes are removed", is_removed).await;
+    }
 }

@@ -25,6 +25,7 @@ pub(super) use voters::choose_voters;
 
 use self::node_loads::NodeLoads;
 use super::progress::is_lost;
+use super::targets::TargetProbes;
 use crate::tree::ReportTable;
 use crate::{CatalogConfig, CatalogState, ChangePlacement, Lifecycle, Member, Partition, Placement};
 
@@ -50,18 +51,20 @@ impl Planner {
         &mut self,
         state: &CatalogState,
         reports: &ReportTable,
-        reachable_targets: &BTreeSet<NodeId>,
+        probes: &TargetProbes,
         config: &CatalogConfig,
     ) -> Option<ChangePlacement> {
-        let inputs = Inputs { state, reports, reachable_targets, config };
+        let inputs = Inputs { state, reports, reachable_targets: &probes.reachable_ids, config };
+        let excluded_ids = &probes.select_excluded_ids(state);
         if state.placement.partitions.is_empty() {
             // No commit is acknowledged before the voters are where they belong.
             let current = state.voters.list_node_ids();
-            let placement =
-                plan_first_placement(state, config).filter(|_| choose_voters(state, &current, config) == current)?;
+            let placement = plan_first_placement(state, config)
+                .filter(|_| choose_voters(state, &current, excluded_ids, config) == current)?;
             return describe_change(state, placement);
         }
-        let members = list_usable_members(state, config);
+        let mut members = list_usable_members(state, config);
+        members.retain(|member| !excluded_ids.contains(&member.peer.id));
         if members.is_empty() {
             return None;
         }

@@ -27,7 +27,10 @@ fn move_voters(state: &mut CatalogState, config: &CatalogConfig) {
         let peer = state.members[&node_id].peer.clone();
         (VoterId(node_id.0), Voter { peer, first_boot_id: BootId(1), is_learner: false })
     };
-    let nodes = choose_voters(state, &state.voters.list_node_ids(), config).into_iter().map(create_voter).collect();
+    let nodes = choose_voters(state, &state.voters.list_node_ids(), &BTreeSet::new(), config)
+        .into_iter()
+        .map(create_voter)
+        .collect();
     Arc::make_mut(&mut state.voters).nodes = nodes;
 }
 
@@ -89,7 +92,8 @@ impl Fixture {
 
     fn plan(&self) -> Option<ChangePlacement> {
         let node_ids = self.state.members.keys().copied().filter(|node_id| Some(*node_id) != self.unreachable_node);
-        Planner::default().plan(&self.state, &self.reports, &node_ids.collect(), &self.config)
+        let probes = TargetProbes { reachable_ids: node_ids.collect(), ..TargetProbes::default() };
+        Planner::default().plan(&self.state, &self.reports, &probes, &self.config)
     }
 
     fn step(&mut self) -> bool {
@@ -174,7 +178,7 @@ fn no_loss_of_one_replica_per_partition_takes_a_majority_of_the_voters() {
                 .all(|group| group.iter().filter(|node_id| lost.contains(node_id)).count() <= 1)
         };
         for current in subsets.iter().filter(|subset| subset.len() == 5) {
-            let voters = choose_voters(state, current, config);
+            let voters = choose_voters(state, current, &BTreeSet::new(), config);
             for lost in subsets.iter().filter(is_survivable) {
                 assert!(
                     2 * voters.intersection(lost).count() < voters.len(),
@@ -373,10 +377,10 @@ fn the_groups_of_the_voters_are_far_apart_on_the_ring() {
 
     let groups = fixture.state.placement.list_base_groups();
     let neighbours = BTreeSet::from_iter(groups[5].iter().chain(&groups[6][..2]).copied());
-    let voters = choose_voters(&fixture.state, &neighbours, &fixture.config);
+    let voters = choose_voters(&fixture.state, &neighbours, &BTreeSet::new(), &fixture.config);
     assert!(groups[5].iter().all(|node_id| voters.contains(node_id)) && fixture.state.find_anchors(&voters).is_some());
     assert_eq!(voters.iter().filter(|node_id| groups[0].contains(node_id)).count(), 2);
-    assert_eq!(choose_voters(&fixture.state, &voters, &fixture.config), voters);
+    assert_eq!(choose_voters(&fixture.state, &voters, &BTreeSet::new(), &fixture.config), voters);
     move_voters(&mut fixture.state, &fixture.config);
     assert_eq!(list_voter_groups(&fixture.state), [0, 12]);
 }

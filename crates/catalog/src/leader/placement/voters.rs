@@ -17,12 +17,16 @@ const LARGE_VOTER_COUNT: usize = 5;
 const MIN_DISTANCE_DIVISOR: usize = 4;
 
 /// Returns the nodes that should vote, preferring `current`. A dead voter stays only while no live node can replace it.
+/// None of `excluded_ids` gains a vote.
 pub(in crate::leader) fn choose_voters(
     state: &CatalogState,
     current: &BTreeSet<NodeId>,
+    excluded_ids: &BTreeSet<NodeId>,
     config: &CatalogConfig,
 ) -> BTreeSet<NodeId> {
-    let members: Vec<&Member> = state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).collect();
+    let mut members: Vec<&Member> =
+        state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).collect();
+    members.retain(|member| !excluded_ids.contains(&member.peer.id) || state.voters.contains(member.peer.id));
     let first_placement = plan_first_placement(state, config);
     let is_large = members.len() >= config.five_voter_node_count;
     let groups = choose_groups(state, first_placement.as_ref().unwrap_or(&state.placement), current, is_large);
