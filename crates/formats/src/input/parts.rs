@@ -51,6 +51,16 @@ impl Input {
         is_used
     }
 
+    /// Returns whether the other inputs of the load decide if a column is an `integer`, as they do for `1.234`.
+    pub fn do_types_need_load_survey(&self) -> Result<bool> {
+        if self.descriptor.options.decimal_separator.is_some() || matches!(self.open_reader()?.layout, Layout::Arrow(_))
+        {
+            return Ok(false);
+        }
+        let mut evidence = get_survey(self)?.columns.iter().map(|column| column.evidence);
+        Ok(evidence.any(|evidence| evidence.needs_decimal_separator() && !evidence.has_text()))
+    }
+
     /// Joins the results of [`Self::encode_survey`] for all inputs of a load.
     pub fn join_part_surveys(surveys: Vec<Value>) -> Result<Value> {
         let surveys: Vec<Survey> = decode_value(surveys.into())?;

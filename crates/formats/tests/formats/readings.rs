@@ -365,6 +365,19 @@ fn a_joined_survey_gives_separate_readers_the_readings_of_one_load() {
 }
 
 #[test]
+fn separate_readers_infer_the_types_of_one_load() {
+    for (other_field, expected_type) in [("1.234.567", PropertyType::Integer), ("1.5", PropertyType::Decimal)] {
+        let mut inputs =
+            ["1.234", other_field].map(|field| open_bytes(build_value_csv(';', &[field]), &ReadOptions::default()));
+        assert_eq!(inputs.each_ref().map(|input| input.do_types_need_load_survey().unwrap()), [true, false]);
+        let surveys = inputs.iter().map(|input| input.encode_survey().unwrap()).collect();
+        inputs[0].set_load_survey(Input::join_part_surveys(surveys).unwrap()).unwrap();
+        let evidence = inputs.map(|input| input.collect_type_evidence().unwrap());
+        assert_eq!(Input::join_type_evidence(&evidence).unwrap().0, create_schema(expected_type));
+    }
+}
+
+#[test]
 fn parts_conflict_only_if_one_overturns_a_reading_of_the_other() {
     let has_conflict = |property_type, parts: [&[&str]; 2], options: &ReadOptions| {
         let [left, right] = parts.map(|fields| {

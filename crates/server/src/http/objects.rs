@@ -80,11 +80,17 @@ pub(super) async fn infer_definition(
     }
     let infer_from = async |first_byte| {
         let input = open_object(&api, request.clone(), &schema, first_byte).await?;
-        let infer = move || match evidence {
-            true => input.collect_type_evidence().map(|evidence| Json(evidence).into_response()),
-            false => infer_schema(&[input]).map(|schema| Json(DatasetDefinition::from_schema(&schema)).into_response()),
+        let lacks_survey = lacks_load_survey(&request);
+        let infer = move || -> Result<Response> {
+            if lacks_survey && input.do_types_need_load_survey()? {
+                return Err(create_survey_conflict(input.name()));
+            }
+            Ok(match evidence {
+                true => Json(input.collect_type_evidence()?).into_response(),
+                false => Json(DatasetDefinition::from_schema(&infer_schema(&[input])?)).into_response(),
+            })
         };
-        api.environment.run_blocking(infer).await.map_err(Error::from)
+        api.environment.run_blocking(infer).await
     };
     // The footer of a Parquet file has its types, unless only the values tell whether integers fit 64 bits.
     let is_parquet = request.object.url.ends_with(".parquet");
@@ -122,7 +128,7 @@ async fn stage_object(
     (load_id, part): (u64, u32),
     request: ObjectInput,
 ) -> Result<ReadReport<FinishedPart>> {
-    let lacks_survey = request.has_siblings && request.load_survey.is_none();
+    let lacks_survey = lacks_load_survey(&request);
     let mut input = open_object(api, request, &dataset.schema, 0).await?;
     let survey_use = lacks_survey.then(|| input.detect_survey_use());
     let schema = dataset.schema.clone();
@@ -134,8 +140,7 @@ async fn stage_object(
         let group;
         (group, batches) = api.environment.run_blocking(move || (take_slice_batches(&mut batches), batches)).await;
         if survey_use.as_ref().is_some_and(|is_used| is_used.load(Ordering::Relaxed)) {
-            let message = format!("part {part} has a value that other objects may settle; repeat it with load_survey");
-            return Err(Error::new(ErrorCode::Conflict, message));
+            return Err(create_survey_conflict(&format!("part {part}")));
         }
         let group = group.map_err(Error::from)?;
         if group.is_empty() {
@@ -151,6 +156,15 @@ async fn stage_object(
     }
     api.node.finish_load_part(load_id, part, LoadPart { attempt, slice_count, event_count }).await?;
     Ok(ReadReport { outcome: FinishedPart { attempt, slice_count, event_count }, rounded_value_count })
+}
+
+fn lacks_load_survey(request: &ObjectInput) -> bool {
+    request.has_siblings && request.load_survey.is_none()
+}
+
+fn create_survey_conflict(subject: &str) -> Error {
+    let message = format!("{subject} has a value that other objects may settle; repeat it with load_survey");
+    Error::new(ErrorCode::Conflict, message)
 }
 
 async fn open_object(api: &Api, request: ObjectInput, schema: &Schema, first_byte: u64) -> Result<Input> {

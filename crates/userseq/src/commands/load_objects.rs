@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, Load, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings};
+use userseq_client::{Client, ClientError};
 use userseq_formats::{Input, find_earlier_name};
 use userseq_loader::Loader;
 use userseq_model::{ConflictPolicy, ErrorCode, Property, PropertyType, Schema};
@@ -72,8 +72,7 @@ impl ObjectLoad<'_> {
         complete_load(&loader, self.on_conflict, self.idempotency_key.is_some(), upload).await
     }
 
-    /// Finishes the parts that `load` lacks, and returns their number of rounded values. All `inputs` are surveyed only
-    /// once an object has a value that other rows settle.
+    /// Finishes the parts that `load` lacks, and returns their number of rounded values.
     async fn load_objects(
         &self,
         client: &Client,
@@ -81,38 +80,55 @@ impl ObjectLoad<'_> {
         inputs: &[ObjectInput],
         arguments: &ClientArguments,
     ) -> Result<u64> {
-        let needs_survey = AtomicBool::new(false);
-        let load_without_survey = async |client: &Client, part, input: &ObjectInput| {
+        let load_object = async |client: &Client, part, input: &ObjectInput| {
             if load.finished_parts.binary_search(&part).is_ok() {
-                return Ok(Some(0));
-            } else if needs_survey.load(Ordering::Relaxed) {
+                return Ok(0);
+            }
+            Ok(client.load_object(self.dataset, load.load_id, part, input).await?.rounded_value_count)
+        };
+        Ok(self.distribute_with_survey("Loading", client, inputs, arguments, load_object).await?.into_iter().sum())
+    }
+
+    /// Like [`Self::distribute_objects`]. Once an object has a value that other rows settle, all `inputs` are surveyed,
+    /// and the remaining ones are processed with the result.
+    async fn distribute_with_survey<T: Clone>(
+        &self,
+        label: &'static str,
+        client: &Client,
+        inputs: &[ObjectInput],
+        arguments: &ClientArguments,
+        process: impl AsyncFn(&Client, u32, &ObjectInput) -> Result<T, ClientError>,
+    ) -> Result<Vec<T>> {
+        let needs_survey = AtomicBool::new(false);
+        let process_without_survey = async |client: &Client, part, input: &ObjectInput| {
+            if needs_survey.load(Ordering::Relaxed) {
                 return Ok(None);
             }
             let input = ObjectInput { has_siblings: inputs.len() > 1, ..input.clone() };
-            match client.load_object(self.dataset, load.load_id, part, &input).await {
+            match process(client, part, &input).await {
                 Err(error) if input.has_siblings && error.code() == Some(ErrorCode::Conflict) => {
                     needs_survey.store(true, Ordering::Relaxed);
                     Ok(None)
                 }
-                outcome => Ok(Some(outcome?.rounded_value_count)),
+                outcome => Ok(Some(outcome?)),
             }
         };
-        let counts = self.distribute_objects("Loading", client, inputs, arguments, load_without_survey).await?;
+        let results = self.distribute_objects(label, client, inputs, arguments, process_without_survey).await?;
         if !needs_survey.into_inner() {
-            return Ok(counts.into_iter().flatten().sum());
+            return Ok(results.into_iter().flatten().collect());
         }
         let survey =
             async |client: &Client, _, input: &ObjectInput| Ok(client.survey_object(self.dataset, input).await?);
         let surveys = self.distribute_objects("Settling ambiguous values", client, inputs, arguments, survey).await?;
         let load_survey = Some(Input::join_part_surveys(surveys)?);
-        let load_with_survey = async |client: &Client, part, input: &ObjectInput| {
-            if let Some(count) = counts[part as usize] {
-                return Ok(count);
+        let process_with_survey = async |client: &Client, part, input: &ObjectInput| {
+            if let Some(result) = &results[part as usize] {
+                return Ok(result.clone());
             }
             let input = ObjectInput { load_survey: load_survey.clone(), ..input.clone() };
-            Ok(client.load_object(self.dataset, load.load_id, part, &input).await?.rounded_value_count)
+            Ok(process(client, part, &input).await?)
         };
-        Ok(self.distribute_objects("Loading", client, inputs, arguments, load_with_survey).await?.into_iter().sum())
+        self.distribute_objects(label, client, inputs, arguments, process_with_survey).await
     }
 
     /// Returns each object of the locations once, in their order.
@@ -137,10 +153,10 @@ impl ObjectLoad<'_> {
         inputs: &[ObjectInput],
         arguments: &ClientArguments,
     ) -> Result<Schema> {
-        let collect = async |client: &Client, _, input: &ObjectInput| {
-            Ok(client.collect_type_evidence(self.dataset, input).await?)
-        };
-        let evidence = self.distribute_objects("Inferring column types", client, inputs, arguments, collect).await?;
+        let collect =
+            async |client: &Client, _, input: &ObjectInput| client.collect_type_evidence(self.dataset, input).await;
+        let evidence =
+            self.distribute_with_survey("Inferring column types", client, inputs, arguments, collect).await?;
         let (schema, notes) = Input::join_type_evidence(&evidence)?;
         notes.iter().for_each(|note| print_warning(note));
         Ok(schema)
