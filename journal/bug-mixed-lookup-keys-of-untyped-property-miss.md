@@ -13,9 +13,6 @@ whole column. One other key or a leading zero makes that `string`, but the prope
 **Cost:** such a table needs a declared type even if the property would have become a `string`. That includes the versions `1.10` and
 `2.0.1`, which `a_lookup_key_is_read_like_its_property` accepted for an `unknown` property, and now reads for a `string`.
 
-**What remains,** from reading the code: the keys `1` and `yes` are accepted, and miss if the property becomes a `boolean`. Refusing
-them would refuse most tables with numeric ids. A JSON or Arrow string `"1.10"` is accepted too, and misses in a `decimal`.
-Matching by value in queries would cover them, and was not tried.
+**Replaced:** the refusal could not cover `1` in a `boolean`. Queries now [match by value](bug-padded-decimal-key-of-untyped-property-misses.md).
 
-**Tests:** `a_key_beside_text_is_refused_only_if_its_spelling_depends_on_the_type`, and
-`checks/regressions/cluster/mixed_lookup_keys_of_untyped_property_miss.py`.
+**Test:** `checks/regressions/cluster/mixed_lookup_keys_of_untyped_property_miss.py`.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use userseq_model::query::{Derivation, Field};
+use userseq_model::query::{Derivation, Field, KeyReading};
 use userseq_model::{DeletionFilter, Query, Table, Value};
 
 use crate::event::EventRef;
@@ -28,6 +28,8 @@ struct VisibleTable<'a> {
 pub(crate) struct DerivedFields<'a> {
     query: &'a Query,
     tables: BTreeMap<&'a str, VisibleTable<'a>>,
+    /// For each lookup table of the query, the least key that is read as each value.
+    keys_by_value: BTreeMap<&'a str, BTreeMap<String, &'a str>>,
 }
 
 impl<'a> DerivedFields<'a> {
@@ -47,7 +49,18 @@ impl<'a> DerivedFields<'a> {
                 _ => {}
             }
         }
-        Self { query, tables }
+        let mut keys_by_value = BTreeMap::new();
+        for derived in &query.derived_fields {
+            if let Derivation::Lookup { table, key, .. } = &derived.derivation
+                && let Some(visible_table) = tables.get(table.name.as_str())
+                && let Some(reading) = KeyReading::from_type(key.property_type)
+            {
+                let keys = visible_table.content.rows.keys().rev();
+                let entries = keys.filter_map(|key| Some((reading.format_key(key)?, key.as_str())));
+                keys_by_value.insert(table.name.as_str(), entries.collect());
+            }
+        }
+        Self { query, tables, keys_by_value }
     }
 
     /// Returns the name of a table that the query reads and the snapshot lacks.
@@ -62,7 +75,14 @@ impl<'a> DerivedFields<'a> {
         let value = match &derived.derivation {
             Derivation::Lookup { table, key, column_index } => match event.get_value(key) {
                 Value::Null => None,
-                key => self.find_row(table, &key.to_string()).and_then(|row| get_cell(table, row, *column_index)),
+                value => {
+                    let spelling = value.to_string();
+                    let find_by_value =
+                        || self.find_row(table, self.keys_by_value.get(table.name.as_str())?.get(&spelling)?);
+                    self.find_row(table, &spelling)
+                        .or_else(find_by_value)
+                        .and_then(|row| get_cell(table, row, *column_index))
+                }
             },
             Derivation::UserAttribute { table, column_index } => {
                 let row = self.find_row(table, &event.user_id().to_string());

@@ -2,9 +2,9 @@
 
 use std::borrow::Cow;
 
+use userseq_model::query::KeyReading;
 use userseq_model::{PropertyType, Schema};
 
-use crate::evidence::Evidence;
 use crate::parse::{Cell, Conventions, Problem};
 
 /// Returns the [`ReadOptions::table_key_type`](crate::ReadOptions::table_key_type) of `key` in a dataset of `schema`.
@@ -14,7 +14,7 @@ pub fn find_table_key_type(schema: &Schema, key: &str) -> Option<PropertyType> {
 
 /// Returns the spelling of the value that `cell` of the file's `column` has in a property of `key_type`. A cell that
 /// the type cannot hold, or reads as null, keeps its text, and matches no event. While the property is `unknown`, the
-/// spelling must be the same in a `string` as in each of [`list_possible_types`].
+/// key is spelled as in a `string`, and its [`KeyReading`] must be the number that events would read from `cell`.
 pub(crate) fn format_table_key<'a>(
     cell: Cell<'a>,
     column: &str,
@@ -24,10 +24,12 @@ pub(crate) fn format_table_key<'a>(
     if key_type == PropertyType::Unknown {
         let format_as = |key_type| format_table_key(cell, column, key_type, conventions);
         let text = format_as(PropertyType::String)?;
-        for possible_type in list_possible_types(cell, column, conventions) {
-            if possible_type != PropertyType::Unknown && format_as(possible_type)? != text {
-                return Err(Problem::AmbiguousTableKey);
-            }
+        if let Some(key) = text.as_deref().filter(|key| !is_dotted_name(key, conventions))
+            && let Some(number) =
+                format_as(PropertyType::Decimal)?.filter(|number| Some(number) != cell.format_value().as_ref())
+            && KeyReading::Number.format_key(key).is_none_or(|reading| reading != number)
+        {
+            return Err(Problem::AmbiguousTableKey);
         }
         return Ok(text);
     }
@@ -43,19 +45,9 @@ pub(crate) fn format_table_key<'a>(
     }
 }
 
-/// Returns the types that an `unknown` property can get from events with the key `cell`. They need not have the other
-/// keys of `column`. A JSON or Arrow string has its type.
-fn list_possible_types(cell: Cell<'_>, column: &str, conventions: &Conventions) -> [PropertyType; 2] {
-    let text = cell.format_value().unwrap_or_default();
-    let cell_type = match text.parse::<i64>() {
-        _ if matches!(cell, Cell::String(_)) => PropertyType::String,
-        // `03` alone is inferred as a `string`, but an `integer` accepts it.
-        Ok(_) => PropertyType::Integer,
-        Err(_) => Evidence::observe(Cell::Bare(&text), conventions.delimiter == Some(b';'))
-            .resolve(conventions.options.decimal_separator)
-            .get_property_type(),
-    };
-    [conventions.infer_type(column), cell_type]
+/// Returns whether `key` is a text such as `192.168.100.200`, whose points separate thousands only beside semicolons.
+fn is_dotted_name(key: &str, conventions: &Conventions) -> bool {
+    key.matches('.').count() > 1 && !key.contains(',') && conventions.delimiter != Some(b';')
 }
 
 #[cfg(test)]
@@ -64,17 +56,34 @@ mod tests {
     use crate::{BodyBudget, Format};
 
     #[test]
-    fn a_key_beside_text_is_refused_only_if_its_spelling_depends_on_the_type() {
+    fn a_key_of_an_untyped_property_is_refused_only_if_a_query_cannot_read_its_number() {
         let read_table = |key| {
             let (bytes, key) =
                 (format!("code,label\n{key},a\nother,b\n").into(), ("code", Some(PropertyType::Unknown)));
             BodyBudget::new(u64::MAX).read_table_body(bytes, Some(Format::Csv), key, None)
         };
-        for key in ["19.50", "03", "+120", "True", "1e3"] {
+        for key in ["\"1,5\"", "\"01,5\"", "1 234", "\"1,234.5\""] {
             assert!(read_table(key).unwrap_err().to_string().contains("dataset put"), "{key}");
         }
-        for key in ["19.5", "1", "-3", "02134", "true", "NO", "NA", "2.1.3", "192.168.100.200"] {
-            read_table(key).expect(key);
+        for key in [
+            "19.50",
+            "03",
+            "03.5",
+            "+120",
+            "True",
+            "1e3",
+            "1.10",
+            "19.5",
+            "1",
+            "-3",
+            "02134",
+            "true",
+            "NO",
+            "NA",
+            "2.1.3",
+            "192.168.100.200",
+        ] {
+            assert_eq!(read_table(key).expect(key).1.batches[0].user_ids.get(0).to_string(), key);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use userseq_model::query::Derivation;
+use userseq_model::query::{Derivation, KeyReading};
 use userseq_model::{Event, Query, Table, Value};
 use userseq_reference::TableContent;
 
@@ -17,8 +17,15 @@ pub fn add_derived_values(query: &Query, tables: &Tables, event: &mut Event) {
         let find_row = |table: &Table, key: String| tables[&table.name].rows.get(&key);
         let value = match &derived.derivation {
             Derivation::Lookup { table, key, .. } => {
-                let key = Some(get_value(event, key)).filter(|key| *key != Value::Null);
-                key.and_then(|key| find_row(table, key.to_string())?.get(column).cloned())
+                let rows = &tables[&table.name].rows;
+                let reading = KeyReading::from_type(key.property_type);
+                let key = Some(get_value(event, key)).filter(|key| *key != Value::Null).map(|key| key.to_string());
+                let find_by_reading = || {
+                    rows.iter()
+                        .find(|(other, _)| reading.and_then(|reading| reading.format_key(other)) == key)
+                        .map(|(_, row)| row)
+                };
+                key.clone().and_then(|key| find_row(table, key).or_else(find_by_reading)?.get(column).cloned())
             }
             Derivation::UserAttribute { table, .. } => match find_row(table, event.user_id.as_id().to_string()) {
                 row if column == "is_member" => Some(Value::Boolean(row.is_some())),

@@ -4,9 +4,9 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
-use userseq_model::query::Scalar;
+use userseq_model::query::{KeyReading, Scalar};
 use userseq_model::{
-    EventBatch, Id, IdColumn, Property, PropertyColumn, PropertyType, Result, StoredDecimal, TextColumn,
+    Error, EventBatch, Id, IdColumn, Property, PropertyColumn, PropertyType, Result, StoredDecimal, TextColumn,
 };
 use userseq_storage::ValueFunction;
 
@@ -19,9 +19,21 @@ pub struct LookupTable {
     pages: Vec<Page>,
     /// The page and the row of each key.
     index: HashTable<(u32, u32)>,
+    /// One for each [`KeyReading`].
+    aliases: Vec<Aliases>,
     hasher: foldhash::fast::RandomState,
     page_bytes: usize,
     memory: Reservation,
+}
+
+/// The rows whose key is read as a value that is spelled like no key.
+#[derive(Debug)]
+struct Aliases {
+    reading: KeyReading,
+    /// The page and the row of the least key of each value, by the hash of the value's spelling.
+    index: HashTable<(u32, u32)>,
+    /// Two rows that differ, although their keys are read as one value.
+    conflict: Option<[(u32, u32); 2]>,
 }
 
 #[derive(Debug)]
@@ -46,8 +58,8 @@ impl Page {
 impl LookupTable {
     /// Returns an empty table with `columns`, whose memory is taken from `pool`.
     pub fn new(columns: &[Property], pool: &MemoryPool) -> Result<Self> {
-        let (pages, index, hasher) = Default::default();
-        Ok(Self { columns: columns.to_vec(), pages, index, hasher, page_bytes: 0, memory: pool.reserve(0)? })
+        let (pages, index, aliases, hasher) = Default::default();
+        Ok(Self { columns: columns.to_vec(), pages, index, aliases, hasher, page_bytes: 0, memory: pool.reserve(0)? })
     }
 
     /// Adds the stored rows in `batch`. They cannot be found before [`Self::build_index`].
@@ -75,7 +87,68 @@ impl LookupTable {
                 self.index.insert_unique(hash_row(&address), address, hash_row);
             }
         }
+        for reading in [KeyReading::Boolean, KeyReading::Number] {
+            let aliases = self.index_aliases(reading);
+            self.memory.resize(self.memory.byte_count() + aliases.index.allocation_size())?;
+            self.aliases.push(aliases);
+        }
         Ok(())
+    }
+
+    fn index_aliases(&self, reading: KeyReading) -> Aliases {
+        let mut aliases = Aliases { reading, index: HashTable::new(), conflict: None };
+        let rows = self
+            .pages
+            .iter()
+            .zip(0..)
+            .flat_map(|(page, index)| (0..page.keys.len() as u32).map(move |row| (index, row)));
+        for address in rows {
+            let Some(spelling) = self.format_alias(address, reading) else { continue };
+            let other_address = match self.find_row(Id::parse(&spelling)) {
+                // `07` is the code of another row than `7`.
+                Some(_) if spelling.parse::<i64>().is_ok() => continue,
+                Some(exact_address) => exact_address,
+                None => {
+                    let is_match = |other: &_| self.format_alias(*other, reading).as_ref() == Some(&spelling);
+                    let hash_row =
+                        |other: &_| self.hasher.hash_one(self.format_alias(*other, reading).unwrap_or_default());
+                    let entry = aliases.index.entry(self.hasher.hash_one(&spelling), is_match, hash_row);
+                    let first_address = entry.or_insert(address).into_mut();
+                    if self.get_key(address).to_string() < self.get_key(*first_address).to_string() {
+                        std::mem::replace(first_address, address)
+                    } else {
+                        *first_address
+                    }
+                }
+            };
+            if (0..self.columns.len())
+                .any(|index| self.get_value(address, index) != self.get_value(other_address, index))
+            {
+                aliases.conflict.get_or_insert([other_address, address]);
+            }
+        }
+        aliases
+    }
+
+    /// Returns the spelling of the value that the key at `address` is read as, unless that is the key.
+    fn format_alias(&self, address: (u32, u32), reading: KeyReading) -> Option<String> {
+        match self.get_key(address) {
+            Id::Text(key) => reading.format_key(key).filter(|spelling| spelling != key),
+            Id::Integer(key @ (0 | 1)) if reading == KeyReading::Boolean => reading.format_key(&key.to_string()),
+            _ => None,
+        }
+    }
+
+    /// Returns the index in `aliases` for a key property of `key_type`. Fails if rows conflict in that type.
+    pub(super) fn find_aliases(&self, key_type: PropertyType) -> Result<Option<usize>> {
+        let reading = KeyReading::from_type(key_type);
+        let index = self.aliases.iter().position(|aliases| Some(aliases.reading) == reading);
+        let Some(addresses) = index.and_then(|index| self.aliases[index].conflict) else { return Ok(index) };
+        let [first, second] = addresses.map(|address| self.get_key(address).to_string());
+        Err(Error::invalid_request(format!(
+            "the keys {first:?} and {second:?} are one value of type {key_type}, and their rows differ; put the table \
+             again with one of them"
+        )))
     }
 
     /// Returns the size of the table.
@@ -95,9 +168,12 @@ impl LookupTable {
         self.pages[page as usize].keys.get(row as usize)
     }
 
+    fn find_row(&self, key: Id) -> Option<(u32, u32)> {
+        self.index.find(self.hasher.hash_one(key), |address| self.get_key(*address) == key).copied()
+    }
+
     fn find_value(&self, key: Id, column_index: usize) -> Option<Scalar<'_>> {
-        let address = self.index.find(self.hasher.hash_one(key), |address| self.get_key(*address) == key)?;
-        self.get_value(*address, column_index)
+        self.get_value(self.find_row(key)?, column_index)
     }
 
     /// Like [`Self::find_value`] for each of `keys`. A search is a chain of cache misses, so each step is a pass of its
@@ -135,17 +211,36 @@ impl LookupTable {
 pub(super) struct LookupColumn {
     pub table: Arc<LookupTable>,
     pub column_index: usize,
+    /// The result of [`LookupTable::find_aliases`].
+    pub alias_index: Option<usize>,
+}
+
+impl LookupColumn {
+    /// Returns the value of the row whose key is only read as the value that `format_value` spells.
+    fn find_alias_value(&self, format_value: impl FnOnce() -> String) -> Option<Scalar<'_>> {
+        let aliases = Some(&self.table.aliases[self.alias_index?]).filter(|aliases| !aliases.index.is_empty())?;
+        let spelling = format_value();
+        let is_match = |address: &_| self.table.format_alias(*address, aliases.reading).as_ref() == Some(&spelling);
+        self.table.get_value(*aliases.index.find(self.table.hasher.hash_one(&spelling), is_match)?, self.column_index)
+    }
 }
 
 impl ValueFunction for LookupColumn {
     fn apply<'a>(&'a self, key: Scalar<'a>) -> Scalar<'a> {
-        let find_text = |text: &str| self.table.find_value(Id::parse(text), self.column_index);
+        let find_text = |text: &str| {
+            self.table
+                .find_value(Id::parse(text), self.column_index)
+                .or_else(|| self.find_alias_value(|| text.to_owned()))
+        };
         let value = match key {
             Scalar::Null => None,
             Scalar::Text(text) => find_text(text),
             Scalar::Boolean(value) => find_text(&value.to_string()),
             Scalar::Number(amount) => match amount.to_integer() {
-                Some(integer @ 0..) => self.table.find_value(Id::Integer(integer as u64), self.column_index),
+                Some(integer @ 0..) => self
+                    .table
+                    .find_value(Id::Integer(integer as u64), self.column_index)
+                    .or_else(|| self.find_alias_value(|| integer.to_string())),
                 _ => find_text(&amount.to_string()),
             },
         };

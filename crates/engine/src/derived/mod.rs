@@ -92,7 +92,9 @@ fn define_property(
             define_function(format!("buckets {bounds:?}"), source, Arc::new(Buckets::new(bounds)))
         }
         (Derivation::Lookup { table, key, column_index }, Some(TableRows::Lookup(rows))) => {
-            let column = Arc::new(LookupColumn { table: rows.clone(), column_index: *column_index });
+            let alias_index = rows.find_aliases(key.property_type);
+            let alias_index = alias_index.map_err(|error| error.with_context(format!("table {:?}", table.name)))?;
+            let column = Arc::new(LookupColumn { table: rows.clone(), column_index: *column_index, alias_index });
             let (id, source, _) = define_function(format!("column {column_index} of {:?}", table.version), key, column);
             (id, source, rows.has_extensions(*column_index))
         }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use userseq_model::query::{is_numeric_code, parse_boolean};
 use userseq_model::{Id, MICROS_PER_DAY, PropertyType, StoredDecimal, Timestamp};
 
 use super::number::{Number, NumberReadings, parse_integer};
@@ -182,7 +183,7 @@ impl<'a> Cell<'a> {
         let plain = match self {
             _ if is_null_marker(text) => return Ok(None),
             _ if property_type == PropertyType::Boolean => {
-                return parse_boolean(text).map(|flag| Some(Number::from_integer(flag))).ok_or(wrong_type);
+                return parse_boolean(text).map(|flag| Some(Number::from_integer(flag.into()))).ok_or(wrong_type);
             }
             Self::Number(_) | Self::Float(_) | Self::Decimal(_) => Some(text.into()),
             _ if is_numeric_code(text) && conventions.options.decimal_separator.is_none() => {
@@ -232,15 +233,6 @@ pub(crate) fn is_null_name(text: &str) -> bool {
     ["na", "none"].iter().any(|name| name.eq_ignore_ascii_case(text))
 }
 
-/// Returns whether `text` is a code such as `007` or `02134`, or a phone number such as `+4915100`. The month `03`,
-/// the time `0930` and the offset `+120` are ordinary numbers.
-#[inline]
-fn is_numeric_code(text: &str) -> bool {
-    matches!(text.as_bytes(), [b'0', _, _, ..] | [b'+', _, _, _, _, _, _, _, ..])
-        && !matches!(text.as_bytes(), [b'0', _, b'0'..=b'5', _])
-        && text.bytes().skip(1).all(|byte| byte.is_ascii_digit())
-}
-
 /// Returns the plain spelling of `text`, or `None` if it is no number.
 fn choose_reading<'a>(text: &'a str, column: &str, conventions: &Conventions) -> Result<Option<Cow<'a, str>>, Problem> {
     let readings = NumberReadings::parse(text);
@@ -251,15 +243,6 @@ fn choose_reading<'a>(text: &'a str, column: &str, conventions: &Conventions) ->
             Ok(readings.select(separator))
         }
         _ => Ok(readings.point.or(readings.comma)),
-    }
-}
-
-fn parse_boolean(text: &str) -> Option<i64> {
-    let is_one_of = |words: [&str; 6]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
-    if is_one_of(["true", "t", "yes", "y", "1", "1.0"]) {
-        Some(1)
-    } else {
-        is_one_of(["false", "f", "no", "n", "0", "0.0"]).then_some(0)
     }
 }
 

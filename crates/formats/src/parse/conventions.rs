@@ -5,7 +5,7 @@
 use std::sync::OnceLock;
 
 use jiff::tz::TimeZone;
-use userseq_model::{PropertyType, Schema, Timestamp};
+use userseq_model::{Schema, Timestamp};
 
 use super::{LabelEvidence, Problem};
 use crate::binding::find_property;
@@ -81,13 +81,6 @@ impl Conventions {
     /// Returns what the values of `column` prove; `None` in a stream.
     pub(super) fn get_label_evidence(&self, column: &str) -> Option<LabelEvidence> {
         Some(self.get_survey()?.find_column(column).map(|column| column.label_evidence).unwrap_or_default())
-    }
-
-    /// Returns the narrowest type that holds the values of `column`; `unknown` in a stream.
-    pub(crate) fn infer_type(&self, column: &str) -> PropertyType {
-        let surveyed = self.get_survey().and_then(|survey| survey.find_column(column));
-        let separator = self.options.decimal_separator.or_else(|| self.detect_decimal_separator(column, ""));
-        surveyed.map_or(PropertyType::Unknown, |column| column.evidence.resolve(separator).get_property_type())
     }
 
     fn get_file_survey(&self) -> Option<&Survey> {

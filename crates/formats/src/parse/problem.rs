@@ -38,7 +38,7 @@ pub(crate) enum Problem {
     )]
     AmbiguousNullWord,
     #[error(
-        "this key is spelled differently as a string and as a number or boolean, and the key property has no type yet; declare the type with dataset put"
+        "this key is text or a number with separators, and the key property has no type yet; declare the type with dataset put"
     )]
     AmbiguousTableKey,
     #[error(

@@ -254,6 +254,7 @@ fn a_lookup_key_is_read_like_its_property() {
         (PropertyType::Decimal, r#"{"code":0.25}"#, "0.25"),
         (PropertyType::Unknown, "code,label\n19.5,a", "19.5"),
         (PropertyType::Unknown, "code,label\n7,a", "7"),
+        (PropertyType::Unknown, "code,label\n1.10,a\n2.0.1,b", "1.10"),
         (PropertyType::String, "code,label\n1.10,a\n2.0.1,b", "1.10"),
         (PropertyType::Unknown, r#"{"code":"1.10"}"#, "1.10"),
         (PropertyType::Integer, "code,label\nother,a", "other"),
@@ -279,8 +280,8 @@ fn a_lookup_key_whose_spelling_depends_on_an_undecided_type_is_refused() {
         table_key_type: Some(PropertyType::Unknown),
         ..ReadOptions::default()
     };
-    for key in ["1.10", "19.50", "True"] {
-        assert_error(load_with(format!("code,label\n{key},a"), &options), &[key, "dataset put"]);
+    for key in ["1,10", "1 950", "1.950,5"] {
+        assert_error(load_with(format!("code;label\n{key};a"), &options), &[key, "dataset put"]);
     }
 }
 

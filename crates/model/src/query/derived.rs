@@ -27,7 +27,8 @@ pub struct DerivedField {
 /// How the value of a derived field follows from an event.
 #[derive(Clone, Debug)]
 pub enum Derivation {
-    /// A column of the row whose key is the spelling of `key`; null without such a row.
+    /// A column of the row whose key is the spelling of `key`, or else has it as a [reading](super::KeyReading); null
+    /// without such a row.
     Lookup {
         /// The lookup table.
         table: Arc<Table>,

@@ -216,3 +216,41 @@ fn an_audience_is_saved_from_filters_or_a_cell_or_imported() {
     shell.run("load ads events.csv");
     assert_eq!(count_users(&shell, json!({"audience": "buyers"})), buyer_count - 1);
 }
+
+/// Puts `table` while the property `code` has no type, and then loads each of `files`, which are lists of its values.
+fn put_table_and_load(shell: &Shell, dataset: &str, table: &str, files: &[&[&str]]) {
+    let load = |values: &[&str], event_type: &str| {
+        let rows = values.iter().map(|value| format!("ana,2026-11-01,{event_type},{value}\n"));
+        shell.write_file("events.csv", "user_id,timestamp,event_type,code\n".to_owned() + &String::from_iter(rows));
+        shell.run(&format!("load {dataset} events.csv"));
+    };
+    load(&[""], "view");
+    shell.write_file("codes", table);
+    shell.run(&format!("table put {dataset} codes codes --key code"));
+    files.iter().for_each(|values| load(values, "buy"));
+}
+
+#[test]
+fn a_key_matches_the_events_that_have_its_text_whatever_type_they_get() {
+    let shell = Shell::start_cluster(1);
+    let cases: [(&str, &[&[&str]], Value); _] = [
+        ("code,label\n03.5,a\n10.5,b\n", &[&["10.5"], &["03.5"]], json!([[3.5, "a"], [10.5, "b"]])),
+        ("code,label\n03,a\n7,b\n07,c\n007,d\n", &[&["7"], &["03"]], json!([[3, "a"], [7, "b"]])),
+        ("code,label\n1,a\nNo,b\n", &[&["true"], &["No"]], json!([[false, "b"], [true, "a"]])),
+        (r#"{"code":"1.10","label":"a"}"#, &[&["1.10"]], json!([[1.1, "a"]])),
+        ("code,label\n1.10,a\n2.0.1,b\n", &[&["1.10"]], json!([[1.1, "a"]])),
+        (
+            "code,label\n1.10,a\n2.0.1,b\n",
+            &[&["1.1", "1.10", "2.0.1"]],
+            json!([["1.1", null], ["1.10", "a"], ["2.0.1", "b"]]),
+        ),
+    ];
+    let query = json!({"type": "count", "events": {"event": "buy"}, "breakdown": ["code", "codes.label"]});
+    for (index, (table, files, expected)) in cases.into_iter().enumerate() {
+        put_table_and_load(&shell, &format!("ads{index}"), table, files);
+        let rows = shell.query_rows(&format!("ads{index}"), query.clone());
+        assert_eq!(Value::from_iter(rows.as_array().unwrap().iter().map(|row| row["group"].clone())), expected);
+    }
+    put_table_and_load(&shell, "versions", "code,label\n1.1,a\n1.10,b\n2.0.1,c\n", &[&["1.10"]]);
+    assert_contains(&shell.run_failing(&format!("query versions {query}")), &["\"1.1\"", "\"1.10\"", "decimal"]);
+}
