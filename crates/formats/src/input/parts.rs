@@ -77,6 +77,10 @@ impl Input {
             }
         }
         let mut readings = BTreeMap::new();
+        for (name, is_text) in inputs.iter().flat_map(Self::list_null_word_readings) {
+            let key = format!("the directory {name}=NULL; add it in one part with the directory of Hive's null marker");
+            readings.insert(key, if is_text { "text" } else { "null" }.to_owned());
+        }
         let Some(options) = inputs.first().map(|input| &input.descriptor.options) else { return Ok(readings) };
         for survey in join_surveys(surveys.into_iter()).values() {
             ReadingCollector { survey, options, readings: &mut readings }.add_survey(schema);
