@@ -26,8 +26,9 @@ minimum of nodes that have each fetched and synced every slice.
 have it may be down when its repeat arrives. Refusing every slice of such a load would stop loads that are in no danger. Nothing
 was built. The changelog says to send its part as a new attempt, as the command line and Python do when they are run again.
 
-**Limit:** the record lacks the type of a lookup table's key property. If that changes how the keys are spelled between two copies,
-the second gets 409, which asks for a new attempt. This is by reading.
+**Limit:** the record lacks the type of a lookup table's key property. Of five keys and the four types that an `unknown` one can
+get, only `1` and `yes` in a `boolean` made the second copy differ. It gets 409, which asks for a new attempt. That is kept, since the keys
+of the first copy would miss their events.
 
 **Tests:** `a_repeated_slice_keeps_the_rows_of_its_first_copy` in `crates/server/tests/http/request_contents.rs`,
 `crates/catalog/src/state/load_inputs.rs`, and the script `repeated_slice_makes_replicas_differ`.

@@ -118,6 +118,11 @@ pub(crate) fn create_key_conflict(load: &Load, difference: &str) -> Error {
     Error::new(ErrorCode::Conflict, message)
 }
 
+/// Returns whether `key` has the form that the restore of every release sends: the prefix, and the id of the backup's pin.
+fn is_restore_key(key: &str) -> bool {
+    key.strip_prefix(RESTORE_KEY_PREFIX).is_some_and(|pin_id| pin_id.parse::<u64>().is_ok())
+}
+
 impl Node {
     /// Opens a bulk load, or returns the one that was begun with `idempotency_key` and is not aborted.
     pub async fn begin_load(&self, dataset_name: &str, idempotency_key: Option<&str>) -> Result<LoadHandle> {
@@ -182,7 +187,7 @@ impl Node {
             return Err(create_key_conflict(&load, "which replaces a time range"));
         }
         self.record_fingerprint(load.id, None, fingerprint).await?;
-        if idempotency_key.is_some_and(|key| key.starts_with(RESTORE_KEY_PREFIX)) {
+        if fingerprint.is_none() && idempotency_key.is_some_and(is_restore_key) {
             self.catalog().propose(DisableEventTypeLimit { load_id: load.id }).await?;
         }
         Ok(LoadHandle::new(&state, &load))

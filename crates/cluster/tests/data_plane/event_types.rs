@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use userseq_cluster::SliceAddress;
 use userseq_model::{ErrorCode, EventBatch, RESTORE_KEY_PREFIX};
 use userseq_reference::{Commit, CommitKind};
 
@@ -39,6 +40,19 @@ async fn a_restore_may_exceed_the_limit_and_its_events_can_be_written_again() {
     assert_eq!(ingest_types(&mut cluster, 10_100..10_201, "new").await, Err(ErrorCode::TooLarge));
     assert_eq!(ingest_types(&mut cluster, 10_100..10_200, "stored").await, Ok(()));
     cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_whose_key_only_resembles_that_of_a_restore_has_the_ordinary_limit() {
+    let cluster = Cluster::start(1, create_config()).await;
+    let (node, slice) = (cluster.node(0), encode_slice(&create_typed_batch(0..10_200)));
+    for (suffix, fingerprint) in [("monday", None), ("2026-11-01", None), ("20261101", Some(7))] {
+        let key = format!("{RESTORE_KEY_PREFIX}{suffix}");
+        let load = retry(async || node.begin_load_of_input(DATASET, Some(&key), fingerprint, None).await).await;
+        let address = SliceAddress { part: 0, attempt: 1, slice_index: 0 };
+        let outcome = node.add_load_slice(load.load_id, address, slice.clone()).await;
+        assert_eq!(outcome.map_err(|error| error.code), Err(ErrorCode::TooLarge), "{key}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
