@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+import urllib3
 
 from userseq import UnavailableError, _transport
 from userseq._transport import Transport
@@ -86,3 +87,28 @@ def test_a_paused_node_is_left_before_the_timeout_and_a_slow_one_is_not(
         with pytest.raises(UnavailableError, match=f"{paused_url}: [^;]*answers no health check"):
             send_body(transport)
         assert send_body(Transport([paused_url, url], None, retry_timeout=0))["byte_count"] == 2
+
+
+def test_an_upload_leaves_a_paused_node_and_not_a_slow_one(url: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_transport, "PROBE_INTERVAL_SECONDS", 0.01)
+    body = bytes(64 << 20)
+    transport = Transport([f"{url}/slow", f"{url}/cut"], None, retry_timeout=0)
+    assert send_body(transport, body=body)["byte_count"] == len(body)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        paused_url = f"127.0.0.1:{listener.getsockname()[1]}"
+        transport = Transport([paused_url, f"{url}/cut"], None, retry_timeout=0)
+        with pytest.raises(UnavailableError, match=f"{paused_url}: [^;]*answers no health check"):
+            transport.request_json("POST", "/path", body, timeout=15)
+
+
+def test_the_handshake_of_an_upload_has_the_connect_timeout(url: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    timeouts = []
+
+    def record_timeout(connection: urllib3.connection.HTTPSConnection) -> None:
+        timeouts.append(connection.timeout)
+        raise ConnectionRefusedError
+
+    monkeypatch.setattr(urllib3.connection.HTTPSConnection, "connect", record_timeout)
+    with pytest.raises(UnavailableError):
+        send_body(Transport([url.replace("http", "https")] * 2, None, retry_timeout=0), body=bytes(1 << 20))
+    assert timeouts == [_transport.CONNECT_TIMEOUT_SECONDS] * 2

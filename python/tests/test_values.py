@@ -1,6 +1,6 @@
 """Values of pandas, Polars and NumPy mean the same in loads, producers, conditions and erasures."""
 
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Any
 
 import numpy as np
@@ -188,3 +188,68 @@ def test_a_period_may_start_in_year_zero(client: Client, dataset: str, interval:
     periods = client.query(dataset, Count(interval=interval, timezone="Etc/GMT+5")).to_arrow()["period"]
     expected = ["0000-12-31", "1969-12-31", "2024-02-29"]
     assert [text[:10] for text in periods.cast(pa.string()).to_pylist()] == expected
+
+
+def test_a_slice_of_a_nested_column_has_only_its_own_text() -> None:
+    frame = pl.DataFrame({"url": [f"{index:0100}" for index in range(5000)]}).select(
+        page=pl.struct(link=pl.struct("url"), digest=pl.col("url").cast(pl.Binary), kind=pl.lit("a", pl.Categorical)),
+        history=pl.concat_list("url"),
+        pair=pl.concat_list("url", "url").list.to_array(2),
+    )[10:20]
+    table = _frames.convert_to_table(frame)
+    assert table.to_pylist() == frame.to_dicts()
+    assert len(_frames.encode_table(table)) < 10_000
+
+
+@pytest.mark.parametrize("is_categorical", [False, True])
+def test_small_chunks_do_not_enlarge_a_body(is_categorical: bool) -> None:
+    table = pa.table({"user_id": range(2000), "page": pa.array(["home"] * 2000).dictionary_encode()})
+    table = table if is_categorical else table.drop_columns("page")
+    body = _frames.encode_table(pa.Table.from_batches(table.to_batches(max_chunksize=1)))
+    assert len(body) < 2 * table.nbytes
+    assert pa.ipc.open_stream(body).read_all().to_pylist() == table.to_pylist()
+
+
+def test_chunks_whose_dictionaries_exceed_their_index_type_are_encoded() -> None:
+    chunks = [pa.DictionaryArray.from_arrays(pa.array([0], pa.int8()), [str(index)]) for index in range(300)]
+    table = pa.table({"page": pa.chunked_array(chunks)})
+    assert pa.ipc.open_stream(_frames.encode_table(table)).read_all().to_pylist() == table.to_pylist()
+
+
+def test_a_producer_spells_durations_as_a_load_does(client: Client, dataset: str) -> None:
+    durations = pd.to_timedelta(["90s", "0s", "-1.5s", "40 days 1us", "1ns", "-1us", None]).as_unit("ns")
+    events = [CLICK | {"user_id": index} for index in range(len(durations))]
+    client.load(dataset, pd.DataFrame(events).assign(pandas=durations, numpy=durations, builtin=durations.floor("us")))
+    query = Count(breakdown=["pandas", "numpy", "builtin"])
+    expected = [row | {"events": 2} for row in client.query(dataset, query).rows]
+    with client.create_producer(dataset) as producer:
+        for event, duration, numpy_duration in zip(events, durations, durations.to_numpy(), strict=True):
+            builtin = None if pd.isna(duration) else duration.to_pytimedelta()
+            producer.send(event | {"pandas": duration, "numpy": numpy_duration, "builtin": builtin})
+        sequence = producer.flush()
+    assert client.query(dataset, query.to_dict() | {"min_snapshot": sequence}).rows == expected
+
+
+@pytest.mark.parametrize("duration", [timedelta(seconds=90), pd.Timedelta("90s"), np.timedelta64(90, "ns")])
+def test_a_duration_is_not_compared_as_text(duration: Any) -> None:
+    with pytest.raises(TypeError, match=r"'watch_time'.*PT90S"):
+        Property("watch_time").gt(duration)
+
+
+def test_a_float16_has_one_value_in_loads_producers_and_conditions(client: Client, dataset: str) -> None:
+    frame = CLICKS.assign(price=np.array([0.1, 2, 3], np.float16))
+    client.load(dataset, frame)
+    prices, price = frame["price"][:1], Property("price")
+    with client.create_producer(dataset) as producer:
+        producer.send(CLICK | {"price": prices[0]})
+        sequence = producer.flush()
+    collections: list[Any] = [prices, prices.to_numpy(), prices.to_frame()]
+    for condition in [price.eq(prices[0]), *map(price.is_in, collections)]:
+        assert count_events(client, dataset, Event(where=[condition]), sequence) == 2
+
+
+@pytest.mark.parametrize("timezone", ["UTC", "Europe/Berlin"])
+def test_a_time_zone_may_have_any_letter_case(client: Client, dataset: str, timezone: str) -> None:
+    client.load(dataset, CLICKS)
+    periods = client.query(dataset, Count(interval="hour", timezone=timezone.lower())).to_pandas()["period"]
+    assert (str(periods.dt.tz), periods[0]) == (timezone, pd.Timestamp("2024-03-01T00:00Z"))

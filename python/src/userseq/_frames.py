@@ -1,5 +1,6 @@
 """Encodes data frames as Arrow streams. The server validates and converts their values."""
 
+import contextlib
 import hashlib
 import json
 import re
@@ -17,6 +18,8 @@ MAX_SLICE_BYTES = 32 << 20
 MAX_SLICE_CELL_COUNT = 8 << 20
 # The smallest memory budget of a node for decoded bodies holds this many narrow rows.
 MAX_SLICE_ROW_COUNT = 1_000_000
+# Each chunk is written with a header and padding, which `Table.nbytes` omits.
+MAX_CHUNK_COUNT = 64
 KEY_COLUMNS = ("user_id", "timestamp", "event_type", "event_id")
 IGNORED_COLUMNS = ("_occurrence",)
 EVENT_ORDER_KEY = b"userseq.event_order"
@@ -30,15 +33,29 @@ class DataFrame(Protocol):
 
 def convert_to_table(frame: DataFrame) -> pa.Table:
     table = pa.RecordBatchReader.from_stream(frame).read_all()
-    # A slice of a string view column would be written with the text of the whole column.
-    fields = [
-        field.with_type(pa.large_string()) if pa.types.is_string_view(field.type) else field for field in table.schema
-    ]
+    fields = [_replace_view_types(field) for field in table.schema]
     metadata = dict(table.schema.metadata or {})
     if not hasattr(frame, "index"):
         # Only in a pandas frame itself does this describe the rows: an Arrow table keeps it when it is sorted.
         metadata.pop(b"pandas", None)
     return table.cast(pa.schema(fields, metadata))
+
+
+def _replace_view_types(field: pa.Field) -> pa.Field:
+    """Return `field` without view types at any depth. A slice of a view is written with the whole column's bytes."""
+    field_type = field.type
+    if pa.types.is_string_view(field_type):
+        return field.with_type(pa.large_string())
+    if pa.types.is_binary_view(field_type):
+        return field.with_type(pa.large_binary())
+    if pa.types.is_struct(field_type):
+        return field.with_type(pa.struct([_replace_view_types(child) for child in field_type]))
+    if pa.types.is_large_list(field_type):
+        return field.with_type(pa.large_list(_replace_view_types(field_type.value_field)))
+    if pa.types.is_list(field_type) or pa.types.is_fixed_size_list(field_type):
+        list_size = getattr(field_type, "list_size", -1)
+        return field.with_type(pa.list_(_replace_view_types(field_type.value_field), list_size))
+    return field
 
 
 def list_named_ranges(table: pa.Table) -> dict[str, range]:
@@ -117,6 +134,10 @@ def _infer_property_type(column_type: pa.DataType) -> PropertyType:
 
 
 def encode_table(table: pa.Table) -> bytes:
+    if any(column.num_chunks > MAX_CHUNK_COUNT for column in table.columns):
+        # Arrow cannot join dictionaries that have nulls, or together more entries than their index type holds.
+        with contextlib.suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
+            table = table.combine_chunks()
     sink = pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)

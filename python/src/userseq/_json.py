@@ -50,10 +50,11 @@ def convert_to_builtin(value: Any) -> Any:
     if getattr(value, "ndim", None) == 0:
         if value.dtype.kind == "f":
             # Widening a float32 would change its shortest spelling, which is what a load stores.
-            value = float(str(value))
+            # A load reads a float16 as a float32.
+            value = float(str(value.astype("float32") if value.dtype == "float16" else value))
         else:
             # `item` returns nanoseconds as an integer.
-            value = (value.astype("datetime64[us]") if value.dtype == "datetime64[ns]" else value).item()
+            value = value.astype(value.dtype.str.replace("[ns]", "[us]")).item()
     is_nan = isinstance(value, float | Decimal) and math.isnan(value)
     return None if is_nan or type(value).__name__ in ("NaTType", "NAType") else value
 
@@ -73,13 +74,14 @@ def list_items(values: Iterable[Any]) -> list[Any]:
         if table.num_columns != 1:
             raise TypeError(f"expected one column of values, found a frame with the columns {table.column_names}")
         values = table.column(0)
-    if str(getattr(values, "dtype", "")).lower() == "float32":
+    if str(getattr(values, "dtype", "")).lower() in ("float16", "float32"):
         # Iterating over a series would widen its values.
         values = pa.array(values, pa.float32())
     if not isinstance(values, pa.Array | pa.ChunkedArray):
         return list(values)
-    if values.type == pa.float32():
-        return [None if text is None else float(text) for text in values.cast(pa.string()).to_pylist()]
+    if values.type in (pa.float16(), pa.float32()):
+        texts = values.cast(pa.float32()).cast(pa.string())
+        return [None if text is None else float(text) for text in texts.to_pylist()]
     return list(values.to_pylist())
 
 

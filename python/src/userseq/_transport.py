@@ -24,7 +24,7 @@ FIRST_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 2.0
 # 502 comes from a proxy whose node is down.
 RETRYABLE_STATUSES = {429, 502, 503}
-# A node that has not begun its response is probed at this interval, and left if only other nodes answer the probe.
+# A node that neither reads nor responds is probed at this interval, and left if only other nodes answer the probe.
 PROBE_INTERVAL_SECONDS = 0.5
 PROBE_TIMEOUT_SECONDS = 2.0
 
@@ -33,7 +33,35 @@ _current_probe: contextvars.ContextVar[Callable[[], bool] | None] = contextvars.
 
 
 class _ProbingConnection(urllib3.connection.HTTPConnection):
-    """Stops waiting for a response once `_current_probe` returns true."""
+    """Stops waiting for a write or a response once `_current_probe` returns true."""
+
+    def connect(self) -> None:
+        timeout = self.timeout
+        if _current_probe.get() and isinstance(timeout, int | float):
+            # The longer timeout of an upload is for its writes. A paused node does not answer a TLS handshake.
+            self.timeout = min(timeout, CONNECT_TIMEOUT_SECONDS)
+        try:
+            super().connect()
+        finally:
+            self.timeout = timeout
+
+    def send(self, data: Any) -> None:
+        is_unresponsive, sock, timeout = _current_probe.get(), self.sock, self.timeout
+        if not (is_unresponsive and sock and isinstance(timeout, int | float)):
+            return super().send(data)
+        remaining_bytes, deadline = memoryview(data), time.monotonic() + timeout
+        sock.settimeout(min(PROBE_INTERVAL_SECONDS, timeout))
+        try:
+            while remaining_bytes:
+                try:
+                    remaining_bytes = remaining_bytes[sock.send(remaining_bytes) :]
+                except TimeoutError:
+                    if time.monotonic() >= deadline:
+                        raise
+                    if is_unresponsive() and not urllib3.util.wait_for_write(sock, 0):
+                        raise ConnectionError("the node answers no health check") from None
+        finally:
+            sock.settimeout(timeout)
 
     def getresponse(self) -> urllib3.HTTPResponse:  # type: ignore[override]
         if (is_unresponsive := _current_probe.get()) and isinstance(self.timeout, int | float) and self.sock:

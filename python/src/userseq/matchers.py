@@ -25,10 +25,10 @@ class Condition:
 
     def __post_init__(self) -> None:
         for value in self.value if isinstance(self.value, list | tuple) else [self.value]:
-            if isinstance(convert_to_builtin(value), datetime):
+            if isinstance(convert_to_builtin(value), datetime | timedelta):
                 raise TypeError(
                     f"property {self.property!r} is compared as text, so {value!r} cannot be its value; pass the "
-                    'stored spelling, such as "2026-03-01" or "2026-03-01T10:00:00Z"'
+                    'stored spelling, such as "2026-03-01", "2026-03-01T10:00:00Z" or "PT90S"'
                 )
 
 

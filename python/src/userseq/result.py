@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import functools
+import zoneinfo
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
@@ -133,8 +135,14 @@ class Result:
 
 def _get_period_type(query: Mapping[str, Any]) -> dict[str, pa.DataType]:
     if query.get("interval") == "hour":
-        return {"period": pa.timestamp("us", query.get("timezone") or "UTC")}
+        return {"period": pa.timestamp("us", _normalize_time_zone(query.get("timezone") or "UTC"))}
     return {"period": pa.date32()} if query.get("interval") else {}
+
+
+@functools.cache
+def _normalize_time_zone(name: str) -> str:
+    """Return the IANA spelling of `name`. A node ignores its letter case, and Arrow does not."""
+    return next((known for known in zoneinfo.available_timezones() if known.lower() == name.lower()), name)
 
 
 def _list_names(query: Mapping[str, Any], field_name: str) -> list[str]:
