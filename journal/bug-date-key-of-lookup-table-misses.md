@@ -1,9 +1,19 @@
-# Date key of lookup table misses
+# A date key of a lookup table missed its events
 
-**Found by** an independent model test of input. Open.
+**Found by** an independent model test of input.
 
-**How it shows:** events have `13/03/2026` and `TBD`, the table only dates: no match.
+**Showed:** events had `13/03/2026` and `TBD`, and the table only dates. No event got a label. The reverse failed too.
 
-**Cause:** the key is respelled by the table's own evidence.
+**Cause:** a CSV date becomes `2026-03-13` unless its column has other text, and the table and the events have different columns.
 
-**Test.** `date_key_of_lookup_table_misses` is expected to fail.
+**Fix:** the key keeps its spelling, and a query also [reads it](bug-padded-decimal-key-of-untyped-property-misses.md) as a date, in
+the order that the table's keys prove. The date parser moved to the model for that. Storing a row for each spelling would have
+been simpler, but changes the row count and the export.
+
+**Cost:** a table's export has such keys as they were written. Two spellings of one date are two keys, not a conflict.
+
+**Still open** (`respelled_lookup_key_misses_text`): if only an option or another column gives the order, a query cannot find it, so the
+key is converted as before. `120.0` still becomes `120`; reading it so in queries would also join the version `2.0` with `2`. Both need
+a table to store two spellings of a key, through exports and backups. That was not built.
+
+**Tests:** `a_key_matches_the_events_that_have_its_text_whatever_type_they_get`, and `date_key_of_lookup_table_misses`.

@@ -53,9 +53,9 @@ impl<'a> DerivedFields<'a> {
         for derived in &query.derived_fields {
             if let Derivation::Lookup { table, key, .. } = &derived.derivation
                 && let Some(visible_table) = tables.get(table.name.as_str())
-                && let Some(reading) = KeyReading::from_type(key.property_type)
             {
                 let keys = visible_table.content.rows.keys().rev();
+                let reading = KeyReading::choose(key.property_type, keys.clone().map(String::as_str));
                 let entries = keys.filter_map(|key| Some((reading.format_key(key)?, key.as_str())));
                 keys_by_value.insert(table.name.as_str(), entries.collect());
             }

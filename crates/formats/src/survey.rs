@@ -95,6 +95,13 @@ impl ColumnSurvey {
     }
 }
 
+impl ColumnSurvey {
+    /// Returns whether the column's own dates are valid in exactly one order.
+    pub(crate) fn proves_date_order(&self) -> bool {
+        self.has_day_first_date != self.has_month_first_date
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Survey {
     /// In order of first appearance.

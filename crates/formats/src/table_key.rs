@@ -34,7 +34,15 @@ pub(crate) fn format_table_key<'a>(
         return Ok(text);
     }
     if key_type == PropertyType::String {
-        return cell.respell_label(column, conventions)?.unwrap_or(cell).to_text();
+        // Events keep the text of a date if their column has other text too, and that spelling must match as well.
+        let has_date_reading = || {
+            conventions.proves_date_order(column)
+                || cell.format_value().is_some_and(|key| KeyReading::UnorderedDate.format_key(&key).is_some())
+        };
+        return match cell.respell_label(column, conventions)? {
+            Some(Cell::Date(_)) if has_date_reading() => cell.to_text(),
+            respelled => respelled.unwrap_or(cell).to_text(),
+        };
     }
     match cell.to_number(key_type, column, conventions) {
         Ok(Some(number)) if key_type == PropertyType::Boolean => Cell::Boolean(number.stored.value != 0).to_text(),

@@ -18,13 +18,10 @@ pub fn add_derived_values(query: &Query, tables: &Tables, event: &mut Event) {
         let value = match &derived.derivation {
             Derivation::Lookup { table, key, .. } => {
                 let rows = &tables[&table.name].rows;
-                let reading = KeyReading::from_type(key.property_type);
+                let reading = KeyReading::choose(key.property_type, rows.keys().map(String::as_str));
                 let key = Some(get_value(event, key)).filter(|key| *key != Value::Null).map(|key| key.to_string());
-                let find_by_reading = || {
-                    rows.iter()
-                        .find(|(other, _)| reading.and_then(|reading| reading.format_key(other)) == key)
-                        .map(|(_, row)| row)
-                };
+                let find_by_reading =
+                    || rows.iter().find(|(other, _)| reading.format_key(other) == key).map(|(_, row)| row);
                 key.clone().and_then(|key| find_row(table, key).or_else(find_by_reading)?.get(column).cloned())
             }
             Derivation::UserAttribute { table, .. } => match find_row(table, event.user_id.as_id().to_string()) {

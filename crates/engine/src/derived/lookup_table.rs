@@ -12,6 +12,9 @@ use userseq_storage::ValueFunction;
 
 use crate::{MemoryPool, Reservation};
 
+/// Every type of a key property widens to one of these.
+const KEY_TYPES: [PropertyType; 3] = [PropertyType::String, PropertyType::Decimal, PropertyType::Boolean];
+
 /// The rows of a lookup table, indexed by key.
 #[derive(Debug)]
 pub struct LookupTable {
@@ -19,7 +22,7 @@ pub struct LookupTable {
     pages: Vec<Page>,
     /// The page and the row of each key.
     index: HashTable<(u32, u32)>,
-    /// One for each [`KeyReading`].
+    /// One for each of [`KEY_TYPES`].
     aliases: Vec<Aliases>,
     hasher: foldhash::fast::RandomState,
     page_bytes: usize,
@@ -87,8 +90,9 @@ impl LookupTable {
                 self.index.insert_unique(hash_row(&address), address, hash_row);
             }
         }
-        for reading in [KeyReading::Boolean, KeyReading::Number] {
-            let aliases = self.index_aliases(reading);
+        for key_type in KEY_TYPES {
+            let texts = self.pages.iter().flat_map(|page| page.keys.texts.iter());
+            let aliases = self.index_aliases(KeyReading::choose(key_type, texts));
             self.memory.resize(self.memory.byte_count() + aliases.index.allocation_size())?;
             self.aliases.push(aliases);
         }
@@ -139,11 +143,12 @@ impl LookupTable {
         }
     }
 
-    /// Returns the index in `aliases` for a key property of `key_type`. Fails if rows conflict in that type.
-    pub(super) fn find_aliases(&self, key_type: PropertyType) -> Result<Option<usize>> {
-        let reading = KeyReading::from_type(key_type);
-        let index = self.aliases.iter().position(|aliases| Some(aliases.reading) == reading);
-        let Some(addresses) = index.and_then(|index| self.aliases[index].conflict) else { return Ok(index) };
+    /// Returns the index in `aliases` for a key property of `key_type`. Fails if rows conflict in that type, unless it is
+    /// `string`, in which each key also matches its own spelling.
+    pub(super) fn find_aliases(&self, key_type: PropertyType) -> Result<usize> {
+        let index = KEY_TYPES.iter().position(|other| other.holds(key_type)).unwrap_or_default();
+        let conflict = self.aliases[index].conflict.filter(|_| KEY_TYPES[index] != PropertyType::String);
+        let Some(addresses) = conflict else { return Ok(index) };
         let [first, second] = addresses.map(|address| self.get_key(address).to_string());
         Err(Error::invalid_request(format!(
             "the keys {first:?} and {second:?} are one value of type {key_type}, and their rows differ; put the table \
@@ -212,13 +217,13 @@ pub(super) struct LookupColumn {
     pub table: Arc<LookupTable>,
     pub column_index: usize,
     /// The result of [`LookupTable::find_aliases`].
-    pub alias_index: Option<usize>,
+    pub alias_index: usize,
 }
 
 impl LookupColumn {
     /// Returns the value of the row whose key is only read as the value that `format_value` spells.
     fn find_alias_value(&self, format_value: impl FnOnce() -> String) -> Option<Scalar<'_>> {
-        let aliases = Some(&self.table.aliases[self.alias_index?]).filter(|aliases| !aliases.index.is_empty())?;
+        let aliases = Some(&self.table.aliases[self.alias_index]).filter(|aliases| !aliases.index.is_empty())?;
         let spelling = format_value();
         let is_match = |address: &_| self.table.format_alias(*address, aliases.reading).as_ref() == Some(&spelling);
         self.table.get_value(*aliases.index.find(self.table.hasher.hash_one(&spelling), is_match)?, self.column_index)
@@ -249,6 +254,9 @@ impl ValueFunction for LookupColumn {
 
     fn apply_to_texts<'a>(&'a self, texts: &'a TextColumn) -> Vec<Scalar<'a>> {
         let values = self.table.find_values(&Vec::from_iter(texts.iter().map(Id::parse)), self.column_index);
-        values.into_iter().map(|value| value.unwrap_or(Scalar::Null)).collect()
+        let values = values.into_iter().zip(texts.iter());
+        values
+            .map(|(value, text)| value.or_else(|| self.find_alias_value(|| text.to_owned())).unwrap_or(Scalar::Null))
+            .collect()
     }
 }

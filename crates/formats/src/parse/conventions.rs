@@ -83,6 +83,11 @@ impl Conventions {
         Some(self.get_survey()?.find_column(column).map(|column| column.label_evidence).unwrap_or_default())
     }
 
+    /// Returns whether the dates of `column` show their order without an option or another column.
+    pub(crate) fn proves_date_order(&self, column: &str) -> bool {
+        self.get_survey().and_then(|survey| survey.find_column(column)).is_some_and(|column| column.proves_date_order())
+    }
+
     fn get_file_survey(&self) -> Option<&Survey> {
         (***self.file_survey.as_ref()?).as_ref().ok()
     }

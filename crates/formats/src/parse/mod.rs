@@ -2,7 +2,6 @@
 
 mod cell;
 mod conventions;
-mod date;
 mod float;
 mod number;
 mod problem;
@@ -11,10 +10,10 @@ mod timestamp;
 
 pub(crate) use cell::{Cell, IdValue, is_null_marker, is_null_name};
 pub(crate) use conventions::Conventions;
-pub(crate) use date::DateReadings;
 pub(crate) use float::{find_tie, format_float};
 pub(crate) use number::{Number, NumberReadings};
 pub(crate) use problem::Problem;
 pub use respell::is_float_spelling;
-pub(crate) use respell::{LabelEvidence, MAX_NUMBER_LENGTH, is_null_key, parse_plain_date};
+pub(crate) use respell::{LabelEvidence, MAX_NUMBER_LENGTH, is_null_key};
 pub(crate) use timestamp::{check_timestamp, format_instant_key, is_same_instant, may_be_instant};
+pub(crate) use userseq_model::query::date::{DateReadings, parse_plain_date};

@@ -5,10 +5,9 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{MICROS_PER_DAY, Timestamp};
 
 use super::cell::{MAX_EXACT_FLOAT, is_spreadsheet_exponent};
-use super::date::Scanner;
 use super::number::{is_plain_number, parse_integer};
 use super::timestamp::choose_date;
-use super::{Cell, Conventions, DateReadings, Problem};
+use super::{Cell, Conventions, Problem, parse_plain_date};
 use crate::FloatLabels;
 use crate::names::Reserved;
 
@@ -213,18 +212,6 @@ pub(super) fn starts_with_iso_date(text: &str) -> bool {
 
 fn get_midnight(date: Date) -> Timestamp {
     date.duration_since(jiff::civil::date(1970, 1, 1)).as_hours() / 24 * MICROS_PER_DAY
-}
-
-/// Parses a text that is nothing but a date, which starts with a digit and has a year of four digits.
-#[inline]
-pub(crate) fn parse_plain_date(text: &str) -> Option<DateReadings> {
-    let has_year = matches!(
-        text.as_bytes(),
-        [b'1' | b'2', _, _, _, b'-' | b'/' | b'.', ..]
-            | [b'0'..=b'9', .., b'-' | b'/' | b'.' | b' ', b'1' | b'2', _, _, _]
-    );
-    let mut scanner = Scanner(text);
-    has_year.then(|| DateReadings::take(&mut scanner))?.filter(|_| scanner.0.is_empty())
 }
 
 #[inline(always)]

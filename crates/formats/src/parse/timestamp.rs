@@ -2,9 +2,9 @@
 
 use jiff::civil::{Date, DateTime, Time};
 use jiff::tz::{Offset, TimeZone};
+use userseq_model::query::date::{DateReadings, Scanner};
 use userseq_model::{MAX_TIMESTAMP, MIN_TIMESTAMP, Timestamp, parse_fixed_point};
 
-use super::date::{DateReadings, Scanner};
 use super::number::is_plain_number;
 use super::respell::starts_with_iso_date;
 use super::{Conventions, Problem};
@@ -165,14 +165,21 @@ fn convert_with_offset(datetime: DateTime, offset: Offset) -> Result<Timestamp, 
 #[inline]
 pub(super) fn choose_date(readings: DateReadings, conventions: &Conventions) -> Result<Date, Problem> {
     if let Some(order) = conventions.get_declared_date_order() {
-        return readings.get(order).ok_or(Problem::WrongDateOrder);
+        return select_date(readings, order).ok_or(Problem::WrongDateOrder);
     }
     match (readings.day_first, readings.month_first) {
         _ if readings.has_short_year => Err(Problem::AmbiguousDate),
         (Some(day_first), Some(month_first)) if day_first != month_first => {
-            conventions.detect_date_order().and_then(|order| readings.get(order)).ok_or(Problem::AmbiguousDate)
+            conventions.detect_date_order().and_then(|order| select_date(readings, order)).ok_or(Problem::AmbiguousDate)
         }
         (day_first, month_first) => day_first.or(month_first).ok_or(Problem::NotTimestamp),
+    }
+}
+
+fn select_date(readings: DateReadings, order: DateOrder) -> Option<Date> {
+    match order {
+        DateOrder::DayFirst => readings.day_first,
+        DateOrder::MonthFirst => readings.month_first,
     }
 }
 

@@ -1,6 +1,7 @@
 //! The values that a key of a lookup table matches besides its own spelling. A table can be put before its key property
-//! has a type, so a query reads the keys in the type that the property has then.
+//! has a type, so a query reads the keys in the type that the property has then. A date can have two spellings in events.
 
+use super::date::parse_plain_date;
 use crate::{Amount, PropertyType};
 
 /// Reads the keys of one lookup table as values of one type.
@@ -10,15 +11,32 @@ pub enum KeyReading {
     Boolean,
     /// `19.50` is 19.5.
     Number,
+    /// `01/03/2026` is the `string` `2026-03-01`.
+    DayFirstDate,
+    /// `01/03/2026` is the `string` `2026-01-03`.
+    MonthFirstDate,
+    /// Only a date that the order does not change, such as `13/03/2026`, is also the `string` `2026-03-13`.
+    UnorderedDate,
 }
 
 impl KeyReading {
-    /// Returns the reading for a key property of `property_type`, if it has one.
-    pub fn from_type(property_type: PropertyType) -> Option<Self> {
+    /// Returns the reading of `keys`, which are all those of a table, for a key property of `property_type`.
+    pub fn choose<'a>(property_type: PropertyType, keys: impl Iterator<Item = &'a str>) -> Self {
         match property_type {
-            PropertyType::Boolean => Some(Self::Boolean),
-            PropertyType::Integer | PropertyType::Decimal => Some(Self::Number),
-            PropertyType::String | PropertyType::Unknown => None,
+            PropertyType::Boolean => Self::Boolean,
+            PropertyType::Integer | PropertyType::Decimal => Self::Number,
+            PropertyType::String | PropertyType::Unknown => {
+                let (mut has_day_first, mut has_month_first) = (false, false);
+                for readings in keys.filter_map(|key| parse_plain_date(key.trim_ascii())) {
+                    has_day_first |= readings.month_first.is_none();
+                    has_month_first |= readings.day_first.is_none();
+                }
+                match (has_day_first, has_month_first) {
+                    (true, false) => Self::DayFirstDate,
+                    (false, true) => Self::MonthFirstDate,
+                    _ => Self::UnorderedDate,
+                }
+            }
         }
     }
 
@@ -28,6 +46,12 @@ impl KeyReading {
         match self {
             Self::Boolean => parse_boolean(key).map(|value| value.to_string()),
             Self::Number => Amount::parse(key).filter(|_| !is_numeric_code(key)).map(|amount| amount.to_string()),
+            Self::DayFirstDate => parse_plain_date(key)?.day_first.map(|date| date.to_string()),
+            Self::MonthFirstDate => parse_plain_date(key)?.month_first.map(|date| date.to_string()),
+            Self::UnorderedDate => match parse_plain_date(key).map(|date| (date.day_first, date.month_first))? {
+                (Some(day_first), Some(month_first)) if day_first != month_first => None,
+                (day_first, month_first) => day_first.or(month_first).map(|date| date.to_string()),
+            },
         }
     }
 }

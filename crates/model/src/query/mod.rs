@@ -1,6 +1,7 @@
 //! Queries, parsed from JSON and validated against a schema. `docs/queries.md` defines their meaning.
 
 mod attribution;
+pub mod date;
 mod derived;
 mod fields;
 mod funnel;

@@ -244,6 +244,16 @@ fn a_key_matches_the_events_that_have_its_text_whatever_type_they_get() {
             &[&["1.1", "1.10", "2.0.1"]],
             json!([["1.1", null], ["1.10", "a"], ["2.0.1", "b"]]),
         ),
+        (
+            "code,label\n01/03/2026,a\n13/03/2026,b\n",
+            &[&["01/03/2026", "TBD"], &["03/01/2026", "13/03/2026"]],
+            json!([["01/03/2026", "a"], ["2026-01-03", null], ["2026-03-13", "b"], ["TBD", null]]),
+        ),
+        (
+            "code,label\n03/01/2026,a\n03/13/2026,b\nTBD,c\n",
+            &[&["01/03/2026", "13/03/2026"]],
+            json!([["2026-03-01", "a"], ["2026-03-13", "b"]]),
+        ),
     ];
     let query = json!({"type": "count", "events": {"event": "buy"}, "breakdown": ["code", "codes.label"]});
     for (index, (table, files, expected)) in cases.into_iter().enumerate() {

@@ -1,8 +1,6 @@
-//! The calendar date at the start of a timestamp's text.
+//! The calendar date at the start of a text, which file readers and [lookup keys](super::KeyReading) read alike.
 
 use jiff::civil::Date;
-
-use crate::DateOrder;
 
 const MONTH_NAMES: [&str; 12] = [
     "january",
@@ -21,11 +19,12 @@ const MONTH_NAMES: [&str; 12] = [
 const WEEKDAY_NAMES: [&str; 7] = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
 
 /// The unread rest of a text.
-pub(super) struct Scanner<'a>(pub &'a str);
+pub struct Scanner<'a>(pub &'a str);
 
 impl<'a> Scanner<'a> {
+    /// Takes up to `max_length` bytes for which `predicate` holds.
     #[inline]
-    pub(super) fn take_while(&mut self, max_length: usize, predicate: impl Fn(&u8) -> bool) -> &'a str {
+    pub fn take_while(&mut self, max_length: usize, predicate: impl Fn(&u8) -> bool) -> &'a str {
         let length = self.0.bytes().take(max_length).take_while(predicate).count();
         let (taken, rest) = self.0.split_at(length);
         self.0 = rest;
@@ -34,7 +33,7 @@ impl<'a> Scanner<'a> {
 
     /// Takes one to `max_length` (at most 9) digits; returns their value and their count.
     #[inline]
-    pub(super) fn take_number(&mut self, max_length: usize) -> Option<(i32, usize)> {
+    pub fn take_number(&mut self, max_length: usize) -> Option<(i32, usize)> {
         let digits = self.take_while(max_length, u8::is_ascii_digit);
         let value = digits.bytes().fold(0, |value, digit| value * 10 + i32::from(digit - b'0'));
         (!digits.is_empty()).then_some((value, digits.len()))
@@ -42,13 +41,13 @@ impl<'a> Scanner<'a> {
 
     /// Takes the next byte if it is one of the ASCII `choices`.
     #[inline]
-    pub(super) fn take_one_of(&mut self, choices: &[u8]) -> Option<u8> {
+    pub fn take_one_of(&mut self, choices: &[u8]) -> Option<u8> {
         self.take_while(1, |byte| choices.contains(byte)).bytes().next()
     }
 
     /// Takes the ASCII `word` in any letter case.
     #[inline]
-    pub(super) fn take_word(&mut self, word: &str) -> bool {
+    pub fn take_word(&mut self, word: &str) -> bool {
         let is_match = self.0.get(..word.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(word));
         if is_match {
             self.0 = &self.0[word.len()..];
@@ -56,7 +55,8 @@ impl<'a> Scanner<'a> {
         is_match
     }
 
-    pub(super) fn skip_spaces(&mut self) {
+    /// Drops leading whitespace.
+    pub fn skip_spaces(&mut self) {
         self.0 = self.0.trim_start();
     }
 
@@ -85,8 +85,10 @@ impl<'a> Scanner<'a> {
 
 /// What a date means under each order of day and month.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct DateReadings {
+pub struct DateReadings {
+    /// The date if the day is the first number.
     pub day_first: Option<Date>,
+    /// The date if the month is the first number.
     pub month_first: Option<Date>,
     /// Three two-digit numbers: the first one could also be the year.
     pub has_short_year: bool,
@@ -94,12 +96,13 @@ pub(crate) struct DateReadings {
 
 impl DateReadings {
     /// Parses the date at the start of `text`.
-    pub(crate) fn parse(text: &str) -> Option<Self> {
+    pub fn parse(text: &str) -> Option<Self> {
         Self::take(&mut Scanner(text))
     }
 
+    /// Takes the date at the start of `scanner`.
     #[inline]
-    pub(super) fn take(scanner: &mut Scanner<'_>) -> Option<Self> {
+    pub fn take(scanner: &mut Scanner<'_>) -> Option<Self> {
         let (first, digit_count) = match scanner.take_number(8) {
             Some(number) => number,
             None => {
@@ -145,13 +148,18 @@ impl DateReadings {
         let date = Some(build_date(year, month, day)?);
         Some(Self { day_first: date, month_first: date, has_short_year: false })
     }
+}
 
-    pub(crate) fn get(self, order: DateOrder) -> Option<Date> {
-        match order {
-            DateOrder::DayFirst => self.day_first,
-            DateOrder::MonthFirst => self.month_first,
-        }
-    }
+/// Parses a text that is nothing but a date, which starts with a digit and has a year of four digits.
+#[inline]
+pub fn parse_plain_date(text: &str) -> Option<DateReadings> {
+    let has_year = matches!(
+        text.as_bytes(),
+        [b'1' | b'2', _, _, _, b'-' | b'/' | b'.', ..]
+            | [b'0'..=b'9', .., b'-' | b'/' | b'.' | b' ', b'1' | b'2', _, _, _]
+    );
+    let mut scanner = Scanner(text);
+    has_year.then(|| DateReadings::take(&mut scanner))?.filter(|_| scanner.0.is_empty())
 }
 
 /// `year` has at most four digits, `month` and `day` at most two.
