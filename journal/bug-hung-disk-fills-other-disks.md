@@ -1,12 +1,19 @@
 # One hung disk fills the other nodes' disks
 
-**Found by** an independent model test of the core. Open; no fix has been attempted.
+**Found by** an independent model test of the core.
 
 **How it shows.** One follower's `fsync` stops returning under a live feed. The two healthy disks of 165 MiB were full after about
 400 s, and every batch then got 429. Release 0.3.0 does the same. With that node killed instead, writes continue.
 
 **Cause.** The node goes on reporting, so it never counts as lost, and `plan_log_floor` waits for its `durable_sequence` without a bound.
 
-**Untested design.** A node whose oldest sync has lasted longer than a timeout leaves service, as it does for a failed one.
+**Fix.** The disk counts its syncs. If one is in progress, none has returned for 60 polls of a second, and the cluster still commits,
+the node leaves service as it does for a failed sync. It then counts as lost after the repair delay, and restarts once a test write succeeds.
 
-**Test.** `hung_disk_fills_other_disks` is expected to fail.
+**Rejected.** A limit on one sync would strike the slow sync of a large file. A limit on elapsed time would strike a paused process.
+Without the condition on commits, a stall of shared storage would take out every node, and with them the queries.
+
+**Cost.** The log still grows for that minute and the repair delay. If the disks of a whole replica group hang while others commit, its
+queries fail instead of being answered at an old snapshot. A disk whose writes hang while no sync is in progress is not detected.
+
+**Tests.** `a_disk_hangs_only_if_no_sync_returns_while_the_cluster_commits`, and the script `hung_disk_fills_other_disks`.

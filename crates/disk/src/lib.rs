@@ -6,6 +6,7 @@
 mod local;
 mod local_reader;
 mod memory;
+mod sync_counter;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use rustix::io::Errno;
 
 pub use local::LocalDisk;
 pub use memory::MemoryDisk;
+pub use sync_counter::SyncCounter;
 
 /// File systems report an unreadable sector as EIO, a wrong checksum as EBADMSG and damaged metadata as EUCLEAN.
 const DAMAGE_ERRNOS: &[Errno] = &[

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustix::process::{Resource, getrlimit};
 
 use crate::local_reader::{Readers, evict_pages};
-use crate::{Disk, DiskFile, DiskReader, split_path};
+use crate::{Disk, DiskFile, DiskReader, SyncCounter, split_path};
 
 /// Readers keep at most this fraction of the process's file descriptors open.
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 4;
@@ -20,6 +20,7 @@ const EVICTION_STEP_BYTES: usize = 2 << 20;
 pub struct LocalDisk {
     root: PathBuf,
     readers: Arc<Readers>,
+    syncs: Arc<SyncCounter>,
     uses_page_cache: bool,
 }
 
@@ -38,12 +39,17 @@ impl LocalDisk {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => rustix::fs::syncfs(File::open(&root)?)?,
             parent => parent?.sync_all()?,
         }
-        Ok(Self { root, readers: Readers::new(max_descriptor_count), uses_page_cache: true })
+        Ok(Self { root, readers: Readers::new(max_descriptor_count), syncs: Arc::default(), uses_page_cache: true })
     }
 
     /// Evicts what is read or written from the kernel's page cache, so that the files take no memory of the machine.
     pub fn without_page_cache(self) -> Self {
         Self { uses_page_cache: false, ..self }
+    }
+
+    /// Returns the counter of the syncs of all files and directories.
+    pub fn get_sync_counter(&self) -> Arc<SyncCounter> {
+        self.syncs.clone()
     }
 
     /// Returns the local path of `path`, whose name is about to change, once its readers no longer need that name.
@@ -62,6 +68,7 @@ fn ignore_not_found<T: Default>(result: io::Result<T>) -> io::Result<T> {
 
 struct LocalFile {
     file: File,
+    syncs: Arc<SyncCounter>,
     byte_count: usize,
     uses_page_cache: bool,
 }
@@ -92,7 +99,7 @@ impl DiskFile for LocalFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.file.sync_data()?;
+        self.syncs.count_sync(|| self.file.sync_data())?;
         evict_pages(&self.file, 0..self.get_eviction_end());
         Ok(())
     }
@@ -112,7 +119,12 @@ impl Disk for LocalDisk {
     fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
         self.remove_file(path)?;
         let file = File::create_new(self.root.join(path))?;
-        Ok(Box::new(LocalFile { file, byte_count: 0, uses_page_cache: self.uses_page_cache }))
+        Ok(Box::new(LocalFile {
+            file,
+            syncs: self.syncs.clone(),
+            byte_count: 0,
+            uses_page_cache: self.uses_page_cache,
+        }))
     }
 
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>> {
@@ -145,7 +157,7 @@ impl Disk for LocalDisk {
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        File::open(self.root.join(path))?.sync_all()
+        self.syncs.count_sync(|| File::open(self.root.join(path))?.sync_all())
     }
 
     fn available_bytes(&self) -> io::Result<u64> {

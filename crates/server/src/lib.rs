@@ -2,6 +2,7 @@
 
 mod config;
 mod http;
+mod hung_disk;
 mod listener;
 mod memory;
 mod objects;

@@ -19,6 +19,7 @@ use userseq_storage::{Disk, LocalDisk};
 
 use crate::NodeConfig;
 use crate::http::{Api, create_router};
+use crate::hung_disk::wait_until_disk_hangs;
 use crate::listener::accept_connections;
 use crate::memory::{read_machine_memory_bytes, start_column_cache};
 use crate::objects::ObjectReader;
@@ -141,11 +142,16 @@ impl Server {
         let rpc = Rpc::new(environment.clone(), Arc::new(GrpcTransport::new(peer_config)), &server.address);
         let disk = LocalDisk::open(&config.data_directory)
             .map_err(|source| ServerError::DataDirectory { path: config.data_directory.clone(), source })?;
+        let syncs = disk.get_sync_counter();
         // The kernel keeps its page cache within the memory of a machine or a control group, but knows no other limit.
         let disk: Arc<dyn Disk> =
             Arc::new(if config.memory_limit.is_some() { disk.without_page_cache() } else { disk });
         let node_config = create_node_config(&config);
         let node = Node::start(node_config.clone(), rpc.clone(), disk.clone()).await?;
+        let catalog = node.catalog().clone();
+        environment.spawn(async move {
+            catalog.take_out_of_service(&wait_until_disk_hangs(&syncs, || catalog.get_state().last_sequence).await);
+        });
         let api = Api::new(environment.clone(), node.clone(), &node_config, secret, host, objects);
         let revocations = Revocations::start(&environment, node.catalog().clone(), disk.clone()).await;
         let router = create_router(api, rpc).layer(axum::Extension(revocations));
