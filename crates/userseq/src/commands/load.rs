@@ -131,9 +131,12 @@ impl LoadArguments {
     async fn check_files(&self, arguments: &ClientArguments) -> Result<()> {
         let replaced_range = self.replacement.parse_range(&self.input)?;
         let options = ReadOptions { replaced_range: replaced_range.clone(), ..self.input.create_read_options()? };
-        let schema = match arguments.get_urls() {
-            Ok(_) => find_schema_allowing_stale(&arguments.create_reader()?, &self.dataset).await?,
-            Err(_) => None,
+        let client = arguments.get_urls().is_ok().then(|| arguments.create_reader()).transpose()?;
+        let schema = match &client {
+            // This moves the client to a node with a quorum, which then counts the replaced events.
+            Some(client) if replaced_range.is_some() => find_schema(client, &self.dataset).await?,
+            Some(client) => find_schema_allowing_stale(client, &self.dataset).await?,
+            None => None,
         };
         let inputs = open_inputs(&self.source.files, &schema.iter().fold(options, ReadOptions::adapt_to_schema))?;
         let schema = schema.map(|schema| self.choose_schema(Some(schema), &inputs)).transpose()?;
@@ -141,7 +144,7 @@ impl LoadArguments {
         let mut report = check_inputs(&inputs, schema.as_ref(), self.conflicts.on_conflict)?;
         if let Some(range) = replaced_range {
             let (client, selection) =
-                (arguments.create_reader()?, EventSelection::new(range, None, &Schema::default())?);
+                (client.map_or_else(|| arguments.create_reader(), Ok)?, EventSelection::new(range, None, &Schema::default())?);
             report.deleted_event_count = Some(match schema {
                 Some(_) => count_selected_events(&client, &self.dataset, &selection).await?,
                 None => 0,

@@ -4,7 +4,7 @@ import { MAX_SERIES } from "../charts/frame.js";
 import { createLineChart } from "../charts/lines.js";
 import { createNumberLink, createTextColumn } from "../charts/table.js";
 import { createSegments, createTiles } from "../controls/widgets.js";
-import { callApi, runQuery, runQueryAt } from "../lib/api.js";
+import { callApi, hasLostEvents, runQuery, runQueryAt } from "../lib/api.js";
 import { findPeriod, formatPeriod, parseInstant, resolveBound, shiftPeriod } from "../lib/dates.js";
 import { html } from "../lib/dom.js";
 import {
@@ -284,6 +284,7 @@ export class Report {
       is_complete: (row) => !row.open && !row.hasOpenPeriod,
       ...((hasPeriod || this.query.type === "retention") && { is_partial: (row) => Boolean(row.partial) }),
       ...((this.query.limit != null || this.response.truncated) && { is_truncated: () => this.response.truncated }),
+      ...(hasLostEvents(this.response) && { has_lost_events: () => true }),
     });
     const listNames = (columns) => columns.map(([name]) => name);
     const listValues = (columns, row) => columns.map(([, getValue]) => getValue(row));
@@ -294,6 +295,12 @@ export class Report {
       ...listValues(markColumns, row),
     ];
     const records = rows.flatMap((row) => listCells(row).map((cells) => createRecord(row, cells)));
-    return [[...this.breakdown, ...listNames(keyColumns), ...headers, ...listNames(markColumns)], ...records];
+    const ownNames = [...listNames(keyColumns), ...headers, ...listNames(markColumns)];
+    const groupNames = [];
+    for (let name of this.breakdown) {
+      while (ownNames.includes(name) || groupNames.includes(name)) name = `group_${name}`;
+      groupNames.push(name);
+    }
+    return [[...groupNames, ...ownNames], ...records];
   }
 }

@@ -32,9 +32,12 @@ export function setToken(token) {
 /** The last PUT or DELETE, while no response has confirmed it. It may still arrive. */
 let unconfirmedWrite = null;
 
-/** Returns the Idempotency-Key of a write. A repetition of the unconfirmed write has its key, so only one applies. */
-function chooseIdempotencyKey(method, path, body) {
-  const request = [method, path, body];
+/**
+ * Returns the Idempotency-Key of a write. A repetition of the unconfirmed write has its key, so only one applies. A write
+ * from another dialog or page, which has another `signal`, is no repetition.
+ */
+function chooseIdempotencyKey(method, path, body, signal) {
+  const request = [method, path, body, signal];
   if (!unconfirmedWrite?.request.every((field, index) => field === request[index])) {
     unconfirmedWrite = { request, key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
   }
@@ -55,7 +58,7 @@ export async function callApi(
   const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
   if (isCreateOnly) headers["If-None-Match"] = "*";
   const payload = body instanceof Blob ? body : JSON.stringify(body);
-  const key = ["PUT", "DELETE"].includes(method) ? chooseIdempotencyKey(method, path, payload) : null;
+  const key = ["PUT", "DELETE"].includes(method) ? chooseIdempotencyKey(method, path, payload, signal) : null;
   if (key) headers["Idempotency-Key"] = key;
   let response, content;
   try {
@@ -87,6 +90,11 @@ export function isAlreadyExistsError({ code, message }) {
 /** Returns whether an audience was refused because users were erased after the snapshot of its query. */
 export function isErasureConflict({ code, message }) {
   return code === "conflict" && message.includes("users were erased");
+}
+
+/** Returns whether the `response` to a query warns that an operator has abandoned events of its dataset. */
+export function hasLostEvents({ warnings }) {
+  return warnings.some((warning) => warning.startsWith("the dataset is incomplete"));
 }
 
 /** Returns the path of the item `name` in a `collection` of `dataset`, such as its reports. */

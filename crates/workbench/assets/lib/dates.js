@@ -56,7 +56,8 @@ export function parseDuration(text) {
 }
 
 /** Returns the date and the time of day of `instant` in `timeZone`. */
-export function getLocalTime(instant, timeZone = "UTC") {
+export function getLocalTime(instant, timeZone) {
+  timeZone ??= "UTC";
   if (!localTimeFormats.has(timeZone)) {
     // The Swedish locale writes ISO 8601.
     localTimeFormats.set(
@@ -106,7 +107,7 @@ export function parseInstant(text, defaultTimeZone) {
 /** Returns the date or the instant that a relative `bound` means at `now`. Any other bound is returned as it is. */
 export function resolveBound(bound, timeZone, now) {
   const [, anchor, count = 0, unit = "d"] = /^(now|today|this_week|this_month)(?:([+-]\d+)(\w+))?$/.exec(bound) ?? [];
-  if (!anchor) return bound;
+  if (!anchor || !Object.hasOwn(anchor === "now" ? UNIT_SECONDS : CALENDAR_UNITS, unit)) return bound;
   if (anchor === "now") return new Date(now + count * UNIT_SECONDS[unit] * 1000).toISOString();
   const date = getPeriodStart(getLocalTime(now, timeZone).date, CALENDAR_ANCHORS[anchor]);
   return addPeriods(date, Number(count), CALENDAR_UNITS[unit]);

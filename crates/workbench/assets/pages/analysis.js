@@ -17,6 +17,7 @@ import { downloadCsv } from "../lib/csv.js";
 import { html, setChildren } from "../lib/dom.js";
 import { cloneJson, parseJson } from "../lib/json.js";
 import { formatRoute, pushRoute, replaceRoute } from "../lib/route.js";
+import { listReports } from "../lib/saved_queries.js";
 import { listMainEventTypes } from "../lib/suggestions.js";
 import { QueryEditor, parseQuery } from "./query_editor.js";
 import { openSaveDialog } from "./saved.js";
@@ -246,10 +247,12 @@ class AnalysisPage {
     if (query) copyLink(new URL(formatRoute(query.type, this.#getParameters(query)), location.href).href);
   }
 
-  #save() {
-    const query = this.editor.readQuery();
+  async #save() {
+    // If the node does not answer, saving reports that. The query can change during this request.
+    const reports = await listReports(this.dataset).catch(() => []);
+    const query = !this.signal.aborted && this.editor.readQuery();
     if (!query) return;
-    openSaveDialog(this.dataset, this.#getParameters(query), (name) => {
+    openSaveDialog(this.dataset, reports, this.#getParameters(query), (name) => {
       if (this.signal.aborted) return;
       Object.assign(this, { name, savedQuery: cloneJson(query) });
       if (query === this.query) this.#changeView();

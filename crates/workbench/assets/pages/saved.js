@@ -22,10 +22,8 @@ import { createActionColumn, createItemList } from "./item_list.js";
 const SHARING_NOTE = "Everybody who can read the dataset sees its saved queries.";
 const DOWNLOAD_REMEDIES = { too_large: "Open the query, set its limit under Limits or narrow it, and save it again." };
 
-/** Asks for the name of `entry`, saves it, and passes the name to `onSave`. */
-export async function openSaveDialog(dataset, entry, onSave) {
-  // If the node does not answer, saving reports that.
-  const reports = await listReports(dataset).catch(() => []);
+/** Asks for the name of `entry`, saves it, and passes the name to `onSave`. `reports` are those that exist. */
+export function openSaveDialog(dataset, reports, entry, onSave) {
   openPrompt({
     title: "Save query",
     note: SHARING_NOTE,

@@ -15,6 +15,7 @@ import {
   TRANSFER_TIMEOUT_SECONDS,
   callApi,
   formatItemPath,
+  hasLostEvents,
   isErasureConflict,
   runQueryAt,
   withSnapshot,
@@ -84,9 +85,8 @@ export function openSample(report, sample, { description, coversAllRows }) {
     const { rows, truncated } = response;
     snapshot = response.snapshot;
     const isTruncated = truncated || !coversAllRows;
-    const records = isTruncated
-      ? [["user_id", "is_truncated"], ...rows.map((row) => [row.user_id, true])]
-      : [["user_id"], ...rows.map((row) => [row.user_id])];
+    const marks = [isTruncated && "is_truncated", hasLostEvents(response) && "has_lost_events"].filter(Boolean);
+    const records = [["user_id", ...marks], ...rows.map((row) => [row.user_id, ...marks.map(() => true)])];
     const downloadUsers = () => downloadCsv(`${dataset.name}-users.csv`, records);
     const heading = [
       `${isTruncated ? "Sample of" : "Complete:"} ${formatCount(rows.length, "user")}`,
