@@ -7,8 +7,8 @@ use userseq_client::wire::LoadCounts;
 use userseq_model::{Event, EventBatch, OwnedId};
 
 /// Checks the `counts` of a load of `batches`. Which events it replaced depends on the time at which its commit began,
-/// so only the sum of inserted and replaced events is known. The purge of any deletion removes the quoted conflict.
-pub fn check_load_counts(batches: &[EventBatch], counts: &LoadCounts, has_deletions: bool) -> Result<()> {
+/// so only the sum of inserted and replaced events is known. The purge of a later deletion removes the quoted conflict.
+pub fn check_load_counts(batches: &[EventBatch], counts: &LoadCounts, may_be_purged: bool) -> Result<()> {
     let row_count: u64 = batches.iter().map(|batch| batch.len() as u64).sum();
     let (mut repeat_count, mut min_conflict_count, mut max_conflict_count) = (0, 0, 0);
     let mut values_by_identity: HashMap<Event, Vec<_>> = HashMap::new();
@@ -30,7 +30,7 @@ pub fn check_load_counts(batches: &[EventBatch], counts: &LoadCounts, has_deleti
         counts.inserted_count + counts.replaced_count == row_count - repeat_count
             && counts.duplicate_count + counts.conflict_count == repeat_count
             && (min_conflict_count..=max_conflict_count).contains(&counts.conflict_count)
-            && (counts.conflict.is_some() == (counts.conflict_count > 0) || has_deletions && counts.conflict.is_none()),
+            && (counts.conflict.is_some() == (counts.conflict_count > 0) || may_be_purged && counts.conflict.is_none()),
         "a load of {row_count} rows, with {repeat_count} repeated identities and {min_conflict_count} to \
          {max_conflict_count} conflicts, reported {counts:?}"
     );

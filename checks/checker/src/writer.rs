@@ -164,9 +164,12 @@ impl Session {
             let LoadCommit { sequence, event_count, counts } = self.retry_request(Operation::BulkLoad, send).await?;
             self.record_acknowledgement(index, Commit { sequence, event_count, conflict_count: 0 });
             if has_counts {
-                let is_deletion = |write: &Write| matches!(write.kind, CommitKind::Deletion(_));
-                let has_deletions = self.record.lock().histories[dataset_index].writes.iter().any(is_deletion);
-                check_load_counts(&batches, &counts.context("a load reported no counts")?, has_deletions)?;
+                let is_later_deletion = |write: &Write| {
+                    matches!(write.kind, CommitKind::Deletion(_) | CommitKind::Replacement { .. })
+                        && write.acknowledgements.first().is_none_or(|reply| reply.sequence > sequence)
+                };
+                let may_be_purged = self.record.lock().histories[dataset_index].writes.iter().any(is_later_deletion);
+                check_load_counts(&batches, &counts.context("a load reported no counts")?, may_be_purged)?;
             }
             anyhow::Ok(sequence)
         };

@@ -100,9 +100,10 @@ impl CatalogState {
     /// Removes the quoted rows from the reports of loads, except those that the deletion `sequence` in `dataset_id`
     /// does not affect.
     pub(super) fn redact_load_reports(&mut self, dataset_id: DatasetId, sequence: Sequence) {
-        let is_later = |load: &Load| matches!(load.status, LoadStatus::Committed(commit) if commit >= sequence);
+        // An uncommitted load loses its report if it is aborted, and its rows are new data if it commits.
+        let is_earlier = |load: &Load| matches!(load.status, LoadStatus::Committed(commit) if commit < sequence);
         for (load_id, report) in self.load_reports.clone().iter().filter(|(_, report)| report.conflict.is_some()) {
-            if self.loads.get(load_id).is_none_or(|load| load.dataset_id == dataset_id && !is_later(load)) {
+            if self.loads.get(load_id).is_none_or(|load| load.dataset_id == dataset_id && is_earlier(load)) {
                 self.load_reports
                     .insert(*load_id, Arc::new(LoadReport { conflict: None, ..LoadReport::clone(report) }));
             }

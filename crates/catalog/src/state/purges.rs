@@ -366,6 +366,18 @@ mod tests {
     }
 
     #[test]
+    fn a_deletion_keeps_the_quote_of_a_load_that_commits_after_it() {
+        let state = &mut CatalogState::default();
+        let dataset_id = create_dataset(state, "ads");
+        delete_events(state, dataset_id, DeletionFilter::Before(5));
+        let load_id = begin_load(state, dataset_id);
+        record_quote(state, load_id);
+        truncate_log(state, Duration::ZERO);
+        state.apply(&CommitLoad::new(load_id, 0)).unwrap();
+        assert!(state.load_reports[&load_id].conflict.is_some());
+    }
+
+    #[test]
     fn a_quote_that_outlasted_its_deletion_is_part_of_the_purge() {
         for is_of_earlier_release in [true, false] {
             let state = &mut CatalogState::default();

@@ -143,8 +143,10 @@ impl LoadArguments {
         let spinner = start_spinner("Checking");
         let mut report = check_inputs(&inputs, schema.as_ref(), self.conflicts.on_conflict)?;
         if let Some(range) = replaced_range {
-            let (client, selection) =
-                (client.map_or_else(|| arguments.create_reader(), Ok)?, EventSelection::new(range, None, &Schema::default())?);
+            let (client, selection) = (
+                client.map_or_else(|| arguments.create_reader(), Ok)?,
+                EventSelection::new(range, None, &Schema::default())?,
+            );
             report.deleted_event_count = Some(match schema {
                 Some(_) => count_selected_events(&client, &self.dataset, &selection).await?,
                 None => 0,
