@@ -216,6 +216,21 @@ def test_chunks_whose_dictionaries_exceed_their_index_type_are_encoded() -> None
     assert pa.ipc.open_stream(_frames.encode_table(table)).read_all().to_pylist() == table.to_pylist()
 
 
+@pytest.mark.parametrize("row_count", [3, 600])
+def test_a_copy_of_exported_events_has_their_ids_and_types(
+    client: Client, dataset: str, row_count: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_frames, "MAX_SLICE_ROW_COUNT", 300)
+    description = client.put_dataset(dataset, {"revenue": "decimal", "page": "string", "note": "unknown"})
+    with client.create_producer(dataset) as producer:
+        for index in range(row_count):
+            producer.send(CLICK | {"user_id": index, "event_id": "NA"})
+        count_events(client, dataset, min_snapshot=producer.flush())
+    client.load(f"{dataset}_copy", client.read_events(dataset))
+    assert client.get_dataset(f"{dataset}_copy").properties == description.properties
+    assert client.read_events(f"{dataset}_copy")["event_id"].to_pylist() == ["NA"] * row_count
+
+
 def test_a_producer_spells_durations_as_a_load_does(client: Client, dataset: str) -> None:
     durations = pd.to_timedelta(["90s", "0s", "-1.5s", "40 days 1us", "1ns", "-1us", None]).as_unit("ns")
     events = [CLICK | {"user_id": index} for index in range(len(durations))]
@@ -253,3 +268,17 @@ def test_a_time_zone_may_have_any_letter_case(client: Client, dataset: str, time
     client.load(dataset, CLICKS)
     periods = client.query(dataset, Count(interval="hour", timezone=timezone.lower())).to_pandas()["period"]
     assert (str(periods.dt.tz), periods[0]) == (timezone, pd.Timestamp("2024-03-01T00:00Z"))
+
+
+def test_an_export_does_not_duplicate_a_copy_that_lost_its_ids(client: Client, dataset: str) -> None:
+    client.put_dataset(dataset, {"page": "string"})
+    with client.create_producer(dataset) as producer:
+        producer.send(CLICK | {"event_id": "NA", "page": "home"})
+        count_events(client, dataset, min_snapshot=producer.flush())
+    events = client.read_events(dataset)
+    assert client.load(dataset, events).replaced_count == 1
+    # Release 0.3.0 sent this table.
+    client.load(f"{dataset}_copy", events.replace_schema_metadata())
+    for write in [client.load, client.ingest]:
+        with pytest.raises(RequestError, match="would duplicate it"):
+            write(f"{dataset}_copy", events)

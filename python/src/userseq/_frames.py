@@ -74,7 +74,7 @@ def list_unnamed_index_columns(table: pa.Table) -> list[str]:
 
 
 def convert_index(table: pa.Table, required_columns: Sequence[str], properties: Container[str] = ()) -> pa.Table:
-    """Return `table` without its metadata, and without unnamed index levels that are not among `properties`.
+    """Return `table` without pandas metadata, and without unnamed index levels that are not among `properties`.
 
     A named `RangeIndex` becomes a column if it is one of `required_columns`. Any other may be data or only row numbers,
     which changes the identity of the events, so it raises `ValueError`.
@@ -87,7 +87,9 @@ def convert_index(table: pa.Table, required_columns: Sequence[str], properties: 
             )
         table = table.append_column(name, pa.array(values, pa.int64()))
     unused_columns = [name for name in list_unnamed_index_columns(table) if name not in properties]
-    return table.drop_columns(unused_columns).replace_schema_metadata()
+    # By this key a node recognizes an export, in which an id such as `NA` is text.
+    metadata = {key: value for key, value in (table.schema.metadata or {}).items() if key == EVENT_ORDER_KEY}
+    return table.drop_columns(unused_columns).replace_schema_metadata(metadata or None)
 
 
 def read_event_order(table: pa.Table) -> list[str] | None:
@@ -97,12 +99,16 @@ def read_event_order(table: pa.Table) -> list[str] | None:
 
 
 def infer_properties(table: pa.Table, key_columns: Sequence[str] = KEY_COLUMNS) -> dict[str, PropertyType]:
+    # An export declares the types of its dataset. Other writers give an empty column an arbitrary type.
+    is_export = read_event_order(table) is not None
     while any(pa.types.is_struct(field.type) or _is_extension(field.type) for field in table.schema):
         table = pa.table([_get_storage(column) for column in table.columns], names=table.column_names).flatten()
     # The server also reads `User ID` as `user_id`, unless the frame has both.
     absent_keys = {_fold_name(name) for name in key_columns if name not in table.schema.names}
     return {
-        field.name: "unknown" if column.null_count == len(column) else _infer_property_type(field.type)
+        field.name: "unknown"
+        if column.null_count == len(column) and not is_export
+        else _infer_property_type(field.type)
         for field, column in zip(table.schema, table.columns, strict=True)
         if field.name not in (*key_columns, *IGNORED_COLUMNS) and _fold_name(field.name) not in absent_keys
     }
@@ -126,6 +132,8 @@ def _fold_name(name: str) -> str:
 def _infer_property_type(column_type: pa.DataType) -> PropertyType:
     if pa.types.is_dictionary(column_type):
         return _infer_property_type(column_type.value_type)
+    if pa.types.is_null(column_type):
+        return "unknown"
     if pa.types.is_boolean(column_type):
         return "boolean"
     if pa.types.is_integer(column_type) or (pa.types.is_decimal(column_type) and column_type.scale == 0):
@@ -145,7 +153,7 @@ def encode_table(table: pa.Table) -> bytes:
 
 
 def fingerprint_table(table: pa.Table) -> int:
-    """Return a 64-bit hash of the columns and values of `table`. Earlier releases sent only its low 32 bits."""
+    """Return a 64-bit hash of the Arrow buffers of `table`. Releases up to 0.3.0 sent its low 32 bits."""
     checksum, hasher = 0, hashlib.sha256()
     for _, rows in split_table(table.replace_schema_metadata()):
         body = encode_table(rows.combine_chunks())
@@ -170,6 +178,7 @@ def _trim_dictionaries(table: pa.Table) -> pa.Table:
     return pa.table(
         [pa.chunked_array([*map(_trim_dictionary, column.chunks)]) for column in table.columns],
         names=table.column_names,
+        metadata=table.schema.metadata,
     )
 
 

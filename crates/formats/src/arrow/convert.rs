@@ -14,7 +14,7 @@ use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
 use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::names::Reserved;
-use crate::parse::{Cell, IdValue, Problem, check_timestamp, may_be_instant};
+use crate::parse::{Cell, IdValue, Problem, check_timestamp, is_null_key, may_be_instant};
 use crate::respellings::RespellingLog;
 use crate::{Error, Result};
 
@@ -101,6 +101,12 @@ impl Converter<'_> {
             _ => cell.respell_label("", &self.binding.conventions)?,
         };
         self.respellings.borrow_mut().add_text(self.binding, target, row, cell, respelled.is_some());
+        // Only an export has such an id. It is null without the metadata, which Python up to 0.3.0 removed.
+        if target == Target::Reserved(Reserved::EventId)
+            && matches!((cell, respelled), (Cell::String(text), None) if is_null_key(text))
+        {
+            self.respellings.borrow_mut().add(self.binding, target, row, OldValue::Null);
+        }
         Ok(respelled.unwrap_or(cell))
     }
 
