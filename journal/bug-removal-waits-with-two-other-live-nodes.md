@@ -1,21 +1,26 @@
-# `remove-node` of a live node does not end while a node is down and only two others run
+# `remove-node` of a live node waited without a message while a node was down and only two others ran
 
-**Open.** The fix below (a7a00a8) was undone with its tests, because that commit [could lose data](bug-removal-beside-unreachable-node-drops-copies.md).
+**Found by** an independent model test of the fixes of release 0.4.0.
 
-Found by an independent model test of the fixes of release 0.4.0.
+**How it showed.** The command did not return, and the node stayed `draining`, until the dead node returned or was removed.
 
-**Result:** the node stays `draining` and keeps its vote until the dead node returns or is removed.
+**Cause.** The leaving node had taken the dead node's vote. `choose_voters` keeps a draining voter while no third node is up, and the
+command did not say so.
 
-**Cause:** the leaving node has taken the dead node's vote. `choose_voters` (crates/catalog/src/leader/placement/voters.rs)
-keeps a draining voter while no third node is up, and the command does not say so.
+**Why the removal must wait.** The cluster is to have three members, so the guarantees promise that it survives an empty disk. That takes three
+voters, because one of two is no majority. The leaving node's vote has three possible outcomes:
 
-A partition could also be assigned to the dead node, and then kept its leaving replica for the repair delay.
+| outcome | consequence |
+|---|---|
+| A live node takes it | There is none: the other two vote already. |
+| It lapses | Two voters remain. If either loses its disk, commits need `override-quorum`, even after the dead node has returned. |
+| The dead node takes it | It gets a new Raft log, which only the boot that was made a learner may create, so that an emptied disk cannot vote twice. A node that is down cannot, which leaves the same two voters. |
 
-**Fix:** once the dead node has been down for 20 s, the votes and partitions go to the two live nodes. It gets its share when it returns.
-The delay keeps three voters through a mere restart.
+**Failed attempt.** a7a00a8 let the vote lapse after 20 s, which contradicts the guarantees. It was undone.
 
-**Cost:** until a third node is up there are two voters. The loss of either one's disk then needs `override-quorum`, even if the dead node
-returns afterwards. The other voter has every commit.
+**Fix.** Once the other members have been down for 10 s, the command fails with 409 and names them. The node keeps draining, and is removed
+unaided when they return or a new node joins. An operator who wants a cluster of two removes the dead node.
 
-**Test:** `checks/regressions/availability/removal_waits_with_two_other_live_nodes.py`, and
-`node_leaves_while_one_is_down_and_two_others_are_up` in `crates/catalog/tests/cluster/placement.rs`.
+**Tests.** `a_removal_that_would_leave_two_voters_names_the_node_that_it_waits_for` in `crates/cluster/tests/data_plane/membership.rs`, and
+`removal_waits_with_two_other_live_nodes`. That script demanded the unsafe success. It now demands three voters, the message, and the
+completion of the removal after the dead node's return.

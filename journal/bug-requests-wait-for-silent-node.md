@@ -1,13 +1,13 @@
 # Deletions, slices and removals waited for a silent node
 
-**Open.** The abort of a lost node's load (second row) was undone with a7a00a8, and is not restored yet.
-
 **Found by** an independent model test of availability.
 
 | how it showed | cause | fix | cost |
 |---|---|---|---|
 | A range deletion waited two minutes for a node that only its entry node could not reach. | The preparation, which is optional, awaited every node. | It gives up 5 s after the majority, or after three times as long as that took. | A far slower replica does that work when it applies the deletion. |
-| The load of an audience or table blocked `remove-node` for an hour. | Only a later boot of its node aborted it. | The leader aborts it once that node is replaced, or has been down for the repair delay. | The request fails on a node that was paused for that long. |
+| The load of an audience or table blocked `remove-node` for an hour. | Only a later boot of its node aborted it. | The leader aborts it once that node is removed or replaced, or has been down for the repair delay. | The request fails on a node that was paused for that long. |
+
+A first version aborted only the loads of nodes that were declared down, which a node that dies after its removal never is.
 
 **Open.** A slice waits 5 s for such a node, or 1 s if a call to it has failed in the last 10 s. No fix has been attempted.
 

@@ -1,10 +1,11 @@
-"""`remove-node` of a live node does not end while a node is down and only two others run.
+"""`remove-node` of a live node waits without a message while a node is down and only two others run.
 
 Steps: of four nodes, kill the only one of the third zone. Remove one of the two nodes of the first zone. With --control the
 cluster has five nodes.
 
-Got: the node stays `draining` and keeps its vote until the dead node returns or is removed.
-Expected: docs/operations.md, Shrinking: "one other replica of each partition may be down".
+Got: the command does not return, and the node stays `draining`, until the dead node returns or is removed.
+Expected: three voters remain, as docs/guarantees.md requires. The command fails and names the dead node, and the removal
+completes unaided once that returns. In the control the command succeeds.
 
 Cause: the leaving node has taken the dead node's vote. `choose_voters` (crates/catalog/src/leader/placement/voters.rs) keeps
 a draining voter while no third node is up, and the command does not say so.
@@ -41,7 +42,13 @@ def case():
         time.sleep(1)
         body = {"node": cluster.addresses[3]}
         status, reply = cluster.request("POST", "/v1/cluster/remove-node", body, timeout=REMOVAL_TIMEOUT)
-        check(status == 200, f"remove-node gave {reply}; the states, votes and partition counts are {list_nodes()}")
+        context = f"remove-node gave {reply}; the states, votes and partition counts are {list_nodes()}"
+        check(sum(is_voter for _, is_voter, _ in list_nodes()) == 3, context)
+        if IS_CONTROL:
+            return check(status == 200, context)
+        check(status == 409 and cluster.addresses[2] in reply["error"]["message"], context)
+        cluster.start_node(2)
+        wait_until(lambda: [node[:2] for node in list_nodes()] == [("up", True)] * 3, REMOVAL_TIMEOUT, "the removal")
 
 
 run_case(case)

@@ -152,13 +152,31 @@ impl Node {
     /// Drains the member with the id or address `name` and waits until it is removed. Safe to repeat.
     ///
     /// Fails with `conflict` if only an uncommitted load holds the member, whose removal then completes once that load ends.
+    /// So it does if the member must keep its vote while others are down.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
         let node_id = self.catalog().read_linearizable().await?.resolve_node_name(name)?;
         self.catalog().propose(DrainMember { node_id }).await?;
         let is_removed = |state: &CatalogState| {
             state.members.get(&node_id).is_none_or(|member| member.lifecycle == Lifecycle::Removed)
         };
-        self.context.wait_for(|state| (is_removed(&state) || !state.refers_to(node_id)).then_some(())).await;
+        // A shorter outage may be a restart.
+        let outage_duration = 2 * self.context.settings().rpc_timeout;
+        let find_outcome = |state: Arc<CatalogState>| {
+            if is_removed(&state) || !state.refers_to(node_id) {
+                return Some(Ok(()));
+            }
+            let peers = state.list_awaited_successors(node_id, outage_duration);
+            let names =
+                Vec::from_iter(peers.iter().map(|peer| format!("{} (id {})", peer.address, peer.id))).join(", ");
+            (!peers.is_empty()).then(|| {
+                let message = format!(
+                    "node {name} must keep its catalog vote while these nodes are down: {names}. It is removed once they \
+                     return or are removed, or once a new node joins"
+                );
+                Err(Error::new(ErrorCode::Conflict, message))
+            })
+        };
+        self.context.wait_for(find_outcome).await?;
         loop {
             let removal = self.context.wait_for(|state| is_removed(&state).then_some(()));
             if tokio::time::timeout(2 * self.context.settings().rpc_timeout, removal).await.is_ok() {

@@ -42,7 +42,7 @@ pub struct ClusterStatus {
 pub struct NodeStatus {
     /// The id of its data directory.
     pub id: NodeId,
-    /// Its advertised `HOST:PORT`.
+    /// Its advertised `HOST:PORT`. If it is down, another member may have taken that.
     pub address: String,
     /// Its failure zone.
     pub zone: String,
@@ -85,7 +85,8 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
     let sequence = state.published.sequence;
     let reports = collect_reports(context, node_ids, sequence).await;
     let state = context.catalog.get_state();
-    let mut members: Vec<&Member> = state.members.values().filter(|member| member.is_present()).collect();
+    let draining_members = state.members.values().filter(|member| member.lifecycle == Lifecycle::Draining);
+    let mut members: Vec<&Member> = state.iter_active_members().chain(draining_members).collect();
     members.sort_by_key(|member| member.join_order);
     let lag_seconds = get_lag_seconds(state.published.watermark, context.environment().get_wall_time());
     let is_catalog_current = lag_seconds <= MAX_TRUSTED_LAG_SECONDS;
@@ -131,10 +132,9 @@ fn count_under_replicated(state: &CatalogState, reports: &Reports, mut replicas:
             |report: &Progress| !report.incomplete_ranges.iter().any(|range| range.covers(partition.range));
         node_ids.retain(|node_id| reports.get(node_id).is_none_or(is_complete));
     }
-    let active_members = state.members.values().filter(|member| member.lifecycle == Lifecycle::Active);
-    let active_ids = Vec::from_iter(active_members.map(|member| member.peer.id));
-    let (expected_count, expected_zone_count) =
-        (active_ids.len().min(REPLICA_COUNT), count_nodes_by_zone(state, &active_ids).len().min(REPLICA_COUNT));
+    let expected_count = state.iter_active_members().take(REPLICA_COUNT).count();
+    let zones = BTreeSet::from_iter(state.iter_active_members().map(|member| &member.zone));
+    let expected_zone_count = zones.len().min(REPLICA_COUNT);
     let is_under_replicated = |node_ids: &&Vec<NodeId>| {
         node_ids.len() < expected_count || count_nodes_by_zone(state, *node_ids).len() < expected_zone_count
     };

@@ -30,7 +30,7 @@ use self::targets::TargetProbes;
 use crate::context::Context;
 use crate::raft::RunningVoter;
 use crate::tree::ReportTable;
-use crate::{CatalogState, Command, ExpireEvents, ExpireLoads, RecordBranch, RecordUpgrade, RetireMember};
+use crate::{AbortLoad, CatalogState, Command, ExpireEvents, ExpireLoads, RecordBranch, RecordUpgrade, RetireMember};
 
 /// Planning reads every partition, so a larger cluster plans less often and spends the same share of a core on it.
 const PLANNED_PARTITIONS_PER_INTERVAL: usize = 512;
@@ -183,6 +183,10 @@ impl Leader<'_> {
 
     async fn collect_garbage(&self, retirements: &mut Retirements, reports: &ReportTable) {
         let (state, timeout) = (self.get_state(), self.context.config.load_timeout);
+        // This precedes the retirements, after which a replaced node is unknown.
+        for load_id in retirement::list_orphaned_loads(&state, self.context.config.repair_delay) {
+            self.propose(AbortLoad { load_id }).await;
+        }
         for node_id in retirements.list_due_members(&state, reports) {
             self.propose(RetireMember { node_id }).await;
         }

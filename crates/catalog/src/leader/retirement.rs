@@ -6,6 +6,7 @@
 //! the load: if no node has its rows any more, the returning one copies their stores.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use userseq_runtime::NodeId;
 
@@ -41,6 +42,15 @@ impl Retirements {
         }
         due_members
     }
+}
+
+/// Returns the uncommitted loads that only one node can continue, if it was removed or replaced, or has been down for `delay`.
+pub(super) fn list_orphaned_loads(state: &CatalogState, delay: Duration) -> Vec<LoadId> {
+    let is_lost =
+        |member: &&Member| !member.is_present() || member.down_since.is_some_and(|time| state.clock >= time + delay);
+    let lost_ids = Vec::from_iter(state.members.values().filter(is_lost).map(|member| member.peer.id));
+    let loads = state.loads.values().filter(|load| !matches!(load.status, LoadStatus::Committed(_)));
+    loads.filter(|load| lost_ids.iter().any(|node_id| load.key.is_of_node(*node_id))).map(|load| load.id).collect()
 }
 
 /// Returns whether a node is down, and enough replicas of each partition and all of its live nodes have flushed `load_id`.

@@ -144,7 +144,8 @@ impl Leader<'_> {
     fn list_usable_logs(&self, state: &CatalogState) -> BTreeMap<NodeId, VoterId> {
         let usable_logs = state.voters.nodes.iter().filter(|(id, voter)| match state.members.get(&voter.peer.id) {
             Some(member) if voter.is_learner => member.is_up() && member.boot_id == voter.first_boot_id,
-            _ => !self.voter.is_log_missing(**id),
+            // Another node answers at the address of a displaced voter.
+            _ => state.is_displaced(voter.peer.id) || !self.voter.is_log_missing(**id),
         });
         let (learners, voters): (Vec<_>, Vec<_>) = usable_logs.partition(|(_, voter)| voter.is_learner);
         learners.into_iter().chain(voters).map(|(id, voter)| (voter.peer.id, *id)).collect()

@@ -49,9 +49,14 @@ impl IdempotencyKey {
         key.with_boot(boot_id).with_node(node_id)
     }
 
+    /// Returns whether [`Self::for_boot`] made this key for `node_id`.
+    pub(crate) fn is_of_node(self, node_id: NodeId) -> bool {
+        self == self.with_node(node_id)
+    }
+
     /// Returns whether [`Self::for_boot`] made this key for `node_id`, and for a boot other than `boot_id`.
     pub fn is_of_other_boot(self, node_id: NodeId, boot_id: BootId) -> bool {
-        self == self.with_node(node_id) && self != self.with_boot(boot_id)
+        self.is_of_node(node_id) && self != self.with_boot(boot_id)
     }
 
     fn with_boot(mut self, boot_id: BootId) -> Self {

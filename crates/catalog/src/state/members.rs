@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode};
 use userseq_runtime::{NodeId, Peer};
 
-use super::{CatalogState, Position, Proposal, define_id, remove_where};
+use super::{CatalogState, Position, Proposal, REPLICA_COUNT, define_id, remove_where};
 use crate::Rejection;
 
 define_id! {
@@ -149,6 +149,28 @@ impl CatalogState {
         self.displaced_members.values().filter(is_awaited).map(|member| &member.peer)
     }
 
+    /// Returns the members that are meant to hold data, up or down. One that is displaced has its former address.
+    pub fn iter_active_members(&self) -> impl Iterator<Item = &Member> + Clone {
+        let members = self.members.iter().chain(&self.displaced_members).map(|(_, member)| member);
+        members.filter(|member| member.lifecycle == Lifecycle::Active)
+    }
+
+    /// Returns whether `node_id` is an active member whose address another has taken.
+    pub fn is_displaced(&self, node_id: NodeId) -> bool {
+        self.displaced_members.get(&node_id).is_some_and(|member| member.lifecycle == Lifecycle::Active)
+    }
+
+    /// Returns the members that are down, if the draining `node_id` must keep its vote because of them, and each has been
+    /// down for `min_duration`. The others would be fewer than three voters, or no majority.
+    pub fn list_awaited_successors(&self, node_id: NodeId, min_duration: Duration) -> Vec<&Peer> {
+        let (up_members, down_members): (Vec<_>, Vec<_>) = self.iter_active_members().partition(|it| it.is_up());
+        let down_voter_count = down_members.iter().filter(|member| self.voters.contains(member.peer.id)).count();
+        let is_blocked = self.voters.contains(node_id)
+            && (up_members.len() < 2 || up_members.len() + down_voter_count < REPLICA_COUNT)
+            && down_members.iter().all(|it| it.down_since.is_some_and(|time| self.clock >= time + min_duration));
+        down_members.into_iter().filter(|_| is_blocked).map(|member| &member.peer).collect()
+    }
+
     /// Returns whether `node_id` is a member that is up.
     pub fn is_up(&self, node_id: NodeId) -> bool {
         self.members.get(&node_id).is_some_and(Member::is_up)
@@ -156,7 +178,7 @@ impl CatalogState {
 
     /// Returns the fewest durable copies that a commit may have: two, unless the cluster is one node.
     pub fn get_min_copy_count(&self) -> usize {
-        self.members.values().filter(|member| member.lifecycle == Lifecycle::Active).take(2).count().max(1)
+        self.iter_active_members().take(2).count().max(1)
     }
 
     /// Returns whether a partition, a segment or the Raft membership needs `node_id`.
@@ -258,6 +280,7 @@ impl Proposal for AdmitMember {
             if member.lifecycle == Lifecycle::Active && !has_moved {
                 member.lifecycle = Lifecycle::Replaced;
             }
+            member.down_since.get_or_insert(state.clock);
             state.displaced_members.insert(member.peer.id, member);
         }
         self.0.apply(state)?;
@@ -429,6 +452,14 @@ mod tests {
             assert!(state.members[&NodeId(3)].accepts_data());
             assert_eq!(Vec::from_iter(state.iter_displaced_peers().map(|peer| peer.id)), expected_ids);
         }
+    }
+
+    #[test]
+    fn a_commit_needs_two_copies_while_the_other_members_are_displaced() {
+        let state = &mut create_state();
+        admit_member(state, 1, "b");
+        admit_member(state, 1, "c");
+        assert_eq!(state.get_min_copy_count(), 2);
     }
 
     #[test]

@@ -106,8 +106,7 @@ impl CatalogState {
 
     /// Returns the number of partitions with fewer live replicas than the cluster's size calls for.
     pub fn count_under_replicated_partitions(&self) -> usize {
-        let active_members = self.members.values().filter(|member| member.lifecycle == super::Lifecycle::Active);
-        let expected_count = active_members.take(REPLICA_COUNT).count();
+        let expected_count = self.iter_active_members().take(REPLICA_COUNT).count();
         self.placement
             .partitions
             .iter()

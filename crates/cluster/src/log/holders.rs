@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use userseq_catalog::{CatalogState, Lifecycle, Member, Partition, Placement, REPLICA_COUNT};
+use userseq_catalog::{CatalogState, Member, Partition, Placement, REPLICA_COUNT};
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::NodeId;
 
@@ -176,7 +176,7 @@ impl<'a> Replication<'a> {
     /// Returns whether copies on `node_ids` allow a commit. In a cluster of three zones they must span two.
     fn are_enough<'b>(&self, node_ids: impl Iterator<Item = &'b NodeId> + Clone) -> bool {
         let members = &self.state.members;
-        let active_members = members.values().filter(|member| member.lifecycle == Lifecycle::Active);
+        let active_members = self.state.iter_active_members();
         node_ids.clone().count() >= self.state.get_min_copy_count()
             && (has_zones(node_ids.map(|node_id| &members[node_id]), 2) || !has_zones(active_members, REPLICA_COUNT))
     }

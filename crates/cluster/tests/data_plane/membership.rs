@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use userseq_model::{DeletionFilter, ErrorCode, Sequence};
+use userseq_cluster::{CommitOptions, TableDefinition};
+use userseq_model::{ConflictPolicy, DeletionFilter, ErrorCode, Sequence};
 use userseq_reference::{Commit, CommitKind};
-use userseq_storage::Disk;
+use userseq_storage::{Disk, MemoryDisk};
 
 use crate::harness::*;
 
@@ -155,6 +156,75 @@ fn block_calls_between_followers(cluster: &Cluster) -> usize {
     let [source, destination] = [1, 2].map(|offset| ((0..3).find(is_leader).unwrap() + offset) % 3);
     cluster.network.block_calls(&Cluster::get_address(source), &Cluster::get_address(destination));
     source
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_table_load_of_a_lost_node_does_not_block_a_removal() {
+    for (is_disk_replaced, is_removed) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::start(5, create_config()).await;
+        if is_removed {
+            cluster.node(0).remove_node(&Cluster::get_address(4)).await.unwrap();
+        }
+        let table = TableDefinition { name: "buyers".to_owned(), key: "user_id".to_owned(), columns: Vec::new() };
+        let (node, options) = (cluster.node(4).clone(), CommitOptions::new(ConflictPolicy::Fail));
+        let mut request = Box::pin(node.put_table(DATASET, table, Vec::new(), options));
+        tokio::select! {
+            biased;
+            _ = node.catalog().wait_until(|state| !state.loads.is_empty()) => {}
+            _ = &mut request => panic!("the load begins first"),
+        }
+        cluster.cut_power(4).await;
+        if is_disk_replaced {
+            cluster.disks[4] = MemoryDisk::new();
+            cluster.start_node(4).await;
+        }
+        tokio::time::sleep(2 * create_config().catalog.repair_delay).await;
+        cluster.node(0).remove_node(&Cluster::get_address(3)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_that_would_leave_two_voters_names_the_node_that_it_waits_for() {
+    let mut cluster = start_with_long_repair_delay(4).await;
+    cluster.ingest(0, 0..200).await;
+    cut_power_until_down(&mut cluster, &[2]).await;
+    let node_id = cluster.node(3).catalog().node_id();
+    wait_until("the vote has moved", async || cluster.get_state().voters.contains(node_id)).await;
+    let (node, address) = (cluster.node(0).clone(), Cluster::get_address(3));
+    let error = timeout(REMOVAL_TIMEOUT, node.remove_node(&address)).await.expect("the command ends").unwrap_err();
+    assert!(error.code == ErrorCode::Conflict && error.message.contains(&Cluster::get_address(2)), "{error}");
+    assert_eq!(cluster.get_state().voters.list_node_ids().len(), 3);
+
+    cluster.start_node(2).await;
+    wait_until("the node is removed", async || !cluster.get_state().members[&node_id].is_present()).await;
+    assert_eq!(cluster.get_state().voters.list_node_ids().len(), 3);
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_whose_address_another_has_taken_counts_as_down_until_it_is_removed() {
+    let mut cluster = start_with_long_repair_delay(4).await;
+    cluster.ingest(0, 0..200).await;
+    // The node that moves must be no voter, which would wait for the dead one.
+    cluster.node(0).remove_node(&Cluster::get_address(3)).await.unwrap();
+    let node_id = cluster.node(2).catalog().node_id();
+    for index in [2, 3] {
+        cluster.cut_power(index).await;
+    }
+    cluster.disks.swap(2, 3);
+    cluster.start_node(2).await;
+    wait_until("the address is taken", async || cluster.get_state().is_displaced(node_id)).await;
+    cluster.ingest(0, 200..300).await;
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    let status = cluster.node(0).get_status().await.unwrap();
+    let down_nodes = status.nodes.iter().filter(|node| node.state == "down");
+    assert_eq!(Vec::from_iter(down_nodes.map(|node| (node.id, node.is_voter))), [(node_id, true)]);
+    assert_eq!(status.under_replicated_partitions, status.partition_count);
+
+    cluster.node(0).remove_node(&node_id.to_string()).await.unwrap();
+    assert_eq!(cluster.node(0).get_status().await.unwrap().nodes.len(), 2);
+    let is_healthy = async || cluster.node(0).get_status().await.unwrap().under_replicated_partitions == 0;
+    wait_until("two copies suffice", is_healthy).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,8 +22,11 @@ fn render_status(cluster: &ClusterStatus) -> String {
     table.add_text_columns(["node", "zone", "state", "voter"]);
     table.add_number_columns(["partitions", "events", "disk"]);
     for node in &cluster.nodes {
-        let texts =
-            [node.url.as_str(), &node.zone, &node.state, if node.voter { "yes" } else { "no" }].map(escape_text);
+        // `remove-node` resolves a URL to the member that has it now.
+        let is_displaced =
+            node.state == "down" && cluster.nodes.iter().any(|it| it.url == node.url && it.id != node.id);
+        let name = if is_displaced { format!("{} (was {})", node.id, node.url) } else { node.url.clone() };
+        let texts = [name.as_str(), &node.zone, &node.state, if node.voter { "yes" } else { "no" }].map(escape_text);
         let counts = [node.partition_count, node.event_count].map(format_count);
         table.add_row(texts.into_iter().chain(counts).chain([ByteSize(node.disk_bytes).to_string()]));
     }

@@ -24,8 +24,7 @@ pub(in crate::leader) fn choose_voters(
     excluded_ids: &BTreeSet<NodeId>,
     config: &CatalogConfig,
 ) -> BTreeSet<NodeId> {
-    let mut members: Vec<&Member> =
-        state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).collect();
+    let mut members: Vec<&Member> = state.iter_active_members().collect();
     members.retain(|member| !excluded_ids.contains(&member.peer.id) || state.voters.contains(member.peer.id));
     let first_placement = plan_first_placement(state, config);
     let is_large = members.len() >= config.five_voter_node_count;
