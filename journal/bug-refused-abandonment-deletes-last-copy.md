@@ -9,11 +9,16 @@ with "no loss is recorded". One of the two then returned with its own disk, foun
 no replicas, so `is_superseded` was vacuously true for each of its stores.
 
 **Fix.** The command first asks for a preview of the reports, in which the log counts as complete, and refuses before it removes a node.
+It can still fail later, or be interrupted. So a removed node also keeps its stores until every partition has a replica that confirms the
+published snapshot.
 
-**Cost.** Each replica is asked and flushed twice.
+**Cost.** Each replica is asked and flushed twice. A removed node with stores polls all nodes while a partition is unavailable.
+
+**Limit.** After such a late failure the cluster does not use the kept stores by itself.
 
 **A lead that was no bug.** `open_unassigned_stores` does not call `restore_idle_intervals`. It need not: a store becomes unassigned only
 in `reconcile`, which flushes each store of a lost history, and so writes its idle interval into its manifest. After a crash before
 that flush, `open_stores` restores the interval. The file of intervals is rewritten only for the replicas that `reconcile` has installed.
 
-**Tests.** `refused_abandonment_deletes_last_copy`, and `a_refusal_removes_no_node` in `crates/cluster/tests/data_plane/abandonment.rs`.
+**Tests.** `refused_abandonment_deletes_last_copy`, and `a_refusal_removes_no_node` and
+`an_abandoned_node_keeps_its_stores_until_the_loss_is_recorded` in `crates/cluster/tests/data_plane/abandonment.rs`.

@@ -111,6 +111,15 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
     }
 }
 
+/// Returns whether each partition has a replica which confirms that it has applied the published snapshot.
+pub(crate) async fn are_partitions_available(context: &Context) -> bool {
+    let state = context.catalog.get_state();
+    let node_ids = state.members.values().filter(|member| member.is_up()).map(|member| member.peer.id).collect();
+    let sequence = state.published.sequence;
+    let reports = collect_reports(context, node_ids, sequence).await;
+    list_current_replicas(&state, &reports, sequence, false).iter().all(|node_ids| !node_ids.is_empty())
+}
+
 type Reports = BTreeMap<NodeId, Progress>;
 
 impl Node {

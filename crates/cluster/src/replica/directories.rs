@@ -6,12 +6,13 @@
 //! Invariant: a directory is removed only if nothing uses it and either it is an incomplete copy, or every replica that
 //! the placement assigns to this node within its range has a healthy store elsewhere. One that predates an override
 //! also waits until every partition is durable in the new history, because the placement may have been lost too.
+//! A removed node waits until every partition is available, because `abandon-data` may have failed after removing it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use userseq_catalog::{CatalogState, DatasetId, HistoryId, Sequence};
+use userseq_catalog::{CatalogState, DatasetId, HistoryId, Member, Sequence};
 use userseq_model::HashRange;
 use userseq_storage::{StorageError, Store, WithPath};
 
@@ -19,6 +20,7 @@ use super::idle::restore_idle_intervals;
 use super::state::{OpenStore, Replica, ReplicaKey};
 use super::{Replicas, Table};
 use crate::context::Context;
+use crate::status::are_partitions_available;
 
 const ROOT: &str = "replicas";
 
@@ -145,6 +147,10 @@ impl Directories {
         }
         self.retain_unused(&mut directories);
         directories.retain(|(path, _)| !self.damaged_paths.lock().contains(path));
+        let is_member = state.members.get(&context.node_id()).is_some_and(Member::is_present);
+        if !is_member && !directories.is_empty() && !are_partitions_available(context).await {
+            return Ok(());
+        }
         for (path, key) in directories {
             let (is_superseded, job_path) = (is_superseded(&table, &state, key, parse_history_id(&path)), path.clone());
             let remove_directory = move |context: &Context| {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use userseq_catalog::{Loss, LostCommits, LostInterval};
+use userseq_catalog::{AbandonNodes, Loss, LostCommits, LostInterval};
 use userseq_cluster::{CommitOptions, NodeConfig};
 use userseq_model::{ConflictPolicy, DeletionFilter, ErrorCode, Event, EventBatch, HashRange, Sequence};
 use userseq_storage::{Disk, MemoryDisk};
@@ -316,4 +316,22 @@ async fn a_refusal_removes_no_node() {
     sleep(Duration::from_secs(10)).await;
     assert!(!cluster.list_files(lost[1], "replicas/").is_empty(), "the last current copy is deleted");
     cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_node_keeps_its_stores_until_the_loss_is_recorded() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    let node_ids = lost.iter().map(|index| cluster.node(*index).catalog().node_id()).collect();
+    destroy_nodes(&mut cluster, &lost).await;
+    let paths = cluster.list_files(lost[0], "replicas/");
+    // The command is interrupted after its first commit.
+    cluster.node(kept[0]).catalog().propose(AbandonNodes { node_ids }).await.unwrap();
+    cluster.start_node(lost[0]).await;
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(cluster.list_files(lost[0], "replicas/"), paths);
+
+    retry(async || cluster.node(kept[0]).abandon_data(&[]).await).await;
+    wait_until("the stores are removed", async || cluster.list_files(lost[0], "replicas/").is_empty()).await;
 }
