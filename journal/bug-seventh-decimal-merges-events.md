@@ -27,6 +27,14 @@ ways to cover at least later rows were worked through, and none was built:
 | Match the k-th copy of exact values, whatever its stored number | `_occurrence` 1 may arrive before 0. It would be stored as the first copy, and its resend would add a second. |
 | A mark on each new row | 0.3.0 numbered 0.0000121 and 0.0000124 of one commit 0 and 1. A reload numbers both 0, so it needs a one-to-one assignment to unmarked rows across runs and batches. |
 
+A variant of the second option was then built in part, and is not in the product. One cutoff would not even help the sample backup, which has
+an event of 2099. But the copies of one event share a type and a timestamp, so the precision can depend on those two without changing the
+order of any stored run. The variant keeps six places only in up to 16 time ranges per event type, which cover the release's rows
+that have a decimal and no id. Runs store the ranges after their footer. A scan of every partition finds them before the first write that depends on
+them, and `restore` finds them in the backup. Its storage layer passed a test of reloads, merges and restarts. The catalog and the write
+paths were not finished, so it never ran on a cluster. It would leave late events inside a range merged, and a whole dataset if a load
+is open across the upgrade.
+
 `export` and `load` into a new dataset move existing events to exact identities.
 
 **Cost:** run format 4. In a new dataset, a feed and a nightly file that print one float with six and with more places now have

@@ -11,3 +11,13 @@ declared type could settle every case, and a dataset does not record whether its
 postcode such as `0800` still becomes 800 once its property is an `integer`.
 
 **Test.** `a_code_does_not_become_a_number`.
+
+## `0800` stays open
+
+`postcode_like_time_becomes_number` is expected to fail. These designs were worked through, and none was built:
+
+| Option | Why not |
+|---|---|
+| Refuse `HHMM` in a numeric property | That is the fault above: it refuses the times that 0.3.0 accepted. |
+| Refuse it if its column has a number that is no time, such as `2600` | The script's `2000` and `0800` are both times, and a live batch has too few rows. |
+| Refuse it unless the type was declared | It meets the script. But `load` declares its inferred types through the same request as a user, no release recorded the difference, and a file of times that begins with `1000` is refused again. |
