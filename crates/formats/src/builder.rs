@@ -8,7 +8,7 @@ use crate::binding::{Binding, Target};
 use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::error::RowProblem;
 use crate::names::{Reserved, describe_missing_columns};
-use crate::parse::{Cell, IdValue, Number, Problem, is_null_marker, is_null_name};
+use crate::parse::{Cell, IdValue, Number, Problem, is_float_spelling, is_null_marker, is_null_name};
 use crate::respellings::RespellingLog;
 use crate::table_key::format_table_key;
 
@@ -237,18 +237,21 @@ impl<'a> BatchBuilder<'a> {
         });
         let table_key = table_key.transpose().map_err(describe(Reserved::UserId))?;
         let mut get_key = |reserved: Reserved| {
-            let (cell, column) = (get_cell(reserved), get_column(reserved));
+            let (cell, column, target) = (get_cell(reserved), get_column(reserved), Target::Reserved(reserved));
             let respelled = match (cell, get_cell(Reserved::Timestamp)) {
                 // A writer that quotes timestamps may quote floats and nulls too.
                 (Cell::Quoted(text), Cell::Quoted(_)) => {
                     match Cell::Bare(text).respell_key(reserved, column, &binding.conventions) {
+                        Ok(None) if is_float_spelling(text) => {
+                            self.respellings.add_text(binding, target, self.batch.len(), Cell::Bare(text), false);
+                            None
+                        }
                         Err(problem @ Problem::AmbiguousFloatId) => return Err(describe(reserved)(problem)),
                         outcome => outcome.unwrap_or(None),
                     }
                 }
                 _ => cell.respell_key(reserved, column, &binding.conventions).map_err(describe(reserved))?,
             };
-            let target = Target::Reserved(reserved);
             self.respellings.add_text(binding, target, self.batch.len(), cell, respelled.is_some());
             Ok::<_, Box<RowProblem>>(respelled.unwrap_or(cell))
         };

@@ -91,7 +91,9 @@ impl RespellingLog {
         column: &str,
         cell: Cell<'_>,
     ) {
-        let respelled = cell.respell_key(Reserved::EventId, column, &binding.conventions).ok().flatten();
+        // The quotes did not count in a row whose timestamp is quoted.
+        let respelled =
+            cell.remove_quotes().respell_key(Reserved::EventId, column, &binding.conventions).ok().flatten();
         for reading in std::iter::once(cell).chain(respelled).filter(|_| !matches!(cell, Cell::Null)) {
             let text = match reading.to_id() {
                 Ok(Some(IdValue::Integer(id))) => id.to_string(),

@@ -188,7 +188,18 @@ impl Survey {
             Block::Text { syntax, chunk } => syntax.visit_records(&chunk, |record| {
                 if let Ok(row) = record.row {
                     self.add_columns(names, row.header);
-                    row.cells().for_each(|(column_index, cell)| self.add_cell(column_index, cell, record.line));
+                    let is_timestamp = |index: usize| self.columns[index].role == Role::Reserved(Reserved::Timestamp);
+                    let timestamp = row.cells().find(|(column_index, _)| is_timestamp(*column_index));
+                    let has_quoted_timestamp = matches!(timestamp, Some((_, Cell::Quoted(_))));
+                    for (column_index, cell) in row.cells() {
+                        // In such a row, `BatchBuilder` reads a quoted id like an unquoted one.
+                        let is_unquoted = has_quoted_timestamp
+                            && matches!(
+                                self.columns[column_index].role,
+                                Role::Reserved(Reserved::UserId | Reserved::EventId)
+                            );
+                        self.add_cell(column_index, if is_unquoted { cell.remove_quotes() } else { cell }, record.line);
+                    }
                 }
                 Ok(())
             }),

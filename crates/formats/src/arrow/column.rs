@@ -211,7 +211,7 @@ fn convert_to_microseconds(values: Int64Array, unit: TimeUnit) -> Int64Array {
 }
 
 /// Returns each row of a float `array` that has two shortest spellings, with the one that is not read.
-pub(crate) fn list_float_ties(array: &ArrayRef) -> Vec<(usize, String)> {
+fn list_float_ties(array: &ArrayRef) -> Vec<(usize, String)> {
     let find_odd_text = |row| {
         let tie = match array.as_primitive_opt::<Float32Type>() {
             Some(floats) => find_tie(floats.value(row)),
@@ -219,8 +219,35 @@ pub(crate) fn list_float_ties(array: &ArrayRef) -> Vec<(usize, String)> {
         };
         Some((row, tie.filter(|_| array.is_valid(row))?.1))
     };
-    let is_float = matches!(array.data_type(), DataType::Float32 | DataType::Float64);
-    (0..if is_float { array.len() } else { 0 }).filter_map(find_odd_text).collect()
+    (0..array.len()).filter_map(find_odd_text).collect()
+}
+
+/// Returns each row of `array` whose float an earlier release spelled in another way, with that spelling. `is_label` is
+/// whether the column is stored as text.
+pub(crate) fn list_float_respellings(array: &ArrayRef, is_label: bool) -> Result<Vec<(usize, String)>, ArrowError> {
+    let cast = |data_type| arrow_cast::cast(array, data_type);
+    match array.data_type() {
+        DataType::Dictionary(_, value_type) if value_type.is_floating() => {
+            list_float_respellings(&cast(value_type)?, is_label)
+        }
+        DataType::RunEndEncoded(_, values) if values.data_type().is_floating() => {
+            list_float_respellings(&cast(values.data_type())?, is_label)
+        }
+        DataType::Float64 => Ok(list_float_ties(array)),
+        DataType::Float16 | DataType::Float32 => {
+            let floats = cast(&DataType::Float32)?;
+            let mut respellings = list_float_ties(&floats);
+            if is_label {
+                // Release 0.2.0 stored the result of Arrow's cast.
+                let (old_texts, texts) = (cast(&DataType::Utf8)?, format_narrow_floats(floats.as_primitive()));
+                let rows = old_texts.as_string::<i32>().iter().zip(&texts).enumerate();
+                let changed_rows = rows.filter(|(_, (old_text, text))| old_text != text);
+                respellings.extend(changed_rows.filter_map(|(row, (old_text, _))| Some((row, old_text?.to_owned()))));
+            }
+            Ok(respellings)
+        }
+        _ => Ok(Vec::new()),
+    }
 }
 
 /// Those too large to be exact integers get a spreadsheet's exponent, which no id or timestamp may have.

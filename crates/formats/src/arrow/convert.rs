@@ -7,7 +7,7 @@ use userseq_model::{
     DictionaryColumn, EventBatch, Id, IdColumn, OldValue, PropertyColumn, PropertyType, SparseColumn, Timestamp,
 };
 
-use super::column::list_float_ties;
+use super::column::list_float_respellings;
 use super::strings::{copy_dictionary, copy_distinct_strings, copy_text_ids};
 use super::{ArrowColumn, get_header};
 use crate::binding::{Binding, Target};
@@ -41,7 +41,13 @@ pub(crate) fn convert_record_batch(
     for (column_index, array) in
         batch.columns().iter().enumerate().filter(|(index, _)| targets[*index] != Target::Dropped)
     {
-        float_ties.extend(list_float_ties(array).into_iter().map(|(row, text)| (row, column_index, text)));
+        let is_label = match targets[column_index] {
+            Target::Property(index) => binding.schema.properties[index].property_type == PropertyType::String,
+            target => target == Target::Reserved(Reserved::EventType),
+        };
+        let respellings =
+            list_float_respellings(array, is_label).map_err(|cause| Error::from_input(&binding.input, cause))?;
+        float_ties.extend(respellings.into_iter().map(|(row, text)| (row, column_index, text)));
     }
     float_ties.sort_unstable();
     let converter = Converter {

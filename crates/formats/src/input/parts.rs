@@ -133,10 +133,14 @@ impl ReadingCollector<'_> {
                 // Each of several columns of `--user-id` has its own evidence.
                 let sources = &options.user_id_columns;
                 let source = sources.iter().find(|name| sources.len() > 1 && is_same_name(name, &column.name));
-                self.add_float_labels(
-                    source.map_or(reserved.name(), String::as_str),
-                    column.label_evidence.find_id_reading(),
-                );
+                let name = source.map_or(reserved.name(), String::as_str);
+                let reading = column.label_evidence.find_id_reading();
+                self.add_float_labels(name, reading);
+                // The option `text` applies only beside text ids, and those of another part are not visible.
+                if let Some(reading) = reading.filter(|_| options.float_labels == Some(FloatLabels::Text)) {
+                    let values = format!("ids such as 7.0 in column {name:?}");
+                    self.add_reading(&values, "add these files as one part", reading.name());
+                }
             } else if let Some(property) = find_role_property(schema, &column.role) {
                 self.add_property(property, column, number_evidence);
             }

@@ -1,5 +1,7 @@
 //! Gives ids and labels the spelling that they have in a clean file, whatever their writer did to them.
 
+use std::borrow::Cow;
+
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use userseq_model::{MICROS_PER_DAY, Timestamp};
@@ -57,10 +59,8 @@ impl LabelEvidence {
     #[inline]
     pub(crate) fn observe_id(&mut self, cell: Cell<'_>) {
         let Cell::Bare(text) = cell else { return };
-        let is_padded = matches!(text.as_bytes(), [b'0', _, ..]) && text.bytes().all(|byte| byte.is_ascii_digit());
-        let is_dotted = || text.contains('.') && text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
         self.has_whole_float = self.has_whole_float || is_float_spelling(text);
-        self.has_text_id = self.has_text_id || is_padded || (is_dotted() && !is_float_spelling(text));
+        self.has_text_id = self.has_text_id || is_text_id(text);
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
@@ -106,6 +106,12 @@ impl LabelEvidence {
 }
 
 impl<'a> Cell<'a> {
+    /// Returns a quoted CSV field as an unquoted one, and any other cell unchanged.
+    #[inline(always)]
+    pub(crate) fn remove_quotes(self) -> Self {
+        if let Self::Quoted(text) = self { Self::Bare(text) } else { self }
+    }
+
     /// Returns the value of an id or an event type of the file's `column`, if it is not the cell as it stands.
     #[inline(always)]
     pub(crate) fn respell_key(
@@ -164,8 +170,10 @@ impl<'a> Cell<'a> {
         if text.len() > MAX_NUMBER_LENGTH || !text.starts_with(|first: char| first.is_ascii_digit() || first == '-') {
             return;
         }
-        if !is_respelled && let Some(whole) = strip_zero_fraction(text) {
-            visit(whole.to_owned());
+        if !is_respelled && is_float_spelling(text) {
+            // An integer that is too large for a float may have come from a format that has integers.
+            let integer = parse_float_id(text).ok().and_then(Cell::format_value).map(Cow::into_owned);
+            integer.or_else(|| strip_zero_fraction(text).map(str::to_owned)).into_iter().for_each(visit);
         } else if !starts_with_iso_date(text)
             && let Some(readings) = parse_plain_date(text)
         {
@@ -234,6 +242,14 @@ fn strip_zero_fraction(text: &str) -> Option<&str> {
 pub fn is_float_spelling(text: &str) -> bool {
     let is_scientific = || matches!(text.as_bytes(), [b'1'..=b'9', b'.', ..]) && text.contains(['E', 'e']);
     strip_zero_fraction(text).is_some() || (is_scientific() && is_plain_number(text) && !is_spreadsheet_exponent(text))
+}
+
+/// Returns whether `text` is an id such as `07` or `1.10`, which a float would have changed.
+#[inline]
+pub(crate) fn is_text_id(text: &str) -> bool {
+    let is_padded = matches!(text.as_bytes(), [b'0', _, ..]) && text.bytes().all(|byte| byte.is_ascii_digit());
+    let is_dotted = || text.contains('.') && text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
+    is_padded || (is_dotted() && !is_float_spelling(text))
 }
 
 fn parse_float_id(text: &str) -> Result<Cell<'static>, Problem> {

@@ -6,7 +6,7 @@ use super::row::{Field, FieldKind, Fields};
 use crate::ReadOptions;
 use crate::formula::unescape_formula;
 use crate::names::{ColumnNames, Reserved, Role, is_same_name};
-use crate::parse::is_float_spelling;
+use crate::parse::{is_float_spelling, is_text_id};
 
 const EXPORT_COLUMNS: [Reserved; 4] = [Reserved::UserId, Reserved::Timestamp, Reserved::EventType, Reserved::EventId];
 
@@ -93,7 +93,8 @@ impl TableDialect {
             if escape_length > 0 {
                 let range = field.range.start + escape_length..field.range.end;
                 fields.fields[index] = Field { kind: FieldKind::String, range, ..*field };
-            } else if may_quote_floats && self.id_index == Some(index) && is_float_spelling(text) {
+            } else if may_quote_floats && self.id_index == Some(index) && (is_float_spelling(text) || is_text_id(text))
+            {
                 fields.fields[index].kind = FieldKind::Bare;
             }
         }

@@ -212,6 +212,39 @@ fn a_float_id_beside_text_ids_needs_an_option() {
 }
 
 #[test]
+fn a_quoted_float_id_beside_text_ids_needs_an_option_if_its_timestamp_is_quoted() {
+    for (column, other_column) in [("user_id", "event_id"), ("event_id", "user_id")] {
+        let format_file = |timestamp| {
+            let rows = ["7.0", "07"].map(|id| format!("\"{id}\",{timestamp},click,a\n"));
+            format!("{column},timestamp,event_type,{other_column}\n{}", rows.concat())
+        };
+        let read_first_id = |text: &str, reading: &str| {
+            let options = ReadOptions { float_labels: reading.parse().ok(), ..ReadOptions::default() };
+            let batch = open_bytes(text, &options).read_batches(&Schema::default())?.next().unwrap()?;
+            Result::Ok(if column == "user_id" { batch.user_ids } else { batch.event_ids }.get(0).to_string())
+        };
+        let text = format_file("\"1800000000\"");
+        assert_error(read_first_id(&text, ""), &[column, "7.0", "--float-labels"]);
+        assert_eq!(["text", "integer"].map(|reading| read_first_id(&text, reading).unwrap()), ["7.0", "7"]);
+        assert_eq!(read_first_id(&format_file("1800000000"), "").unwrap(), "7.0");
+    }
+}
+
+#[test]
+fn a_part_with_float_ids_conflicts_with_text_ids_unless_they_are_read_as_integers() {
+    for quote in ["", "\""] {
+        for (reading, expected) in [("", true), ("text", true), ("integer", false)] {
+            let options = ReadOptions { float_labels: reading.parse().ok(), ..ReadOptions::default() };
+            let [left, right] = ["7.0", "07"].map(|id| {
+                let text = format!("{HEADER}\n{quote}{id}{quote},{quote}1800000000{quote},click\n");
+                Input::list_part_readings(&[open_bytes(text, &options)], &Schema::default()).unwrap()
+            });
+            assert_eq!(do_readings_conflict(&left, &right), expected, "{quote}{reading}{quote}");
+        }
+    }
+}
+
+#[test]
 fn a_code_does_not_become_a_number() {
     for field in ["02134", "007", "0999", "+4915100"] {
         assert_error(read_typed(build_value_csv(',', &[field]), PropertyType::Integer), &[field, "leading zero"]);

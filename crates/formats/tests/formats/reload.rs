@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use arrow_array::types::Int32Type;
 use arrow_array::{ArrayRef, DictionaryArray, Float32Array, StringArray, TimestampSecondArray};
-use userseq_formats::{check_reload, list_reload_keys};
+use arrow_schema::DataType;
+use userseq_formats::{ReadOptions, check_reload, list_reload_keys};
 use userseq_model::{Event, EventBatch, EventKey, IdentityPrecision, OwnedId, PropertyType, Schema, Value};
 
 use crate::readings::{MARCH_FIRST, create_schema, encode_arrow, read_files};
@@ -53,6 +54,8 @@ fn every_other_reading_of_a_value_is_found() {
         ("0", encode_csv(&["NA"]), String, Value::Null),
         ("0", encode_csv(&["120.0"]), String, "120.0".into()),
         ("0", encode_csv(&["120.0", "17.2"]), String, "120".into()),
+        ("0", encode_csv(&["-0.0", "17.2"]), String, "0".into()),
+        ("0", encode_csv(&["1.2345678E7"]), String, "12345678".into()),
         ("0", encode_csv(&["13/03/2026"]), String, "13/03/2026".into()),
         ("0", encode_csv(&["13/03/2026", "soon"]), String, "2026-03-13".into()),
         ("0", encode_csv(&["2026-03-01 02:00:00+01:00"]), String, "2026-03-01T01:00:00Z".into()),
@@ -85,6 +88,27 @@ fn every_other_reading_of_a_value_is_found() {
 }
 
 #[test]
+fn a_narrow_float_label_is_found_in_the_spelling_of_release_0_2_0() {
+    let schema = create_schema(PropertyType::String);
+    let dictionary_type = DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Float32));
+    for (value, data_type, old_text) in [
+        (0.00005, DataType::Float32, "0.00005"),
+        (1e13, DataType::Float32, "1e13"),
+        (-2e7, DataType::Float32, "-20000000.0"),
+        (f32::NAN, DataType::Float32, "NaN"),
+        (0.00005, dictionary_type.clone(), "0.00005"),
+        (18.0 + 13.0 / 128.0, dictionary_type, "18.101563"),
+        (0.00005, DataType::Float16, "0.000050008297"),
+    ] {
+        let array = arrow_cast::cast(&Float32Array::from(vec![0.5, value]), &data_type).unwrap();
+        let batches = read_files(&[("0", encode_arrow(vec![("value", array)]))], &schema).unwrap();
+        let event = batches[0].get_event(1);
+        assert!(is_refused(&batches, &schema, &[set_property(&event, "value", old_text.into())]), "{old_text}");
+        assert!(!is_refused(&batches, &schema, &[event]), "{old_text}");
+    }
+}
+
+#[test]
 fn decimals_are_compared_at_the_precision_of_the_dataset() {
     let schema = Schema::with_properties([("bid", PropertyType::Decimal), ("region", PropertyType::String)]).unwrap();
     let read_row = |values: &str| {
@@ -113,6 +137,35 @@ fn one_old_row_is_found_at_any_index() {
         let old_event = Event { user_id: OwnedId::parse(&format!("{user}.0")), ..event };
         assert!(is_refused(&batches, &Schema::default(), &[old_event]), "{user}");
     }
+}
+
+#[test]
+fn a_float_id_is_found_under_its_other_reading() {
+    let schema = Schema::default();
+    for header in ["user_id,timestamp,event_type,event_id", "event_id,timestamp,event_type,user_id"] {
+        for id in ["7.0", "-0.0", "1.2345678E7", "1.01e2"] {
+            for quote in ["", "\""] {
+                let rows = [id, "07"].map(|id| format!("{quote}{id}{quote},{quote}1800000000{quote},click,a\n"));
+                let text = format!("{header}\n{}", rows.concat());
+                let [texts, integers] = ["text", "integer"].map(|reading| {
+                    let options = ReadOptions { float_labels: reading.parse().ok(), ..ReadOptions::default() };
+                    open_bytes(&text, &options).read_batches(&schema).unwrap().map(Result::unwrap).collect::<Vec<_>>()
+                });
+                for (batches, other_batches) in [(&texts, &integers), (&integers, &texts)] {
+                    assert!(is_refused(batches, &schema, &[other_batches[0].get_event(0)]), "{text}");
+                    assert!(!is_refused(batches, &schema, &[batches[0].get_event(0)]), "{text}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_quoted_float_is_found_as_a_former_event_id() {
+    let files = [("0", "user_id,timestamp,event_type,eventId\n\"u\",\"1800000000\",\"click\",\"101.0\"\n")];
+    let old_event = read_files(&files, &Schema::default()).unwrap()[0].get_event(0);
+    let schema = Schema::with_properties([("eventId", PropertyType::String)]).unwrap();
+    assert!(is_refused(&read_files(&files, &schema).unwrap(), &schema, &[old_event]));
 }
 
 #[test]

@@ -45,6 +45,16 @@ fn stray_quotes_do_not_join_the_rows_of_a_table() {
 }
 
 #[test]
+fn a_quoted_float_key_beside_text_ids_needs_an_option() {
+    let text = "\"user_id\",\"plan\"\n\"7.0\",\"free\"\n\"07\",\"paid\"\n";
+    assert_error(read_table(text, "user_id"), &["7.0", "--float-labels"]);
+    let options =
+        ReadOptions { table_key: Some("user_id".into()), float_labels: "text".parse().ok(), ..ReadOptions::default() };
+    let (_, rows) = load_with(text, &options).unwrap();
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.user_id.as_id().to_string())), ["7.0", "07"]);
+}
+
+#[test]
 fn a_title_that_equals_the_key_is_not_the_header() {
     for title in ["Campaign\n\n", "campaign;\n", "Campaign\nExported in March\n"] {
         let (_, rows) = read_table(format!("{title}campaign;advertiser\nspring;acme\n"), "campaign").unwrap();
