@@ -1,20 +1,29 @@
 # Snake case merged the columns of two loads
 
-**Open.** The fix below (2bd5e1a) was undone with its tests, because that commit [doubled events and merged values](bug-punctuated-names-change-property.md).
+**Found by** an independent model test of the Python client.
 
-Found by an independent model test of the Python client. `load` put `Cost (€)` into the property that an earlier load had named
-`cost` after `Cost ($)`.
+**How it showed.** `load` put `Cost (€)` into the property that an earlier load had named `cost` after `Cost ($)`, and `Clicks %`
+into `clicks`.
 
-**Cause.** Snake case drops punctuation, and a dataset does not record the column that a property was named after.
+**Cause.** Snake case drops punctuation, and a dataset did not record the column that a property has the values of.
 
-**Fix, in part.** The commands name a new property like its column if snake case would drop any of its characters. A column whose
-snake case the dataset already has still goes there, since a second property would duplicate the events of a reloaded file.
+**Options.**
 
-**Cost.** A new dataset has `Cost ($)` and `$os` where 0.3.0 gave it `cost` and `os`.
+- Keep punctuation in new names (2bd5e1a). It [doubled events](bug-punctuated-names-change-property.md) and was undone.
+- Match without punctuation only in datasets of earlier releases. Not built: `Price (USD)` would no longer give `price_usd`, and a
+  file that is loaded again after its dataset was moved by an export would fill other properties and double.
+- Leave every match as it is, and refuse the second column. A refusal cannot double events, so this was chosen.
 
-**Open.** `Clicks %` still joins an existing `clicks`, and `Cost (€)` the `cost` of an earlier release. Refusing that would refuse the
-daily file of such a dataset, so the catalog has to record each property's column. A live batch over HTTP with `add_columns` still
-names `Cost ($)` `cost`; `infer_body_schema` needs the dataset's schema.
+**Fix.** Under a header such as `User ID`, a batch lists the column of each property that it has values for. The check before each
+write, which all paths share, records the first such column in the catalog (`RecordSourceColumns`) and refuses one that differs in
+more than case and word separators. Renamed columns and other headers, such as those of exports, name their property exactly and are
+not compared. `add_columns` also refuses a new property named like a recorded column, which would take that column from then on.
 
-**Test.** `columns_of_two_loads_that_differ_in_punctuation_are_distinct_properties`. The script
-`column_with_punctuation_joins_plain_property` is expected to fail.
+**Cost.** One catalog command per new column, and one request per slice or batch of the command line, for such headers only. The
+checkpoint has another map. A file whose `Cost ($)` becomes `Cost` needs `--rename`.
+
+**Limits.** A property that was declared, restored, written by an earlier release or written only under `user_id` has no record, so the
+next such column claims it. Nothing stored tells which column it was, and a refusal would hit the daily file of such a dataset. A
+write that fails after the check leaves its record. `--dry-run` does not compare.
+
+**Tests.** `columns_of_two_writes_never_share_a_property` in `crates/server`, and `column_with_punctuation_joins_plain_property`.

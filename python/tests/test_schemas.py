@@ -24,3 +24,12 @@ def test_new_columns_are_added_only_on_request_and_with_valid_rows(client: Clien
     assert description.properties == {"cost": "decimal", "slot": "integer", "geo.city": "string"}
     assert description.event_order == ["open", "click"]
     assert client.query(dataset, Count(sum="cost")).rows[0]["sum"] == 3.5
+
+
+def test_the_node_names_the_columns_of_a_load(client: Client, dataset: str) -> None:
+    row = {"User ID": "ana", "Timestamp": EVENT["timestamp"], "Event Type": "click", "Ad Group": "shoes", "Cost ($)": 5}
+    client.load(dataset, pd.DataFrame([row]))
+    client.load(dataset, pd.DataFrame([row]), add_columns=True)
+    assert client.query(dataset, Count()).rows[0]["events"] == 1
+    client.load(dataset, pd.DataFrame([row | {"$os": "iPadOS", "os": "ios"}]), add_columns=True)
+    assert list(client.get_dataset(dataset).properties) == ["ad_group", "cost", "$os", "os"]

@@ -16,6 +16,10 @@ pub struct LoadRequest {
     /// Creates the dataset if it is missing. Aborting the load then drops it, unless something else has used it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dataset: Option<DatasetDefinition>,
+    /// The column names of the slices. With it, the properties of `dataset` are named like those columns, and the node
+    /// chooses the property of each.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub header: Option<Vec<String>>,
     /// A checksum of the input. Repeating the idempotency key with another one does not return the first load.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fingerprint: Option<u64>,

@@ -1,5 +1,6 @@
 //! One method per endpoint.
 
+use std::collections::BTreeSet;
 use std::convert::identity;
 use std::sync::Arc;
 use std::time::Duration;
@@ -136,6 +137,11 @@ impl Client {
     pub async fn add_columns(&self, dataset: &str, definition: &DatasetDefinition) -> Result<Dataset> {
         let customize = |request: RequestBuilder| request.query(&[("add_columns", true)]).json(definition);
         self.fetch_once((Method::PUT, &["datasets", dataset]), customize).await
+    }
+
+    /// Records the (property, column) names in `columns`. Fails if one of these properties has the values of another column.
+    pub async fn record_source_columns(&self, dataset: &str, columns: &BTreeSet<(String, String)>) -> Result<()> {
+        self.execute((Method::PUT, &["datasets", dataset, "source-columns"]), |request| request.json(columns)).await
     }
 
     /// Commits one live batch. Without `idempotency_key`, a random one covers the retries of this call.

@@ -1,7 +1,9 @@
 //! Binds the columns of one input to a dataset's schema.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use userseq_model::{
     DictionaryColumn, EventBatch, OldValue, Property, PropertyColumn, PropertyType, Respelling, Schema, TABLE_ROW_ID,
     TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE,
@@ -37,6 +39,8 @@ pub(crate) struct Binding {
     pub inferred_schema: Option<LazySchema>,
     /// See [`Units::has_provisional_column`](crate::Units::has_provisional_column).
     pub has_provisional_column: AtomicBool,
+    /// The index of the property and the name of each restyled column so far.
+    pub source_columns: Mutex<BTreeSet<(usize, String)>>,
 }
 
 impl Binding {
@@ -52,7 +56,13 @@ impl Binding {
                 Ok(Target::Reserved(reserved))
             }
             Role::Dropped => Ok(Target::Dropped),
-            Role::Property { name, spelling } => self.find_property(&name, &spelling).map(Target::Property),
+            Role::Property { name, spelling } => {
+                let index = self.find_property(&name, &spelling)?;
+                if self.names.is_restyled_column(column) {
+                    self.source_columns.lock().insert((index, spelling));
+                }
+                Ok(Target::Property(index))
+            }
         }
     }
 
@@ -71,7 +81,9 @@ impl Binding {
             if let Some(index) = targets.iter().position(|&other| other == target && target != Target::Dropped)
                 && self.names.rank_user_id_columns([&header[index], column]).is_none()
             {
-                return Err(fail(format!("repeats column {:?}", header[index])));
+                let message =
+                    describe_merged_columns(&self.names.get_role(&header[index]), &self.names.get_role(column));
+                return Err(fail(message.unwrap_or_else(|| format!("repeats column {:?}", header[index]))));
             }
             targets.push(target);
         }
@@ -83,14 +95,12 @@ impl Binding {
         if matches!(cell, Cell::Null) {
             return PropertyType::Unknown;
         }
-        let name = &self.schema.properties[index].name;
         // If the inference fails, so does the read of the same bytes, which reports the cause.
-        let schema = self.inferred_schema.as_ref().and_then(|schema| schema.as_ref().as_ref().ok());
-        let property = schema.and_then(|schema| schema.properties.get(find_property(schema, name, name)?));
-        property.map_or_else(
-            || Evidence::observe(cell, false).resolve(self.conventions.options.decimal_separator).get_property_type(),
-            |property| property.property_type,
-        )
+        let columns = self.inferred_schema.as_ref().and_then(|columns| columns.as_ref().as_ref().ok());
+        columns
+            .and_then(|columns| columns.join_evidence(&self.schema, index))
+            .unwrap_or_else(|| Evidence::observe(cell, false).resolve(self.conventions.options.decimal_separator))
+            .get_property_type()
     }
 
     pub(crate) fn is_table(&self) -> bool {
@@ -163,6 +173,16 @@ impl Binding {
         Ok(())
     }
 
+    /// Sets the `source_columns` of the properties that `batch` has values of.
+    pub(crate) fn add_source_columns(&self, batch: &mut EventBatch) {
+        for (index, column) in self.source_columns.lock().iter() {
+            let property = &self.schema.properties[*index].name;
+            if batch.find_property(property).is_some() {
+                batch.source_columns.push((property.clone(), column.clone()));
+            }
+        }
+    }
+
     fn add_batch_respelling(&self, batch: &mut EventBatch, property_index: usize, old_value: OldValue) {
         let column = self.schema.properties[property_index].name.clone();
         batch.respellings.extend((!self.is_table()).then_some(Respelling { rows: 0..batch.len(), column, old_value }));
@@ -219,12 +239,15 @@ impl Binding {
 }
 
 /// Returns the index of the property that is called `spelling` or `name`, or else of the only one with a similar name.
+/// Another order would move the columns of stored files to other properties, and so duplicate their events.
 pub(crate) fn find_property(schema: &Schema, name: &str, spelling: &str) -> Option<usize> {
     let exact = [spelling, name].into_iter().find_map(|name| schema.find_property(name));
     exact.map(|(index, _)| index).or_else(|| {
-        let mut similar =
-            (0..schema.properties.len()).filter(|&index| is_same_name(&schema.properties[index].name, name));
-        similar.next().filter(|_| similar.next().is_none())
+        [name, spelling].into_iter().find_map(|name| {
+            let mut similar =
+                (0..schema.properties.len()).filter(|&index| is_same_name(&schema.properties[index].name, name));
+            similar.next().filter(|_| similar.next().is_none())
+        })
     })
 }
 

@@ -13,7 +13,9 @@ use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
 use crate::names::Reserved;
 use crate::parse::is_null_marker;
 use crate::source::{Content, Source};
-use crate::{BodyBudget, BodyReservation, Error, Format, Input, ReadOptions, Result, infer_schema};
+use crate::{
+    BodyBudget, BodyReservation, Error, Format, Input, ReadOptions, Result, infer_schema, infer_schema_with_notes,
+};
 
 pub(crate) const BODY_NAME: &str = "request body";
 /// The bytes that are decompressed before they are reserved.
@@ -52,7 +54,12 @@ impl Body {
         for property in schema.properties.iter_mut().filter(|property| !used_names.contains(&property.name)) {
             property.property_type = PropertyType::String;
         }
-        let input = Input::from_bytes(BODY_NAME, self.bytes.clone(), Some(Format::Csv), &ReadOptions::default())?;
+        let input = Input::from_bytes(
+            BODY_NAME,
+            self.bytes.clone(),
+            Some(Format::Csv),
+            &ReadOptions::default().adapt_to_schema(&schema),
+        )?;
         let mut fingerprint = 0_u128;
         for batch in input.read_batches(&schema)? {
             fingerprint = fingerprint.wrapping_add(fingerprint_events(&[batch?]));
@@ -85,14 +92,16 @@ impl BodyBudget {
     pub fn read_body(&self, bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> {
         let mut reservation = self.create_reservation();
         let bytes = decompress_body(bytes, &mut reservation)?;
-        let input = open_body(bytes.clone(), Some(format), &ReadOptions::default(), &mut reservation)?;
+        let input =
+            open_body(bytes.clone(), Some(format), &ReadOptions::default().adapt_to_schema(schema), &mut reservation)?;
         read_input(&input, bytes, schema, reservation)
     }
 
-    /// Returns the schema that the columns of a request body imply.
-    pub fn infer_body_schema(&self, bytes: Bytes, format: Format) -> Result<Schema> {
+    /// Returns the schema that the columns of a request body imply, with the names of a dataset that has `schema`.
+    pub fn infer_body_schema(&self, bytes: Bytes, format: Format, schema: &Schema) -> Result<Schema> {
         let mut reservation = self.create_reservation();
-        infer_schema(&[open_body(bytes, Some(format), &ReadOptions::default(), &mut reservation)?])
+        let input = open_body(bytes, Some(format), &ReadOptions::default().adapt_to_schema(schema), &mut reservation)?;
+        Ok(infer_schema_with_notes(&[input], schema)?.0)
     }
 
     /// Like [`Self::read_body`], for the rows of a table whose key column is `key`. Returns them with `schema`, or else

@@ -55,7 +55,7 @@ pub struct CheckReport {
 pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>, on_conflict: ConflictPolicy) -> Result<CheckReport> {
     let (mut schema, mut notes) = match schema {
         Some(schema) => (schema.clone(), Vec::new()),
-        None => infer_schema_with_notes(inputs)?,
+        None => infer_schema_with_notes(inputs, &Schema::default())?,
     };
     let (totals, mut problems, mut problem_count) = (Mutex::new(Totals::default()), Vec::new(), 0);
     let next_unit_number = AtomicU32::new(0);

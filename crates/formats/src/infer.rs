@@ -1,6 +1,6 @@
 //! Infers the schema of a new dataset from every value of its first load.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, LazyLock};
 
 use arrow_schema::DataType;
@@ -11,26 +11,51 @@ use crate::arrow::{EVENT_ORDER_KEY, infer_property_type};
 use crate::binding::{check_header, find_property};
 use crate::evidence::Evidence;
 use crate::names::{ColumnNames, Role, describe_merged_columns, is_same_name, is_within};
+use crate::naming::choose_property_names;
 use crate::parse::{Cell, NumberReadings};
 use crate::reader::Layout;
 use crate::survey::Survey;
 use crate::{DecimalSeparator, Error, Input, Result};
 
-/// A schema that is inferred on first use.
-pub(crate) type LazySchema = Arc<LazyLock<Result<Schema>, Box<dyn FnOnce() -> Result<Schema> + Send>>>;
+/// The columns of a load, whose types are inferred on first use.
+pub(crate) type LazySchema = Arc<LazyLock<Result<LoadColumns>, Box<dyn FnOnce() -> Result<LoadColumns> + Send>>>;
+
+/// The evidence of each column of a load, by its name and its spelling.
+#[derive(Default)]
+pub(crate) struct LoadColumns(BTreeMap<(String, String), Evidence>);
+
+impl LoadColumns {
+    /// Returns the evidence of all columns that fill the property at `index` of `schema`, if there is one.
+    pub(crate) fn join_evidence(&self, schema: &Schema, index: usize) -> Option<Evidence> {
+        let is_similar = |name: &str| is_same_name(name, &schema.properties[index].name);
+        let columns = self.0.iter().filter(|((name, spelling), _)| {
+            (is_similar(name) || is_similar(spelling)) && find_property(schema, name, spelling) == Some(index)
+        });
+        columns.map(|(_, evidence)| *evidence).reduce(|left, right| left | right)
+    }
+}
 
 pub(crate) fn infer_lazily(inputs: Vec<Input>) -> LazySchema {
-    Arc::new(LazyLock::new(Box::new(move || infer_schema(&inputs))))
+    Arc::new(LazyLock::new(Box::new(move || {
+        let mut columns = LoadColumns::default();
+        for input in &inputs {
+            for Candidate { name, spelling, evidence, .. } in infer_part(input)?.candidates {
+                *columns.0.entry((name, spelling)).or_default() |= evidence;
+            }
+        }
+        Ok(columns)
+    })))
 }
 
 /// Returns the schema under which every value of `inputs` is read unchanged: each property gets the narrowest type
 /// that holds all its values. Text files are read whole for this; Parquet and Arrow declare their types.
 pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
-    infer_schema_with_notes(inputs).map(|(schema, _)| schema)
+    infer_schema_with_notes(inputs, &Schema::default()).map(|(schema, _)| schema)
 }
 
 /// Like [`infer_schema`], with a note for the user on each column that has numbers and is nevertheless a `string`.
-pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)> {
+/// A column that fills a property of the dataset's `existing_schema` has the name of that property.
+pub fn infer_schema_with_notes(inputs: &[Input], existing_schema: &Schema) -> Result<(Schema, Vec<String>)> {
     let parts = inputs.iter().map(infer_part).collect::<Result<Vec<_>>>()?;
     // No rows and no columns would replace the table.
     if let Some(input) = inputs.first().filter(|_| parts.iter().all(|part| part.is_blank))
@@ -38,7 +63,7 @@ pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)
     {
         return Err(Error::from_input(input.name(), format!("the file is empty, but a table needs the column {key}")));
     }
-    join_parts(parts.into_iter().map(Ok))
+    join_parts(parts, existing_schema)
 }
 
 /// What one input contributes to the schema of its load.
@@ -55,10 +80,19 @@ impl Input {
         serde_json::to_string(&infer_part(self)?).map_err(|cause| Error::from_input(self.name(), cause))
     }
 
-    /// Like [`infer_schema_with_notes`], from the result of [`Self::collect_type_evidence`] for each input.
+    /// Like [`Self::join_type_evidence_for_schema`], for a new dataset.
     pub fn join_type_evidence(evidence: &[String]) -> Result<(Schema, Vec<String>)> {
+        Self::join_type_evidence_for_schema(evidence, &Schema::default())
+    }
+
+    /// Like [`infer_schema_with_notes`], from the result of [`Self::collect_type_evidence`] for each input.
+    pub fn join_type_evidence_for_schema(
+        evidence: &[String],
+        existing_schema: &Schema,
+    ) -> Result<(Schema, Vec<String>)> {
         let describe = |cause| Error::from_input("the inferred types", cause);
-        join_parts(evidence.iter().map(|json| serde_json::from_str(json).map_err(describe)))
+        let parts = evidence.iter().map(|json| serde_json::from_str(json).map_err(describe));
+        join_parts(parts.collect::<Result<_>>()?, existing_schema)
     }
 }
 
@@ -75,10 +109,13 @@ fn infer_part(input: &Input) -> Result<PartInference> {
     Ok(PartInference { candidates, event_order, is_blank: layout.is_blank() })
 }
 
-fn join_parts(parts: impl Iterator<Item = Result<PartInference>>) -> Result<(Schema, Vec<String>)> {
+fn join_parts(mut parts: Vec<PartInference>, existing_schema: &Schema) -> Result<(Schema, Vec<String>)> {
+    parts.iter().try_for_each(|part| check_distinct_columns(&part.candidates, existing_schema))?;
+    let candidates = parts.iter_mut().flat_map(|part| &mut part.candidates);
+    let columns = candidates.map(|candidate| (&mut candidate.name, candidate.spelling.as_str()));
+    choose_property_names(columns.collect(), existing_schema);
     let (mut schema, mut properties) = (Schema::default(), Vec::<Candidate>::new());
-    for part in parts {
-        let PartInference { candidates, event_order, .. } = part?;
+    for PartInference { candidates, event_order, .. } in parts {
         schema.event_order = event_order.unwrap_or(schema.event_order);
         let names: Vec<String> = candidates.iter().map(|candidate| candidate.name.clone()).collect();
         for candidate in candidates {
@@ -94,7 +131,7 @@ fn join_parts(parts: impl Iterator<Item = Result<PartInference>>) -> Result<(Sch
         candidate.evidence != Evidence::default() || !names.iter().any(|name| is_within(name, &candidate.name))
     });
     let mut notes = Vec::new();
-    for Candidate { name, input, evidence, first_text } in properties {
+    for Candidate { name, input, evidence, first_text, .. } in properties {
         let property_type = evidence.get_property_type();
         if property_type == PropertyType::Unknown && evidence.has_null_marker() {
             notes.push(describe_null_column(&name));
@@ -105,6 +142,19 @@ fn join_parts(parts: impl Iterator<Item = Result<PartInference>>) -> Result<(Sch
         }
     }
     Ok((schema, notes))
+}
+
+/// Fails if snake case merges two `candidates` of one input, and `schema` has no separate properties for them.
+fn check_distinct_columns(candidates: &[Candidate], schema: &Schema) -> Result<()> {
+    let mut roles = HashMap::new();
+    for Candidate { name, spelling, input, .. } in candidates {
+        let role = Role::Property { name: name.clone(), spelling: spelling.clone() };
+        let first_role = roles.entry((name, find_property(schema, name, spelling))).or_insert_with(|| role.clone());
+        if let Some(message) = describe_merged_columns(first_role, &role) {
+            return Err(Error::from_input(input, message));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the index among `earlier_names` of the property that an input with the columns `input_names` calls `name`.
@@ -124,7 +174,7 @@ pub fn describe_null_words(inputs: &[Input], schema: &Schema) -> Result<Vec<Stri
     let mut evidence = vec![Evidence::default(); schema.properties.len()];
     for input in inputs.iter().filter(|_| schema.properties.iter().any(is_untyped)) {
         for candidate in list_candidates(input, &input.open_reader()?.layout)? {
-            find_property(schema, &candidate.name, &candidate.name)
+            find_property(schema, &candidate.name, &candidate.spelling)
                 .inspect(|index| evidence[*index] |= candidate.evidence);
         }
     }
@@ -167,6 +217,8 @@ pub fn add_new_properties(schema: &mut Schema, inferred: &[Property]) -> userseq
 #[derive(Serialize, Deserialize)]
 struct Candidate {
     name: String,
+    /// The name of its column, after renames.
+    spelling: String,
     /// The first input that has it.
     input: String,
     evidence: Evidence,
@@ -192,7 +244,7 @@ fn list_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
     let empty_columns = if layout.is_export() { Vec::new() } else { input.open_reader()?.list_empty_columns()? };
     let mut candidates = Vec::new();
     for field in schema.fields().iter().filter(|field| !field.name().is_empty()) {
-        let Role::Property { name, .. } = names.get_role(field.name()) else { continue };
+        let Role::Property { name, spelling } = names.get_role(field.name()) else { continue };
         let property_type = if empty_columns.contains(field.name()) {
             PropertyType::Unknown
         } else {
@@ -206,7 +258,7 @@ fn list_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
             let surveyed = get_survey(input)?.columns.iter().find(|column| column.name == *field.name());
             evidence |= surveyed.map(|column| column.evidence).unwrap_or_default();
         }
-        candidates.push(Candidate { name, input: input.name().to_owned(), evidence, first_text: None });
+        candidates.push(Candidate { name, spelling, input: input.name().to_owned(), evidence, first_text: None });
     }
     Ok(candidates)
 }
@@ -214,8 +266,8 @@ fn list_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
 fn add_partition_candidates(input: &Input, layout: &Layout, candidates: &mut Vec<Candidate>) {
     let names = ColumnNames::new(&layout.get_header(), &input.descriptor.options);
     for (column, value) in &input.descriptor.options.partition_values {
-        if let Role::Property { name, .. } = names.get_role(column)
-            && !candidates.iter().any(|candidate| is_same_name(&candidate.name, &name))
+        if let Role::Property { name, spelling } = names.get_role(column)
+            && !candidates.iter().any(|candidate| is_same_name(&candidate.spelling, &spelling))
         {
             let cell = match value.as_deref() {
                 // A writer puts no separators into the numbers of a path.
@@ -226,26 +278,18 @@ fn add_partition_candidates(input: &Input, layout: &Layout, candidates: &mut Vec
             };
             let evidence = Evidence::observe(cell, false);
             let evidence = evidence.resolve(Some(DecimalSeparator::Point));
-            candidates.push(Candidate { name, input: input.name().to_owned(), evidence, first_text: None });
+            candidates.push(Candidate { name, spelling, input: input.name().to_owned(), evidence, first_text: None });
         }
     }
 }
 
 fn list_surveyed_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
     let survey = get_survey(input)?;
-    let mut roles = HashMap::new();
-    for column in &survey.columns {
-        if let Role::Property { name, .. } = &column.role
-            && let Some(message) = describe_merged_columns(roles.entry(name).or_insert(&column.role), &column.role)
-        {
-            return Err(Error::from_input(input.name(), message));
-        }
-    }
     let load_survey = input.get_load_survey();
     let load_survey = load_survey.get(&survey.delimiter).unwrap_or(survey);
     let number_evidence = load_survey.join_number_evidence(|_| false);
     let candidates = survey.columns.iter().filter_map(|column| match &column.role {
-        Role::Property { name, .. } if !name.is_empty() => {
+        Role::Property { name, spelling } if !name.is_empty() => {
             let separator = input
                 .descriptor
                 .options
@@ -259,6 +303,7 @@ fn list_surveyed_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candid
             };
             Some(Candidate {
                 name: name.clone(),
+                spelling: spelling.clone(),
                 input: input.name().to_owned(),
                 evidence: evidence.resolve(separator),
                 first_text: column

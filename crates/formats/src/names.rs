@@ -113,11 +113,15 @@ impl ColumnNames {
         if self.drops_properties || (spelling.is_empty() && is_renamed) || spelling == PANDAS_INDEX_COLUMN {
             return Role::Dropped;
         }
-        let restyled = (self.is_restyled && !is_renamed)
-            .then(|| Vec::from_iter(spelling.split('.').map(str::to_snake_case)).join("."));
+        let restyled = self.is_restyled_column(column).then(|| convert_to_snake_case(spelling));
         let is_valid = |name: &String| !name.split('.').any(str::is_empty) && Reserved::find_exact(name).is_none();
         let name = restyled.filter(is_valid).unwrap_or_else(|| spelling.to_owned());
         Role::Property { name, spelling: spelling.to_owned() }
+    }
+
+    /// Returns whether `column` is also matched by its snake-case name, which has no punctuation.
+    pub(crate) fn is_restyled_column(&self, column: &str) -> bool {
+        self.is_restyled && self.rename(column) == column
     }
 
     /// Returns whether `column` was the event id in release 0.3.0, and before the dataset had a property of its name.
@@ -176,6 +180,11 @@ impl ColumnNames {
     }
 }
 
+/// Returns `column` in snake case, without any punctuation but the dots between nested names.
+pub(crate) fn convert_to_snake_case(column: &str) -> String {
+    Vec::from_iter(column.split('.').map(str::to_snake_case)).join(".")
+}
+
 /// Returns the required columns that `header` lacks.
 pub(crate) fn find_missing_columns(header: &[String], options: &ReadOptions) -> Vec<Reserved> {
     let names = ColumnNames::new(header, options);
@@ -218,7 +227,7 @@ pub(crate) fn is_within(column: &str, object: &str) -> bool {
 }
 
 /// Compares names without regard to letter case and word separators.
-pub(crate) fn is_same_name(left: &str, right: &str) -> bool {
+pub fn is_same_name(left: &str, right: &str) -> bool {
     fold_name(left).eq(fold_name(right))
 }
 

@@ -67,6 +67,7 @@ fn copy_rows(batch: &EventBatch, rows: Range<usize>) -> EventBatch {
         event_ids: copy_ids(&batch.event_ids),
         properties: batch.properties.iter().filter_map(copy_property).collect(),
         rounded_value_count: if rows.start == 0 { batch.rounded_value_count } else { 0 },
+        source_columns: batch.source_columns.clone(),
         respellings: batch.respellings.iter().filter_map(copy_respelling).collect(),
     }
 }

@@ -67,6 +67,7 @@ impl Units {
             conventions,
             inferred_schema,
             has_provisional_column: false.into(),
+            source_columns: Default::default(),
         };
         let targets = if reader.layout.is_fixed() { binding.bind_header(&header)? } else { Vec::new() };
         let has_partition_property = |input: &&Input| {
@@ -142,7 +143,9 @@ impl Unit {
         };
         let batches = batches.filter(|batch| !batch.as_ref().is_ok_and(EventBatch::is_empty)).map(move |batch| {
             let mut batch = batch?;
-            outer_shared.binding.add_partition_values(&mut batch, &outer_shared.own_targets).map(|()| batch)
+            outer_shared.binding.add_partition_values(&mut batch, &outer_shared.own_targets)?;
+            outer_shared.binding.add_source_columns(&mut batch);
+            Ok(batch)
         });
         let split = |batch: Result<EventBatch>| {
             batch.map_or_else(|error| vec![Err(error)], |batch| split_batch(batch).into_iter().map(Ok).collect())

@@ -37,6 +37,7 @@ impl Generator {
             event_ids,
             rounded_value_count: 0,
             respellings: Vec::new(),
+            source_columns: Vec::new(),
             properties: properties
                 .map(|(name, values)| (name.to_string(), self.build_column(values, events)))
                 .collect(),

@@ -43,14 +43,18 @@ pub fn get_fingerprint(attempt: u64) -> u32 {
     (attempt >> u32::BITS) as u32
 }
 
-/// Returns `batches`, unless they would duplicate events that `dataset` has under another reading. `load_id` is their
-/// load, if they are not live.
+/// Returns `batches`, unless they would duplicate events that `dataset` has under another reading, or merge two
+/// columns in one property. `load_id` is their load, if they are not live.
 pub async fn check_reload(
     client: &Client,
     dataset: &str,
     load_id: Option<u64>,
     batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>, LoadError> {
+    let source_columns = EventBatch::list_source_columns(&batches);
+    if !source_columns.is_empty() {
+        client.record_source_columns(dataset, &source_columns).await?;
+    }
     let (keys, batches) = tokio::task::spawn_blocking(move || (list_reload_keys(&batches), batches)).await?;
     let mut bodies = Vec::new();
     for keys in keys.chunks(MAX_LOOKUP_KEY_COUNT) {

@@ -1,5 +1,6 @@
 //! The columnar form in which events pass from readers to storage and back.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ pub struct EventBatch {
     pub rounded_value_count: u64,
     /// The values that an earlier write may have read otherwise.
     pub respellings: Vec<Respelling>,
+    /// The (property, column) names of the input's columns that were matched without their punctuation, if they had any.
+    #[serde(skip)]
+    pub source_columns: Vec<(String, String)>,
 }
 
 /// Values that an earlier write of the same rows may have stored in another way, and so as other events.
@@ -49,6 +53,11 @@ pub enum OldValue {
 }
 
 impl EventBatch {
+    /// Returns the distinct [`Self::source_columns`] of `batches`.
+    pub fn list_source_columns(batches: &[Self]) -> BTreeSet<(String, String)> {
+        BTreeSet::from_iter(batches.iter().flat_map(|batch| &batch.source_columns)).into_iter().cloned().collect()
+    }
+
     /// Builds a batch with every property of `schema`, which the events must follow.
     pub fn from_events(schema: &Schema, events: &[Event]) -> Self {
         let mut batch = Self {

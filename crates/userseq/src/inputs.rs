@@ -130,8 +130,13 @@ pub fn read_text_file(path: &Path) -> Result<String> {
 
 /// Infers the properties of a new dataset from `inputs`.
 pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
+    infer_columns(inputs, &Schema::default())
+}
+
+/// Infers the properties of `inputs`, under the names that they have in a dataset with `existing_schema`.
+fn infer_columns(inputs: &[Input], existing_schema: &Schema) -> Result<Schema> {
     let spinner = start_spinner("Inferring column types");
-    let (schema, notes) = userseq_formats::infer_schema_with_notes(inputs)?;
+    let (schema, notes) = userseq_formats::infer_schema_with_notes(inputs, existing_schema)?;
     drop(spinner);
     notes.iter().for_each(|note| print_warning(note));
     Ok(schema)
@@ -139,7 +144,8 @@ pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
 
 /// Returns `schema` with the columns of `inputs` that it lacks.
 pub fn extend_schema(mut schema: Schema, inputs: &[Input]) -> Result<Schema> {
-    userseq_formats::add_new_properties(&mut schema, &infer_schema(inputs)?.properties)?;
+    let inferred = infer_columns(inputs, &schema)?;
+    userseq_formats::add_new_properties(&mut schema, &inferred.properties)?;
     Ok(schema)
 }
 

@@ -187,6 +187,9 @@ class Client:
             if event_order is not None:
                 definition["event_order"] = event_order
             request = {"dataset": definition or None, "fingerprint": fingerprint, **replacement}
+            if definition.get("properties"):
+                # The node names the properties, by the rules that it reads the slices with.
+                request["header"] = table.column_names
             return self._run_load(dataset, request, table, idempotency_key, on_conflict)
 
     def put_table(

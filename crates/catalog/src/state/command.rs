@@ -127,4 +127,5 @@ define_commands![
     WidenLoad,
     RecordSlice,
     RecordFingerprint,
+    RecordSourceColumns,
 ];

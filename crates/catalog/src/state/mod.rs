@@ -39,6 +39,7 @@ mod reports;
 mod requests;
 mod revocations;
 mod shared_filters;
+mod source_columns;
 mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -83,6 +84,7 @@ pub use replacements::*;
 pub use reports::*;
 pub use requests::*;
 pub use revocations::*;
+pub use source_columns::RecordSourceColumns;
 pub use tables::*;
 pub use userseq_model::Sequence;
 
@@ -215,6 +217,9 @@ pub struct CatalogState {
     /// Read them with [`Self::list_predecessor_ids`].
     #[serde(default)]
     predecessors: OrdMap<DatasetId, Predecessor>,
+    /// What [`RecordSourceColumns`] has recorded for each dataset, by property. Read it with [`Self::find_source_column`].
+    #[serde(default)]
+    source_columns: OrdMap<DatasetId, OrdMap<String, String>>,
 }
 
 impl CatalogState {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use arrow_array::StringArray;
-use userseq_formats::{Format, ReadOptions, check_reload, read_body};
+use userseq_formats::{
+    Format, Input, ReadOptions, add_new_properties, check_reload, infer_schema_with_notes, read_body,
+};
 use userseq_model::{EventBatch, Id, IdentityPrecision, PropertyType, Schema, Value};
 
 use crate::readings::encode_arrow;
@@ -63,4 +65,44 @@ fn an_untyped_event_id_property_gets_the_type_of_all_its_values() {
     let events = collect_events(input.read_batches(&schema).unwrap()).unwrap();
     let values = Vec::from_iter(events.iter().map(|event| event.properties["eventId"].clone()));
     assert_eq!(values, [Value::from("3"), Value::from("03")]);
+}
+
+/// Returns the properties of a dataset with `properties` after a load with `--add-columns` of `files`, each given by its
+/// path and its columns beside `User ID`. Every property of a new dataset must get a value.
+fn load_new_columns(properties: &[&str], files: &[(&str, &str)]) -> Vec<String> {
+    let open_file = |(path, columns): &(&str, &str)| {
+        let values = Vec::from_iter(columns.split(',').map(|_| "x")).join(",");
+        let content = format!("User ID,timestamp,event_type,{columns}\nu,1800000000,click,{values}\n");
+        Input::from_named_bytes(path, content.into(), &ReadOptions::default()).unwrap()
+    };
+    let (inputs, mut schema) = (Vec::from_iter(files.iter().map(open_file)), create_string_schema(properties));
+    let inferred = infer_schema_with_notes(&inputs, &schema).unwrap().0;
+    add_new_properties(&mut schema, &inferred.properties).unwrap();
+    let events =
+        Vec::from_iter(inputs.iter().flat_map(|input| collect_events(input.read_batches(&schema).unwrap()).unwrap()));
+    for property in &schema.properties[properties.len()..] {
+        assert!(events.iter().any(|event| event.properties.contains_key(&property.name)), "{property:?} is empty");
+    }
+    schema.properties.into_iter().map(|property| property.name).collect()
+}
+
+#[test]
+fn a_column_that_fills_a_property_adds_none() {
+    for property in ["cost", "Cost ($)", "cost ($)"] {
+        assert_eq!(load_new_columns(&[property], &[("0", "Cost ($),Ad Group")]), [property, "ad_group"]);
+    }
+}
+
+#[test]
+fn a_new_column_keeps_the_punctuation_that_distinguishes_it() {
+    assert_eq!(load_new_columns(&[], &[("0", "Cost ($)"), ("1", "cost($)")]), ["cost"]);
+    assert_eq!(load_new_columns(&[], &[("0", "Cost ($)"), ("1", "Cost (€)")]), ["Cost ($)", "Cost (€)"]);
+    assert_eq!(load_new_columns(&["Cost ($)"], &[("0", "Cost (€)")]), ["Cost ($)", "Cost (€)"]);
+}
+
+#[test]
+fn a_punctuated_column_does_not_hide_the_value_of_a_directory() {
+    let content = "userId,timestamp,event_type,$os\nu,1800000000,click,iPadOS\n";
+    let input = Input::from_named_bytes("os=ios/0", content.into(), &ReadOptions::default()).unwrap();
+    assert_error(load_input(&input), &["$os", "--rename"]);
 }

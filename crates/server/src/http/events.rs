@@ -23,6 +23,7 @@ use super::access::DatasetAccess;
 use super::error::ApiResult;
 use super::extract::{IdempotencyKey, QueryString};
 use super::offsets::parse_offsets_header;
+use super::source_columns::check_new_properties;
 use super::{Api, ApiState};
 use crate::security::Role;
 
@@ -113,7 +114,8 @@ async fn add_new_columns(api: &Api, dataset: Arc<Dataset>, batch: &LiveBatch) ->
     let budget = api.decoded_bodies.clone();
     let list_new_properties = move || -> Result<_> {
         let (_slot, old_count) = (slot, schema.properties.len());
-        add_new_properties(&mut schema, &budget.infer_body_schema(bytes.clone(), format)?.properties)?;
+        let inferred = budget.infer_body_schema(bytes.clone(), format, &schema)?;
+        add_new_properties(&mut schema, &inferred.properties)?;
         budget.read_body(bytes, format, &schema)?;
         Ok(schema.properties.split_off(old_count))
     };
@@ -135,12 +137,16 @@ pub(super) async fn add_columns(
     let catalog = api.node.catalog();
     catalog.check_ready()?;
     loop {
-        let dataset = catalog.get_state().datasets.get(&definition.name).cloned();
-        let mut schema = dataset.map(|dataset| dataset.schema.clone()).unwrap_or_default();
+        let state = catalog.get_state();
+        let dataset = state.datasets.get(&definition.name).cloned();
+        let mut schema = dataset.as_ref().map(|dataset| dataset.schema.clone()).unwrap_or_default();
         let known_names = Some(schema.properties.iter().map(|property| property.name.clone()).collect());
         let mut definition = definition.clone();
         let choose_names = move || -> Result<_> {
             add_new_properties(&mut schema, &definition.properties)?;
+            if let Some(dataset) = dataset {
+                check_new_properties(&state, &dataset, &schema.properties[dataset.schema.properties.len()..])?;
+            }
             definition.properties.retain(|property| schema.find_property(&property.name).is_some());
             Ok(definition)
         };

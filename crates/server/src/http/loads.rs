@@ -11,8 +11,12 @@ use userseq_api::{
     Empty, FinishedPart, Load, LoadCommit, LoadCounts, LoadList, LoadRequest, LoadSummary, ReadReport,
     SLICE_CONTENT_TYPE, StagedSlice, parse_range,
 };
-use userseq_catalog::{CatalogState, Dataset, InheritLoss, LoadId, LoadPart, LoadStatus, PartAttempt, Replacement};
+use userseq_catalog::{
+    CatalogState, Dataset, InheritLoss, LoadId, LoadPart, LoadStatus, PartAttempt, PutDataset, Replacement,
+};
 use userseq_cluster::{CommitOptions, LoadReceipt, SliceAddress};
+use userseq_formats::limits::MAX_COLUMN_COUNT;
+use userseq_formats::name_header_properties;
 use userseq_model::{
     ConflictPolicy, Error, ErrorCode, EventBatch, LoadReport, MAX_TIMESTAMP, Result, describe_range, parse_timestamp,
 };
@@ -120,17 +124,23 @@ pub(super) async fn begin_load(
                 key.ok_or_else(|| Error::invalid_request("resume requires an Idempotency-Key and an empty body"))?;
             api.node.resume_load(name, &key).await?
         }
-        LoadRequest { table: Some(table), dataset: None, fingerprint, replace: None, base_load_id: None } => {
-            api.node.begin_table_load_of_input(name, convert_table(&table), key.as_deref(), fingerprint).await?
-        }
+        LoadRequest {
+            table: Some(table),
+            dataset: None,
+            header: None,
+            fingerprint,
+            replace: None,
+            base_load_id: None,
+        } => api.node.begin_table_load_of_input(name, convert_table(&table), key.as_deref(), fingerprint).await?,
         LoadRequest { table: Some(_), .. } => {
             return Err(Error::invalid_request("table excludes the other fields but fingerprint").into());
         }
-        LoadRequest { table: None, dataset, fingerprint, replace, base_load_id } => {
+        LoadRequest { table: None, dataset, header, fingerprint, replace, base_load_id } => {
             let replaced_range = replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
             let replaced_range = replaced_range.map_err(|error| error.with_context("replace"))?;
             if let Some(definition) = dataset {
-                add_columns(&api, convert_definition(name, definition), true, None).await?;
+                let definition = name_properties(&api, convert_definition(name, definition), header).await?;
+                add_columns(&api, definition, true, None).await?;
             }
             api.node.begin_load_with_base(name, key.as_deref(), fingerprint, replaced_range, base_load_id).await?
         }
@@ -144,6 +154,23 @@ pub(super) async fn begin_load(
         replaced_snapshot: load.replaced_snapshot.map(|sequence| sequence.0),
         replace: load.replaced_range.as_ref().map(Into::into),
     }))
+}
+
+/// With a `header`, replaces the properties of `definition`, which are its columns, by those that the dataset lacks for them.
+async fn name_properties(api: &Api, definition: PutDataset, header: Option<Vec<String>>) -> Result<PutDataset> {
+    let Some(header) = header else { return Ok(definition) };
+    let column_count = header.len().max(definition.properties.len());
+    if column_count > MAX_COLUMN_COUNT {
+        let message = format!("{column_count} columns exceed the limit of {MAX_COLUMN_COUNT}");
+        return Err(Error::new(ErrorCode::TooLarge, message));
+    }
+    let state = api.node.catalog().read_linearizable().await?;
+    let schema = state.datasets.get(&definition.name).map(|dataset| dataset.schema.clone()).unwrap_or_default();
+    let rename = move || PutDataset {
+        properties: name_header_properties(&definition.properties, &header, &schema),
+        ..definition
+    };
+    Ok(api.environment.run_blocking(rename).await)
 }
 
 /// Stages one slice of a part.

@@ -26,6 +26,7 @@ mod reload;
 mod reports;
 mod response_length;
 mod revocations;
+mod source_columns;
 mod tables;
 
 use std::sync::Arc;
@@ -163,6 +164,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(loads::finish_part))
         .routes(routes!(loads::record_part_fingerprint))
         .routes(routes!(readings::record_readings))
+        .routes(routes!(source_columns::record_source_columns))
         .routes(routes!(loads::commit_load))
         .routes(routes!(loads::abort_load))
         .routes(routes!(objects::list_objects))

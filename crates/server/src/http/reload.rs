@@ -13,6 +13,7 @@ use super::access::DatasetAccess;
 use super::error::ApiResult;
 use super::extract::QueryString;
 use super::loads::authorize_load;
+use super::source_columns::check_source_columns;
 use super::{Api, ApiState};
 use crate::security::Role;
 
@@ -53,13 +54,15 @@ pub(super) async fn find_events(
     Ok(api.environment.run_blocking(move || encode_live_body(&batches)).await.map_err(Error::from)?)
 }
 
-/// Returns `batches`, unless they would duplicate events of `dataset`. `load_id` is their load, if they are not live.
+/// Returns `batches`, unless they would duplicate events of `dataset` or merge two columns in one property.
+/// `load_id` is their load, if they are not live.
 pub(super) async fn check_reload(
     api: &Api,
     dataset: &Dataset,
     load_id: Option<u64>,
     batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>> {
+    check_source_columns(api, dataset, EventBatch::list_source_columns(&batches)).await?;
     if batches.iter().all(|batch| batch.respellings.is_empty()) {
         return Ok(batches);
     }

@@ -126,6 +126,35 @@ async fn a_load_adds_no_property_that_the_dataset_has_in_another_spelling() {
     assert_eq!(Vec::from_iter(properties.keys()), ["campaign", "revenue", "Ad Group"]);
 }
 
+/// Sends one row with `columns`, the first of which is the user id, as a batch that may add them.
+async fn send_columns(cluster: &TestCluster, columns: &str) -> Reply {
+    let body = format!("timestamp,event_type,{columns}\n2026-11-02,click{}\n", ",5".repeat(columns.split(',').count()));
+    let path = format!("/v1/datasets/{DATASET}/events?add_columns=true");
+    Reply::receive(cluster.build_request(0, Method::POST, &path).header("content-type", "text/csv").body(body)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn columns_of_two_writes_never_share_a_property() {
+    let cluster = TestCluster::start_single_node().await;
+    send_columns(&cluster, "User ID,Clicks,Cost ($)").await.expect_json();
+    for columns in ["User ID,Clicks %", "User ID,Cost (€)", "userId,cost", "user_id,Cost ($)"] {
+        send_columns(&cluster, columns).await.expect_error(400, "invalid_request", "--rename");
+    }
+    let columns = [("clicks".to_owned(), "Clicks %".to_owned())].into();
+    assert!(
+        cluster.client.record_source_columns(DATASET, &columns).await.unwrap_err().to_string().contains("Clicks %")
+    );
+    for columns in ["userId,CLICKS,cost($)", "user_id,clicks,cost"] {
+        let sequence = send_columns(&cluster, columns).await.expect_json()["sequence"].as_u64().unwrap();
+        assert_eq!(cluster.count_events(sequence).await, 1, "{columns}");
+    }
+    let definition = json!({"properties": {"Clicks %": "integer"}}).to_string();
+    cluster.send(Method::PUT, &format!("/v1/datasets/{DATASET}"), definition).await.expect_json();
+    send_columns(&cluster, "User ID,Clicks,Clicks %,Note").await.expect_json();
+    let properties = cluster.client.get_dataset(DATASET).await.unwrap().properties;
+    assert_eq!(Vec::from_iter(properties.keys().skip(2)), ["clicks", "cost", "Clicks %", "note"]);
+}
+
 /// Sends `body` to `path` once the node has begun to handle the request and `change` is done. Returns the response.
 async fn send_after_change(cluster: &TestCluster, method_and_path: &str, body: &str, change: impl Future) -> Value {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -49,7 +49,7 @@ impl ObjectLoad<'_> {
         let inputs = self.list_inputs(client).await?;
         let mut definition = match find_schema(client, self.dataset).await? {
             Some(mut schema) if self.adds_columns || schema.properties.iter().any(is_untyped) => {
-                let inferred = self.infer_schema(client, &inputs, arguments).await?.properties;
+                let inferred = self.infer_schema(client, &inputs, &schema, arguments).await?.properties;
                 assign_types(&mut schema, &inferred);
                 if self.adds_columns {
                     userseq_formats::add_new_properties(&mut schema, &inferred)?;
@@ -57,7 +57,9 @@ impl ObjectLoad<'_> {
                 DatasetDefinition::from_schema(&schema)
             }
             Some(schema) => DatasetDefinition::from_schema(&schema),
-            None => DatasetDefinition::from_schema(&self.infer_schema(client, &inputs, arguments).await?),
+            None => DatasetDefinition::from_schema(
+                &self.infer_schema(client, &inputs, &Schema::default(), arguments).await?,
+            ),
         };
         definition.event_order = self.event_order.clone().or(definition.event_order);
         // The fingerprint discards the parts of an earlier run if its listing, which numbered them, was another.
@@ -151,13 +153,14 @@ impl ObjectLoad<'_> {
         &self,
         client: &Client,
         inputs: &[ObjectInput],
+        existing_schema: &Schema,
         arguments: &ClientArguments,
     ) -> Result<Schema> {
         let collect =
             async |client: &Client, _, input: &ObjectInput| client.collect_type_evidence(self.dataset, input).await;
         let evidence =
             self.distribute_with_survey("Inferring column types", client, inputs, arguments, collect).await?;
-        let (schema, notes) = Input::join_type_evidence(&evidence)?;
+        let (schema, notes) = Input::join_type_evidence_for_schema(&evidence, existing_schema)?;
         notes.iter().for_each(|note| print_warning(note));
         Ok(schema)
     }

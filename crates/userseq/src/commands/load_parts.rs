@@ -104,6 +104,8 @@ impl AddArguments {
         let (loader, load) = self.name.open_load(&client).await?;
         let replaced_range = load.replace.as_ref().map(|range| parse_range(Some(&range.from), Some(&range.to)));
         let options = ReadOptions { replaced_range: replaced_range.transpose()?, ..self.input.create_read_options()? };
+        let schema = client.get_dataset(loader.dataset).await?.to_schema();
+        let options = options.adapt_to_schema(&schema);
         let inputs = open_inputs(&self.source.files, &options)?;
         let fingerprint = fingerprint_inputs(&inputs, &self.input)?;
         client.record_part_fingerprint(loader.dataset, loader.load_id, self.part, fingerprint).await?;
@@ -111,7 +113,6 @@ impl AddArguments {
             return print_json(&json!({"part": self.part, "already_finished": true}));
         }
         ensure!(load.committed.is_none(), "load {:?} is already committed", self.name.key);
-        let schema = client.get_dataset(loader.dataset).await?.to_schema();
         let part = self.source.read_part(inputs.clone(), &schema).await?;
         let readings = Input::list_part_readings(&inputs, &schema)?;
         if !readings.is_empty() {

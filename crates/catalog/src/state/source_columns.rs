@@ -1,0 +1,40 @@
+//! The input column whose values each property has, where its name alone cannot tell `Cost ($)` from `Cost (€)`.
+//!
+//! Invariant: an entry never changes, so a node may accept a column by its local state.
+
+use serde::{Deserialize, Serialize};
+
+use super::{CatalogState, DatasetId, Proposal};
+use crate::Rejection;
+
+impl CatalogState {
+    /// Returns the first column that [`RecordSourceColumns`] has recorded for `property`.
+    pub fn find_source_column(&self, dataset_id: DatasetId, property: &str) -> Option<&str> {
+        self.source_columns.get(&dataset_id)?.get(property).map(String::as_str)
+    }
+}
+
+/// Records the source column of each property that has none. The proposer compares the names, so that the rules for
+/// spellings stay out of the Raft log.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RecordSourceColumns {
+    /// The dataset.
+    pub dataset_id: DatasetId,
+    /// (property, column) names. A property that the dataset lacks is ignored.
+    pub columns: Vec<(String, String)>,
+}
+
+impl Proposal for RecordSourceColumns {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let dataset = state.get_dataset_by_id(self.dataset_id)?.clone();
+        let recorded_columns = state.source_columns.entry(dataset.id).or_default();
+        for (property, column) in &self.columns {
+            if dataset.schema.find_property(property).is_some() {
+                recorded_columns.entry(property.clone()).or_insert_with(|| column.clone());
+            }
+        }
+        Ok(())
+    }
+}
