@@ -6,7 +6,7 @@
 
 **Fix.** A live batch widens a type only after its admission, and only if neither its key nor its offsets would void it. Its key is also
 looked up before it adds columns (`late_batch_changes_recreated_schema`). A load's slices record `decimal` in the load, and the dataset gets it
-when the commit begins. A slice that is refused, or that belongs to a finished part, records nothing.
+with the commit. A slice that is refused, or that belongs to a finished part, records nothing.
 
 **Cost.** One more call to the leader for a batch with a key that changes the schema.
 
@@ -15,7 +15,6 @@ when the commit begins. A slice that is refused, or that belongs to a finished p
 | case | reason | script |
 |---|---|---|
 | An aborted load has typed an `unknown` property. | That type decides how other nodes and loaders read the load's other slices, and they take it from the dataset. | `aborted_load_leaves_inferred_type` |
-| A load is refused after its commit has begun. | Replicas build its runs with the dataset's schema. They could use `get_load_dataset`, and `CommitLoad` could widen; that was not tried. | `refused_commit_leaves_widened_type` |
 | A load's begin has a definition. | It takes effect at once. A late copy has the bytes of a rerun, which needs the columns. | `late_load_begin_adds_columns` |
 | A batch fails between its lookup and its commit. | The commit would have to carry the types, in a segment of its own. | none; it needs a race or a fault |
 

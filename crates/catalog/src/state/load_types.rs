@@ -1,4 +1,4 @@
-//! The wider property types that an open load needs, which its dataset gets only when the commit begins.
+//! The wider property types that an open load needs, which its dataset gets only with the commit.
 //!
 //! Invariant: the dataset already has a type other than `unknown` for each of these properties. That type can only widen
 //! to the load's, so the commit cannot conflict with another write.
@@ -21,7 +21,7 @@ impl CatalogState {
         Ok(dataset)
     }
 
-    /// Widens the dataset of the load `load_id`, which is being sealed.
+    /// Widens the dataset of the load `load_id`, which is being committed.
     pub(super) fn commit_load_types(&mut self, load_id: LoadId) -> Result<(), Rejection> {
         let Some(properties) = self.load_types.remove(&load_id) else { return Ok(()) };
         WidenDataset { dataset_id: self.get_load(load_id)?.dataset_id, properties }.apply(self).map(drop)

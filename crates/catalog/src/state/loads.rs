@@ -219,8 +219,6 @@ impl Proposal for SealLoad {
     type Reply = Arc<Load>;
 
     fn apply(&self, state: &mut CatalogState) -> Result<Arc<Load>, Rejection> {
-        // The replicas build the runs of a sealed load with the dataset's schema.
-        state.commit_load_types(self.load_id)?;
         let load = state.touch_load(self.load_id)?;
         if load.status == LoadStatus::Open {
             load.status = LoadStatus::Sealed;
@@ -280,6 +278,7 @@ impl Proposal for CommitLoad {
             LoadStatus::Sealed => state.check_placement_version(self.placement_version)?,
         }
         let dataset_id = state.get_load(load_id)?.dataset_id;
+        state.commit_load_types(load_id)?;
         state.confirm_dataset(dataset_id)?;
         state.freeze_identity_precision(dataset_id);
         state.commit_event_types(load_id)?;

@@ -129,8 +129,8 @@ impl LoadPreparer {
                 Ok((selection, reservation)) => (Arc::new(selection), reservation),
                 Err(error) => return Ok(Preparation::Failed(error)),
             };
-            let dataset = match self.context.catalog.get_state().get_dataset_by_id(load.dataset_id) {
-                Ok(dataset) => dataset.clone(),
+            let dataset = match self.context.catalog.get_state().get_load_dataset(load) {
+                Ok(dataset) => dataset,
                 Err(error) => return Ok(Preparation::Failed(error.into())),
             };
             let precision = self.context.catalog.get_state().get_identity_precision(dataset.id);

@@ -51,3 +51,31 @@ async fn a_refused_slice_widens_no_type() {
     reply.expect_error(400, "invalid_request", "the load replaces");
     assert_eq!(cluster.send(Method::GET, &path, "").await.expect_json(), expected);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_commit_widens_no_type() {
+    let cluster = TestCluster::start_single_node().await;
+    let path = format!("/v1/datasets/{DATASET}");
+    let expected = cluster.send(Method::PUT, &path, r#"{"properties": {"price": "integer"}}"#).await.expect_json();
+    let load_path = begin_load(&cluster, "{}").await;
+    let body = "user_id,timestamp,event_type,event_id,price\nana,2026-11-05,buy,1,1.5\nana,2026-11-05,buy,1,2\n";
+    add_part(&cluster, &load_path, 0, body).await;
+    assert_eq!(cluster.send(Method::POST, &format!("{load_path}/commit"), "").await.status, 409);
+    assert_eq!(cluster.send(Method::GET, &path, "").await.expect_json(), expected);
+    cluster.send(Method::POST, &format!("{load_path}/commit?on_conflict=keep-first"), "").await.expect_json();
+    assert_eq!(cluster.send(Method::GET, &path, "").await.expect_json()["properties"]["price"], "decimal");
+}
+
+/// Returns the path of a new load.
+pub(crate) async fn begin_load(cluster: &TestCluster, request: &'static str) -> String {
+    let path = format!("/v1/datasets/{DATASET}/loads");
+    format!("{path}/{}", cluster.send(Method::POST, &path, request).await.expect_json()["load_id"])
+}
+
+/// Stages the CSV `body` as the only slice of `part`, and finishes that.
+pub(crate) async fn add_part(cluster: &TestCluster, load_path: &str, part: u32, body: &'static str) {
+    let request = cluster.build_request(0, Method::PUT, &format!("{load_path}/parts/{part}/attempts/1/slices/0"));
+    let slice = Reply::receive(request.header("content-type", "text/csv").body(body)).await.expect_json();
+    let totals = json!({"attempt": 1, "slice_count": 1, "event_count": slice["event_count"]}).to_string();
+    cluster.send(Method::PUT, &format!("{load_path}/parts/{part}"), totals).await.expect_json();
+}
