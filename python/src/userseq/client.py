@@ -18,10 +18,11 @@ import pyarrow as pa
 
 from userseq import _frames
 from userseq._events import is_event_id_name
+from userseq._fingerprints import fingerprint_values
 from userseq._frames import DataFrame, PropertyType
 from userseq._json import convert_to_fields, encode_json, list_items
 from userseq._transport import Transport
-from userseq.errors import RequestError, UserseqError
+from userseq.errors import RequestError, UnavailableError, UserseqError
 from userseq.matchers import Event, Instant
 from userseq.producer import Producer
 from userseq.queries import Count, Query
@@ -180,7 +181,11 @@ class Client:
         with self._retain_replaced_events(dataset, replace_range) as replacement:
             table = _frames.convert_to_table(frame)
             recorded_order, table = _frames.read_event_order(table), self._convert_index(dataset, table)
-            fingerprint = _frames.fingerprint_table(table) if idempotency_key else None
+            if replace_range is not None and not table.num_columns:
+                raise ValueError(
+                    "the frame has no columns; with replace_range it needs user_id, timestamp and event_type"
+                )
+            fingerprint = fingerprint_values(table) if idempotency_key else None
             definition = self._define_additions(dataset, table, add_columns)
             if event_order is None and recorded_order and self._find_dataset(dataset) is None:
                 event_order = recorded_order
@@ -206,6 +211,8 @@ class Client:
         It fails if two rows have one key and other values, unless `on_conflict` is `"keep-first"`.
         """
         table = _frames.convert_index(_frames.convert_to_table(frame), [key])
+        if not table.num_columns:
+            raise ValueError(f"the frame has no columns; a table needs at least its key {key!r}")
         request = {"table": {"name": name, "key": key, "columns": _frames.infer_properties(table, [key])}}
         return self._run_load(dataset, request, table, None, on_conflict).inserted_count or 0
 
@@ -357,8 +364,15 @@ class Client:
     def _run_load(
         self, dataset: str, request: Mapping[str, Any], table: pa.Table, idempotency_key: str | None, on_conflict: str
     ) -> Commit:
-        body = encode_json(request).encode()
-        load = self._request("POST", f"{_get_path(dataset)}/loads", body, headers=_build_key_header(idempotency_key))
+        headers = _build_key_header(idempotency_key)
+        try:
+            load = self._begin_load(dataset, request, table, headers)
+        except KeyboardInterrupt:
+            # The load may have begun. Repeating the request returns its id.
+            with contextlib.suppress(UserseqError):
+                load = self._begin_load(dataset, request, table, headers)
+                self._request("DELETE", f"{_get_path(dataset)}/loads/{load['load_id']}")
+            raise
         if load["committed"]:
             return self._record_commit(dataset, load["committed"])
         load_path = f"{_get_path(dataset)}/loads/{load['load_id']}"
@@ -367,12 +381,26 @@ class Client:
                 self._stage_table(f"{load_path}/parts/0", table)
             commit_path = f"{load_path}/commit?on_conflict={quote(on_conflict)}"
             commit = self._request("POST", commit_path, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
-        except RequestError:
-            # The cluster also discards a load that stays idle.
-            with contextlib.suppress(UserseqError):
-                self._request("DELETE", load_path)
+        except BaseException as error:
+            # After an outage, the caller's key resumes the load. The cluster also discards a load that stays idle.
+            if not (idempotency_key and isinstance(error, UnavailableError)):
+                with contextlib.suppress(UserseqError):
+                    self._request("DELETE", load_path)
             raise
         return self._record_commit(dataset, commit)
+
+    def _begin_load(
+        self, dataset: str, request: Mapping[str, Any], table: pa.Table, headers: Mapping[str, str]
+    ) -> dict[str, Any]:
+        path = _get_path(dataset, "loads")
+        try:
+            return self._request("POST", path, encode_json(request).encode(), headers=headers)
+        except RequestError as error:
+            if error.code != "conflict" or request.get("fingerprint") is None:
+                raise
+        # A release up to 0.3.0 may have recorded the key with its own fingerprint of this frame.
+        body = encode_json({**request, "fingerprint": _frames.fingerprint_table(table)}).encode()
+        return self._request("POST", path, body, headers=headers)
 
     def _delete_events(self, dataset: str, request: Mapping[str, Any]) -> int:
         path, body = f"{_get_path(dataset)}/deletions", encode_json(request).encode()
