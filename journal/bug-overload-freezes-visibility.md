@@ -26,6 +26,7 @@ trace of the reads then showed new stores that started at sequence 0. The second
 later, after up to 10 s.
 
 **Not changed.** After a first burst of seven times the capacity, every batch still gets 429 for some seconds, while the accepted ones commit.
+`first_burst_refuses_every_batch` shows it in some runs.
 
 **Tests.** `sizes_are_not_compared_while_some_partitions_lack_many_live_events`, `probes_back_off_while_reads_of_the_log_are_slow`, and the
 script `overload_freezes_visibility`, which alone covers the longer wait for a thread and the relay's change.

@@ -21,7 +21,9 @@ the replay. The backup and the restore peaked at 475 MB and 550 MB.
 **Cost.** Queries of a run in memory with over 512 types in a block, or of any run with over 16,384, decode the descriptors and read the
 columns each time. Runs with over 512 get no read-ahead, and do not pass their cached columns on to the output of a merge.
 
-**Remaining.** A scan takes about 2 KB for each type of one block, outside the budget of queries.
+**Remaining.** A scan takes about 2 KB for each type of one block, outside the budget of queries: `scan_of_many_event_types_exceeds_budget`
+adds 115 to 126 MB under a budget of 50 MB. The restore's excess did not repeat with a release build. After a bulk load of 1.15 million types,
+their restore under a limit of 500 MB peaked at 461 MB on one node, and at 484 MB on three.
 
 **Test.** `a_long_list_of_sections_stays_compressed_and_is_stored_unchanged`, `events_of_unique_types_are_merged_replaced_and_reopened` and
 `a_restore_has_a_higher_limit`.

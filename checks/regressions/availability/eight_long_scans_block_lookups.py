@@ -12,51 +12,16 @@ Cause: `acquire_slot` (crates/cluster/src/query/scan_slots.rs) has `MAX_RUNNING_
 import threading
 import time
 
-import numpy
-import pyarrow
-import pyarrow.parquet
+from long_funnels import FUNNEL, count_running_queries, load_datasets
 
 from harness import IS_CONTROL, Cluster, check, run_case, wait_until
 
-EVENT_COUNT, USER_COUNT = 10_000_000, 100_000
 SCAN_COUNT = 7 if IS_CONTROL else 8
-STEPS = [{"where": [{"property": "score", "op": "ge", "value": step}]} for step in range(32)]
-FUNNEL = {
-    "type": "funnel",
-    "steps": STEPS,
-    "breakdown": ["campaign"],
-    "time_to_convert": True,
-    "cache": False,
-    "timeout": "1h",
-}
-
-
-def write_events(path):
-    generator, rows = numpy.random.default_rng(1), numpy.arange(EVENT_COUNT)
-    pyarrow.parquet.write_table(
-        pyarrow.table(
-            {
-                "user_id": rows % USER_COUNT,
-                "timestamp": pyarrow.array(1_760_000_000_000_000 + rows * 250_000, pyarrow.timestamp("us", "UTC")),
-                "event_type": pyarrow.DictionaryArray.from_arrays(numpy.zeros(EVENT_COUNT, "int32"), ["click"]),
-                "campaign": generator.integers(0, 50, EVENT_COUNT),
-                "score": generator.integers(0, 100, EVENT_COUNT),
-            }
-        ),
-        path,
-    )
-
-
-def count_running_queries(cluster):
-    return len(cluster.request("GET", "/v1/queries")[1]["queries"])
 
 
 def case():
     with Cluster(1, node_options=["--memory-limit", "4GB"], thread_count=1) as cluster:
-        write_events(cluster.directory / "ads.parquet")
-        small_path = cluster.write_file("small.csv", "user_id,timestamp,event_type\n7,2026-01-01T00:00:00Z,click\n")
-        for name, path in [("ads", cluster.directory / "ads.parquet"), ("small", small_path)]:
-            cluster.run_command("load", name, path).check_returncode()
+        load_datasets(cluster)
         for _ in range(SCAN_COUNT):
             threading.Thread(target=cluster.query, args=("ads", FUNNEL), kwargs={"timeout": 120}, daemon=True).start()
         wait_until(lambda: count_running_queries(cluster) >= 7, 10, "seven running funnels")
