@@ -3,6 +3,7 @@
 from typing import Any
 
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 from userseq import Client, Count, RequestError, UnavailableError, _frames
@@ -88,3 +89,21 @@ def test_a_key_of_an_earlier_release_accepts_only_its_frame(
     assert client.load(dataset, frame, **options) == commit
     with pytest.raises(RequestError, match="use a new key"):
         client.load(dataset, frame[:1], **options)
+
+
+def create_purchases(first_revenue: str, last_revenue: str) -> pa.Table:
+    """Return a table whose halves each have one revenue."""
+    revenues = [first_revenue, *[None] * 598, last_revenue]
+    return pa.table({"user_id": range(600), "timestamp": [10**9] * 600, "event_type": ["buy"] * 600, "cost": revenues})
+
+
+def test_slices_do_not_read_a_number_in_two_ways(client: Client, dataset: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_frames, "MAX_SLICE_ROW_COUNT", 300)
+    client.put_dataset(dataset, {"cost": "decimal"})
+    for revenues in [("1.250", "2.500,75"), ("2.500,75", "1.250")]:
+        with pytest.raises(RequestError, match=r'decimal point in column "cost".*convert'):
+            client.load(dataset, create_purchases(*revenues))
+    assert count_events(client, dataset) == 0
+    for revenues, expected_sum in [(("1.250", "2.75"), 4), (("1,25", "2.500,75"), 2502)]:
+        client.load(dataset, create_purchases(*revenues), replace_range=("2001-01-01", "2002-01-01"))
+        assert client.query(dataset, Count(sum="cost")).rows[0]["sum"] == expected_sum

@@ -29,6 +29,7 @@ use super::datasets::convert_definition;
 use super::error::ApiResult;
 use super::events::{add_columns, get_content_type, parse_events, parse_format, parse_with_schema};
 use super::extract::{IdempotencyKey, JsonBody, Path, QueryString};
+use super::readings::record_slice_readings;
 use super::tables::convert_table;
 use super::{Api, ApiState};
 use crate::security::Role;
@@ -209,6 +210,7 @@ pub(super) async fn add_slice(
         let (batches, (slice, rounded_value_count), _reservation) =
             parse_events(api, Arc::clone(&dataset), Some(load_id), format, bytes.clone(), encode).await?;
         drop(batches);
+        record_slice_readings(api, Arc::clone(&dataset), load_id, format, bytes.clone()).await?;
         stage(dataset, slice?, rounded_value_count).await
     };
     let error = match api.node.retry_if_schema_changed(dataset, parse_and_stage).await {

@@ -1,19 +1,26 @@
 //! Keeps the parts of a bulk load from reading one value in two ways.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use bytes::Bytes;
 use serde::Deserialize;
 use userseq_api::Empty;
-use userseq_catalog::{LoadId, RecordLoadReadings};
-use userseq_model::Error;
+use userseq_catalog::{Dataset, LoadId, RecordLoadReadings};
+use userseq_formats::{Format, Input, ReadOptions};
+use userseq_model::{Error, Result};
+use userseq_runtime::JobPriority;
 
-use super::ApiState;
 use super::access::DatasetAccess;
 use super::error::ApiResult;
 use super::extract::{JsonBody, Path};
 use super::loads::authorize_load;
+use super::{Api, ApiState};
+
+/// Replaces the command-line option that ends the key of a reading.
+const SLICE_FIX: &str = "convert such text to numbers or timestamps before the load";
 
 #[derive(Deserialize)]
 pub(super) struct ReadingsPath {
@@ -37,4 +44,31 @@ pub(super) async fn record_readings(
     authorize_load(&api, &access, load_id).await?;
     api.node.catalog().propose(RecordLoadReadings { load_id: LoadId(load_id), readings }).await.map_err(Error::from)?;
     Ok(Json(Empty {}))
+}
+
+/// Records how an Arrow slice of events reads ambiguous text, unless another slice of the load differs. Such slices are
+/// the pieces of one frame, whose sender did not choose the cuts. `bytes` must have passed the limits of a body.
+pub(super) async fn record_slice_readings(
+    api: &Api,
+    dataset: Arc<Dataset>,
+    load_id: u64,
+    format: Format,
+    bytes: Bytes,
+) -> Result<()> {
+    if format != Format::Arrow || api.node.catalog().get_state().find_stored_table(dataset.id).is_some() {
+        return Ok(());
+    }
+    let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
+    let list_readings = move || -> Result<_> {
+        let (_slot, options) = (slot, ReadOptions::default().adapt_to_schema(&dataset.schema));
+        let input = Input::from_bytes("request body", bytes, Some(format), &options)?;
+        Ok(Input::list_part_readings(&[input], &dataset.schema)?)
+    };
+    let readings = api.environment.run_blocking_at(JobPriority::Feed, list_readings).await?;
+    let replace_fix = |key: &str| format!("{}; {SLICE_FIX}", key.rsplit_once("; ").map_or(key, |(values, _)| values));
+    let readings = BTreeMap::from_iter(readings.into_iter().map(|(key, reading)| (replace_fix(&key), reading)));
+    if !readings.is_empty() {
+        api.node.catalog().propose(RecordLoadReadings { load_id: LoadId(load_id), readings }).await?;
+    }
+    Ok(())
 }
