@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use userseq_client::Client;
 use userseq_client::wire::{
     CommitOptions, DatasetDefinition, ExportFilter, Load, LoadCommit, LoadRequest, OffsetsBySource, Report,
     ReportDefinition, TableList, TableSummary, redact_user_id,
 };
+use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_loader::{LoadError, Loader, group_into_slices};
 use userseq_model::{
@@ -35,17 +35,28 @@ pub async fn restore_backup(
     report_progress: ReportProgress<'_>,
 ) -> Result<LoadCommit> {
     let schema = create_schema(manifest);
-    let (has_events, tables) = match client.list_tables(dataset, None).await {
-        Err(error) if error.code() == Some(ErrorCode::NotFound) => (false, None),
+    let (has_events, complete_until, tables) = match client.list_tables(dataset, None).await {
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => (false, None, None),
         outcome => {
             let tables = outcome?;
-            (count_events(client, dataset, &ExportFilter::default(), Some(tables.snapshot)).await?.0 > 0, Some(tables))
+            let (event_count, response) =
+                count_events(client, dataset, &ExportFilter::default(), Some(tables.snapshot)).await?;
+            (event_count > 0, response.complete_until, Some(tables))
         }
     };
     let find_table_sequence = |name: &str| tables.as_ref()?.sequences.get(name).copied();
+    let mut stored_reports = Vec::new();
     if !has_events {
+        // It never decreases, so periods that the backup lacks would count as complete.
+        if complete_until > manifest.plan.complete_until {
+            return Err(BackupError::Refused(format!(
+                "dataset {dataset:?} has had events, and its complete_until may be later than that of the backup; drop \
+                 the dataset, or restore into a new one"
+            )));
+        }
         if let Some(TableList { tables, .. }) = &tables {
-            check_no_other_content(dataset, manifest, tables, &client.list_reports(dataset).await?)?;
+            stored_reports = client.list_reports(dataset).await?;
+            check_no_other_content(dataset, manifest, tables, &stored_reports)?;
             for table in tables {
                 check_table_is_restored(client, dataset, manifest, table, find_table_sequence(&table.name)).await?;
             }
@@ -94,7 +105,12 @@ pub async fn restore_backup(
         }
     }
     for report in &manifest.plan.reports {
-        restore_report(client, dataset, report.clone()).await?;
+        let is_stored = stored_reports.iter().any(|stored_report| stored_report.name == report.name);
+        match restore_report(client, dataset, report.clone()).await {
+            // An earlier run has stored the same content with another token, which owns it.
+            Err(error) if is_stored && error.code() == Some(ErrorCode::Forbidden) => {}
+            outcome => outcome?,
+        }
     }
     restore_parts(&loader, &load, (location, manifest), None, concurrency, report_progress).await?;
     let options = CommitOptions {
@@ -193,7 +209,11 @@ fn check_no_other_content(
 }
 
 /// The report keeps its owner only if the client has the role `admin`.
-async fn restore_report(client: &Client, dataset: &str, Report { name, owner, query, view, .. }: Report) -> Result<()> {
+async fn restore_report(
+    client: &Client,
+    dataset: &str,
+    Report { name, owner, query, view, .. }: Report,
+) -> Result<(), ClientError> {
     let definition = ReportDefinition { query, view, owner: Some(owner), is_unchecked: true };
     match client.put_report(dataset, &name, &definition).await {
         Err(error) if error.code() == Some(ErrorCode::Forbidden) => {

@@ -124,7 +124,10 @@ impl RestoreArguments {
         }
         if let Some(duration) = manifest.plan.dataset.time_to_live_seconds.map(|seconds| format!("{seconds}s")) {
             if self.with_time_to_live {
-                client.set_time_to_live(&self.dataset, Some(&duration)).await?;
+                client
+                    .set_time_to_live(&self.dataset, Some(&duration))
+                    .await
+                    .context("the events are restored, but the time to live is not set")?;
             } else {
                 eprintln!("warning: the backup's time to live of {duration} is not set; --with-time-to-live sets it");
             }
