@@ -26,7 +26,8 @@ trace of the reads then showed new stores that started at sequence 0. The second
 later, after up to 10 s.
 
 **Not changed.** After a first burst of seven times the capacity, every batch still gets 429 for some seconds, while the accepted ones commit.
-`first_burst_refuses_every_batch` shows it in some runs.
+On real processes that is rare. Of 17 runs of `first_burst_refuses_every_batch` and variants (3 to 30 nodes on one core of a loaded machine, 32 to
+360 senders), two had only 429s for over 3 s: 4.9 s with its workload, and 6.5 s with 30 nodes. Taking cores away after the burst did not cause it.
 
 **Tests.** `sizes_are_not_compared_while_some_partitions_lack_many_live_events`, `probes_back_off_while_reads_of_the_log_are_slow`, and the
 script `overload_freezes_visibility`, which alone covers the longer wait for a thread and the relay's change.

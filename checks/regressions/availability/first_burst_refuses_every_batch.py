@@ -3,7 +3,7 @@
 Steps: three nodes share one core. For 30 s, 120 senders post batches of 20,000 events. `--control` has one sender, with a batch a
 second.
 
-Got: for several seconds in a row, no batch that is sent is accepted, and most get 429.
+Got: in rare runs, every batch gets 429 for about five seconds. In most, the longest such interval is 1 to 3 s.
 
 Expected: overload refuses only the excess, so some batch of any three seconds is accepted.
 
