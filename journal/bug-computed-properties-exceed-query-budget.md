@@ -12,7 +12,7 @@ inputs at a time. A scan keeps its finished mappings in memory and is charged fo
 for each distinct number would now be refused.
 
 **Cost.** The mappings that one query uses on a node must fit 1/4 of `--memory-limit`, also when they are cached. Beyond 1/32,
-such queries run one at a time.
+such queries run one at a time. That [refused an ordinary lookup](bug-small-lookup-table-exceeds-query-budget.md), so a last attempt now pins fewer.
 
 **Test.** `checks/regressions/availability/computed_properties_exceed_query_budget.py`;
 `crates/engine/tests/conformance/bot_budget.rs`.

@@ -1,13 +1,19 @@
-# A lookup table of 10 MB exceeds the memory budget of a query
+# A small lookup table exceeded the query budget
 
-Found by an independent model test of the fix that [charges derived columns](bug-computed-properties-exceed-query-budget.md). A count
-with a condition on a text column of 200,000 distinct values gets 413 on a 1 GB node with 6 million events. So does one with a
-million values on a 4 GB node with 30 million. Before that fix both were answered, with peaks of 557 MB and 2.0 GB.
+**Found by** an independent model test of the [charge for mappings](bug-computed-properties-exceed-query-budget.md), which caused it.
 
-**Cause.** Each run's mapping has its own copy of the values that occur in it. `derive_fields` keeps all mappings until the scan ends
-and charges their sum, which grows with the stored data.
+**Symptom.** A count with a condition on 200,000 product titles, over 6 million events, got 413 on a node of 1 GB. Release 0.3.0 answered it.
 
-**Open; no fix was attempted.** The charge stays, because without it one query could end a node. The mappings should share the
-table's values, or be built and released run by run.
+**Cause.** Each run has its own mapping from keys to titles. A scan pinned those of all runs until it ended, so its charge grew with the
+number of runs.
 
-**Test.** The script is expected to fail.
+**Fix.** The last attempt of a scan that exceeds its budget, which runs on one thread, pins and is charged for only the mappings of its
+current unit (`engine/src/derived/mappings.rs`). The others are ordinary entries of the column cache. A run in memory keeps its mappings
+itself, so those stay charged. A node with one thread now makes that attempt too, if the query has a derived field.
+
+**Not chosen.** One dictionary for all runs would leave each run its table of keys, so the charge would still grow with the runs.
+
+**Cost.** Such a query first fails once and then runs on one thread. A mapping that the cache has evicted is built again. A query whose
+mappings for one unit exceed the budget still gets 413, after one more attempt. Queries that fitted are unchanged.
+
+**Test.** `a_sequential_scan_is_charged_for_the_mappings_of_one_unit`, and the script `small_lookup_table_exceeds_query_budget`.

@@ -92,7 +92,8 @@ impl ScanControl {
         self
     }
 
-    /// Makes the scan run one task at a time, with the state of one thread. That takes the least memory.
+    /// Makes the scan run one task at a time, with the state of one thread and the derived values of one unit. That
+    /// takes the least memory.
     pub fn with_sequential_tasks(self) -> Self {
         self.0.is_sequential.store(true, Ordering::Relaxed);
         self

@@ -202,6 +202,11 @@ impl ScanRequest {
         &self.schema
     }
 
+    /// Returns whether the query uses a `computed` property or a column of a table.
+    pub fn has_derived_fields(&self) -> bool {
+        self.parse_query().is_ok_and(|query| !query.derived_fields.is_empty())
+    }
+
     pub(crate) fn parse_query(&self) -> Result<&Query> {
         let parse = || {
             let scope = Scope { schema: &self.schema, tables: &self.tables, now: self.now };

@@ -177,7 +177,9 @@ impl Scanner {
         }
         // Each thread has its own groups and its own buffers for a bot, so one thread may fit where several do not.
         let is_too_large = matches!(&outcome, Err(ScanError::Query(error)) if error.code == ErrorCode::TooLarge);
-        if is_too_large && large_permit.get().is_some() && self.context.config.thread_count > 1 {
+        // A sequential scan also holds the derived values of only the runs that it is reading.
+        let needs_less_memory = || self.context.config.thread_count > 1 || round.request.has_derived_fields();
+        if is_too_large && large_permit.get().is_some() && needs_less_memory() {
             let control = ScanControl::new(large_budget).with_sequential_tasks();
             outcome = self.run_engine(round, listed, sources, control, large_permit).await;
         }

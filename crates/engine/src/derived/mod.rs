@@ -2,19 +2,20 @@
 
 mod functions;
 mod lookup_table;
+mod mappings;
 
 use std::sync::Arc;
 
 use userseq_model::query::{Derivation, DerivedField, FIRST_DERIVED_INDEX, Field};
 use userseq_model::{Error, ErrorCode, HashRange, Table};
-use userseq_storage::{
-    DerivedProperty, DerivedSource, FunctionInput, RunReader, Snapshot, StorageError, ValueFunction,
-};
+use userseq_storage::{DerivedProperty, DerivedSource, FunctionInput, RunReader, Snapshot, ValueFunction};
 
 use self::functions::{Buckets, Extract};
 use self::lookup_table::LookupColumn;
 pub use self::lookup_table::LookupTable;
-use crate::memory::{TemporaryCharge, charge_growth, charge_shared_growth};
+pub(crate) use self::mappings::UnitMappings;
+use self::mappings::{is_pinned_per_unit, pin_mappings};
+use crate::memory::charge_growth;
 use crate::tasks::Tasks;
 use crate::{ScanError, ScanRequest};
 
@@ -30,7 +31,7 @@ pub enum TableRows {
 type Inputs = Vec<(Snapshot, HashRange)>;
 
 /// Returns `inputs` with the derived fields of `request`, and readers that keep their mappings in memory. Those stay
-/// charged until the scan ends.
+/// charged until the scan ends. A sequential scan leaves most of them to [`UnitMappings`].
 pub(crate) fn derive_fields(
     tasks: Tasks,
     request: &ScanRequest,
@@ -49,19 +50,11 @@ pub(crate) fn derive_fields(
         snapshot.runs().iter().filter(|view| view.hash_range().intersect(*range).is_some())
     });
     let mut addresses = foldhash::HashSet::default();
-    let runs = Vec::from_iter(views.map(|view| view.run().clone()).filter(|run| addresses.insert(Arc::as_ptr(run))));
-    let (indexes, property_count) = (0..runs.len(), properties.len());
+    let runs = views.map(|view| view.run().clone()).filter(|run| !is_pinned_per_unit(tasks.control, run));
+    let runs = Vec::from_iter(runs.filter(|run| addresses.insert(Arc::as_ptr(run))));
+    let indexes = 0..runs.len();
     let is_parallel = runs.iter().filter(|run| run.has_unprepared_properties()).count() > 1;
-    let prepare_run = move |index: usize| -> Result<_, StorageError> {
-        let reader = runs[index].open_reader();
-        for offset in 0..property_count {
-            let build_charge = TemporaryCharge::begin();
-            let byte_count = reader.prepare_derived_property(offset)?;
-            drop(build_charge);
-            charge_shared_growth(byte_count);
-        }
-        Ok(reader)
-    };
+    let prepare_run = move |index: usize| pin_mappings(&runs[index]).map(|(reader, _)| reader);
     let readers = tasks.map_indexes(indexes, is_parallel, prepare_run)?.into_iter().collect::<Result<_, _>>()?;
     Ok((inputs, readers))
 }

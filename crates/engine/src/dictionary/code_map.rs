@@ -9,7 +9,7 @@ use userseq_model::TextColumn;
 use userseq_storage::{Run, StorageError};
 
 use super::{SharedDictionary, Strings};
-use crate::memory::{abort_scan, charge_shared_growth};
+use crate::memory::{TemporaryCharge, abort_scan, charge_shared_growth};
 
 /// Consecutive codes cost several times less each than scattered ones. So once one code in this many has been asked
 /// for, all are translated.
@@ -49,7 +49,10 @@ impl CodeMap {
         strings: &SharedDictionary,
         max_eager_code_count: usize,
     ) -> Result<Self, StorageError> {
-        let code_count = run.open_reader().dictionary(property_index)?.len() + 1;
+        // A derived dictionary that is not pinned is built again.
+        let (reader, build_charge) = (run.open_reader(), TemporaryCharge::begin());
+        let code_count = reader.dictionary(property_index)?.len() + 1;
+        drop(build_charge);
         charge_shared_growth(code_count * size_of::<u32>());
         if code_count <= max_eager_code_count {
             let ids =
@@ -219,6 +222,7 @@ enum Codes {
 
 fn read_texts(run: &Arc<Run>, property_index: usize, codes: &Codes) -> Result<TextColumn, StorageError> {
     let (reader, mut texts) = (run.open_reader(), TextColumn::default());
+    let _build_charge = TemporaryCharge::begin();
     let (dictionary, add_text) = (reader.dictionary(property_index)?, |_, text: &str| texts.push(text));
     match codes {
         Codes::Consecutive(codes) => dictionary.visit_texts(codes.start - 1..codes.end - 1, add_text)?,

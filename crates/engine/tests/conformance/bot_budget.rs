@@ -1,11 +1,15 @@
 //! What grows with the events of one user, or with the values of one run, is bounded or charged as it grows.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use rand::Rng;
 use serde_json::json;
 use userseq_engine::{Engine, Outcome, ScanControl, ScanError, ScanRequest};
-use userseq_model::{ErrorCode, Event, EventBatch, HashRange, OwnedId, PropertyType, QueryResult, Schema, Value};
-use userseq_storage::Snapshot;
+use userseq_model::{
+    ErrorCode, Event, EventBatch, HashRange, OwnedId, PropertyType, QueryResult, Schema, Sequence, Value,
+};
+use userseq_storage::{MemoryDisk, Slice, Snapshot, Store, StoreOptions};
 use userseq_testkit::CommitKind;
 use userseq_testkit::random::create_random;
 use userseq_testkit::scenario::{Operation, Scenario};
@@ -77,6 +81,43 @@ fn the_mapping_of_a_computed_property_is_charged() -> Result<()> {
         panic!("ten distinct outputs fit the budget");
     };
     assert_eq!(rows[0].events, EVENT_COUNT / 40);
+    Ok(())
+}
+
+#[test]
+fn a_sequential_scan_is_charged_for_the_mappings_of_one_unit() -> Result<()> {
+    let create_click = |index: u64| Event {
+        user_id: OwnedId::Integer(index),
+        properties: [("url".to_owned(), Value::String(format!("https://shop.example/{:0>200}", index % 500)))].into(),
+        ..create_event(index, 0, "click", 0)
+    };
+    let (schema, disk) = (create_schema(), Arc::new(MemoryDisk::new()));
+    let events = Vec::from_iter((0..20_000).map(create_click));
+    let slices = [Slice::from_batches(&[EventBatch::from_events(&schema, &events)])?];
+    let mut inputs = Vec::new();
+    for range in HashRange::FULL.split(32) {
+        let open_store = || Store::open(disk.clone(), &range.to_string(), range, StoreOptions::default());
+        let store = open_store()?;
+        store.apply_load(Sequence(1), store.prepare_load(&schema, &slices)?)?;
+        store.flush()?;
+        drop(store);
+        inputs.push((open_store()?.snapshot(Sequence(1))?, range));
+    }
+    for (breakdown, row_count) in [(json!([]), 1), (json!(["part"]), 5)] {
+        let query = json!({"type": "count", "computed": [{"name": "part", "property": "url", "extract": "//(.*)"}],
+                           "events": {"where": [{"property": "part", "op": "regex", "value": "77$"}]},
+                           "breakdown": breakdown});
+        let request = ScanRequest::new(0, &query.to_string(), &schema)?;
+        let control = ScanControl::new(BUDGET_BYTES).with_sequential_tasks();
+        let outcome = request.finish(Engine::new(0).scan(&request, &inputs, &control)?, 0)?;
+        let Outcome::Done { result: QueryResult::Count { rows, .. }, .. } = outcome else { panic!("{query}") };
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.events)), vec![200 / row_count; row_count as usize]);
+
+        for control in [ScanControl::new(BUDGET_BYTES), ScanControl::new(BUDGET_BYTES / 32).with_sequential_tasks()] {
+            let outcome = Engine::new(0).scan(&request, &inputs, &control);
+            assert!(matches!(outcome, Err(ScanError::Query(error)) if error.code == ErrorCode::TooLarge));
+        }
+    }
     Ok(())
 }
 

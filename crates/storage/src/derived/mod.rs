@@ -286,6 +286,11 @@ impl Run {
         }
     }
 
+    /// Returns the number of derived properties that the run was extended by.
+    pub fn count_derived_properties(&self) -> usize {
+        self.derived.columns.len()
+    }
+
     /// Returns whether [`RunReader::prepare_derived_property`] has work to do.
     pub fn has_unprepared_properties(&self) -> bool {
         self.derived.columns.iter().any(|column| !column.mapping.is_loaded())

@@ -204,7 +204,7 @@ impl Run {
     }
 
     /// Returns whether the run has no file.
-    pub(crate) fn is_in_memory(&self) -> bool {
+    pub fn is_in_memory(&self) -> bool {
         self.stored.get_memory_bytes().is_some()
     }
 

@@ -14,6 +14,7 @@ use userseq_storage::sync::yield_before_scan;
 
 use self::unit::{Unit, plan_units};
 use self::unit_queue::UnitQueue;
+use crate::derived::UnitMappings;
 use crate::memory::MemoryAccount;
 use crate::pool::Pool;
 use crate::scan::users::batch::UserList;
@@ -93,6 +94,7 @@ fn run_units(
         accounts: (0..pool.worker_count()).map(|_| MemoryAccount::new(control)).collect(),
         error: Mutex::new(None),
         large_unit_lock: Mutex::new(()),
+        mappings: Mutex::default(),
         is_parallel: pool.has_threads(),
     });
     let shared_scan = scan.clone();
@@ -111,6 +113,7 @@ fn run_units(
         }
     });
     control.lock_tail().end_pass();
+    scan.mappings.lock().replace_runs(control, std::iter::empty())?;
     outcome?;
     scan.error.lock().take().map_or(Ok(()), Err)
 }
@@ -128,6 +131,7 @@ struct Scan {
     error: Mutex<Option<ScanError>>,
     /// Admits one unit at a time of those with very many sections, each of which takes about 2 KB while it is scanned.
     large_unit_lock: Mutex<()>,
+    mappings: Mutex<UnitMappings>,
     /// Whether units run on other threads than the caller's, whose CPU time is measured already.
     is_parallel: bool,
 }
@@ -147,6 +151,9 @@ impl Scan {
         let runs = unit.blocks.iter().map(|address| self.plan.runs[address.run_index].view.run());
         let _guard = runs.clone().any(|run| run.has_many_sections()).then(|| self.large_unit_lock.lock());
         self.control.check_cancelled()?;
+        if self.control.is_sequential() {
+            self.mappings.lock().replace_runs(&self.control, runs.clone())?;
+        }
         let error = OnceCell::new();
         let readers: Vec<_> = runs.map(|run| run.open_reader()).collect();
         let sources = UnitSources::new(&self.plan, unit, &readers, &self.control, &error)?;
