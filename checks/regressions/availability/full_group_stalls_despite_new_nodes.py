@@ -3,7 +3,7 @@
 Needs permission to mount a tmpfs.
 
 Steps: six nodes, each on a tmpfs. Commit 10,000 events, and fill the disks of the three replicas of one partition with another
-file until 30 MiB are free. Commit 2,000 more events, which the other nodes store in the log. Add three nodes with empty disks.
+file until 30 MiB are free. Offer 2,000 more events, which the other nodes can store in the log. Add three nodes with empty disks.
 With --control, no disk is filled.
 
 Expected: the new nodes receive partitions, and the batch becomes visible. docs/operations.md: joining nodes "receive data without
@@ -21,6 +21,7 @@ import subprocess
 import time
 
 from manual_cluster import ManualCluster
+from short_feed import send_short_feed
 
 from harness import IS_CONTROL, check, run_case
 
@@ -57,8 +58,7 @@ def case():
             for url in cluster.request("GET", "/v1/cluster/partitions")[1]["partitions"][0]["replicas"]:
                 path = cluster.get_data_directory(cluster.urls.index(url.rstrip("/")))
                 (path / "other-file").write_bytes(bytes(shutil.disk_usage(path).free - FREE_BYTES))
-        time.sleep(3)
-        sequence = cluster.send_rows("ads", [(f"u{number}", 1790000001, "view") for number in range(2000)])
+        sequence = max(sequence, send_short_feed(cluster))
         time.sleep(2)
         for index in range(6, 9):
             cluster.start_node(index)

@@ -63,6 +63,7 @@ impl Context {
         });
         context.environment().spawn(context.clone().forward_changes());
         context.start_clock_polling();
+        context.start_space_reports();
         context
     }
 

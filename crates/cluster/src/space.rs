@@ -4,12 +4,15 @@
 //! ingest answer `overloaded`, and last the replicas' application of the log. Flushes always have room. A rewrite
 //! that frees space may use most of the reserve, or a nearly full disk could never get rid of deleted events.
 
+mod full_partitions;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_storage::{StoreStatistics, WithPath};
 
+use self::full_partitions::Shortages;
 use crate::context::Context;
 
 /// The free bytes of the disk, and those that the node is about to write.
@@ -21,6 +24,7 @@ pub(crate) struct DiskSpace {
     unflushed: AtomicU64,
     /// The largest possible output of the long jobs in progress.
     reserved: AtomicU64,
+    shortages: Shortages,
 }
 
 /// Disk space that other long jobs may not count on until this is dropped.
@@ -52,9 +56,20 @@ impl Context {
         self.require_free_bytes(self.read_available_bytes().await?, byte_count + 2 * self.get_flush_bytes())
     }
 
+    /// Like [`Self::check_disk_space`] for no more bytes, at the last reading.
+    fn check_last_reading(&self) -> Result<()> {
+        self.require_free_bytes(self.space.available.load(Ordering::Relaxed), 2 * self.get_flush_bytes())
+    }
+
     /// Fails with `overloaded` unless the disk had room, at the last reading, to flush more applied events.
+    ///
+    /// While a partition of this node is full, the log does not grow and nothing is published without its replicas. They
+    /// then use more of the reserve, to reach a deletion or a move that frees space.
     pub fn check_flush_space(&self) -> Result<()> {
-        self.require_free_bytes(self.space.available.load(Ordering::Relaxed), self.get_flush_bytes())
+        let (available_bytes, flush_bytes) = (self.space.available.load(Ordering::Relaxed), self.get_flush_bytes());
+        let uses_reserve = available_bytes < flush_bytes && self.has_full_partition();
+        let waived_bytes = if uses_reserve { self.settings().reserved_disk_bytes / 4 } else { 0 };
+        self.require_free_bytes(available_bytes, flush_bytes - waived_bytes)
     }
 
     /// Reserves room for a long job that writes at most `byte_count` bytes, or fails with `overloaded`.

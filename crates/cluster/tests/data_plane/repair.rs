@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use userseq_model::ErrorCode;
+use userseq_model::{DeletionFilter, ErrorCode};
 use userseq_reference::{Commit, CommitKind};
 use userseq_storage::{Disk, MemoryDisk};
 
@@ -168,6 +168,52 @@ async fn nodes_with_nearly_full_disks_replay_the_published_snapshot() {
         cluster.start_node(index).await;
     }
     cluster.check_events().await;
+}
+
+/// Returns six nodes, of which the replicas of one partition have just under half of their reserve free.
+async fn start_cluster_with_full_group() -> Cluster {
+    let cluster = start_truncated_cluster(6).await;
+    let replicas = cluster.get_state().placement.partitions[0].replicas.clone();
+    for index in (0..6).filter(|&index| replicas.contains(&cluster.node(index).catalog().node_id())) {
+        let disk = &cluster.disks[index];
+        disk.set_capacity(Some(disk.used_bytes() + create_config().settings.reserved_disk_bytes * 15 / 32));
+    }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_node_refuses_batches_while_one_group_is_full() {
+    let mut cluster = start_cluster_with_full_group().await;
+    // The second wait outlasts the lifetime of a report.
+    for seconds in [3, 30] {
+        sleep(Duration::from_secs(seconds)).await;
+        for index in 0..6 {
+            let error = cluster.node(index).ingest(DATASET, vec![create_batch(0..10, 9)], None).await.unwrap_err();
+            assert!(error.code == ErrorCode::Overloaded && error.message.contains("free bytes"), "{error}");
+        }
+    }
+    cluster.check_events().await;
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(None));
+    cluster.ingest(0, 500..600).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_group_applies_acknowledged_batches_and_a_later_deletion() {
+    let mut cluster = start_cluster_with_full_group().await;
+    for first_id in (500..1500).step_by(20) {
+        let batches = vec![create_batch(first_id..first_id + 20, 0)];
+        if let Ok(receipt) = cluster.node(0).ingest(DATASET, batches.clone(), None).await {
+            cluster.commits.push(Commit { sequence: receipt.sequence.0, kind: CommitKind::Live, batches });
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(cluster.commits.len() > 2, "no batch preceded the reports of the full disks");
+    let filter = DeletionFilter::Before(1_700_000_000_000_000 + 300 * 1_000_000);
+    let sequence = retry(async || cluster.node(0).delete_events(DATASET, filter.clone(), Some("key")).await).await;
+    cluster.commits.push(Commit { sequence: sequence.0, kind: CommitKind::Deletion(filter), batches: Vec::new() });
+    cluster.check_events().await;
+    assert!((0..6).all(|index| cluster.node(index).check_ready().is_ok()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -63,8 +63,10 @@ impl Admission {
         admission
     }
 
-    /// Refuses a random share of the calls while the replicas are behind, and all while this node's queue is full.
+    /// Refuses a random share of the calls while the replicas are behind, and all while this node's queue or the disks
+    /// of a partition are full.
     pub fn issue_ticket(&self) -> Result<IngestTicket> {
+        self.context.check_partition_space()?;
         let Throttle { accepted_share, sample, .. } = *self.throttle.lock();
         let draw_share = || self.context.environment().generate_random() as f64 / u64::MAX as f64;
         if accepted_share < 1.0 && draw_share() >= accepted_share {

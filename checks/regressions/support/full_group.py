@@ -1,0 +1,52 @@
+"""A deletion in a cluster of six nodes on tmpfs, of which one replica group is nearly full."""
+
+import shutil
+import subprocess
+import time
+
+from manual_cluster import ManualCluster
+from short_feed import send_short_feed
+
+from harness import IS_CONTROL, check
+
+TIMEOUT_SECONDS = 130
+
+
+class TmpfsCluster(ManualCluster):
+    def start(self):
+        super().start()
+        self.mount_points = []
+        for path in map(self.get_data_directory, range(self.node_count)):
+            path.mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", path], check=True)
+            self.mount_points.append(path)
+
+    def stop(self):
+        super().stop()
+        for path in self.mount_points:
+            subprocess.run(["umount", path], check=True)
+
+
+def check_deletion_on_full_group(free_bytes: int) -> None:
+    """Leave `free_bytes` on the replicas of one partition, offer batches unless IS_CONTROL, and wait for a deletion."""
+    with TmpfsCluster(6, thread_count=1) as cluster:
+        for index in range(6):
+            cluster.start_node(index)
+        cluster.initialize(6)
+        cluster.wait_until_healthy(range(6))
+        cluster.create_dataset("ads")
+        sequence = cluster.send_rows("ads", [(f"u{number}", 1790000000, "click") for number in range(10000)])
+        assert cluster.query("ads", {"type": "count", "min_snapshot": sequence})[0] == 200
+        time.sleep(1)
+        for url in cluster.request("GET", "/v1/cluster/partitions")[1]["partitions"][0]["replicas"]:
+            path = cluster.get_data_directory(cluster.urls.index(url.rstrip("/")))
+            (path / "other-file").write_bytes(bytes(shutil.disk_usage(path).free - free_bytes))
+        if not IS_CONTROL:
+            send_short_feed(cluster)
+        time.sleep(2)
+        status, reply = cluster.request("POST", "/v1/datasets/ads/deletions", {"before": "2027-01-01T00:00:00Z"})
+        assert status == 200, reply
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while (snapshot := cluster.request("GET", "/v1/cluster/snapshot")[1])["snapshot"] < reply["sequence"]:
+            check(time.monotonic() < deadline, f"the deletion {reply} is not visible: {snapshot}")
+            time.sleep(1)

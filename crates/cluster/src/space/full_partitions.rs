@@ -1,0 +1,103 @@
+//! Tells every node which disks are nearly full.
+//!
+//! A partition is *full* if a replica has no room for a segment, and those that are up and have room are no majority.
+//! Other nodes could still store the log, but nothing would be published once that replica stops applying it. So every
+//! node refuses live batches meanwhile.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use userseq_catalog::{CatalogState, Partition, REPLICA_COUNT};
+use userseq_model::{Error, Result};
+use userseq_runtime::{NodeId, Request};
+
+use crate::context::Context;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A lasting shortage is reported again at this interval. A node that has room sends nothing.
+const REPORT_INTERVAL: Duration = Duration::from_secs(4);
+const REPORT_LIFETIME: Duration = Duration::from_secs(15);
+
+#[derive(Serialize, Deserialize)]
+struct ReportDiskSpace {
+    node_id: NodeId,
+    /// The error with which the node refuses segments, or `None` if it has room again.
+    shortage: Option<Error>,
+}
+
+impl Request for ReportDiskSpace {
+    const SERVICE: &'static str = "space.report";
+    type Response = ();
+}
+
+/// The last report of each node that lacks room, with its arrival time.
+#[derive(Default)]
+pub(super) struct Shortages(Mutex<BTreeMap<NodeId, (Instant, Error)>>);
+
+impl Shortages {
+    fn record_report(&self, report: &ReportDiskSpace) {
+        match &report.shortage {
+            Some(error) => self.0.lock().insert(report.node_id, (Instant::now(), error.clone())),
+            None => self.0.lock().remove(&report.node_id),
+        };
+    }
+
+    /// Returns the shortage of a replica of the first full partition that passes `is_included`.
+    fn find_full_partition(&self, state: &CatalogState, is_included: impl Fn(&Partition) -> bool) -> Option<Error> {
+        let mut reports = self.0.lock();
+        reports.retain(|_, (arrival_time, _)| arrival_time.elapsed() < REPORT_LIFETIME);
+        if reports.is_empty() {
+            return None;
+        }
+        state.placement.partitions.iter().filter(|partition| is_included(partition)).find_map(|partition| {
+            let up_replicas = partition.replicas.iter().filter(|node_id| state.is_up(**node_id));
+            let (_, error) = up_replicas.clone().find_map(|node_id| reports.get(node_id))?;
+            let writable_count = up_replicas.filter(|node_id| !reports.contains_key(node_id)).count();
+            (writable_count <= partition.replicas.len().min(REPLICA_COUNT) / 2).then(|| error.clone())
+        })
+    }
+}
+
+impl Context {
+    /// Fails with `overloaded` while a partition is full.
+    pub fn check_partition_space(&self) -> Result<()> {
+        self.space.shortages.find_full_partition(&self.catalog.get_state(), |_| true).map_or(Ok(()), Err)
+    }
+
+    /// Returns whether this node is a replica of a full partition.
+    pub(super) fn has_full_partition(&self) -> bool {
+        let is_local = |partition: &Partition| partition.replicas.contains(&self.node_id());
+        self.space.shortages.find_full_partition(&self.catalog.get_state(), is_local).is_some()
+    }
+
+    pub fn start_space_reports(self: &Arc<Self>) {
+        self.register(self, |context, report| async move { context.space.shortages.record_report(&report) });
+        self.environment().spawn(self.clone().report_shortages());
+    }
+
+    async fn report_shortages(self: Arc<Self>) {
+        self.catalog.wait_until_ready().await;
+        let mut last_shortage_time: Option<Instant> = None;
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let shortage = self.check_last_reading().err();
+            let is_due = match last_shortage_time {
+                Some(time) => shortage.is_none() || time.elapsed() >= REPORT_INTERVAL,
+                None => shortage.is_some(),
+            };
+            if is_due {
+                last_shortage_time = shortage.is_some().then(Instant::now);
+                let report = ReportDiskSpace { node_id: self.node_id(), shortage };
+                self.space.shortages.record_report(&report);
+                let state = self.catalog.get_state();
+                let peers = state.members.values().map(|member| &member.peer).filter(|peer| peer.id != report.node_id);
+                join_all(peers.map(|peer| self.rpc.call(peer, &report, CHECK_INTERVAL))).await;
+            }
+        }
+    }
+}
