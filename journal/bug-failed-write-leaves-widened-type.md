@@ -1,29 +1,45 @@
-# A failed write left a widened type
+# A failed write left a widened type or a new column
 
-**Found by** the project's review of types, and reproduced by the script. No event is lost, and no stored value changes.
+**Found by** the project's review of types, and reproduced by the scripts `failed_write_leaves_widened_type`,
+`refused_commit_leaves_widened_type`, `aborted_load_leaves_inferred_type` and `late_load_begin_adds_columns`. No event is lost, and no
+stored value changes.
 
-**Cause.** `WidenDataset` is a command of its own, which preceded every check of the write.
+**Cause.** `WidenDataset` and `ExtendDataset` are commands of their own, which preceded the commit. Undoing one is unsound, since
+another write may have relied on it.
 
-**Fix.** A live batch widens a type only after its admission, and only if neither its key nor its offsets would void it. Its key is also
-looked up before it adds columns (`late_batch_changes_recreated_schema`). A load's slices record `decimal` in the load, and the dataset gets it
-with the commit. A slice that is refused, or that belongs to a finished part, records nothing.
+**Fix for batches.** A live batch widens a type only after its admission, and only if neither its key nor its offsets would void it. Its
+key is also looked up before it adds columns (`late_batch_changes_recreated_schema`).
 
-**Cost.** One more call to the leader for a batch with a key that changes the schema.
+**Fix for loads.** A load has a schema of its own: the dataset's, with the types of its slices (`WidenLoad`) and the properties of its
+begin (`ExtendLoad`). `CommitLoad` gives it to the dataset. No release has either command, so a released Raft log replays as before. A
+late copy of a begin has the bytes of a rerun and cannot be refused, but it now only opens a load that expires.
 
-**What remains.** Undoing a widening is unsound, since another write may have relied on it.
+- Slices, objects and `load-add` are read with the load's schema.
+- Runs identify a property by index, and another write may append one first. A replica then prepares the load again, and never applies
+  runs with other indexes. Duplicate probes compare names, so a prepared load with a conflicting type harms nothing.
+- A slice's record counts the dataset's properties, so that its first schema can be rebuilt after the indexes have moved.
+- The rules for spellings stay out of the Raft log. `CommitLoad` refuses new properties whose names were not compared with all of the
+  dataset's; the node compares them and proposes it again.
+- The source columns of an aborted load's properties are removed with them.
+
+**Cost.**
+
+- One more call to the leader for a batch with a key that changes the schema, and for a begin with a definition.
+- A load gets 409 and must be sent again if another write meanwhile gives one of its new or `unknown` properties an incompatible type,
+  or adds it in another spelling. Before, the later write adapted or failed.
+- A load with new properties is prepared again whenever another property is added during its commit, so it waits for a pause in such
+  additions, of which a dataset has at most 1,000. Committing first would stall live events during the preparation. On three debug nodes
+  of an overloaded machine, two loads did not commit within 30 s beside 7 new columns per second. With pauses of up to 3 s, 16 loads
+  committed in 33 s beside 84 new columns, and had the expected sums before and after a compaction.
+- `load-add` of 0.3.0 reads the dataset's schema, so it is refused if its part implies another type than an earlier part.
+
+**What remains.**
 
 | case | reason | script |
 |---|---|---|
-| An aborted load has typed an `unknown` property. | That type decides how other nodes and loaders read the load's other slices, and they take it from the dataset. | `aborted_load_leaves_inferred_type` |
-| A load's begin has a definition. | It takes effect at once. A late copy has the bytes of a rerun, which needs the columns. | `late_load_begin_adds_columns` |
-| A batch fails between its lookup and its commit. | The commit would have to carry the types, in a segment of its own. | none; it needs a race or a fault |
+| A batch fails after it has added columns or widened a type. | The commit would have to carry the schema, in a segment of its own. That was not tried. | `refused_batch_leaves_added_column` |
 
-**An untested design for the three cases of loads.** Keep new columns and first types in `load_types` too, and apply them in `CommitLoad`.
+A load that creates its dataset still defines the properties at once, because an abort drops the dataset. A `PUT` before that abort keeps
+the dataset with them.
 
-- Append commands. `WidenLoad` and `SealLoad` must replay as they did, since a later batch may have relied on their types.
-- Slices, objects, `confirm_schema` and `load-add` must read the load's schema instead of the dataset's.
-- Runs identify a property by index, so a replica must prepare a load again if a column was added between its seal and its commit.
-  Duplicate probes compare names, and are not affected.
-- The commit must fail if another write has meanwhile chosen an incompatible type, or another spelling of a new name.
-
-**Tests.** `crates/server/tests/http/refusals.rs`.
+**Tests.** `crates/server/tests/http/refusals.rs` and `load_schemas.rs`, and `a_part_is_read_with_the_type_that_an_earlier_part_gave_its_load`.

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use indexmap::IndexMap;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
-use userseq_model::{ConflictPolicy, Error, Timestamp, build_range, format_timestamp, parse_instant};
+use userseq_model::{ConflictPolicy, Error, PropertyType, Timestamp, build_range, format_timestamp, parse_instant};
 use utoipa::ToSchema;
 
 use super::{DatasetDefinition, TableDefinition};
@@ -13,7 +14,8 @@ use super::{DatasetDefinition, TableDefinition};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct LoadRequest {
-    /// Creates the dataset if it is missing. Aborting the load then drops it, unless something else has used it.
+    /// Creates the dataset if it is missing. Aborting the load then drops it, unless something else has used it. An
+    /// existing dataset gets the properties with the commit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dataset: Option<DatasetDefinition>,
     /// The column names of the slices. With it, the properties of `dataset` are named like those columns, and the node
@@ -71,6 +73,10 @@ pub struct Load {
     pub finished_attempts: Vec<u64>,
     /// The acknowledgement, if the load is already committed.
     pub committed: Option<LoadCommit>,
+    /// The properties that the commit adds to the dataset or widens. Slices are read with these types.
+    #[serde(default, skip_serializing_if = "IndexMap::is_empty")]
+    #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
+    pub properties: IndexMap<String, PropertyType>,
     /// The snapshot whose events the commit deletes, if the load replaces a time range.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_snapshot: Option<u64>,

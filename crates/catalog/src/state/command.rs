@@ -128,4 +128,6 @@ define_commands![
     RecordSlice,
     RecordFingerprint,
     RecordSourceColumns,
+    ExtendLoad,
+    CreateDataset,
 ];

@@ -28,6 +28,8 @@ pub struct SliceRecord {
     pub content_hash: u128,
     /// The type of each property in the schema that a node parsed the slice with, unless the loader encoded it.
     pub property_types: Option<Arc<Vec<PropertyType>>>,
+    /// How many of those properties were the dataset's first ones. The others were new ones of the load.
+    pub dataset_property_count: usize,
 }
 
 impl CatalogState {
@@ -49,9 +51,14 @@ impl CatalogState {
 
     /// Returns the dataset as it was when a node parsed the first copy of a slice, if the slice's part is unfinished.
     pub fn find_slice_dataset(&self, part: PartAttempt, slice_index: u32) -> Option<Dataset> {
-        let property_types = self.find_slice_record(part, slice_index)?.property_types.as_ref()?;
-        let mut dataset = Dataset::clone(&*self.get_load_dataset(self.loads.get(&part.load_id)?).ok()?);
-        // Properties are only ever appended.
+        let record = self.find_slice_record(part, slice_index)?;
+        let property_types = record.property_types.as_ref()?;
+        let mut dataset = Dataset::clone(self.get_dataset_by_id(self.loads.get(&part.load_id)?.dataset_id).ok()?);
+        // Properties are only ever appended, both to the dataset and to the load.
+        dataset.schema.properties.truncate(record.dataset_property_count);
+        for property in self.list_load_properties(part.load_id) {
+            dataset.schema.add_property(&property.name, PropertyType::Unknown).ok()?;
+        }
         dataset.schema.properties.truncate(property_types.len());
         for (property, property_type) in dataset.schema.properties.iter_mut().zip(property_types.iter()) {
             property.property_type = *property_type;
@@ -149,7 +156,7 @@ mod tests {
         let create_command = |attempt, content_hash| RecordSlice {
             part: PartAttempt { load_id, part_number: 0, attempt },
             slice_index: 0,
-            record: SliceRecord { content_hash, property_types: None },
+            record: SliceRecord { content_hash, property_types: None, dataset_property_count: 0 },
         };
         for (attempt, content_hash) in [(1, 7), (1, 7), (2, 8)] {
             assert!(state.apply(&create_command(attempt, content_hash)).unwrap());

@@ -65,7 +65,7 @@ pub use idempotency::*;
 pub use legacy::*;
 use load_inputs::LoadInputs;
 pub use load_inputs::{RecordFingerprint, RecordSlice, SliceRecord};
-pub use load_types::WidenLoad;
+pub use load_types::{CreateDataset, ExtendLoad, WidenLoad, create_schema_conflict};
 pub use loads::*;
 pub use log::*;
 pub use losses::*;
@@ -208,9 +208,9 @@ pub struct CatalogState {
     /// The pins of exports and backups, by dataset and pin id. Read them with [`Self::iter_pins`].
     #[serde(default)]
     pins: OrdMap<(DatasetId, u64), Pin>,
-    /// What [`WidenLoad`] has recorded for each open load. Read it with [`Self::get_load_dataset`].
+    /// What [`WidenLoad`] and [`ExtendLoad`] have recorded for each uncommitted load. Read it with [`Self::get_load_dataset`].
     #[serde(default)]
-    load_types: OrdMap<LoadId, Vec<userseq_model::Property>>,
+    load_types: OrdMap<LoadId, load_types::LoadTypes>,
     /// What [`RecordSlice`] and [`RecordFingerprint`] have recorded for each load.
     #[serde(default)]
     load_inputs: OrdMap<LoadId, LoadInputs>,

@@ -49,6 +49,8 @@ pub(crate) async fn commit_load(context: &Context, load_id: LoadId, options: Com
         if let Some(receipt) = LoadReceipt::find(&state, state.get_load(load_id)?) {
             return Ok(receipt);
         }
+        // No replica can prepare a load whose types conflict with the dataset's.
+        state.get_load_dataset(state.get_load(load_id)?)?;
         let copies = copy_rows(context, &state, load_id).await;
         let polls = call_storing_nodes(context, PollLoad { load_id, needs_counts }).await;
         match assess_placement(&state, &polls, &copies) {
@@ -255,6 +257,7 @@ mod tests {
                 counted_sequence,
                 required_sequence: Sequence::ZERO,
                 counts,
+                property_names: Arc::default(),
             };
             (NodeId(node_id), Ok(vec![(HashRange::FULL, Ok(summary))]))
         });

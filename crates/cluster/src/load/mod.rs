@@ -238,8 +238,7 @@ impl Node {
         schema: &Schema,
     ) -> Result<u64> {
         self.catalog().check_ready()?;
-        let property_types = Arc::new(schema.properties.iter().map(|property| property.property_type).collect());
-        staging::stage_slice(&self.context, &self.staged, LoadId(load_id), address, slice, Some(property_types)).await
+        staging::stage_slice(&self.context, &self.staged, LoadId(load_id), address, slice, Some(schema)).await
     }
 
     /// Declares that an attempt has staged all slices of the part `part_number`. The first attempt to finish counts,

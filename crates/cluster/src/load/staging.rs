@@ -14,7 +14,7 @@ use userseq_catalog::{
     CatalogState, LoadId, LoadStatus, PartAttempt, REPLICA_COUNT, RecordSlice, Replacement, SliceRecord, TouchLoad,
     WidenLoad,
 };
-use userseq_model::{Error, HashRange, PropertyType, Result, describe_range, format_timestamp};
+use userseq_model::{Error, HashRange, Result, Schema, describe_range, format_timestamp};
 use userseq_runtime::NodeId;
 use userseq_storage::{Slice, StorageError};
 use xxhash_rust::xxh3::xxh3_128;
@@ -40,14 +40,14 @@ struct RangeWrite {
     failure: Option<Error>,
 }
 
-/// Validates and stages the encoded slice `bytes`. Returns its row count. For `property_types`, see [`SliceRecord`].
+/// Validates and stages the encoded slice `bytes`. Returns its row count. `parsed_schema` is for its [`SliceRecord`].
 pub(crate) async fn stage_slice(
     context: &Context,
     staged: &Arc<StagedLoads>,
     load_id: LoadId,
     address: SliceAddress,
     bytes: Bytes,
-    property_types: Option<Arc<Vec<PropertyType>>>,
+    parsed_schema: Option<&Schema>,
 ) -> Result<u64> {
     // This state has the load, and every property that was added before this call.
     let state = context.catalog.read_linearizable().await?;
@@ -89,12 +89,22 @@ pub(crate) async fn stage_slice(
     if !is_part_finished && !properties.is_empty() {
         context.catalog.propose(WidenLoad { load_id, properties }).await?;
     }
-    let record = SliceRecord { content_hash, property_types };
+    let record = create_record(content_hash, parsed_schema, &state.get_dataset_by_id(dataset_id)?.schema);
     let command = RecordSlice { part: part_attempt, slice_index: address.slice_index, record };
     if !is_part_finished && context.catalog.propose(command).await? {
         replicate_rows(context, staged, &state, load_id, writes).await?;
     }
     Ok(row_count)
+}
+
+fn create_record(content_hash: u128, parsed_schema: Option<&Schema>, dataset_schema: &Schema) -> SliceRecord {
+    let pairs = parsed_schema.into_iter().flat_map(|schema| &schema.properties).zip(&dataset_schema.properties);
+    let list_types = |schema: &Schema| Arc::new(schema.properties.iter().map(|it| it.property_type).collect());
+    SliceRecord {
+        content_hash,
+        property_types: parsed_schema.map(list_types),
+        dataset_property_count: pairs.take_while(|(parsed, stored)| parsed.name == stored.name).count(),
+    }
 }
 
 fn check_replaced_range(state: &CatalogState, load_id: LoadId, slice: &Slice) -> Result<(), StorageError> {

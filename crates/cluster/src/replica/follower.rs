@@ -217,7 +217,12 @@ impl Follower {
 
     /// Takes a prepared load. Returns `None` after a short wait, so that the log floor is read again.
     async fn wait_for_prepared_load(&self, store: &OpenStore, load_id: LoadId) -> Option<PreparedLoad> {
-        let take_load = || store.take_prepared_load(load_id, |_| true).map(|(load, _)| load);
+        let take_load = || {
+            let state = self.context.catalog.get_state();
+            // The preparer builds the runs again if they have other indexes.
+            let schema = &state.get_dataset_by_id(store.key().dataset_id).ok()?.schema;
+            store.take_prepared_load(load_id, |summary, _| summary.has_indexes_of(schema)).map(|(load, _)| load)
+        };
         tokio::time::timeout(self.context.settings().retry_interval, wait_for(&self.replicas.changes, take_load))
             .await
             .ok()

@@ -72,7 +72,7 @@ pub(super) async fn put_dataset(
     let definition = convert_definition(access.authorize(Role::Write)?, definition);
     let key = key.bind(&definition);
     let dataset = match add_columns {
-        true => events::add_columns(&api, definition, false, key).await?,
+        true => events::add_columns(&api, definition, key).await?,
         false => {
             api.node.catalog().check_ready()?;
             let command = ExtendDataset { definition, is_provisional: false, known_names: None };

@@ -12,7 +12,7 @@ use axum::http::header::CONTENT_TYPE;
 use bytes::Bytes;
 use serde::Deserialize;
 use userseq_api::{Commit, ReadReport};
-use userseq_catalog::{CatalogError, Dataset, ExtendDataset, PutDataset, Rejection};
+use userseq_catalog::{CatalogError, CatalogState, Dataset, ExtendDataset, PutDataset, Rejection};
 use userseq_cluster::{BatchKey, CommitReceipt};
 use userseq_formats::{BodyReservation, Format, add_new_properties, find_table_key_type};
 use userseq_model::{Error, ErrorCode, EventBatch, OccurrenceCounter, OffsetUpdate, Result, count_conflicts};
@@ -123,7 +123,7 @@ async fn add_new_columns(api: &Api, dataset: Arc<Dataset>, batch: &LiveBatch) ->
     if let Some(key) = batch.key.as_ref().filter(|_| !properties.is_empty()) {
         api.node.check_batch_key_is_unused(&dataset, key).await?;
     }
-    add_columns(api, PutDataset { name: dataset.name.clone(), properties, event_order: None }, false, None).await
+    add_columns(api, PutDataset { name: dataset.name.clone(), properties, event_order: None }, None).await
 }
 
 /// Puts `definition`, without the properties that the dataset has under another spelling, even if a concurrent request
@@ -131,7 +131,6 @@ async fn add_new_columns(api: &Api, dataset: Arc<Dataset>, batch: &LiveBatch) ->
 pub(super) async fn add_columns(
     api: &Api,
     definition: PutDataset,
-    is_provisional: bool,
     request_key: Option<userseq_catalog::IdempotencyKey>,
 ) -> Result<Arc<Dataset>> {
     let catalog = api.node.catalog();
@@ -139,25 +138,34 @@ pub(super) async fn add_columns(
     loop {
         let state = catalog.get_state();
         let dataset = state.datasets.get(&definition.name).cloned();
-        let mut schema = dataset.as_ref().map(|dataset| dataset.schema.clone()).unwrap_or_default();
-        let known_names = Some(schema.properties.iter().map(|property| property.name.clone()).collect());
-        let mut definition = definition.clone();
-        let choose_names = move || -> Result<_> {
-            add_new_properties(&mut schema, &definition.properties)?;
-            if let Some(dataset) = dataset {
-                check_new_properties(&state, &dataset, &schema.properties[dataset.schema.properties.len()..])?;
-            }
-            definition.properties.retain(|property| schema.find_property(&property.name).is_some());
-            Ok(definition)
-        };
-        let definition = api.environment.run_blocking_at(JobPriority::Feed, choose_names).await?;
-        match api.node.extend_dataset_once(request_key, ExtendDataset { definition, is_provisional, known_names }).await
-        {
+        let command = build_extension(api, state, dataset, definition.clone()).await?;
+        match api.node.extend_dataset_once(request_key, command).await {
             // The local state now has the properties that were added meanwhile.
             Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
             outcome => return Ok(outcome?),
         }
     }
+}
+
+/// Returns the command that puts `definition`, without the properties that `dataset` has under another spelling.
+pub(super) async fn build_extension(
+    api: &Api,
+    state: Arc<CatalogState>,
+    dataset: Option<Arc<Dataset>>,
+    mut definition: PutDataset,
+) -> Result<ExtendDataset> {
+    let mut schema = dataset.as_ref().map(|dataset| dataset.schema.clone()).unwrap_or_default();
+    let known_names = Some(schema.properties.iter().map(|property| property.name.clone()).collect());
+    let choose_names = move || -> Result<_> {
+        add_new_properties(&mut schema, &definition.properties)?;
+        if let Some(dataset) = dataset {
+            check_new_properties(&state, &dataset, &schema.properties[dataset.schema.properties.len()..])?;
+        }
+        definition.properties.retain(|property| schema.find_property(&property.name).is_some());
+        Ok(definition)
+    };
+    let definition = api.environment.run_blocking_at(JobPriority::Feed, choose_names).await?;
+    Ok(ExtendDataset { definition, is_provisional: false, known_names })
 }
 
 pub(super) fn get_content_type(headers: &HeaderMap) -> &str {
@@ -184,7 +192,7 @@ pub(super) async fn parse_events<T: Send + 'static>(
 ) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
     let (body, findings) = parse_with_schema(api, Arc::clone(&dataset), format, bytes, inspect).await?;
     if body.has_provisional_column {
-        api.node.confirm_schema(&dataset).await?;
+        api.node.confirm_schema(&dataset, load_id).await?;
     }
     let batches = super::reload::check_reload(api, &dataset, load_id, body.batches).await?;
     Ok((batches, findings, body.reservation))

@@ -27,8 +27,9 @@ use super::access::DatasetAccess;
 use super::audit::AUDIT_TARGET;
 use super::datasets::convert_definition;
 use super::error::ApiResult;
-use super::events::{add_columns, get_content_type, parse_events, parse_format, parse_with_schema};
+use super::events::{get_content_type, parse_events, parse_format, parse_with_schema};
 use super::extract::{IdempotencyKey, JsonBody, Path, QueryString};
+use super::load_columns::{commit_with_columns, create_or_check_dataset, extend_load};
 use super::readings::record_slice_readings;
 use super::tables::convert_table;
 use super::{Api, ApiState};
@@ -139,19 +140,29 @@ pub(super) async fn begin_load(
         LoadRequest { table: None, dataset, header, fingerprint, replace, base_load_id } => {
             let replaced_range = replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
             let replaced_range = replaced_range.map_err(|error| error.with_context("replace"))?;
+            let mut properties = Vec::new();
             if let Some(definition) = dataset {
                 let definition = name_properties(&api, convert_definition(name, definition), header).await?;
-                add_columns(&api, definition, true, None).await?;
+                create_or_check_dataset(&api, &definition).await?;
+                properties = definition.properties;
             }
-            api.node.begin_load_with_base(name, key.as_deref(), fingerprint, replaced_range, base_load_id).await?
+            let load =
+                api.node.begin_load_with_base(name, key.as_deref(), fingerprint, replaced_range, base_load_id).await?;
+            if !properties.is_empty() {
+                extend_load(&api, LoadId(load.load_id), &properties).await?;
+            }
+            load
         }
     };
     let committed = load.committed.map(convert_receipt);
+    let state = api.node.catalog().get_state();
+    let properties = state.list_load_properties(LoadId(load.load_id)).iter();
     Ok(Json(Load {
         load_id: load.load_id,
         finished_parts: load.finished_parts,
         finished_attempts: load.finished_attempts,
         committed,
+        properties: properties.map(|property| (property.name.clone(), property.property_type)).collect(),
         replaced_snapshot: load.replaced_snapshot.map(|sequence| sequence.0),
         replace: load.replaced_range.as_ref().map(Into::into),
     }))
@@ -188,7 +199,7 @@ pub(super) async fn add_slice(
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult<Json<ReadReport<StagedSlice>>> {
-    let dataset = authorize_load(&api, &access, load_id).await?;
+    authorize_load(&api, &access, load_id).await?;
     let content_type = get_content_type(&headers);
     let format = (content_type != SLICE_CONTENT_TYPE).then(|| parse_format(content_type)).transpose()?;
     let (bytes, _reservation) = api.uploads.read_body(body).await?;
@@ -213,7 +224,7 @@ pub(super) async fn add_slice(
         record_slice_readings(api, Arc::clone(&dataset), load_id, format, bytes.clone()).await?;
         stage(dataset, slice?, rounded_value_count).await
     };
-    let error = match api.node.retry_if_schema_changed(dataset, parse_and_stage).await {
+    let error = match api.node.retry_if_load_schema_changed(load_id, parse_and_stage).await {
         Err(error) if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict) => error,
         outcome => return Ok(Json(outcome?)),
     };
@@ -291,7 +302,7 @@ pub(super) async fn commit_load(
         // First, so that no snapshot has the rows without the warning.
         api.node.catalog().propose(InheritLoss { dataset_id: dataset.id }).await.map_err(Error::from)?;
     }
-    let receipt = api.node.commit_load_with(load_id, options).await?;
+    let receipt = commit_with_columns(&api, LoadId(load_id), options).await?;
     if let Some(Replacement { range, .. }) = replacement {
         let (caller, dataset, sequence) = (access.claims.name.as_str(), dataset.name.as_str(), receipt.sequence);
         tracing::info!(target: AUDIT_TARGET, caller, dataset, %sequence, "replaced the events {}", describe_range(&range));

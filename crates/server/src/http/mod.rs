@@ -15,6 +15,7 @@ mod export;
 mod export_budget;
 mod extract;
 mod flat_results;
+mod load_columns;
 mod loads;
 mod metrics;
 mod objects;

@@ -116,9 +116,10 @@ pub(super) async fn load_object(
 ) -> ApiResult<Json<ReadReport<FinishedPart>>> {
     authorize_load(&api, &access, load_id).await?;
     let _slot = api.object_slots.acquire().await;
-    let dataset = api.node.refresh_dataset(access.authorize(Role::Write)?).await?;
+    // An object is not read again if its reading depends on the schema, so that must be current.
+    api.node.refresh_dataset(access.authorize(Role::Write)?).await?;
     let stage = |dataset| stage_object(&api, dataset, (load_id, part), request.clone());
-    Ok(Json(api.node.retry_if_schema_changed(dataset, stage).await?))
+    Ok(Json(api.node.retry_if_load_schema_changed(load_id, stage).await?))
 }
 
 /// Stages and finishes an object as a new attempt of `part`.

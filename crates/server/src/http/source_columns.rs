@@ -75,7 +75,7 @@ fn list_new_columns(
                 );
                 return Err(Error::new(ErrorCode::TooLarge, message));
             }
-            None if dataset.schema.find_property(property).is_some() => {
+            None if state.is_property_defined(dataset.id, property) => {
                 new_columns.push((property.clone(), column.clone()));
             }
             None => {}

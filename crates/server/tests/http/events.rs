@@ -120,7 +120,9 @@ async fn concurrent_batches_agree_on_the_name_and_the_type_of_a_new_column() {
 async fn a_load_adds_no_property_that_the_dataset_has_in_another_spelling() {
     let cluster = TestCluster::start_single_node().await;
     let body = json!({"dataset": {"properties": {"Campaign": "string", "Ad Group": "string"}}}).to_string();
-    cluster.send(Method::POST, &format!("/v1/datasets/{DATASET}/loads"), body).await.expect_json();
+    let path = format!("/v1/datasets/{DATASET}/loads");
+    let load = cluster.send(Method::POST, &path, body).await.expect_json();
+    cluster.send(Method::POST, &format!("{path}/{}/commit", load["load_id"]), "").await.expect_json();
     let definition = serde_json::from_value(json!({"properties": {"adGroup": "string"}})).unwrap();
     let properties = cluster.client.add_columns(DATASET, &definition).await.unwrap().properties;
     assert_eq!(Vec::from_iter(properties.keys()), ["campaign", "revenue", "Ad Group"]);

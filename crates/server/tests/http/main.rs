@@ -5,6 +5,7 @@ mod deletions;
 mod events;
 mod harness;
 mod links;
+mod load_schemas;
 mod loads;
 mod offsets;
 mod openapi;

@@ -104,7 +104,10 @@ impl AddArguments {
         let (loader, load) = self.name.open_load(&client).await?;
         let replaced_range = load.replace.as_ref().map(|range| parse_range(Some(&range.from), Some(&range.to)));
         let options = ReadOptions { replaced_range: replaced_range.transpose()?, ..self.input.create_read_options()? };
-        let schema = client.get_dataset(loader.dataset).await?.to_schema();
+        let mut schema = client.get_dataset(loader.dataset).await?.to_schema();
+        for (name, property_type) in &load.properties {
+            schema.add_property(name, *property_type)?;
+        }
         let options = options.adapt_to_schema(&schema);
         let inputs = open_inputs(&self.source.files, &options)?;
         let fingerprint = fingerprint_inputs(&inputs, &self.input)?;

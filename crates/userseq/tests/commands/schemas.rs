@@ -69,3 +69,19 @@ fn a_load_sets_the_event_order_of_a_new_dataset_only() {
     assert_eq!(shell.query_rows("ads", json!({"type": "timeline", "user_id": "ana"}))[0]["event_type"], "open");
     assert_contains(&shell.run_failing("load ads events.csv --event-order ask,open"), &["event_order"]);
 }
+
+#[test]
+fn a_part_is_read_with_the_type_that_an_earlier_part_gave_its_load() {
+    let shell = Shell::start_cluster(1);
+    for (name, code) in [("empty.csv", ""), ("0.csv", "free"), ("1.csv", "7")] {
+        shell.write_file(name, format!("user_id,timestamp,event_type,code\nana,2026-11-01,click,{code}\n"));
+    }
+    shell.run("load ads empty.csv");
+    shell.run("load-begin ads --idempotency-key monday");
+    shell.run("load-add ads --load monday --part 0 0.csv");
+    shell.run("load-add ads --load monday --part 1 1.csv");
+    let get_properties = || shell.run_json("dataset list")["datasets"][0]["properties"].take();
+    assert_eq!(get_properties(), json!({"code": "unknown"}));
+    assert_eq!(shell.run_json("load-commit ads --load monday --parts 2")["inserted_count"], 2);
+    assert_eq!(get_properties(), json!({"code": "string"}));
+}

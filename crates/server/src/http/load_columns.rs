@@ -1,0 +1,86 @@
+//! The properties that the begin of a load defines. An existing dataset gets them only with the load's commit.
+
+use std::sync::Arc;
+
+use userseq_catalog::{
+    CatalogError, CatalogState, CreateDataset, ExtendDataset, ExtendLoad, LoadId, LoadStatus, PutDataset, Rejection,
+    create_schema_conflict,
+};
+use userseq_cluster::{CommitOptions, LoadReceipt};
+use userseq_model::{ErrorCode, Property, Result};
+
+use super::Api;
+use super::events::build_extension;
+
+/// Creates a provisional dataset from `definition`. If the dataset exists, it only checks that it could be extended so.
+pub(super) async fn create_or_check_dataset(api: &Api, definition: &PutDataset) -> Result<()> {
+    let catalog = api.node.catalog();
+    catalog.check_ready()?;
+    loop {
+        let state = catalog.read_linearizable().await?;
+        let dataset = state.datasets.get(&definition.name).cloned();
+        let command = build_extension(api, Arc::clone(&state), dataset.clone(), definition.clone()).await?;
+        let command = ExtendDataset { is_provisional: true, ..command };
+        let outcome = match dataset {
+            Some(_) => CatalogState::clone(&state).apply(&command).map_err(CatalogError::Rejected),
+            None => catalog.propose(CreateDataset(command)).await,
+        };
+        match outcome {
+            Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
+            outcome => return Ok(outcome.map(drop)?),
+        }
+    }
+}
+
+/// Adds `properties` to the schema of an uncommitted load, except those that it has under another spelling. Fails if the
+/// dataset has gained another spelling of a property that the load added before.
+pub(super) async fn extend_load(api: &Api, load_id: LoadId, properties: &[Property]) -> Result<()> {
+    let catalog = api.node.catalog();
+    loop {
+        let state = catalog.get_state();
+        let load = state.get_load(load_id)?;
+        if matches!(load.status, LoadStatus::Committed(_)) {
+            return Ok(());
+        }
+        let dataset = state.get_load_dataset(load)?;
+        let choose_names = |dataset: &Arc<userseq_catalog::Dataset>, properties: &[Property]| {
+            let definition =
+                PutDataset { name: dataset.name.clone(), properties: properties.to_vec(), event_order: None };
+            build_extension(api, Arc::clone(&state), Some(Arc::clone(dataset)), definition)
+        };
+        let has_uncompared_properties = state.has_uncompared_properties(load_id);
+        if has_uncompared_properties {
+            let earlier = state.list_load_properties(load_id);
+            let outcome = choose_names(state.get_dataset_by_id(dataset.id)?, earlier).await;
+            let kept = outcome.map_err(|error| create_schema_conflict(load_id, &error.message))?.definition.properties;
+            if let Some(Property { name, .. }) = earlier.iter().find(|property| !kept.contains(property)) {
+                return Err(create_schema_conflict(load_id, &format!("property {name:?} has another spelling")));
+            }
+        }
+        let mut properties = choose_names(&dataset, properties).await?.definition.properties;
+        properties.retain(|property| !dataset.schema.properties.contains(property));
+        if properties.is_empty() && !has_uncompared_properties {
+            return Ok(());
+        }
+        let known_names = dataset.schema.properties.iter().map(|property| property.name.clone()).collect();
+        match catalog.propose(ExtendLoad { load_id, properties, known_names }).await {
+            // The local state now has the properties that were added meanwhile.
+            Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
+/// Commits a load, unless its dataset has gained another spelling of one of the load's new properties.
+pub(super) async fn commit_with_columns(api: &Api, load_id: LoadId, options: CommitOptions) -> Result<LoadReceipt> {
+    loop {
+        if api.node.catalog().get_state().has_uncompared_properties(load_id) {
+            extend_load(api, load_id, &[]).await?;
+        }
+        let outcome = api.node.commit_load_with(load_id.0, options).await;
+        let is_conflict = outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Conflict);
+        if !is_conflict || !api.node.catalog().read_linearizable().await?.has_uncompared_properties(load_id) {
+            return outcome;
+        }
+    }
+}
