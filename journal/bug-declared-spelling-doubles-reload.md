@@ -1,13 +1,21 @@
-# A property with a column's own spelling doubles its reloaded file
+# A property with a column's own spelling doubled its reloaded file
 
-**Found by** a model test of upgrades. Open; release 0.3.0 has it too.
+**Found by** a model test of upgrades. Release 0.3.0 has it too.
 
-**How it shows.** A file with `User ID` and `Cost ($)` fills `cost`. The dataset then gets a property `Cost ($)`, by a declaration or
-from `--add-columns` of 0.3.0. The file now fills that property, so loading it again doubles its events.
+**How it showed.** A file with `User ID` and `Cost ($)` fills `cost`. The dataset then gets a property `Cost ($)`, by a declaration or
+from `--add-columns` of 0.3.0. The file now fills that property, so loading it again doubled its events.
 
-**Cause.** `find_property` prefers the exact spelling, and the reload check has no reading for a value in another property.
+**Cause.** `find_property` prefers the exact spelling, and the reload check had no reading for a value in another property.
 
-**Design, not built.** Add such an `OldValue` where a restyled column fills its exact spelling and the dataset also has its snake case.
-It must match both properties at once: two separate respellings would refuse a row whose stored twin merely lacks the value.
+**Fix.** Where a restyled column fills its exact spelling and the dataset also has its snake case, the rows have the reading
+`OldValue::InProperty`. A write whose row is stored that way is refused, like any other reading. It matches both properties at once: two
+separate respellings would refuse a row whose stored twin merely lacks the value.
 
-**Test.** `declared_spelling_doubles_reload` is expected to fail.
+**Cost.** Such a write waits for a lookup of its rows. A row that has in `Cost ($)` what an otherwise identical event has in `cost` is
+refused even if it is a new event.
+
+**Still open** (`declared_spelling_of_other_type_doubles_reload`): the two values are compared as text, so the decimal 5.5 in `cost` does not
+match the string `5.50`. A fix must also convert each cell to the type of the other property; none was built.
+
+**Tests.** `a_row_that_is_stored_with_its_column_in_the_snake_case_property_is_not_loaded_again` in `crates/formats`, and
+`declared_spelling_doubles_reload`.

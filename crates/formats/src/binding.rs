@@ -15,7 +15,8 @@ use crate::evidence::Evidence;
 use crate::infer::LazySchema;
 use crate::limits::MAX_COLUMN_COUNT;
 use crate::names::{
-    ColumnNames, Reserved, Role, describe_merged_columns, describe_missing_columns, is_same_name, is_within,
+    ColumnNames, Reserved, Role, convert_to_snake_case, describe_merged_columns, describe_missing_columns,
+    is_same_name, is_within,
 };
 use crate::parse::{Cell, Conventions, Problem};
 use crate::{Error, ReadOptions, Result};
@@ -173,12 +174,22 @@ impl Binding {
         Ok(())
     }
 
-    /// Sets the `source_columns` of the properties that `batch` has values of.
+    /// Sets the `source_columns` of the properties that `batch` has values of, and their respellings.
     pub(crate) fn add_source_columns(&self, batch: &mut EventBatch) {
         for (index, column) in self.source_columns.lock().iter() {
             let property = &self.schema.properties[*index].name;
-            if batch.find_property(property).is_some() {
-                batch.source_columns.push((property.clone(), column.clone()));
+            if batch.find_property(property).is_none() {
+                continue;
+            }
+            batch.source_columns.push((property.clone(), column.clone()));
+            // Before the dataset had the property `Cost ($)`, that column filled `cost`.
+            let name = convert_to_snake_case(column);
+            if !is_same_name(&name, property)
+                && let Some(other_index) = find_property(&self.schema, &name, &name)
+                && let other = &self.schema.properties[other_index].name
+                && batch.find_property(other).is_none()
+            {
+                self.add_batch_respelling(batch, *index, OldValue::InProperty(other.clone()));
             }
         }
     }

@@ -161,10 +161,18 @@ impl<'a> StoredEvents<'a> {
         let old_text = match &respelling.old_value {
             OldValue::SameInstant => return,
             OldValue::Null => None,
+            OldValue::InProperty(other) => {
+                self.link_values(other, [None, format_value(value.clone(), self.precision)]);
+                None
+            }
             OldValue::Text(text) => format_old_text(text, value.to_amount().is_some(), self.precision),
         };
-        let mut roots =
-            [old_text, format_value(value, self.precision)].map(|text| self.find_stable_value(column, text?));
+        self.link_values(column, [old_text, format_value(value, self.precision)]);
+    }
+
+    /// Gives two `texts` of the property `column` one stable value.
+    fn link_values(&mut self, column: &'a str, texts: [Option<String>; 2]) {
+        let mut roots = texts.map(|text| self.find_stable_value(column, text?));
         roots.sort();
         if let [root, Some(child)] = roots
             && root.as_ref() != Some(&child)
@@ -225,8 +233,16 @@ impl<'a> StoredEvents<'a> {
                     && (!has_event_id || Reserved::find_exact(column).is_some())
             });
             let column = *differences.clone().next()?;
+            let is_moved = |column: &str| {
+                respellings.iter().any(|Respelling { column: property, old_value, .. }| {
+                    let OldValue::InProperty(other) = old_value else { return false };
+                    (column == property || column == other)
+                        && !stored.contains_key(property.as_str())
+                        && stored.get(other.as_str()) == identity.get(property.as_str())
+                })
+            };
             differences
-                .all(|column| is_old_reading(column, stored.get(column)))
+                .all(|column| is_old_reading(column, stored.get(column)) || is_moved(column))
                 .then(|| (column, stored.get(column).cloned()))
         };
         let find_enclosing_value = |respelling: &&Respelling| {
@@ -269,7 +285,7 @@ fn is_old_value(
 ) -> bool {
     match (old_value, stored_text) {
         (OldValue::Null, stored_text) => stored_text.is_none(),
-        (_, None) => false,
+        (OldValue::InProperty(_), _) | (_, None) => false,
         (OldValue::Text(text), Some(_)) => format_old_text(text, is_number, precision).as_ref() == stored_text,
         (OldValue::SameInstant, Some(stored_text)) => new_text.is_some_and(|text| is_same_instant(text, stored_text)),
     }

@@ -50,6 +50,8 @@ pub enum OldValue {
     Text(String),
     /// Any other spelling of the same date or time.
     SameInstant,
+    /// No value, and the same value in this other property.
+    InProperty(String),
 }
 
 impl EventBatch {

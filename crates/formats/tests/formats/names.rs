@@ -106,3 +106,17 @@ fn a_punctuated_column_does_not_hide_the_value_of_a_directory() {
     let input = Input::from_named_bytes("os=ios/0", content.into(), &ReadOptions::default()).unwrap();
     assert_error(load_input(&input), &["$os", "--rename"]);
 }
+
+#[test]
+fn a_row_that_is_stored_with_its_column_in_the_snake_case_property_is_not_loaded_again() {
+    let read_row = |value: &str, properties: &[&str]| {
+        let content = format!("User ID,timestamp,event_type,Cost ($)\nu,1800000000,click,{value}\n");
+        read_body_batches(content.as_bytes(), Format::Csv, &create_string_schema(properties))
+    };
+    let batches = read_row("5", &["cost", "Cost ($)"]);
+    for (stored_value, is_refused) in [("5", true), ("6", false), ("", false)] {
+        let outcome = check_reload(&batches, &read_row(stored_value, &["cost"]), IdentityPrecision::Rounded);
+        assert_eq!(outcome.is_err(), is_refused, "{stored_value:?}");
+    }
+    check_reload(&batches, &batches, IdentityPrecision::Rounded).unwrap();
+}
