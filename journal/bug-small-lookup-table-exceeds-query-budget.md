@@ -2,7 +2,8 @@
 
 **Found by** an independent model test of the [charge for mappings](bug-computed-properties-exceed-query-budget.md), which caused it.
 
-**Symptom.** A count with a condition on 200,000 product titles, over 6 million events, got 413 on a node of 1 GB. Release 0.3.0 answered it.
+**Symptom.** A count with a condition on 200,000 product titles, over 6 million events, got 413 on a node of 1 GB.
+So did one with a million titles and 30 million events on 4 GB. Before the charge both were answered, with peaks of 557 MB and 2.0 GB.
 
 **Cause.** Each run has its own mapping from keys to titles. A scan pinned those of all runs until it ended, so its charge grew with the
 number of runs.
@@ -10,6 +11,8 @@ number of runs.
 **Fix.** The last attempt of a scan that exceeds its budget, which runs on one thread, pins and is charged for only the mappings of its
 current unit (`engine/src/derived/mappings.rs`). The others are ordinary entries of the column cache. A run in memory keeps its mappings
 itself, so those stay charged. A node with one thread now makes that attempt too, if the query has a derived field.
+
+**Measured** with a development build: the first case is answered with a peak of 528 MB. The second was not run again.
 
 **Not chosen.** One dictionary for all runs would leave each run its table of keys, so the charge would still grow with the runs.
 
