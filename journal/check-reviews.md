@@ -53,8 +53,8 @@ found one change that had no row. The last row is its own:
 | change | as strict? | reason and outcome |
 |---|---|---|
 | The simulated overload charges 25 ns per byte instead of 10 (7c07e94). | Yes. | The feed no longer overloaded the cluster once events compressed better. Slower machines make the case harder, and no assertion changed. |
-| The check of exports numbered the visible copies of an event 0, 1 and so on. | Replaced; as strict. Not reviewed by another. | A replacement removes the copies that its snapshot had and keeps a later third one, whose number stays 2. The check reported that in the simulation's first run with replacements. The reference now assigns each number, and the simulation still compares them. A Parquet export has none: the promise check numbered both sides alike, and now compares the number of copies directly. |
-| Every report of a load with conflicts had to quote one. | Weaker. Not reviewed by another. | The purge of a deletion removes the quoted rows by design, so a repeated commit lacked them once in 9,600 commits. A client cannot tell when that happens, so the quote is now required only before a dataset's first deletion. The counts are checked as before. |
+| The check of exports numbered the visible copies of an event 0, 1 and so on. | Replaced; restored below. | A replacement removes the copies that its snapshot had and keeps a later third one, whose number stays 2. The check reported that in the simulation's first run with replacements. The reference now assigns each number, and the simulation still compares them. A Parquet export had none, so the promise check compared the number of copies. |
+| Every report of a load with conflicts had to quote one. | Weaker; restored as far as it can be. | The purge of a deletion removes the quoted rows by design, so a repeated commit lacked them once in 9,600 commits. The quote was then required only before a dataset's first deletion, which hid a bug; see 28444d7 below. |
 
 ## The simulation, restored for 0.4.0
 
@@ -69,27 +69,55 @@ Nothing was run for these verdicts.
 
 | change | as strict? | reason and outcome |
 |---|---|---|
-| A removal beside a dead node leaves two voters after 20 s (a7a00a8). | No. | The cluster still has three members, for which `docs/guarantees.md` promises to rebuild one lost disk on top of any crashes. That now needs `override-quorum`, even after the dead node returns, and only `docs/operations.md` says so. No commit is lost. To restore it, drop `is_awaited` from `choose_voters`; the removal then waits again. |
-| The lookup key `1.10` beside `2.0.1` is read as `string` instead of `unknown` (a3a69fc). | No. | The test required that this table be accepted. It is now refused, which prevents a silent miss. To restore it, put the `Unknown` case back; that needs keys that are converted once the property has a type. |
+| A removal beside a dead node leaves two voters after 20 s (a7a00a8). | No; restored. | The cluster still has three members, for which `docs/guarantees.md` promises to rebuild one lost disk. That needed `override-quorum`. 5d43bbd undid the change and removed its test. |
+| The lookup key `1.10` beside `2.0.1` is read as `string` instead of `unknown` (a3a69fc). | No; restored. | The test required that this table be accepted. The `Unknown` case is back (c2f4012), since a query now reads the keys in the property's type. |
 | Placement tests pass empty exclusions, two setups became functions, and `docs/operations.md` gives an unreachable node no vote. | Yes. | No assertion or workload changed. |
 | The tests of reloads, randomly cut rows and displaced members; six scripts are no longer expected to fail. | Stricter. | They check both precisions, each path in its own dataset, and the member after its retirement. |
 | `upgrade_from_0_3_0_keeps_answers` expects `has_rounded_identities` (cc3e8ad). | Yes. | The documented field is required, and all others must still be equal. |
 | `rolling_upgrade_within_wire_version_3` needs the version in the readiness error (c5e2629). | Stricter. | A log line or another `--version` no longer passes, nor does advice to override. |
-| Three tests and `s3_reload_doubles_events` use `NULL` or `N/A` instead of `NA`. | For reloads, yes. For accepted input, no. | The assertions are the same, and `every_other_reading_of_a_value_is_found` keeps `NA`. But an untyped column of only `NA` used to load and is now refused. Putting `NA` back needs that load to succeed. |
+| Three tests and `s3_reload_doubles_events` use `NULL` or `N/A` instead of `NA`. | For reloads, yes. For accepted input, no; not restored. | The assertions are the same, and `every_other_reading_of_a_value_is_found` keeps `NA`. But an untyped column of only `NA` used to load, and is [still refused](bug-untyped-column-of-na-is-null.md) unless the header is quoted. |
 | The data directory of a newer release has format version 3 instead of 2. | Yes. | It must still be refused by its version, and kept. |
-| `open_load_does_not_retain_the_staged_slices_of_a_concurrent_load` polls the files (95ca85e). | No, slightly. | The bytes must still go while the load is open, but no file is searched once the purge is confirmed. To restore it, add `assert_eq!(cluster.search_files("secret"), [""; 0]);` after `wait_until_purged`. |
+| `open_load_does_not_retain_the_staged_slices_of_a_concurrent_load` polls the files (95ca85e). | No, slightly; restored. | No file was searched once the purge was confirmed. That assertion is back (08bed4b). |
 | Browser tests expect `is_complete` and quoted text in CSV files. | Yes. | The same values are compared exactly. |
-| The test of split and moved stores requires only that their files remain (7a685a0). | No; restored in part. | It required the events. `stores_that_the_lost_history_has_split_across_nodes_are_joined` (edd266e) does again, and a range with a lost part has an expected failure. The `check_events` before the override is still missing: add it before `let others`. The commit's test of whole moved stores is stricter. |
-| The slow move has a write every 400 ms instead of 150, and starts after 30 s instead of 60 (7fcc3a2). | No. | About a fifth of the data and three eighths of the write rate meet the same repair rate and timeout. To restore it, use `from_millis(150)` and `sleep_seconds(60)`, outside CI if necessary. |
-| Exports and restored backups are compared by the number of copies (fa54730). | No for backups. | Files had no numbers then, but the old check failed on a gap, which a restore did close. Backups now keep `_occurrence`, and the promise check still ignores it. To restore it, download with `occurrences=true` in `download_export`, and set `has_occurrences` in both callers. |
+| The test of split and moved stores requires only that their files remain (7a685a0). | No; restored. | It required the events. `stores_that_the_lost_history_has_split_across_nodes_are_joined` (edd266e) does again, the `check_events` before the override is back (08bed4b), and a range with a lost part is now served. |
+| The slow move has a write every 400 ms instead of 150, and starts after 30 s instead of 60 (7fcc3a2). | No; restored. | About a fifth of the data met the same repair rate and timeout. It has 150 ms and 60 s again (08bed4b). |
+| Exports and restored backups are compared by the number of copies (fa54730). | No for backups; restored. | The old check failed on a gap in the occurrence numbers, which a restore did close. Exports and restored backups are again compared with their numbers (08bed4b), except the exports of an earlier release, which has none. |
 | Six fixes of CI tests (4e184eb, 62df81c, 98da606, ef7359b, e3c9462, 2be7bfa). | Yes. | No assertion was lost. The isolated test must report one pass, and an unclosed quote fails. |
 | A voter's process restarts beside a dead voter (fd9e841). | Yes. | Three cases now cut the power to reach the same wait, and new ones cover an old disk and a copy that ran elsewhere. The record is written after the sync and before the acknowledgement, a fence deletes it, and every voter that knows a lineage must agree. Reading found no way to lose a commit, unless `/dev/shm` is rolled back with the disk, as by a snapshot of a machine's memory. |
+
+## Later changes for 0.4.0
+
+These are the commits after 30a9f4c, and two older ones that had no row. Only the scripts marked "run" were run.
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| The reference engine and its exhaustive search match a lookup key by value (c2f4012, bda526c). | The rule is justified, but less independent. | The definition in `docs/tables.md` changed to fix missed rows. Each does its own search, but both call the engine's `KeyReading`, so they would repeat its mistakes. Neither refuses two keys of one value, and the only random key with another reading is `01`. The literal results of `a_key_matches_the_events_that_have_its_text_whatever_type_they_get` are the independent check. |
+| A table key `13/03/2026` keeps its spelling, and the refusal test has `1,10` instead of `1.10`, `19.50` and `True`. | Yes. | Those keys are now accepted, and the test of the row above requires such keys to match. A new refusal remains: a query fails if `1.1` and `1.10` have different rows in a numeric property, also in a table of 0.3.0. |
+| Parts with `1.250`, `0.5` and with `3,5` now conflict. | Yes. | One load of both is refused too. The unambiguous pair must still pass, and a property test compares accepted parts with one load. |
+| `batch_parsed_with_dropped_schema` needs 200. | Stricter. | It accepted any refusal. |
+| `batch_adds_snake_case_copy_of_property` declares `Cost ($)`; the test of punctuation in two loads is removed (5d43bbd, f6d72b9). | For the script, yes. For the test, no. | Both relied on the undone 2bd5e1a. The script expects the same properties. The test required a property for each column; its successor accepts a refusal that names `--rename`. That covers only a property with a recorded column: `Clicks %` still fills a `clicks` that was loaded beside `user_id` (run). |
+| `removal_waits_with_two_other_live_nodes` expects 409 instead of 200. | Yes. | Success would leave two voters of three members; see the argument below. It now requires three voters, the dead node's name, and completion after its return. |
+| `many_unreachable_nodes_get_no_partition_and_no_vote` checks partitions and voters instead of `refers_to`. | Slightly weaker. | An unreachable node may now be a learner. It still may be no replica, move target or voter. |
+| `the_rest_of_a_range_is_served_if_one_part_is_only_on_lost_nodes` must pass. | Stricter. | It asked for any answer. It now compares the events, and no range that a surviving node holds may be lost. |
+| The two scripts of a full group offer 40 batches and accept 429 (4e53200). | Nearly. | A refusal is the documented back-pressure. But they also pass if no batch is acknowledged, and neither requires that writes resume. Two cluster tests require an acknowledged batch, and a write once space is freed. |
+| `failed_export_looks_complete_over_http_1_0` has nodes of 1 GB instead of 400 MB (08c951f). | For truncation, yes. A limit replaces part of a fix. | The original accepted a refusal of HTTP/1.0, and now gets 413 for its 48 MB (run). The export is buffered before the script's fault, so only a unit test covers a failure midway. Spooling to a file would need no such limit. |
+| The promise check requires a conflict's quote unless a later deletion or replacement exists (28444d7). | Stricter. | An earlier deletion no longer excuses it. A replacement now does, since its purge also removes quotes. |
+| A test of loads commits before it reads the new properties; two scripts share their setup. | Yes. | Columns now come with the commit. No assertion changed. |
+| `an_unchecked_report_stores_no_user_id_and_stays_invalid` reads the reply of its `PUT` instead of a `GET` (08bed4b). | Slightly weaker. | It no longer reads the stored report. |
+| `sole_voter_with_a_silent_join_list_needs_an_override` (04bb6cb). | For safety, stricter. For availability, no; accepted. | A restart record no longer suffices, because a moved node's former directory has one too and lost acknowledged events. `docs/guarantees.md` and the upgrade steps name the wait. A restart without silent nodes must still resume. |
+| The cache test allows 200, 750 and 1,300 loads instead of 170, 650 and 1,200, and has no bound on a new loop's total (1ebdf48). | The limits are fair; the bound is missing. | At 4b1c7c5, which introduced them, an earlier run failed with 183 loads against 170, and 2,426 against 1,500, so neither test passed. It did not reach 650 and 1,200. 1ebdf48 did not change eviction. The limits are 1.3 to 2 times the optimum, LRU fails each, and the test before allowed 400 instead of 200. A new loop must hit from its tenth pass instead of its twelfth, but may load 4,500 values. |
+
+`docs/guarantees.md` is unchanged. `docs/limits.md` gained the limit on HTTP/1.0, and 1,024 bytes for a converted column name, which is
+four times the limit of a property's. Two new refusals are sound: a restore that would need `complete_until` to go back, and live batches
+while a replica group is full. That of a Python frame whose slices disagree is listed as an open bug.
 
 ## Arguments that no fix exists
 
 | argument | sound? | reason |
 |---|---|---|
 | [Identical events](bug-identical-events-depend-on-batches.md), [a sole voter's copy](bug-sole-voter-copy-without-join-list-loses-writes.md), [an empty node](bug-empty-node-joins-other-cluster.md), [a node that is cut off](bug-cut-off-node-returns-expired-snapshot.md) | Yes. | Each gives two histories that the node cannot distinguish and that need different outcomes. |
-| [An undone erasure](bug-override-undoes-erasure.md) | Yes for an override, and for a restore into a new cluster. | The same cluster could refuse a backup that precedes an erasure from its sequence alone, without any id. |
-| [Keys of 0.3.0](bug-keys-of-two-datasets-collide.md) | Not shown. | It considers only the key's record. That has a sequence, whose commit names its dataset while the log retains it. Only the remaining cases are ambiguous. |
-| [A recreated topic](bug-recreated-topic-without-id-is-unnoticed.md) | For a broker without ids, yes. For truncation, no. | Since Kafka 2.1, a consumer that keeps the leader epoch of its offset can detect a truncation (KIP-320). The source does not use leader epochs. |
+| [An undone erasure](bug-override-undoes-erasure.md) | Yes for an override, and for a restore into a new cluster. | The README now claims no more. The same cluster could refuse a backup that precedes an erasure; that is not built. |
+| [Keys of 0.3.0](bug-keys-of-two-datasets-collide.md) | Not shown; withdrawn. | It considered only the key's record, although a commit names its dataset while the log retains it. The bug is now listed as open. |
+| [A recreated topic](bug-recreated-topic-without-id-is-unnoticed.md) | For a broker without ids, yes. | The README now claims no more. Since Kafka 2.1, the leader epoch of an offset shows a truncation (KIP-320); the source does not use it. |
+| [A table `PUT` of 0.3.0](bug-legacy-table-put-is-applied-again.md) | Yes. | That release's handler never read the key, and its manual promised none for the request. A repeat equals a new request for the earlier rows. |
+| [A removal must wait](bug-removal-waits-with-two-other-live-nodes.md) | Yes. | Two live voters do not survive an empty disk, and a node that is down cannot become a voter under the rule against double votes. The operator can still remove the dead node. |
