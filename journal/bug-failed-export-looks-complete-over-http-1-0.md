@@ -14,5 +14,8 @@ protocol would break every download behind a default nginx.
 
 **Cost.** Such a download starts only once it is complete, and gets 413 beyond 1/16 of the memory limit (at least 32 MiB).
 
+**Regression.** An independent model test of the fix showed that a client which stopped reading kept that budget
+(`stalled_http_1_0_download_blocks_others`). Its download is now aborted after 30 s.
+
 **Tests.** `failed_export_looks_complete_over_http_1_0` and `a_body_is_buffered_whole_and_within_the_budget`. The script's export had
 48 MB, which its 400 MB nodes now refuse, so the nodes have 1 GB; it no longer accepts a refusal.

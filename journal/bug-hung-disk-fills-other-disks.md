@@ -14,6 +14,10 @@ the node leaves service as it does for a failed sync. It then counts as lost aft
 Without the condition on commits, a stall of shared storage would take out every node, and with them the queries.
 
 **Cost.** The log still grows for that minute and the repair delay. If the disks of a whole replica group hang while others commit, its
-queries fail instead of being answered at an old snapshot. A disk whose writes hang while no sync is in progress is not detected.
+queries fail instead of being answered at an old snapshot.
 
-**Tests.** `a_disk_hangs_only_if_no_sync_returns_while_the_cluster_commits`, and the script `hung_disk_fills_other_disks`.
+**Second find.** The first fix counted only syncs, and an independent model test of it made `write` hang instead. Appends and changes of
+names now have counters of their own; a shared one would take a write to the page cache for progress.
+
+**Tests.** `a_disk_hangs_only_if_no_operation_of_a_kind_returns_while_the_cluster_commits`, `hung_disk_fills_other_disks` and
+`hung_write_fills_other_disks`.

@@ -29,3 +29,6 @@ A node that awaits its first probe still joins a group. Otherwise the replacemen
 **Test:** `checks/regressions/availability/many_unreachable_new_nodes_stop_queries.py`, and
 `many_unreachable_nodes_get_no_partition_and_no_vote` and `dead_node_is_replaced_beside_unreachable_nodes` in
 `crates/catalog/tests/cluster/placement.rs`.
+
+**Regression.** An independent model test of the fix showed that one unreachable node of 15 reduced the voters from five to three,
+because the size of the cluster was counted after the exclusions. It is now counted before. Test: `unreachable_replacement_drops_voters`.

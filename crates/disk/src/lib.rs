@@ -6,7 +6,7 @@
 mod local;
 mod local_reader;
 mod memory;
-mod sync_counter;
+mod operation_counter;
 #[cfg(test)]
 mod tests;
 
@@ -20,7 +20,7 @@ use rustix::io::Errno;
 
 pub use local::LocalDisk;
 pub use memory::MemoryDisk;
-pub use sync_counter::SyncCounter;
+pub use operation_counter::{DiskCounters, OperationCounter};
 
 /// File systems report an unreadable sector as EIO, a wrong checksum as EBADMSG and damaged metadata as EUCLEAN.
 const DAMAGE_ERRNOS: &[Errno] = &[

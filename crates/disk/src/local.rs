@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustix::process::{Resource, getrlimit};
 
 use crate::local_reader::{Readers, evict_pages};
-use crate::{Disk, DiskFile, DiskReader, SyncCounter, split_path};
+use crate::{Disk, DiskCounters, DiskFile, DiskReader, split_path};
 
 /// Readers keep at most this fraction of the process's file descriptors open.
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 4;
@@ -20,7 +20,7 @@ const EVICTION_STEP_BYTES: usize = 2 << 20;
 pub struct LocalDisk {
     root: PathBuf,
     readers: Arc<Readers>,
-    syncs: Arc<SyncCounter>,
+    counters: Arc<DiskCounters>,
     uses_page_cache: bool,
 }
 
@@ -39,7 +39,7 @@ impl LocalDisk {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => rustix::fs::syncfs(File::open(&root)?)?,
             parent => parent?.sync_all()?,
         }
-        Ok(Self { root, readers: Readers::new(max_descriptor_count), syncs: Arc::default(), uses_page_cache: true })
+        Ok(Self { root, readers: Readers::new(max_descriptor_count), counters: Arc::default(), uses_page_cache: true })
     }
 
     /// Evicts what is read or written from the kernel's page cache, so that the files take no memory of the machine.
@@ -47,9 +47,9 @@ impl LocalDisk {
         Self { uses_page_cache: false, ..self }
     }
 
-    /// Returns the counter of the syncs of all files and directories.
-    pub fn get_sync_counter(&self) -> Arc<SyncCounter> {
-        self.syncs.clone()
+    /// Returns the counters of the operations that change the disk.
+    pub fn get_counters(&self) -> Arc<DiskCounters> {
+        self.counters.clone()
     }
 
     /// Returns the local path of `path`, whose name is about to change, once its readers no longer need that name.
@@ -68,7 +68,7 @@ fn ignore_not_found<T: Default>(result: io::Result<T>) -> io::Result<T> {
 
 struct LocalFile {
     file: File,
-    syncs: Arc<SyncCounter>,
+    counters: Arc<DiskCounters>,
     byte_count: usize,
     uses_page_cache: bool,
 }
@@ -89,7 +89,7 @@ impl Drop for LocalFile {
 
 impl DiskFile for LocalFile {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all(bytes)?;
+        self.counters.appends.count_operation(|| self.file.write_all(bytes))?;
         let previous_end = self.get_eviction_end();
         self.byte_count += bytes.len();
         if self.get_eviction_end() > previous_end {
@@ -99,7 +99,7 @@ impl DiskFile for LocalFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.syncs.count_sync(|| self.file.sync_data())?;
+        self.counters.syncs.count_operation(|| self.file.sync_data())?;
         evict_pages(&self.file, 0..self.get_eviction_end());
         Ok(())
     }
@@ -118,10 +118,10 @@ impl Disk for LocalDisk {
 
     fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
         self.remove_file(path)?;
-        let file = File::create_new(self.root.join(path))?;
+        let file = self.counters.name_changes.count_operation(|| File::create_new(self.root.join(path)))?;
         Ok(Box::new(LocalFile {
             file,
-            syncs: self.syncs.clone(),
+            counters: self.counters.clone(),
             byte_count: 0,
             uses_page_cache: self.uses_page_cache,
         }))
@@ -141,7 +141,7 @@ impl Disk for LocalDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.release_name(from)?, self.release_name(to)?)
+        self.counters.name_changes.count_operation(|| fs::rename(self.release_name(from)?, self.release_name(to)?))
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
@@ -149,7 +149,7 @@ impl Disk for LocalDisk {
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        ignore_not_found(fs::remove_file(self.release_name(path)?))
+        ignore_not_found(self.counters.name_changes.count_operation(|| fs::remove_file(self.release_name(path)?)))
     }
 
     fn remove_directory(&self, path: &str) -> io::Result<()> {
@@ -157,7 +157,7 @@ impl Disk for LocalDisk {
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        self.syncs.count_sync(|| File::open(self.root.join(path))?.sync_all())
+        self.counters.syncs.count_operation(|| File::open(self.root.join(path))?.sync_all())
     }
 
     fn available_bytes(&self) -> io::Result<u64> {

@@ -142,7 +142,7 @@ impl Server {
         let rpc = Rpc::new(environment.clone(), Arc::new(GrpcTransport::new(peer_config)), &server.address);
         let disk = LocalDisk::open(&config.data_directory)
             .map_err(|source| ServerError::DataDirectory { path: config.data_directory.clone(), source })?;
-        let syncs = disk.get_sync_counter();
+        let counters = disk.get_counters();
         // The kernel keeps its page cache within the memory of a machine or a control group, but knows no other limit.
         let disk: Arc<dyn Disk> =
             Arc::new(if config.memory_limit.is_some() { disk.without_page_cache() } else { disk });
@@ -150,7 +150,7 @@ impl Server {
         let node = Node::start(node_config.clone(), rpc.clone(), disk.clone()).await?;
         let catalog = node.catalog().clone();
         environment.spawn(async move {
-            catalog.take_out_of_service(&wait_until_disk_hangs(&syncs, || catalog.get_state().last_sequence).await);
+            catalog.take_out_of_service(&wait_until_disk_hangs(&counters, || catalog.get_state().last_sequence).await);
         });
         let api = Api::new(environment.clone(), node.clone(), &node_config, secret, host, objects);
         let revocations = Revocations::start(&environment, node.catalog().clone(), disk.clone()).await;

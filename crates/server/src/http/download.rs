@@ -27,7 +27,7 @@ use super::Api;
 use super::export_budget::ExportPermit;
 
 /// An export or a result whose client reads nothing for this long is aborted if another request needs its memory.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A client shows progress by taking a chunk, so a row group is sent as several.
 const MAX_CHUNK_BYTES: usize = 256 << 10;
 

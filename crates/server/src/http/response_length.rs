@@ -13,10 +13,11 @@ use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::Next;
 use axum::response::Response;
 use futures::{StreamExt, stream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use userseq_model::{Error, ErrorCode, Result};
 
 use super::ApiState;
+use super::download::STALL_TIMEOUT;
 use super::error::ApiResult;
 
 const MIN_BUDGET_BYTES: usize = 32 << 20;
@@ -34,7 +35,8 @@ impl ResponseBudget {
         Self { budget_bytes, available_bytes: Arc::new(Semaphore::new(budget_bytes)) }
     }
 
-    /// Reads `body` to its end, and returns its length and a copy that frees its memory as it is sent.
+    /// Reads `body` to its end, and returns its length and a copy that frees its memory as it is sent. The copy ends
+    /// early, short of that length, if nothing is read for [`STALL_TIMEOUT`].
     async fn buffer_body(&self, body: Body) -> Result<(usize, Body)> {
         let (mut source, mut chunks, mut byte_count) = (body.into_data_stream(), Vec::new(), 0);
         while let Some(chunk) = source.next().await {
@@ -49,7 +51,15 @@ impl ResponseBudget {
             })?;
             chunks.push((chunk, permit));
         }
-        Ok((byte_count, Body::from_stream(stream::iter(chunks).map(|(chunk, _)| Ok::<_, Infallible>(chunk)))))
+        let (sender, mut receiver) = mpsc::channel(1);
+        tokio::spawn(async move {
+            for (chunk, _permit) in chunks {
+                if sender.send_timeout(Ok::<_, Infallible>(chunk), STALL_TIMEOUT).await.is_err() {
+                    return;
+                }
+            }
+        });
+        Ok((byte_count, Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)))))
     }
 }
 
@@ -79,7 +89,7 @@ mod tests {
         Body::from_stream(stream::iter(chunks.chain(error.map(|code| Err(Error::new(code, "failed"))))))
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_body_is_buffered_whole_and_within_the_budget() {
         let budget = ResponseBudget::new(0);
         let find_error = async |body| budget.buffer_body(body).await.err().map(|error| error.code);
@@ -88,6 +98,8 @@ mod tests {
         let (byte_count, body) = budget.buffer_body(create_body(20, None)).await.unwrap();
         assert_eq!(find_error(create_body(20, None)).await, Some(ErrorCode::Overloaded));
         assert_eq!([byte_count, axum::body::to_bytes(body, usize::MAX).await.unwrap().len()], [20 << 20; 2]);
+        let _stalled_body = budget.buffer_body(create_body(32, None)).await.unwrap();
+        tokio::time::sleep(2 * STALL_TIMEOUT).await;
         assert_eq!(find_error(create_body(32, None)).await, None);
     }
 }

@@ -25,9 +25,9 @@ pub(in crate::leader) fn choose_voters(
     config: &CatalogConfig,
 ) -> BTreeSet<NodeId> {
     let mut members: Vec<&Member> = state.iter_active_members().collect();
+    let is_large = members.len() >= config.five_voter_node_count;
     members.retain(|member| !excluded_ids.contains(&member.peer.id) || state.voters.contains(member.peer.id));
     let first_placement = plan_first_placement(state, config);
-    let is_large = members.len() >= config.five_voter_node_count;
     let groups = choose_groups(state, first_placement.as_ref().unwrap_or(&state.placement), current, is_large);
     let voter_count = if groups.len() == 2 { LARGE_VOTER_COUNT } else { REPLICA_COUNT };
     let is_current = |member: &Member| current.contains(&member.peer.id);
