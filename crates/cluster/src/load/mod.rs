@@ -179,7 +179,12 @@ impl Node {
         };
         check_dataset(&load)?;
         if load.key != key {
-            return Err(create_key_conflict(&load, "whose input differs"));
+            // The catalog has refused two different fingerprints, so exactly one side has none.
+            let difference = match fingerprint {
+                Some(_) => "which has no fingerprint to compare, as after load-begin or release 0.2.0",
+                None => "which has a fingerprint of its input, and this request has none",
+            };
+            return Err(create_key_conflict(&load, difference));
         }
         let state = self.catalog().get_state();
         // A request with a fingerprint is that of a whole load, whose sender has not agreed to a deletion.
