@@ -14,11 +14,11 @@ catalog. The entry node and `ingest` number identical rows with it. The referenc
 precision, version 1 implies six places, and `restore` gives it to the new dataset; that is the only change of a precision, and
 is refused once the dataset has had a write.
 
-## Datasets of earlier releases keep the fault
+## Datasets of earlier releases
 
 For the rows that 0.2.0 stored, no fix exists. A stored 0.000012 and an arriving 0.0000124 are either a reloaded row or two
 events, with the same bytes in both cases, and a reload must add nothing. Nothing records which release wrote a row. These
-ways to cover at least later rows were worked through, and none was built:
+ways to cover at least later rows were worked through first:
 
 | Option | Why not |
 |---|---|
@@ -27,19 +27,27 @@ ways to cover at least later rows were worked through, and none was built:
 | Match the k-th copy of exact values, whatever its stored number | `_occurrence` 1 may arrive before 0. It would be stored as the first copy, and its resend would add a second. |
 | A mark on each new row | 0.3.0 numbered 0.0000121 and 0.0000124 of one commit 0 and 1. A reload numbers both 0, so it needs a one-to-one assignment to unmarked rows across runs and batches. |
 
-A variant of the second option was then built in part, and is not in the product. One cutoff would not even help the sample backup, which has
-an event of 2099. But the copies of one event share a type and a timestamp, so the precision can depend on those two without changing the
-order of any stored run. The variant keeps six places only in up to 16 time ranges per event type, which cover the release's rows
-that have a decimal and no id. Runs store the ranges after their footer. A scan of every partition finds them before the first write that depends on
-them, and `restore` finds them in the backup. Its storage layer passed a test of reloads, merges and restarts. The catalog and the write
-paths were not finished, so it never ran on a cluster. It would leave late events inside a range merged, and a whole dataset if a load
-is open across the upgrade.
+The second was built, with ranges in place of one cutoff. A cutoff would not even have helped the sample backup, which has an event
+of 2099. The copies of one event share a type and a timestamp, so the precision can depend on those two without changing the
+order of any stored run. `RoundedRanges` cover, by hash of the type, the timestamps of the rows that have a decimal and no id.
+Elsewhere a dataset is exact, and one without such rows becomes wholly exact. Runs store the ranges after their footer.
 
-`export` and `load` into a new dataset move existing events to exact identities.
+- **Upgrade.** A dataset is provisional, and rounded, until one replica of each partition has been scanned. Only a load, `ingest`
+  and a batch that has both a row without an id and a seventh place wait for that. Other rows have the same identity either way.
+- **Restore.** A backup has the ranges. If it lacks them, `restore` reads its events once more to find them.
+- **Open loads.** No snapshot shows the rows of a load that a release has staged, so then the ranges cover everything. Refusing
+  writes until that load ends was the first design; but a refused commit stays sealed for an hour, and would have blocked all loads.
 
-**Cost:** run format 4. In a new dataset, a feed and a nightly file that print one float with six and with more places now have
+**Still open:** a late event inside a range (`seventh_decimal_merges_late_events_of_earlier_release`). Sixteen ranges keep the
+widest gaps, so many events of wrong clocks can also cover the present. Closing that needs a mark on each stored row.
+
+**Cost:** run format 4, and up to 10 KB of ranges in each run. The first write that waits for the scan gets 503 while a partition is
+unavailable. The scan was not timed on a large dataset.
+In a new dataset, a feed and a nightly file that print one float with six and with more places now have
 different events; before, they matched by chance of rounding. After an upgrade, the promise check sends id-less rows with
 only six places, since the reference engine no longer rounds.
 
 **Tests:** `storage/tests/store/identity_precision.rs`, `userseq/tests/commands/precision.rs`, `catalog/src/state/precision.rs`,
-and the script `seventh_decimal_merges_events`. `seventh_decimal_merges_events_of_earlier_release` is expected to fail.
+`model/src/precision.rs`, and the scripts `seventh_decimal_merges_events`, `seventh_decimal_merges_events_of_earlier_release` and
+`upgraded_dataset_keeps_seventh_decimal`. `decimals-0.2.0.tar.gz` is a backup that release 0.2.0 wrote; the older sample has only
+integers, so it gets no ranges.

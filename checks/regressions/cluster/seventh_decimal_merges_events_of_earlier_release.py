@@ -13,7 +13,7 @@ from pathlib import Path
 
 from harness import IS_CONTROL, Cluster, check, run_case
 
-SAMPLE_PATH = Path(__file__).parents[3] / "crates/userseq/tests/samples/release-0.2.0.tar.gz"
+SAMPLE_PATH = Path(__file__).parents[3] / "crates/userseq/tests/samples/decimals-0.2.0.tar.gz"
 
 
 def case():

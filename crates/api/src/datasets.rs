@@ -5,7 +5,9 @@ use std::sync::Arc;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::query::Scope;
-use userseq_model::{Error, IdentityPrecision, Property, PropertyType, Query, Schema, Timestamp};
+use userseq_model::{
+    Error, IdentityPrecision, PrecisionMap, Property, PropertyType, Query, RoundedRanges, Schema, Timestamp,
+};
 use utoipa::ToSchema;
 
 use super::TableDefinition;
@@ -50,9 +52,14 @@ pub struct Dataset {
     /// Present if the dataset has lost acknowledged events.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
-    /// Present if the decimals of events without an id are compared to 6 places instead of 12, as in releases before 0.4.0.
+    /// Present if the decimals of some events without an id are compared to 6 places instead of 12, as in releases before
+    /// 0.4.0.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_rounded_identities: bool,
+    /// Those events, once they are known. It serves backups and the command line, and is no stable interface.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub rounded_ranges: Option<Arc<RoundedRanges>>,
 }
 
 impl Dataset {
@@ -66,6 +73,7 @@ impl Dataset {
             tables: Vec::new(),
             warning: None,
             has_rounded_identities: false,
+            rounded_ranges: None,
         }
     }
 
@@ -76,8 +84,12 @@ impl Dataset {
     }
 
     /// Returns how the decimals of events without an id are compared.
-    pub fn get_identity_precision(&self) -> IdentityPrecision {
-        if self.has_rounded_identities { IdentityPrecision::Rounded } else { IdentityPrecision::Exact }
+    pub fn get_identity_precision(&self) -> PrecisionMap {
+        match &self.rounded_ranges {
+            Some(ranges) => PrecisionMap::Partial(ranges.clone()),
+            None if self.has_rounded_identities => IdentityPrecision::Rounded.into(),
+            None => IdentityPrecision::Exact.into(),
+        }
     }
 
     /// Returns the dataset's schema.

@@ -12,7 +12,8 @@ use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_loader::{LoadError, Loader, group_into_slices};
 use userseq_model::{
-    ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, RESTORE_KEY_PREFIX, Schema, Table,
+    ConflictPolicy, ErrorCode, EventBatch, OffsetRange, OffsetUpdate, PropertyType, RESERVED_COLUMNS,
+    RESTORE_KEY_PREFIX, RoundedRanges, Schema, Table,
 };
 
 use crate::manifest::verify_sha256;
@@ -65,7 +66,7 @@ pub async fn restore_backup(
         client
             .put_dataset(dataset, &DatasetDefinition { event_order, ..DatasetDefinition::from_schema(&schema) })
             .await?;
-        restore_identity_precision(client, dataset, manifest).await?;
+        restore_identity_precision(client, dataset, (location, manifest), concurrency).await?;
         // Before the events, so that a consumer that starts meanwhile does not read the topic from its beginning.
         if let Some(offsets) = &manifest.plan.offsets {
             restore_offsets(client, dataset, offsets).await?;
@@ -156,9 +157,19 @@ fn create_content_error(dataset: &str, name: &str, difference: &str) -> BackupEr
 }
 
 /// Makes `dataset` recognise the same duplicates as the one that was backed up.
-async fn restore_identity_precision(client: &Client, dataset: &str, manifest: &Manifest) -> Result<()> {
+async fn restore_identity_precision(
+    client: &Client,
+    dataset: &str,
+    (location, manifest): (&Location, &Manifest),
+    concurrency: usize,
+) -> Result<()> {
     if manifest.plan.dataset.has_rounded_identities {
-        return Ok(client.round_identities(dataset).await?);
+        let ranges = match &manifest.plan.dataset.rounded_ranges {
+            Some(ranges) if !ranges.covers(&RoundedRanges::create_unbounded()) => RoundedRanges::clone(ranges),
+            _ => find_rounded_ranges(location, manifest, concurrency).await?,
+        };
+        client.round_identities(dataset, &ranges).await?;
+        return Ok(());
     }
     if client.get_dataset(dataset).await?.has_rounded_identities {
         return Err(BackupError::Refused(format!(
@@ -167,6 +178,31 @@ async fn restore_identity_precision(client: &Client, dataset: &str, manifest: &M
         )));
     }
     Ok(())
+}
+
+/// Reads the events of a backup that lacks its ranges. The result depends only on the backup.
+async fn find_rounded_ranges(location: &Location, manifest: &Manifest, concurrency: usize) -> Result<RoundedRanges> {
+    let schema = create_schema(manifest);
+    let has_decimals = schema.properties.iter().any(|property| property.property_type == PropertyType::Decimal);
+    let schema = &schema;
+    let scan_file = |file: PartFile| async move {
+        let (batches, schema) = (open_part(location, (schema.clone(), None), &file).await?, schema.clone());
+        let scan_batches = move || {
+            let mut ranges = RoundedRanges::default();
+            for batch in batches {
+                ranges.add_batch(&batch?, &schema);
+            }
+            Ok::<_, BackupError>(ranges)
+        };
+        tokio::task::spawn_blocking(scan_batches).await.map_err(LoadError::from)?
+    };
+    let files = manifest.files.iter().filter(|file| has_decimals && file.table.is_none());
+    let mut results = stream::iter(Vec::from_iter(files.cloned().map(scan_file))).buffered(concurrency);
+    let mut ranges = RoundedRanges::default();
+    while let Some(result) = results.try_next().await? {
+        ranges.merge(&result);
+    }
+    Ok(ranges)
 }
 
 fn iter_restored_tables(manifest: &Manifest) -> impl Iterator<Item = &TableSummary> {
@@ -289,12 +325,12 @@ fn list_renames(file_name: &str, content: &Bytes, schema: &Schema) -> Result<Vec
     Ok(names.map(|name| (name.to_owned(), if is_later(name) { "" } else { name }.to_owned())).collect())
 }
 
-async fn restore_part(
-    loader: &Loader<'_>,
+/// Verifies `file`, and returns its batches, whose decoding blocks.
+async fn open_part(
     location: &Location,
     (schema, table_key): (Schema, Option<String>),
-    file: PartFile,
-) -> Result<()> {
+    file: &PartFile,
+) -> Result<impl Iterator<Item = userseq_formats::Result<EventBatch>> + Send + use<>> {
     let (name, sha256) = (file.format_name(), file.sha256.clone());
     let content = location.read_file(&name).await?;
     let open_batches = move || -> Result<_> {
@@ -303,7 +339,16 @@ async fn restore_part(
         let options = ReadOptions { renames, table_key, ..ReadOptions::default() };
         Ok(Input::from_bytes(&name, content, Some(Format::Parquet), &options)?.read_batches(&schema)?)
     };
-    let batches = tokio::task::spawn_blocking(open_batches).await.map_err(LoadError::from)??;
+    tokio::task::spawn_blocking(open_batches).await.map_err(LoadError::from)?
+}
+
+async fn restore_part(
+    loader: &Loader<'_>,
+    location: &Location,
+    (schema, table_key): (Schema, Option<String>),
+    file: PartFile,
+) -> Result<()> {
+    let batches = open_part(location, (schema, table_key), &file).await?;
     let groups = group_into_slices(batches.map(|batch| -> Result<_> {
         let mut batch = batch?;
         batch.event_ids.keep_occurrences();

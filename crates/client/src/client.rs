@@ -9,7 +9,7 @@ use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
-use userseq_model::format_timestamp;
+use userseq_model::{RoundedRanges, format_timestamp};
 
 use crate::ClientError;
 use crate::connection::{Connection, Json, Route};
@@ -181,9 +181,10 @@ impl Client {
         self.execute((Method::POST, &["datasets", dataset, "compact"]), identity).await
     }
 
-    /// Gives a dataset without writes [rounded identities](crate::wire::Dataset::has_rounded_identities).
-    pub async fn round_identities(&self, dataset: &str) -> Result<()> {
-        self.execute((Method::POST, &["datasets", dataset, "round-identities"]), identity).await
+    /// Gives a dataset its final precision, with [rounded identities](crate::wire::Dataset::has_rounded_identities) also
+    /// in `ranges`. Unless it has those already, it must be without writes of this release.
+    pub async fn round_identities(&self, dataset: &str, ranges: &RoundedRanges) -> Result<Dataset> {
+        self.fetch((Method::POST, &["datasets", dataset, "round-identities"]), |request| request.json(ranges)).await
     }
 
     /// Begins a bulk load, or returns the one that was begun with `idempotency_key`.

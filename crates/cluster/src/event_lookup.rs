@@ -47,6 +47,7 @@ pub(crate) struct EventLookupService {
 
 impl EventLookupService {
     pub fn register(self) {
+        crate::rounded_ranges::register_service(&self.context, &self.replicas);
         let service = Arc::new(self);
         service.context.register(&service, Self::find_events);
     }

@@ -30,6 +30,7 @@ mod pins;
 mod query;
 mod replica;
 mod requests;
+mod rounded_ranges;
 mod slices;
 mod space;
 mod stale_schema;

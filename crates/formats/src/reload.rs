@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use userseq_model::{Amount, Error, EventBatch, EventKey, Id, OldValue, Respelling, Result, StoredDecimal, Value};
-use userseq_model::{IdentityPrecision, format_timestamp, parse_fixed_point};
+use userseq_model::{IdentityPrecision, PrecisionMap, format_timestamp, parse_fixed_point};
 
 use crate::names::Reserved;
 use crate::parse::{format_instant_key, is_same_instant};
@@ -33,7 +33,12 @@ pub fn list_reload_keys(batches: &[EventBatch]) -> Vec<EventKey> {
 
 /// Fails if `stored_batches` have a row of `batches` in another reading, and lack it in the current one. `precision`
 /// is that of their dataset.
-pub fn check_reload(batches: &[EventBatch], stored_batches: &[EventBatch], precision: IdentityPrecision) -> Result<()> {
+pub fn check_reload(
+    batches: &[EventBatch],
+    stored_batches: &[EventBatch],
+    precision: impl Into<PrecisionMap>,
+) -> Result<()> {
+    let precision = precision.into();
     if stored_batches.is_empty() {
         return Ok(());
     }
@@ -62,6 +67,10 @@ pub fn check_reload(batches: &[EventBatch], stored_batches: &[EventBatch], preci
                 respellings.filter(|respelling| (respelling.old_value == OldValue::SameInstant) == is_time);
             respellings.map(|respelling| respelling.column.as_str()).collect()
         };
+        // Another reading may have another event type, so one rounded row decides for all.
+        let precisions = keys.iter().flat_map(|key| find_stored_rows(*key));
+        let precision =
+            precisions.map(|(_, batch, row)| precision.get_row_precision(batch, *row)).min().unwrap_or_default();
         let stored_rows = keys.into_iter().flat_map(find_stored_rows).copied();
         let mut stored = StoredEvents {
             respelled_columns: list_columns(false),

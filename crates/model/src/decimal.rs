@@ -67,11 +67,11 @@ impl StoredDecimal {
     }
 }
 
-/// How a dataset compares the decimals of events without an `event_id`. It is fixed once the dataset has events.
+/// How the decimals of events without an `event_id` are compared. See [`PrecisionMap`](crate::PrecisionMap).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum IdentityPrecision {
-    /// To six places, in datasets of releases before 0.4.0. Release 0.2.0 stored no more, so the rows of a reloaded file
-    /// must match their rounded copies.
+    /// To six places, beside the events of releases before 0.4.0. Release 0.2.0 stored no more, so the rows of a reloaded
+    /// file must match their rounded copies.
     Rounded,
     /// To all places.
     #[default]

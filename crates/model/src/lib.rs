@@ -19,6 +19,7 @@ mod occurrence;
 mod offsets;
 mod panic_guard;
 mod period;
+mod precision;
 pub mod query;
 mod result;
 mod schema;
@@ -50,6 +51,7 @@ pub use occurrence::{OccurrenceCounter, fingerprint_events, fingerprint_rows};
 pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use period::Period;
+pub use precision::{PrecisionMap, RoundedRanges};
 pub use query::Query;
 pub use result::{
     AttributionRow, CountRow, Credit, DurationBucket, FlowLink, FlowNode, FlowNodeKind, Flows, FrequencyRow, FunnelRow,

@@ -6,7 +6,9 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{DictionaryColumn, EventBatch, Id, IdColumn, IdentityPrecision, PropertyColumn, StoredDecimal};
+use crate::{
+    DictionaryColumn, EventBatch, Id, IdColumn, IdentityPrecision, PrecisionMap, PropertyColumn, StoredDecimal,
+};
 
 /// The rows that are encoded together, one column at a time. Their bytes stay in the second-level cache.
 const CHUNK_LEN: usize = 256;
@@ -17,14 +19,14 @@ const CHUNK_LEN: usize = 256;
 /// an event also includes its values, so different rows are never merged.
 #[derive(Debug, Default)]
 pub struct OccurrenceCounter {
-    precision: IdentityPrecision,
+    precision: PrecisionMap,
     row_counts: foldhash::HashMap<[u64; 2], u32>,
 }
 
 impl OccurrenceCounter {
     /// Creates a counter for a dataset of `precision`.
-    pub fn new(precision: IdentityPrecision) -> Self {
-        Self { precision, ..Self::default() }
+    pub fn new(precision: impl Into<PrecisionMap>) -> Self {
+        Self { precision: precision.into(), ..Self::default() }
     }
 
     /// Gives each derived id of `batch` the number of identical rows that this counter saw before it.
@@ -33,7 +35,7 @@ impl OccurrenceCounter {
         if !batch.event_ids.words.iter().any(is_derived) {
             return;
         }
-        let fingerprints = hash_rows(batch, false, self.precision);
+        let fingerprints = hash_rows(batch, false, &self.precision);
         for (word, fingerprint) in batch.event_ids.words.iter_mut().zip(fingerprints).filter(|pair| is_derived(pair.0))
         {
             let row_count = self.row_counts.entry([fingerprint as u64, (fingerprint >> 64) as u64]).or_default();
@@ -46,16 +48,19 @@ impl OccurrenceCounter {
 /// Returns a fingerprint of the events of `batches` that depends neither on their format nor on their order.
 /// Its low 32 bits are the fingerprint that earlier releases recorded.
 pub fn fingerprint_events(batches: &[EventBatch]) -> u128 {
-    batches.iter().flat_map(|batch| hash_rows(batch, true, IdentityPrecision::Exact)).fold(0, u128::wrapping_add)
+    batches
+        .iter()
+        .flat_map(|batch| hash_rows(batch, true, &IdentityPrecision::Exact.into()))
+        .fold(0, u128::wrapping_add)
 }
 
 /// Returns a fingerprint of each event of `batch`, with its id and all its values.
 pub fn fingerprint_rows(batch: &EventBatch) -> impl Iterator<Item = u32> {
-    hash_rows(batch, true, IdentityPrecision::Exact).into_iter().map(|hash| hash as u32)
+    hash_rows(batch, true, &IdentityPrecision::Exact.into()).into_iter().map(|hash| hash as u32)
 }
 
 /// Hashes each row's user id, timestamp, type and optional event id, followed by its values in the order of their names.
-fn hash_rows(batch: &EventBatch, has_event_id: bool, precision: IdentityPrecision) -> Vec<u128> {
+fn hash_rows(batch: &EventBatch, has_event_id: bool, precision: &PrecisionMap) -> Vec<u128> {
     let mut properties = Vec::from_iter(&batch.properties);
     properties.sort_by_key(|(name, _)| name);
     let (mut encodings, mut hashes) = (vec![RowEncoding::default(); CHUNK_LEN.min(batch.len())], Vec::new());
@@ -65,6 +70,7 @@ fn hash_rows(batch: &EventBatch, has_event_id: bool, precision: IdentityPrecisio
         for (encoding, row) in encodings.iter_mut().zip(rows.clone()) {
             let event_id: Option<Id> = has_event_id.then(|| batch.event_ids.get(row));
             encoding.0.clear();
+            encoding.1 = precision.get_row_precision(batch, row);
             (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), event_id).hash(encoding);
         }
         for (name, column) in &properties {
@@ -72,9 +78,9 @@ fn hash_rows(batch: &EventBatch, has_event_id: bool, precision: IdentityPrecisio
                 let [start, end] =
                     [rows.start, rows.end].map(|end| column.rows.partition_point(|&row| row < end as u32));
                 let get_position = |index: usize| column.rows[index] as usize - first_row;
-                add_values(name, &column.values, start..end, get_position, precision, encodings);
+                add_values(name, &column.values, start..end, get_position, encodings);
             } else {
-                add_values(name, column, rows.clone(), |row| row - first_row, precision, encodings);
+                add_values(name, column, rows.clone(), |row| row - first_row, encodings);
             }
         }
         hashes.extend(encodings.iter().map(|encoding| xxh3_128(&encoding.0)));
@@ -88,10 +94,8 @@ fn add_values(
     column: &PropertyColumn,
     indexes: Range<usize>,
     get_position: impl Fn(usize) -> usize,
-    precision: IdentityPrecision,
     encodings: &mut [RowEncoding],
 ) {
-    let to_number = |decimal| precision.to_key(decimal);
     if let PropertyColumn::String(DictionaryColumn { codes, dictionary }) = column
         && !dictionary.is_empty()
     {
@@ -99,6 +103,8 @@ fn add_values(
     }
     for index in indexes {
         let encoding = &mut encodings[get_position(index)];
+        let precision = encoding.1;
+        let to_number = |decimal| precision.to_key(decimal);
         match column {
             PropertyColumn::String(texts) => encoding.add_property(name, texts.get(index)),
             PropertyColumn::Decimal(numbers) => encoding.add_property(name, numbers.get_decimal(index).map(to_number)),
@@ -110,9 +116,9 @@ fn add_values(
     }
 }
 
-/// Collects the prefix-free byte sequence that [`Hash`] writes for a row.
+/// Collects the prefix-free byte sequence that [`Hash`] writes for a row, which has the given precision.
 #[derive(Clone, Default)]
-struct RowEncoding(Vec<u8>);
+struct RowEncoding(Vec<u8>, IdentityPrecision);
 
 impl RowEncoding {
     #[inline(always)]

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Id, IdentityPrecision, OwnedId, StoredDecimal};
+use userseq_model::{Id, IdentityPrecision, OwnedId, PrecisionMap, StoredDecimal};
 
 use crate::format::{ColumnDescriptor, Container, Dictionaries, RowColumns};
 use crate::{Result, Section, StoredId, StoredText, StoredValue, TextBuffer};
@@ -84,8 +84,15 @@ pub fn compare_event_ids(left: (Section, usize), right: (Section, usize)) -> Res
 }
 
 fn compare_values(left: (Section, usize), right: (Section, usize)) -> Result<Ordering> {
-    let get_precision = |section: Section| section.run().container.trailer.get_identity_precision();
-    let precision = get_precision(left.0).min(get_precision(right.0));
+    let [left_map, right_map] = [left.0, right.0].map(|section| &section.run().container.precision);
+    let precision = match if left_map.is_provisional() { right_map } else { left_map } {
+        PrecisionMap::Uniform(precision) => *precision,
+        map => {
+            let (section, run) = (left.0, left.0.run());
+            let timestamp = run.container.read_value(&section.descriptor.rows.timestamps, left.1)?;
+            map.get_precision(&run.event_types()[section.type_code() as usize], timestamp)
+        }
+    };
     let (mut left_pairs, mut right_pairs) = (iter_pairs(left, precision), iter_pairs(right, precision));
     loop {
         let (left_pair, right_pair) = (left_pairs.next().transpose()?, right_pairs.next().transpose()?);

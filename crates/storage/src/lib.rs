@@ -15,6 +15,7 @@ mod latest_timestamp;
 mod mask;
 mod options;
 mod packed;
+mod rounded_ranges;
 mod run;
 mod selection;
 mod slice;

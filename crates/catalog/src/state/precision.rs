@@ -1,21 +1,24 @@
 //! How each dataset compares the decimals of events without an id.
 //!
-//! Invariant: the precision of a dataset never changes once it has a commit of events or a load, so all its replicas
-//! apply every commit with the same one.
+//! Invariant: all replicas give the rows of a commit the same identities. The precision of a dataset that has had a write
+//! changes only from provisional to final. The final one rounds wherever the earlier commits depend on that, and no
+//! later commit that depends on it is proposed before the change.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, IdentityPrecision};
+use userseq_model::{Error, IdentityPrecision, PrecisionMap, RoundedRanges};
 
-use super::{CatalogState, DatasetId, Proposal};
+use super::{CatalogState, DatasetId, LoadStatus, Proposal};
 use crate::Rejection;
 
 impl CatalogState {
     /// Returns the precision of a dataset. It is exact unless a release before 0.4.0 created the dataset or its backup.
-    pub fn get_identity_precision(&self, dataset_id: DatasetId) -> IdentityPrecision {
-        if self.exact_datasets.contains_key(&dataset_id) {
-            IdentityPrecision::Exact
-        } else {
-            IdentityPrecision::Rounded
+    pub fn get_identity_precision(&self, dataset_id: DatasetId) -> PrecisionMap {
+        match self.rounded_ranges.get(&dataset_id) {
+            Some(ranges) => PrecisionMap::Partial(ranges.clone()),
+            None if self.exact_datasets.contains_key(&dataset_id) => IdentityPrecision::Exact.into(),
+            None => IdentityPrecision::Rounded.into(),
         }
     }
 
@@ -27,11 +30,16 @@ impl CatalogState {
     }
 }
 
-/// Gives an unused dataset [`IdentityPrecision::Rounded`], so that it can take the backup of such a dataset.
+/// Gives a dataset [`IdentityPrecision::Rounded`] within `ranges`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RoundIdentities {
     /// The dataset.
     pub dataset_id: DatasetId,
+    /// The events that an earlier release has written.
+    pub ranges: Arc<RoundedRanges>,
+    /// Whether `ranges` cover the dataset's own events, and so replace a provisional precision and no other. Otherwise
+    /// they are those of a backup, and the dataset must have them already or be unused.
+    pub is_scanned: bool,
 }
 
 impl Proposal for RoundIdentities {
@@ -39,22 +47,32 @@ impl Proposal for RoundIdentities {
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         let name = &state.get_dataset_by_id(self.dataset_id)?.name;
-        let has_load = state.loads.values().any(|load| load.dataset_id == self.dataset_id);
-        if state.exact_datasets.get(&self.dataset_id).is_some_and(|&has_commit| has_commit || has_load) {
-            return Err(Error::invalid_request(format!(
-                "dataset {name:?} has had a write that compares decimals to 12 places, so it cannot take a backup that \
-                 compares them to 6; drop the dataset, or restore into a new one"
-            ))
-            .into());
+        // Replicas number the rows of a load only once it is sealed.
+        let has_load =
+            state.loads.values().any(|load| load.dataset_id == self.dataset_id && load.status != LoadStatus::Open);
+        let old_ranges = state.rounded_ranges.get(&self.dataset_id).cloned().unwrap_or_default();
+        match (state.exact_datasets.get(&self.dataset_id), self.is_scanned) {
+            (None, true) => _ = state.exact_datasets.insert(self.dataset_id, true),
+            (Some(_), _) if self.is_scanned || old_ranges.covers(&self.ranges) => return Ok(()),
+            (Some(false), _) if !has_load => {}
+            _ => {
+                return Err(Error::invalid_request(format!(
+                    "dataset {name:?} has had a write that compares decimals to 12 places, so it cannot take a backup \
+                     that compares them to 6; drop the dataset, or restore into a new one"
+                ))
+                .into());
+            }
         }
-        state.exact_datasets.remove(&self.dataset_id);
+        if !self.ranges.is_empty() {
+            state.rounded_ranges.insert(self.dataset_id, self.ranges.clone());
+        }
         Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::{BeginLoad, ExtendDataset, IdempotencyKey, PutDataset};
+    use super::super::{BeginLoad, ExtendDataset, IdempotencyKey, PutDataset, SealLoad};
     use super::*;
 
     fn create_definition(name: &str) -> PutDataset {
@@ -66,6 +84,24 @@ mod tests {
         state.apply(&command).unwrap().id
     }
 
+    fn create_ranges(last_timestamp: i64) -> Arc<RoundedRanges> {
+        let mut ranges = RoundedRanges::default();
+        ranges.add_range(1, (0, last_timestamp));
+        ranges.into()
+    }
+
+    #[test]
+    fn only_the_first_scan_sets_the_ranges() {
+        let mut state = CatalogState::default();
+        let dataset_id = state.apply(&create_definition("old")).unwrap().id;
+        for last_timestamp in [5, 9] {
+            state
+                .apply(&RoundIdentities { dataset_id, ranges: create_ranges(last_timestamp), is_scanned: true })
+                .unwrap();
+            assert_eq!(state.get_identity_precision(dataset_id), PrecisionMap::Partial(create_ranges(5)));
+        }
+    }
+
     #[test]
     fn only_new_datasets_are_exact() {
         let mut state = CatalogState::default();
@@ -73,7 +109,7 @@ mod tests {
         let ids = ["old", "new"].map(|name| extend_dataset(&mut state, name));
         assert_eq!(
             ids.map(|id| state.get_identity_precision(id)),
-            [IdentityPrecision::Rounded, IdentityPrecision::Exact]
+            [IdentityPrecision::Rounded.into(), IdentityPrecision::Exact.into()]
         );
     }
 
@@ -82,14 +118,17 @@ mod tests {
         let mut state = CatalogState::default();
         let ids = ["unused", "written", "loading"].map(|name| extend_dataset(&mut state, name));
         state.freeze_identity_precision(ids[1]);
-        state.apply(&BeginLoad { dataset_id: ids[2], key: IdempotencyKey::new(ids[2], "load") }).unwrap();
+        let load = state.apply(&BeginLoad { dataset_id: ids[2], key: IdempotencyKey::new(ids[2], "load") }).unwrap();
+        state.apply(&SealLoad { load_id: load.id }).unwrap();
         for _ in 0..2 {
             assert_eq!(
-                ids.map(|dataset_id| state.apply(&RoundIdentities { dataset_id }).is_ok()),
+                ids.map(|dataset_id| state
+                    .apply(&RoundIdentities { dataset_id, ranges: create_ranges(5), is_scanned: false })
+                    .is_ok()),
                 [true, false, false]
             );
         }
         extend_dataset(&mut state, "unused");
-        assert_eq!(state.get_identity_precision(ids[0]), IdentityPrecision::Rounded);
+        assert_eq!(state.get_identity_precision(ids[0]), PrecisionMap::Partial(create_ranges(5)));
     }
 }

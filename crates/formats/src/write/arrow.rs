@@ -14,10 +14,12 @@ use arrow_schema::{DataType, Field, SchemaRef, TimeUnit};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
-use userseq_model::{Amount, DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, Schema};
+use userseq_model::{
+    Amount, DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, RoundedRanges, Schema,
+};
 
 use super::WriteOptions;
-use crate::arrow::{EVENT_ORDER_KEY, get_dictionary_type, infer_property_type};
+use crate::arrow::{EVENT_ORDER_KEY, ROUNDED_RANGES_KEY, get_dictionary_type, infer_property_type};
 use crate::names::Reserved;
 use crate::{Error, Format, Result};
 
@@ -113,6 +115,14 @@ impl RecordBatchEncoder {
             Field::new(&property.name, data_type, true)
         }));
         Self { arrow_schema: create_schema(fields, schema), options }
+    }
+
+    /// Adds `ranges` to the metadata, unless they are empty.
+    pub(super) fn record_rounded_ranges(&mut self, ranges: &RoundedRanges) {
+        if !ranges.is_empty() {
+            let json = serde_json::to_string(ranges).expect("the keys are integers");
+            Arc::make_mut(&mut self.arrow_schema).metadata.insert(ROUNDED_RANGES_KEY.to_owned(), json);
+        }
     }
 
     pub(super) fn arrow_schema(&self) -> SchemaRef {

@@ -6,7 +6,7 @@ mod text;
 
 use std::io::Write;
 
-use userseq_model::{EventBatch, Schema};
+use userseq_model::{EventBatch, RoundedRanges, Schema};
 
 use self::arrow::{BinaryWriter, RecordBatchEncoder};
 pub use self::rows::RowWriter;
@@ -31,9 +31,21 @@ enum Encoder<W: Write + Send> {
 impl<W: Write + Send> EventWriter<W> {
     /// Writes the header of `format` to `output`, which needs no buffering.
     pub fn new(output: W, format: Format, schema: &Schema, options: WriteOptions) -> Result<Self> {
+        Self::with_rounded_ranges(output, format, schema, options, &RoundedRanges::default())
+    }
+
+    /// Like [`Self::new`]. Parquet and Arrow also record the `ranges` of the events' dataset.
+    pub fn with_rounded_ranges(
+        output: W,
+        format: Format,
+        schema: &Schema,
+        options: WriteOptions,
+        ranges: &RoundedRanges,
+    ) -> Result<Self> {
         Ok(Self(match format {
             Format::Parquet | Format::Arrow => {
-                let encoder = RecordBatchEncoder::new(schema, options);
+                let mut encoder = RecordBatchEncoder::new(schema, options);
+                encoder.record_rounded_ranges(ranges);
                 let writer = BinaryWriter::new(output, format, encoder.arrow_schema())?;
                 Encoder::Binary(encoder, writer)
             }

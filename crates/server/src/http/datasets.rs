@@ -7,7 +7,7 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use userseq_api::{Dataset, DatasetDefinition, DatasetList, Empty};
 use userseq_catalog::{ExtendDataset, PutDataset, RoundIdentities};
-use userseq_model::{Error, ErrorCode, IdentityPrecision, Property, Result};
+use userseq_model::{Error, ErrorCode, IdentityPrecision, PrecisionMap, Property, Result, RoundedRanges};
 use utoipa::IntoParams;
 
 use super::access::{Caller, DatasetAccess};
@@ -82,13 +82,27 @@ pub(super) async fn put_dataset(
     Ok(Json(describe_dataset(&api, &dataset)))
 }
 
-/// Makes a dataset without writes compare decimals like one of a release before 0.4.0. It serves `restore`, and is no
-/// stable interface.
-#[utoipa::path(post, path = "/v1/datasets/{dataset}/round-identities", responses((status = OK, body = Empty)))]
-pub(super) async fn round_identities(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Empty>> {
-    let dataset_id = api.node.refresh_dataset(access.authorize(Role::Write)?).await?.id;
-    api.node.catalog().propose(RoundIdentities { dataset_id }).await.map_err(Error::from)?;
-    Ok(Json(Empty {}))
+/// Gives a dataset its final precision, which compares decimals like a release before 0.4.0 in the ranges of the body.
+/// It serves the command line, and is no stable interface.
+#[utoipa::path(
+    post,
+    path = "/v1/datasets/{dataset}/round-identities",
+    request_body(content = Object),
+    responses((status = OK, body = Dataset))
+)]
+pub(super) async fn round_identities(
+    State(api): ApiState,
+    access: DatasetAccess,
+    JsonBody(requested_ranges): JsonBody<RoundedRanges>,
+) -> ApiResult<Json<Dataset>> {
+    let (dataset, mut ranges) =
+        (api.node.refresh_dataset(access.authorize(Role::Write)?).await?, RoundedRanges::default());
+    // This sorts the ranges and limits their number.
+    ranges.merge(&requested_ranges);
+    api.node.finalize_precision(dataset.id, ranges.clone()).await?;
+    let command = RoundIdentities { dataset_id: dataset.id, ranges: ranges.into(), is_scanned: false };
+    api.node.catalog().propose(command).await.map_err(Error::from)?;
+    Ok(Json(describe_dataset(&api, &dataset)))
 }
 
 /// Folds the delta into the base on every live replica.
@@ -108,12 +122,16 @@ pub(super) fn describe_dataset(api: &Api, dataset: &userseq_catalog::Dataset) ->
     let state = api.node.catalog().get_state();
     let warning = userseq_cluster::describe_losses(&state, dataset.id);
     let tables = state.list_tables(dataset.id, state.last_sequence).iter().map(|table| (&**table).into()).collect();
-    let has_rounded_identities = state.get_identity_precision(dataset.id) == IdentityPrecision::Rounded;
+    let (has_rounded_identities, rounded_ranges) = match state.get_identity_precision(dataset.id) {
+        PrecisionMap::Uniform(precision) => (precision == IdentityPrecision::Rounded, None),
+        PrecisionMap::Partial(ranges) => (true, Some(ranges)),
+    };
     Dataset {
         time_to_live_seconds,
         tables,
         warning,
         has_rounded_identities,
+        rounded_ranges,
         ..Dataset::from_schema(&dataset.name, &dataset.schema)
     }
 }

@@ -2,6 +2,7 @@
 
 mod repeats;
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use axum::Json;
@@ -15,7 +16,9 @@ use userseq_api::{Commit, ReadReport};
 use userseq_catalog::{CatalogError, CatalogState, Dataset, ExtendDataset, PutDataset, Rejection};
 use userseq_cluster::{BatchKey, CommitReceipt};
 use userseq_formats::{BodyReservation, Format, add_new_properties, find_table_key_type};
-use userseq_model::{Error, ErrorCode, EventBatch, OccurrenceCounter, OffsetUpdate, Result, count_conflicts};
+use userseq_model::{
+    Error, ErrorCode, EventBatch, OccurrenceCounter, OffsetUpdate, PrecisionMap, Result, RoundedRanges, count_conflicts,
+};
 use userseq_runtime::JobPriority;
 use utoipa::IntoParams;
 
@@ -198,7 +201,8 @@ pub(super) async fn parse_events<T: Send + 'static>(
     Ok((batches, findings, body.reservation))
 }
 
-/// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job.
+/// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job unless the numbers must
+/// wait for the precision of the dataset.
 pub(super) async fn parse_with_schema<T: Send + 'static>(
     api: &Api,
     dataset: Arc<Dataset>,
@@ -214,20 +218,32 @@ pub(super) async fn parse_with_schema<T: Send + 'static>(
         let owner = state.get_dataset_by_id(state.get_owner_id(dataset.id));
         (table.key.clone(), owner.ok().and_then(|owner| find_table_key_type(&owner.schema, &table.key)))
     });
-    let parse = move || -> Result<_> {
-        let _slot = slot;
-        let mut body = match table_key {
-            Some((key, key_type)) => {
-                budget.read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?.1
-            }
-            None => budget.read_body(bytes, format, &dataset.schema)?,
-        };
+    let finish = move |mut body: userseq_formats::Body, precision: PrecisionMap| {
         if !body.has_occurrence_column {
             let mut counter = OccurrenceCounter::new(precision);
             body.batches.iter_mut().for_each(|batch| counter.assign(batch));
         }
         let findings = inspect(&body);
-        Ok((body, findings))
+        (body, findings)
     };
-    api.environment.run_blocking_at(JobPriority::Feed, parse).await
+    let dataset_id = dataset.id;
+    let parse = move || -> Result<_> {
+        let _slot = slot;
+        let body = match table_key {
+            Some((key, key_type)) => {
+                budget.read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?.1
+            }
+            None => budget.read_body(bytes, format, &dataset.schema)?,
+        };
+        Ok(match precision.needs_ranges(&body.batches) {
+            true => ControlFlow::Continue((body, finish)),
+            false => ControlFlow::Break(finish(body, precision)),
+        })
+    };
+    let (body, finish) = match api.environment.run_blocking_at(JobPriority::Feed, parse).await? {
+        ControlFlow::Continue(unfinished) => unfinished,
+        ControlFlow::Break(outcome) => return Ok(outcome),
+    };
+    let precision = api.node.finalize_precision(dataset_id, RoundedRanges::default()).await?;
+    Ok(api.environment.run_blocking_at(JobPriority::Feed, move || finish(body, precision)).await)
 }

@@ -10,7 +10,9 @@ use serde::Deserialize;
 use userseq_api::{Pin, PinRenewal, PinRequest, parse_range};
 use userseq_catalog::Dataset;
 use userseq_formats::{EventWriter, WriteOptions};
-use userseq_model::{Error, EventSelection, HashRange, RESERVED_COLUMNS, Result, Schema, Sequence};
+use userseq_model::{
+    Error, EventSelection, HashRange, PrecisionMap, RESERVED_COLUMNS, Result, RoundedRanges, Schema, Sequence,
+};
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
@@ -69,17 +71,28 @@ pub(super) async fn export_dataset(
         if let Some(columns) = columns {
             schema = select_columns(&schema, columns).map_err(|error| error.with_context("columns"))?;
         }
-        Ok((export, schema))
+        Ok((export, schema, api_ref.node.catalog().get_state().get_identity_precision(dataset.id)))
     };
     let mut dataset = api.node.get_dataset(name).await?;
     if property_count > Some(dataset.schema.properties.len()) {
         // The other parts have properties that this node has yet to learn of.
         dataset = api.node.refresh_dataset(name).await?;
     }
-    let (export, schema) = api.node.retry_if_schema_changed(dataset, start).await?;
+    let (export, schema, precision) = api.node.retry_if_schema_changed(dataset, start).await?;
+    let ranges = match precision {
+        PrecisionMap::Partial(ranges) => ranges,
+        _ if precision.is_provisional() => RoundedRanges::create_unbounded().into(),
+        _ => Arc::default(),
+    };
     let output = PendingOutput::default();
-    let writer = EventWriter::new(output.clone(), format, &schema, WriteOptions { occurrence_column: occurrences })
-        .map_err(Error::from)?;
+    let writer = EventWriter::with_rounded_ranges(
+        output.clone(),
+        format,
+        &schema,
+        WriteOptions { occurrence_column: occurrences },
+        &ranges,
+    )
+    .map_err(Error::from)?;
     Ok(stream_export(&api, export, format, FileWriter::Events(writer), output))
 }
 

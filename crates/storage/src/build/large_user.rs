@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{DuplicateCounts, HashRange, IdentityPrecision, OwnedId};
+use userseq_model::{DuplicateCounts, HashRange, OwnedId, PrecisionMap};
 
 use super::source::{Entry, RowGroup, Source};
 use super::{BuildPlan, DuplicatePolicy};
@@ -72,7 +72,7 @@ pub(super) struct UserRows<'a> {
     occurrences: Option<Arc<Occurrences>>,
     /// A load numbers identical rows itself, so their stored occurrences must not separate them.
     ignores_occurrences: bool,
-    identity_precision: IdentityPrecision,
+    identity_precision: &'a PrecisionMap,
 }
 
 impl UserRows<'_> {
@@ -155,7 +155,15 @@ impl UserRows<'_> {
         let RowGroup { columns, entry_offsets, .. } = self.get_group(container);
         let timestamp = container.read_value(&columns.timestamps, row)?;
         let read_id = || {
-            IdKey::read(container, self.source.dictionaries(), (columns, entry_offsets), row, self.identity_precision)
+            let dictionaries = self.source.dictionaries();
+            let precision = match self.identity_precision {
+                PrecisionMap::Uniform(precision) => *precision,
+                map => {
+                    let type_code = self.read_type_codes(container)?.get(row) as usize;
+                    map.get_precision(dictionaries.event_types.get(type_code).map_or("", String::as_str), timestamp)
+                }
+            };
+            IdKey::read(container, dictionaries, (columns, entry_offsets), row, precision)
         };
         let id = has_id(timestamp).then(read_id).transpose()?;
         Ok(EventKey { timestamp, id: id.map(|id| if self.ignores_occurrences { id.clear_occurrence() } else { id }) })
@@ -240,7 +248,7 @@ impl BuildPlan<'_> {
                     rows,
                     occurrences: None,
                     ignores_occurrences,
-                    identity_precision: self.identity_precision,
+                    identity_precision: &self.identity_precision,
                 });
                 Ok(())
             })?;

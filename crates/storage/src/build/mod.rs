@@ -26,7 +26,7 @@ mod users;
 
 use std::sync::Arc;
 
-use userseq_model::{DuplicateCounts, HashRange, IdentityPrecision, Property, Schema};
+use userseq_model::{DuplicateCounts, HashRange, PrecisionMap, Property, Schema};
 
 use block_builder::DuplicatePolicy;
 use chunks::Part;
@@ -60,17 +60,17 @@ pub(crate) struct BuildPlan<'a> {
     sources: Vec<Source<'a>>,
     properties: Vec<Property>,
     duplicate_policy: DuplicatePolicy,
-    identity_precision: IdentityPrecision,
+    identity_precision: PrecisionMap,
 }
 
 impl<'a> BuildPlan<'a> {
     /// Plans live commits. The new origins of `inputs` give the commit order, and are not stored.
-    pub fn for_live_commits(schema: &Schema, identity_precision: IdentityPrecision, inputs: &'a [MergeInput]) -> Self {
+    pub fn for_live_commits(schema: &Schema, identity_precision: PrecisionMap, inputs: &'a [MergeInput]) -> Self {
         Self { duplicate_policy: DuplicatePolicy::KeepFirst, ..Self::for_load(schema, identity_precision, inputs) }
     }
 
     /// Plans a bulk load. The new origins of `inputs` give the input order, and are not stored.
-    pub fn for_load(schema: &Schema, identity_precision: IdentityPrecision, inputs: &'a [MergeInput]) -> Self {
+    pub fn for_load(schema: &Schema, identity_precision: PrecisionMap, inputs: &'a [MergeInput]) -> Self {
         let (sources, properties) = (inputs.iter().map(MergeInput::as_source).collect(), schema.properties.clone());
         Self { sources, properties, identity_precision, duplicate_policy: DuplicatePolicy::RenumberDerived }
     }
@@ -78,8 +78,9 @@ impl<'a> BuildPlan<'a> {
     /// Plans a merge of runs, each with the table that maps its origins to the output's (all 0 if it is empty).
     pub fn for_runs(runs: impl Iterator<Item = (&'a RunView, &'a [u32])>) -> Self {
         let runs = Vec::from_iter(runs);
-        let identity_precision =
-            runs.iter().map(|(view, _)| view.run.stored.trailer.get_identity_precision()).min().unwrap_or_default();
+        // The rows of a run with a provisional map have the same order under the final one.
+        let precisions = runs.iter().map(|(view, _)| &view.run.stored.precision);
+        let identity_precision = precisions.min_by_key(|map| map.is_provisional()).cloned().unwrap_or_default();
         let sources = Vec::from_iter(runs.into_iter().map(|(view, origins)| Source::Run { view, origins }));
         // Schemas only grow, so the longest list of properties contains every other.
         let dictionaries = sources.iter().map(Source::dictionaries).max_by_key(|stored| stored.properties.len());

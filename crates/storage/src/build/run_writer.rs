@@ -129,7 +129,7 @@ impl RunWriter<'_> {
         let dictionaries = Dictionaries { event_types, properties: self.properties };
         let (block_infos, blocks) = self.blocks.into_iter().unzip();
         let footer = RunFooter { dictionaries, block_infos, blocks, indexes };
-        let bytes = container.finish_run(RUN_MAGIC, table.identity_precision, &footer);
+        let bytes = container.finish_run(RUN_MAGIC, &table.identity_precision, &footer);
         Ok(Some(match file {
             Some(file) => file.finish(&bytes).map(|(run, file)| (run, Some(file)))?,
             None => (Run::open(bytes)?, None),

@@ -98,7 +98,7 @@ impl BuildPlan<'_> {
             readers.push(SourceReader::new(source, table_indexes));
         }
         let mut table = Table::new(&self.properties, &value_counts, row_count);
-        table.identity_precision = self.identity_precision;
+        table.identity_precision = self.identity_precision.clone();
         Ok(Survey { table, readers, used_codes })
     }
 

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use userseq_model::{DictionaryBuilder, IdentityPrecision, Property, PropertyType};
+use userseq_model::{DictionaryBuilder, IdentityPrecision, PrecisionMap, Property, PropertyType};
 
 use super::users::{UserGroups, UserSpans};
 use crate::StoredId;
@@ -41,7 +41,7 @@ pub(crate) struct Table {
     pub(super) event_id_pool: IdPool,
     /// Whether the output may compress text ids. Only a file can evict them again once they are decompressed.
     pub(super) compresses_event_ids: bool,
-    pub(super) identity_precision: IdentityPrecision,
+    pub(super) identity_precision: PrecisionMap,
     pub(super) properties: Vec<TableProperty>,
     /// Indexes into `properties`, sorted by name.
     pub(super) name_order: Vec<usize>,
@@ -69,7 +69,7 @@ impl Table {
             event_ids: Vec::new(),
             event_id_pool: IdPool::default(),
             compresses_event_ids: false,
-            identity_precision: IdentityPrecision::default(),
+            identity_precision: PrecisionMap::default(),
             properties: properties.iter().zip(value_counts).map(create_column).collect(),
             name_order,
             total_row_count: row_count,
@@ -120,14 +120,19 @@ impl Table {
         self.event_id_pool.get(self.event_ids[row as usize])
     }
 
-    /// Orders two rows by their non-null (name, value) pairs, as derived ids are ordered. The dictionaries must be
-    /// sorted, so that codes compare like their strings.
+    /// Orders two rows of one type and timestamp by their non-null (name, value) pairs, as derived ids are ordered.
+    /// The dictionaries must be sorted, so that codes compare like their strings.
     pub(super) fn compare_values(&self, left_row: u32, right_row: u32) -> Ordering {
+        let precision = match &self.identity_precision {
+            PrecisionMap::Uniform(precision) => *precision,
+            map => {
+                let event_type = self.event_types.entries().get(self.type_codes[left_row as usize] as usize);
+                map.get_precision(event_type, self.timestamps[left_row as usize])
+            }
+        };
         let iter_pairs = |row| {
             let ranks = self.name_order.iter().enumerate();
-            ranks.filter_map(move |(rank, &index)| {
-                Some((rank, self.properties[index].get_sort_key(row, self.identity_precision)?))
-            })
+            ranks.filter_map(move |(rank, &index)| Some((rank, self.properties[index].get_sort_key(row, precision)?)))
         };
         iter_pairs(left_row).cmp(iter_pairs(right_row))
     }

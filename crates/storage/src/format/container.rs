@@ -15,13 +15,15 @@ use std::ops::Range;
 use bytes::{Buf, Bytes};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi as crc32c};
 use serde::{Deserialize, Serialize};
-use userseq_model::IdentityPrecision;
+use userseq_model::{IdentityPrecision, PrecisionMap};
 
+use super::Footer;
 use crate::packed::{PADDING_BYTES, PackedColumn, Packing, copy_bits, pack_values};
 use crate::{CacheSlot, Result, StorageError};
 
 const FORMAT_VERSION: u32 = 3;
-/// The version of a run that is sorted with [`IdentityPrecision::Exact`]. Its encoding is that of `FORMAT_VERSION`.
+/// The version of a run that is sorted with [`IdentityPrecision::Exact`]. Its encoding is that of `FORMAT_VERSION`,
+/// and the ranges of a [`PrecisionMap::Partial`] follow its footer.
 const EXACT_RUN_VERSION: u32 = 4;
 const LAST_LEGACY_VERSION: u32 = 2;
 /// The bytes that one page checksum covers.
@@ -92,10 +94,22 @@ impl Trailer {
         self.version <= LAST_LEGACY_VERSION
     }
 
-    /// Returns how the derived ids of a run are sorted.
-    #[inline]
-    pub fn get_identity_precision(&self) -> IdentityPrecision {
-        if self.version < EXACT_RUN_VERSION { IdentityPrecision::Rounded } else { IdentityPrecision::Exact }
+    /// Decodes the footer in `bytes`, and how the derived ids of a run are sorted.
+    pub(super) fn decode_footer<F: Footer>(
+        &self,
+        bytes: &[u8],
+    ) -> Result<(F, PrecisionMap), Box<dyn std::error::Error>> {
+        let footer = match self.version {
+            ..=LAST_LEGACY_VERSION => postcard::from_bytes_exact::<F::Legacy>(bytes)?.into(),
+            FORMAT_VERSION => postcard::from_bytes_exact(bytes)?,
+            _ => {
+                return Ok(match postcard::take_from_bytes(bytes)? {
+                    (footer, []) => (footer, IdentityPrecision::Exact.into()),
+                    (footer, ranges) => (footer, PrecisionMap::Partial(postcard::from_bytes_exact(ranges)?)),
+                });
+            }
+        };
+        Ok((footer, IdentityPrecision::Rounded.into()))
     }
 
     /// Verifies `tail`, the bytes after the columns, and returns the page checksums and the encoded footer in it.
@@ -197,9 +211,12 @@ impl ContainerWriter {
     }
 
     /// Like [`Self::finish`], for a run that is sorted with `precision`.
-    pub fn finish_run(self, magic: Magic, precision: IdentityPrecision, footer: &impl Serialize) -> Bytes {
-        let version = if precision == IdentityPrecision::Exact { EXACT_RUN_VERSION } else { FORMAT_VERSION };
-        self.finish_version(magic, version, footer)
+    pub fn finish_run(self, magic: Magic, precision: &PrecisionMap, footer: &impl Serialize) -> Bytes {
+        match precision {
+            PrecisionMap::Uniform(IdentityPrecision::Rounded) => self.finish(magic, footer),
+            PrecisionMap::Uniform(IdentityPrecision::Exact) => self.finish_version(magic, EXACT_RUN_VERSION, footer),
+            PrecisionMap::Partial(ranges) => self.finish_version(magic, EXACT_RUN_VERSION, &(footer, ranges)),
+        }
     }
 
     fn finish_version(self, magic: Magic, version: u32, footer: &impl Serialize) -> Bytes {

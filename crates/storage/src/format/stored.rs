@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use userseq_model::PrecisionMap;
 
 use super::container::{ColumnDescriptor, Magic, PAGE_BYTES, TRAILER_BYTES, Trailer, extend_checksum};
 use super::container_file::ContainerFile;
@@ -63,6 +64,8 @@ pub(crate) struct StoredContainer {
     content: Content,
     pub name: String,
     pub trailer: Trailer,
+    /// How the derived ids of a run are sorted.
+    pub precision: PrecisionMap,
     /// Whether a column within one page is read and cached as that page, because most columns have a few bytes.
     pub has_small_columns: bool,
 }
@@ -92,13 +95,8 @@ impl StoredContainer {
         if let Content::File(file) = &mut content {
             file.set_pages(page_checksums, trailer.column_bytes);
         }
-        let footer = if trailer.is_legacy() {
-            postcard::from_bytes_exact::<F::Legacy>(footer).map(Into::into)
-        } else {
-            postcard::from_bytes_exact(footer)
-        };
-        let footer = footer.map_err(|error| StorageError::corrupt(name, error))?;
-        Ok((Self { content, name: name.to_owned(), trailer, has_small_columns: false }, footer))
+        let (footer, precision) = trailer.decode_footer(footer).map_err(|error| StorageError::corrupt(name, error))?;
+        Ok((Self { content, name: name.to_owned(), trailer, precision, has_small_columns: false }, footer))
     }
 
     /// Returns the encoded size.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use userseq_model::query::Matcher;
-use userseq_model::{DuplicateCounts, HashRange, IdentityPrecision, Schema, Sequence, Timestamp};
+use userseq_model::{DuplicateCounts, HashRange, IdentityPrecision, PrecisionMap, Schema, Sequence, Timestamp};
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
@@ -70,19 +70,19 @@ impl Store {
     }
 
     /// Like [`Self::apply_live`], for rows whose commit order is that of their new origins, then that of `inputs`.
-    /// `precision` must be the same in all commits of the store.
+    /// `precision` must be the same in all commits of the store, unless it is provisional.
     pub fn apply_live_inputs(
         &self,
         sequence: Sequence,
         schema: &Schema,
-        precision: IdentityPrecision,
+        precision: impl Into<PrecisionMap>,
         inputs: &[MergeInput],
     ) -> Result<()> {
         let _apply_guard = self.apply_lock.lock();
         if sequence <= self.applied_sequence() {
             return Ok(());
         }
-        let plan = BuildPlan::for_live_commits(schema, precision, inputs);
+        let plan = BuildPlan::for_live_commits(schema, precision.into(), inputs);
         let runs = plan.build_runs(self.hash_range, &self.options, None)?;
         let mut state = self.state.lock();
         let older_runs: Vec<RunView> = state.iter_current_layers().flat_map(Layer::iter_latest_views).collect();
@@ -119,7 +119,7 @@ impl Store {
     pub fn prepare_load_in_jobs(
         &self,
         schema: &Schema,
-        precision: IdentityPrecision,
+        precision: impl Into<PrecisionMap>,
         job_count: usize,
         mut read_inputs: impl FnMut(HashRange) -> Result<Vec<MergeInput>>,
     ) -> Result<PreparedLoad> {
@@ -131,8 +131,9 @@ impl Store {
             deleted_events: Vec::new(),
             deleted_rows: BTreeMap::new(),
         };
+        let precision = precision.into();
         for range in self.hash_range.split(job_count) {
-            let runs = BuildPlan::for_load(schema, precision, &read_inputs(range)?).build_counted_runs(
+            let runs = BuildPlan::for_load(schema, precision.clone(), &read_inputs(range)?).build_counted_runs(
                 range,
                 &self.options,
                 Some(&self.directory),

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use userseq_model::{
-    Event, EventBatch, HashRange, IdentityPrecision, OccurrenceCounter, OwnedId, PropertyType, Schema, Sequence, Value,
+    Event, EventBatch, HashRange, IdentityPrecision, OccurrenceCounter, OwnedId, PrecisionMap, PropertyType,
+    RoundedRanges, Schema, Sequence, Value,
 };
 use userseq_storage::{MemoryDisk, MergeInput, Origins, Slice, Store, StoreOptions};
 
@@ -77,5 +78,61 @@ fn a_reload_replaces_the_rounded_rows_of_an_earlier_release() -> Result<()> {
     let costs = vec![12_100_000, 12_400_000];
     let commits = [(true, vec![12_000_000; 2]), (false, costs.clone()), (true, costs.clone())];
     assert_eq!(commit_costs(IdentityPrecision::Rounded, &commits)?, costs);
+    Ok(())
+}
+
+#[test]
+fn only_the_events_beside_those_of_an_earlier_release_stay_rounded() -> Result<()> {
+    let schema = Schema::with_properties([("cost", PropertyType::Decimal)])?;
+    let disk = Arc::new(MemoryDisk::new());
+    let options = StoreOptions { block_rows: 16, ..StoreOptions::default() };
+    let open_store = || Store::open(disk.clone(), DIRECTORY, HashRange::FULL, options.clone());
+    // Each of `keys` gets the `costs`, which all round to 0.
+    let commit = |store: &Store, precision: &PrecisionMap, is_bulk: bool, keys: &[(&str, i64)], costs: &[i128]| {
+        let create_event = |&(event_type, timestamp): &(&str, i64), cost: i128| Event {
+            user_id: OwnedId::parse("ana"),
+            timestamp,
+            event_type: event_type.into(),
+            event_id: OwnedId::Derived(0),
+            properties: [("cost".into(), Value::Decimal(userseq_model::Amount(cost)))].into(),
+        };
+        let events = Vec::from_iter(keys.iter().flat_map(|key| costs.iter().map(|cost| create_event(key, *cost))));
+        let mut batch = EventBatch::from_events(&schema, &events);
+        OccurrenceCounter::new(precision.clone()).assign(&mut batch);
+        let (slice, sequence) = (Slice::from_batches(&[batch])?, Sequence(store.applied_sequence().0 + 1));
+        let create_inputs = || vec![MergeInput::new(slice.clone(), Origins::Fixed(0))];
+        if is_bulk {
+            store.apply_load(
+                sequence,
+                store.prepare_load_in_jobs(&schema, precision.clone(), 1, |_| Ok(create_inputs()))?,
+            )
+        } else {
+            store.apply_live_inputs(sequence, &schema, precision.clone(), &create_inputs())
+        }
+    };
+    let count_events = |store: &Store| -> Result<usize> {
+        let snapshot = store.snapshot(store.applied_sequence())?;
+        snapshot.read_batches(HashRange::FULL).map(|batch| Ok(batch?.len())).sum()
+    };
+    let costs = Vec::from_iter((0..40).map(|index| index * 7 % 40));
+    let keys = [("bid", 0), ("bid", 1), ("click", 0)];
+    let mut store = open_store()?;
+    commit(&store, &IdentityPrecision::Rounded.into(), true, &keys[..1], &costs)?;
+    let mut ranges = RoundedRanges::default();
+    store.snapshot(Sequence(1))?.find_rounded_ranges(HashRange::FULL, &schema, &mut ranges)?;
+    let precision = PrecisionMap::Partial(ranges.into());
+    for (costs, is_bulk) in costs.chunks(20).zip([false, true]) {
+        commit(&store, &precision, is_bulk, &keys[1..], costs)?;
+    }
+    for is_bulk in [false, true, false] {
+        assert_eq!(count_events(&store)?, 120);
+        commit(&store, &precision, is_bulk, &keys, &costs)?;
+        assert_eq!(count_events(&store)?, 120);
+        store.flush()?;
+        store.compact()?;
+        drop(store);
+        store = open_store()?;
+    }
+    assert_eq!(count_events(&store)?, 120);
     Ok(())
 }

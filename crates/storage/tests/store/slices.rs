@@ -108,7 +108,7 @@ fn live_inputs_keep_the_copy_of_the_lowest_origin_and_nothing_of_excluded_rows()
         MergeInput { slice: create_slice(&["void", "first"])?, origins: Origins::Stored, excluded_origins: vec![0] },
     ];
     let store = open_store(&MemoryDisk::new(), DIRECTORY)?;
-    store.apply_live_inputs(Sequence(1), &schema, Default::default(), &inputs)?;
+    store.apply_live_inputs(Sequence(1), &schema, userseq_model::IdentityPrecision::Exact, &inputs)?;
     let snapshot = store.snapshot(Sequence(1))?;
     let pages = Vec::from_iter(scan_snapshot(&snapshot)?.into_iter().map(|event| event.properties["page"].clone()));
     assert_eq!(pages, ["first".into()]);

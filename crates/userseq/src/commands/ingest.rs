@@ -16,7 +16,7 @@ use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, ReadReport};
 use userseq_formats::{BatchGroup, Format, ReadOptions, Units, encode_live_body, open_inputs, read_stream};
 use userseq_loader::check_reload;
-use userseq_model::{EventBatch, IdentityPrecision, OccurrenceCounter, Schema};
+use userseq_model::{EventBatch, OccurrenceCounter, PrecisionMap, RoundedRanges, Schema};
 
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::inputs::{InputArguments, count_cores, extend_schema, parse_inputs, start_input_bar};
@@ -70,7 +70,11 @@ impl IngestArguments {
         if self.add_columns {
             client.add_columns(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
         }
-        let precision = client.get_dataset(&self.dataset).await?.get_identity_precision();
+        let mut precision = client.get_dataset(&self.dataset).await?.get_identity_precision();
+        if precision.is_provisional() {
+            precision =
+                client.round_identities(&self.dataset, &RoundedRanges::default()).await?.get_identity_precision();
+        }
         let batches = start_reader(files, precision, progress.clone());
         let mut summary = Summary::default();
         let outcome = send_batches(&client, &self.dataset, batches, &mut summary, &progress).await;
@@ -106,7 +110,7 @@ fn open_files(path: &Path, options: &ReadOptions, schema: &Schema) -> Result<(Fi
 }
 
 /// Parses `files` on a thread, and numbers identical rows without an `event_id` over the whole input.
-fn start_reader(mut files: Files, precision: IdentityPrecision, progress: ProgressBar) -> Receiver<Result<EventBatch>> {
+fn start_reader(mut files: Files, precision: PrecisionMap, progress: ProgressBar) -> Receiver<Result<EventBatch>> {
     let (sender, receiver) = mpsc::sync_channel(QUEUED_BATCH_COUNT);
     thread::spawn(move || {
         let mut counter = OccurrenceCounter::new(precision);

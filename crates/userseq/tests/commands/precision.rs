@@ -4,12 +4,23 @@ use serde_json::Value;
 
 use crate::shell::{Shell, assert_contains, wait_for_success};
 
-/// Writes `costs` with `command`, and returns the number of events of `dataset` with a cost.
+/// Writes `costs` with `command`, and returns the number of bids of `dataset`.
 fn write_costs(shell: &Shell, command: &str, dataset: &str, costs: &[&str]) -> Value {
-    let rows = String::from_iter(costs.iter().map(|cost| format!("ana,2026-11-01T10:00:00Z,bid,{cost}\n")));
+    write_events(shell, command, dataset, ("2026-11-01", "bid"), costs)
+}
+
+/// Writes `costs` at 10:00 of `date`, and returns the number of events of `dataset` with `event_type`.
+fn write_events(
+    shell: &Shell,
+    command: &str,
+    dataset: &str,
+    (date, event_type): (&str, &str),
+    costs: &[&str],
+) -> Value {
+    let rows = String::from_iter(costs.iter().map(|cost| format!("ann,{date}T10:00:00Z,{event_type},{cost}\n")));
     shell.write_file("costs.csv", format!("user_id,timestamp,event_type,revenue\n{rows}"));
     let sequence = shell.run_json(&format!("{command} {dataset} costs.csv"))["sequence"].take();
-    let query = serde_json::json!({"type": "count", "events": {"event": "bid"}, "min_snapshot": sequence});
+    let query = serde_json::json!({"type": "count", "events": {"event": event_type}, "min_snapshot": sequence});
     shell.query_rows(dataset, query)[0]["events"].take()
 }
 
@@ -28,18 +39,39 @@ fn rows_that_differ_in_the_seventh_place_stay_distinct_through_a_backup() {
 #[test]
 fn the_backup_of_an_earlier_release_still_recognises_its_rounded_rows() {
     let mut shell = Shell::start_cluster(1);
-    shell.variables.push(("SAMPLE_PATH", format!("{}/tests/samples/release-0.2.0.tar.gz", env!("CARGO_MANIFEST_DIR"))));
+    shell
+        .variables
+        .push(("SAMPLE_PATH", format!("{}/tests/samples/decimals-0.2.0.tar.gz", env!("CARGO_MANIFEST_DIR"))));
     wait_for_success(shell.spawn_script(r#"tar -xzf "$SAMPLE_PATH" backup"#));
     shell.run("dataset put old");
     shell.run("restore old backup");
-    assert_eq!(write_costs(&shell, "load", "old", &["0.000012", "0.000012"]), 2);
+    // The sample has four clicks, one of them dated 2099. Release 0.2.0 rounded the revenue 1.0000001 of the first.
+    let (old_click, new_click) = (("2026-11-01", "click"), ("2027-01-01", "click"));
+    assert_eq!(write_events(&shell, "ingest", "old", old_click, &["1.0000001"]), 4);
+    assert_eq!(write_events(&shell, "load", "old", old_click, &["1.0000001", "1.0000004"]), 5);
+    assert_eq!(write_events(&shell, "ingest", "old", new_click, &["1.0000001"]), 6);
+    assert_eq!(write_events(&shell, "load", "old", new_click, &["1.0000004"]), 7);
     shell.run("backup old second");
     shell.run("restore copy second");
-    for command in ["ingest", "load"] {
-        assert_eq!(write_costs(&shell, command, "copy", &["0.0000124", "0.0000121"]), 2);
+    shell.run("export old files");
+    shell.run("load moved files");
+    for (command, dataset) in [("ingest", "copy"), ("load", "copy"), ("ingest", "moved"), ("load", "moved")] {
+        for click in [old_click, new_click] {
+            assert_eq!(write_events(&shell, command, dataset, click, &["1.0000004", "1.0000001"]), 7);
+        }
     }
+    assert_eq!(write_events(&shell, "load", "moved", ("2026-11-02", "click"), &["2.0000001"]), 7);
+    assert_eq!(write_costs(&shell, "ingest", "copy", &["0.0000121"]), 1);
+    assert_eq!(write_costs(&shell, "ingest", "copy", &["0.0000124"]), 2);
 
-    write_costs(&shell, "load", "used", &["0.5"]);
+    write_events(&shell, "load", "exact", old_click, &["0.0000121", "0.0000124"]);
+    shell.run("backup exact third");
+    wait_for_success(shell.spawn_script("mkdir parts && cp third/*.parquet parts"));
+    shell.run("load mixed files parts");
+    assert_eq!(write_events(&shell, "load", "mixed", new_click, &["1.0000004"]), 9);
+
+    write_events(&shell, "load", "used", ("2020-01-01", "bid"), &["0.5"]);
     shell.run("erase used --before 2026-12-01T00:00:00Z --yes");
-    assert_contains(&shell.run_failing("restore used backup"), &["12 places", "restore into a new one"]);
+    assert_contains(&shell.run_failing("restore used second"), &["12 places", "restore into a new one"]);
+    assert_contains(&shell.run_failing("restore used backup"), &["restore into a new one"]);
 }
