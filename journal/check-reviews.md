@@ -87,7 +87,7 @@ Nothing was run for these verdicts.
 
 ## Later changes for 0.4.0
 
-These are the commits after 30a9f4c, and two older ones that had no row. Only the scripts marked "run" were run.
+These are the commits from 30a9f4c to 1a4e144, and two older ones that had no row. Only the scripts marked "run" were run.
 
 | change | as strict? | reason and outcome |
 |---|---|---|
@@ -103,13 +103,14 @@ These are the commits after 30a9f4c, and two older ones that had no row. Only th
 | `failed_export_looks_complete_over_http_1_0` has nodes of 1 GB instead of 400 MB (08c951f). | For truncation, yes. A limit replaces part of a fix. | The original accepted a refusal of HTTP/1.0, and now gets 413 for its 48 MB (run). The export is buffered before the script's fault, so only a unit test covers a failure midway. Spooling to a file would need no such limit. |
 | The promise check requires a conflict's quote unless a later deletion or replacement exists (28444d7). | Stricter. | An earlier deletion no longer excuses it. A replacement now does, since its purge also removes quotes. |
 | A test of loads commits before it reads the new properties; two scripts share their setup. | Yes. | Columns now come with the commit. No assertion changed. |
-| `an_unchecked_report_stores_no_user_id_and_stays_invalid` reads the reply of its `PUT` instead of a `GET` (08bed4b). | Slightly weaker. | It no longer reads the stored report. |
+| `an_unchecked_report_stores_no_user_id_and_stays_invalid` reads the reply of its `PUT` instead of a `GET` (08bed4b). | Yes. | No such `GET` exists, and the reply describes the record that is stored. |
+| The test of a hung disk covers three kinds of operation (6085cee). | Stricter. | Each has all the former assertions. |
 | `sole_voter_with_a_silent_join_list_needs_an_override` (04bb6cb). | For safety, stricter. For availability, no; accepted. | A restart record no longer suffices, because a moved node's former directory has one too and lost acknowledged events. `docs/guarantees.md` and the upgrade steps name the wait. A restart without silent nodes must still resume. |
 | The cache test allows 200, 750 and 1,300 loads instead of 170, 650 and 1,200, and has no bound on a new loop's total (1ebdf48). | The limits are fair; the bound is missing. | At 4b1c7c5, which introduced them, an earlier run failed with 183 loads against 170, and 2,426 against 1,500, so neither test passed. It did not reach 650 and 1,200. 1ebdf48 did not change eviction. The limits are 1.3 to 2 times the optimum, LRU fails each, and the test before allowed 400 instead of 200. A new loop must hit from its tenth pass instead of its twelfth, but may load 4,500 values. |
 
 `docs/guarantees.md` is unchanged. `docs/limits.md` gained the limit on HTTP/1.0, and 1,024 bytes for a converted column name, which is
-four times the limit of a property's. Two new refusals are sound: a restore that would need `complete_until` to go back, and live batches
-while a replica group is full. That of a Python frame whose slices disagree is listed as an open bug.
+four times the limit of a property's. Three new refusals are sound: a restore that would need `complete_until` to go back, live batches
+while a replica group is full, and the repeat of a keyed load of 0.2.0, which has no fingerprint to compare. That of a Python frame whose slices disagree is listed as an open bug.
 
 ## Arguments that no fix exists
 
