@@ -10,7 +10,7 @@
 the order that the table's keys prove. The date parser moved to the model for that. Storing a row for each spelling would have
 been simpler, but changes the row count and the export.
 
-**Cost:** a table's export has such keys as they were written. Two spellings of one date are two keys, not a conflict.
+**Cost:** a table's export has such keys as they were written. Two spellings of one date are two keys, whose [conflict fails a query](bug-lookup-accepts-conflicting-spellings.md).
 
 **Still open** (`respelled_lookup_key_misses_text`): if only an option or another column gives the order, a query cannot find it, so the
 key is converted as before. `120.0` still becomes `120`; reading it so in queries would also join the version `2.0` with `2`. Both need

@@ -182,14 +182,15 @@ impl Binding {
                 continue;
             }
             batch.source_columns.push((property.clone(), column.clone()));
-            // Before the dataset had the property `Cost ($)`, that column filled `cost`.
-            let name = convert_to_snake_case(column);
-            if !is_same_name(&name, property)
-                && let Some(other_index) = find_property(&self.schema, &name, &name)
-                && let other = &self.schema.properties[other_index].name
-                && batch.find_property(other).is_none()
-            {
-                self.add_batch_respelling(batch, *index, OldValue::InProperty(other.clone()));
+            // `Cost ($)` filled `cost` before the dataset had `Cost ($)`, and `cost ($)` before it had `cost`.
+            for name in [&convert_to_snake_case(column), column] {
+                if !is_same_name(name, property)
+                    && let Some(other_index) = find_property(&self.schema, name, name)
+                    && let other = &self.schema.properties[other_index].name
+                    && batch.find_property(other).is_none()
+                {
+                    self.add_batch_respelling(batch, *index, OldValue::InProperty(other.clone()));
+                }
             }
         }
     }

@@ -63,7 +63,12 @@ pub fn infer_schema_with_notes(inputs: &[Input], existing_schema: &Schema) -> Re
     {
         return Err(Error::from_input(input.name(), format!("the file is empty, but a table needs the column {key}")));
     }
-    join_parts(parts, existing_schema)
+    let (schema, notes) = join_parts(parts, existing_schema)?;
+    // One input can make `eventId` a property, and the others then fill that too.
+    match (inputs.len() > 1).then(|| Input::adapt_load_to_schema(inputs, &schema)).flatten() {
+        Some(inputs) => infer_schema_with_notes(&inputs, existing_schema),
+        None => Ok((schema, notes)),
+    }
 }
 
 /// What one input contributes to the schema of its load.

@@ -66,11 +66,34 @@ impl Input {
         let byte_count = source.get_byte_count().map_err(|cause| Error::from_read(&name, cause))?;
         let partition_values = parse_partition_values(path, &options.null_text_partitions);
         let options = ReadOptions { partition_values, ..options.clone() };
-        let descriptor = Descriptor { name, format, options, min_chunk_bytes: CHUNK_BYTES };
+        Ok(Self::from_descriptor(
+            Descriptor { name, format, options, min_chunk_bytes: CHUNK_BYTES },
+            source,
+            byte_count,
+        ))
+    }
+
+    fn from_descriptor(descriptor: Descriptor, source: Source, byte_count: u64) -> Self {
         let (survey_descriptor, survey_source) = (descriptor.clone(), source.clone());
         let survey: LazySurvey =
             Arc::new(LazyLock::new(Box::new(move || Survey::run(&survey_descriptor, &survey_source))));
-        Ok(Self { descriptor, source, byte_count, survey, load_schema: None, load_survey: None })
+        Self { descriptor, source, byte_count, survey, load_schema: None, load_survey: None }
+    }
+
+    /// Returns `inputs`, which are one load, as if opened with [`ReadOptions::adapt_to_schema`], if that changes them.
+    pub(crate) fn adapt_load_to_schema(inputs: &[Self], schema: &Schema) -> Option<Vec<Self>> {
+        if !ReadOptions::default().adapt_to_schema(schema).requires_exact_event_id
+            || inputs.iter().all(|input| input.descriptor.options.requires_exact_event_id)
+        {
+            return None;
+        }
+        let mut inputs =
+            Vec::from_iter(inputs.iter().cloned().map(|Self { mut descriptor, source, byte_count, .. }| {
+                descriptor.options = descriptor.options.adapt_to_schema(schema);
+                Self::from_descriptor(descriptor, source, byte_count)
+            }));
+        Self::join_load(&mut inputs);
+        Some(inputs)
     }
 
     /// The name by which errors refer to the input.

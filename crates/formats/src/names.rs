@@ -61,7 +61,7 @@ pub(crate) struct ColumnNames {
     exact_columns: Vec<Reserved>,
     /// Whether the header spells reserved columns like `User ID`; properties then become snake case too.
     is_restyled: bool,
-    /// Whether the header lacks `event_id`, and only the dataset's schema makes a similar name a property.
+    /// Whether a row may lack the column `event_id`, and only the dataset's schema makes a similar name a property.
     has_event_id_property: bool,
     /// If the input is a table: its spelling of the key column, which is then the only reserved one.
     table_key: Option<String>,
@@ -98,6 +98,11 @@ impl ColumnNames {
             options.requires_exact_event_id && !names.exact_columns.contains(&Reserved::EventId);
         names.exact_columns.extend(names.has_event_id_property.then_some(Reserved::EventId));
         names
+    }
+
+    /// Adapts the rules to an input whose rows need not have the columns of its header, such as `event_id`.
+    pub(crate) fn allow_missing_columns(&mut self, options: &ReadOptions) {
+        self.has_event_id_property = options.requires_exact_event_id && self.table_key.is_none();
     }
 
     pub(crate) fn get_role(&self, column: &str) -> Role {

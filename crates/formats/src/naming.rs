@@ -6,7 +6,7 @@ use userseq_model::{Property, Schema};
 
 use crate::ReadOptions;
 use crate::binding::find_property;
-use crate::names::{ColumnNames, Role, convert_to_snake_case, is_same_name};
+use crate::names::{ColumnNames, Reserved, Role, convert_to_snake_case, is_same_name};
 
 /// Sets the name in each (name, spelling) of `columns` to that of the property of `schema` that the column fills. A new
 /// one keeps its spelling if only punctuation distinguishes it from another column or property, as for `$os` and `os`.
@@ -34,7 +34,8 @@ pub(crate) fn choose_property_names(columns: Vec<(&mut String, &str)>, schema: &
 }
 
 /// Returns the properties that a dataset with `schema` lacks for `columns`, which are typed columns of an input with
-/// `header`. They are named as inference from that input names them.
+/// `header`. They are named as inference from that input names them, but keep their spelling where that would give two
+/// columns one name, or where only the event id's column is restyled, which a producer renames.
 pub fn name_header_properties(columns: &[Property], header: &[String], schema: &Schema) -> Vec<Property> {
     let names = ColumnNames::new(header, &ReadOptions::default().adapt_to_schema(schema));
     let find_role = |column: &Property| match names.get_role(&column.name) {
@@ -44,6 +45,13 @@ pub fn name_header_properties(columns: &[Property], header: &[String], schema: &
     let mut properties = Vec::from_iter(columns.iter().filter_map(find_role));
     let columns = properties.iter_mut().map(|(property, spelling)| (&mut property.name, spelling.as_str()));
     choose_property_names(columns.collect(), schema);
-    let properties = properties.into_iter().map(|(property, _)| property);
-    properties.filter(|property| schema.find_property(&property.name).is_none()).collect()
+    properties.retain(|(property, _)| schema.find_property(&property.name).is_none());
+    let other_columns = header.iter().filter(|column| !is_same_name(column, Reserved::EventId.name()));
+    let other_names = ColumnNames::new(&Vec::from_iter(other_columns.cloned()), &ReadOptions::default());
+    let choose_property = |(property, spelling): &(Property, String)| {
+        let is_unique = properties.iter().filter(|(other, _)| other.name == property.name).count() == 1;
+        let name = if is_unique && other_names.is_restyled_column(spelling) { &property.name } else { spelling };
+        Property { name: name.clone(), property_type: property.property_type }
+    };
+    properties.iter().map(choose_property).collect()
 }

@@ -46,7 +46,10 @@ impl Units {
         let (survey, inferred_schema) =
             input.map(|input| (input.get_load_survey(), input.get_inferred_schema())).unzip();
         let (header, options) = (reader.layout.get_header(), descriptor.options.clone().adapt_to_schema(schema));
-        let names = ColumnNames::new(&header, &options);
+        let mut names = ColumnNames::new(&header, &options);
+        if !reader.layout.is_fixed() {
+            names.allow_missing_columns(&options);
+        }
         let has_occurrence_column = names.has_column(&header, Reserved::Occurrence).into();
         let mut string_properties = schema.clone();
         string_properties.properties.retain(|property| property.property_type == PropertyType::String);

@@ -110,7 +110,7 @@ impl LookupTable {
             let Some(spelling) = self.format_alias(address, reading) else { continue };
             let other_address = match self.find_row(Id::parse(&spelling)) {
                 // `07` is the code of another row than `7`.
-                Some(_) if spelling.parse::<i64>().is_ok() => continue,
+                Some(_) if spelling.parse::<i64>().is_ok() && has_leading_zero(self.get_key(address)) => continue,
                 Some(exact_address) => exact_address,
                 None => {
                     let is_match = |other: &_| self.format_alias(*other, reading).as_ref() == Some(&spelling);
@@ -143,12 +143,10 @@ impl LookupTable {
         }
     }
 
-    /// Returns the index in `aliases` for a key property of `key_type`. Fails if rows conflict in that type, unless it is
-    /// `string`, in which each key also matches its own spelling.
+    /// Returns the index in `aliases` for a key property of `key_type`. Fails if rows conflict in that type.
     pub(super) fn find_aliases(&self, key_type: PropertyType) -> Result<usize> {
         let index = KEY_TYPES.iter().position(|other| other.holds(key_type)).unwrap_or_default();
-        let conflict = self.aliases[index].conflict.filter(|_| KEY_TYPES[index] != PropertyType::String);
-        let Some(addresses) = conflict else { return Ok(index) };
+        let Some(addresses) = self.aliases[index].conflict else { return Ok(index) };
         let [first, second] = addresses.map(|address| self.get_key(address).to_string());
         Err(Error::invalid_request(format!(
             "the keys {first:?} and {second:?} are one value of type {key_type}, and their rows differ; put the table \
@@ -210,6 +208,10 @@ impl LookupTable {
             PropertyColumn::Sparse(_) => unreachable!("add_rows stores dense columns"),
         }
     }
+}
+
+fn has_leading_zero(key: Id) -> bool {
+    matches!(key, Id::Text(text) if matches!(text.trim_start_matches(['-', '+']).as_bytes(), [b'0', b'0'..=b'9', ..]))
 }
 
 /// Maps a key to the value of one column.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use arrow_array::StringArray;
 use userseq_formats::{
-    Format, Input, ReadOptions, add_new_properties, check_reload, infer_schema_with_notes, read_body,
+    Format, Input, ReadOptions, add_new_properties, check_reload, infer_schema_with_notes, name_header_properties,
+    read_body,
 };
 use userseq_model::{EventBatch, Id, IdentityPrecision, PropertyType, Schema, Value};
 
@@ -118,5 +119,46 @@ fn a_row_that_is_stored_with_its_column_in_the_snake_case_property_is_not_loaded
         let outcome = check_reload(&batches, &read_row(stored_value, &["cost"]), IdentityPrecision::Rounded);
         assert_eq!(outcome.is_err(), is_refused, "{stored_value:?}");
     }
+    check_reload(&batches, &batches, IdentityPrecision::Rounded).unwrap();
+}
+
+#[test]
+fn a_row_that_is_stored_with_its_column_in_a_similarly_spelled_property_is_not_loaded_again() {
+    let content = b"User ID,timestamp,event_type,Cost ($)\nu,1800000000,click,5\n";
+    let read_row = |properties: &[&str]| read_body_batches(content, Format::Csv, &create_string_schema(properties));
+    let batches = read_row(&["cost ($)", "cost"]);
+    check_reload(&batches, &read_row(&["cost ($)"]), IdentityPrecision::Rounded).unwrap_err();
+    check_reload(&batches, &batches, IdentityPrecision::Rounded).unwrap();
+}
+
+#[test]
+fn a_header_keeps_the_spellings_that_its_writers_need() {
+    let list_names = |reserved_columns: &[&str], columns: &[&str]| {
+        let header = Vec::from_iter(reserved_columns.iter().chain(columns).map(ToString::to_string));
+        let properties = name_header_properties(&create_string_schema(columns).properties, &header, &Schema::default());
+        Vec::from_iter(properties.into_iter().map(|property| property.name))
+    };
+    assert_eq!(list_names(&["userId"], &["_id", "id", "adGroup"]), ["_id", "id", "ad_group"]);
+    assert_eq!(list_names(&["user_id", "eventId"], &["$os"]), ["$os"]);
+    assert_eq!(list_names(&["userId", "eventId"], &["$os"]), ["os"]);
+}
+
+#[test]
+fn an_event_id_property_is_inferred_from_every_file() {
+    let inputs = [("event_id,eventId", "x1,4624"), ("eventId", "ab12")].map(|(columns, values)| {
+        let content = format!("user_id,timestamp,event_type,{columns}\nu,1800000000,click,{values}\n");
+        open_bytes(content, &ReadOptions::default())
+    });
+    assert_eq!(infer_schema_with_notes(&inputs, &Schema::default()).unwrap().0, create_string_schema(&["eventId"]));
+}
+
+#[test]
+fn a_former_event_id_is_found_after_a_row_with_an_exact_one() {
+    let row = &encode_event_id_rows("concert")[1].0;
+    let first_row = br#"{"user_id":"v","timestamp":1800000000,"event_type":"click","event_id":"x"}"#;
+    let content = [first_row.as_slice(), b"\n", row].concat();
+    let batches = read_body_batches(&content, Format::Ndjson, &create_string_schema(&["eventId"]));
+    let stored_batches = read_body_batches(row, Format::Ndjson, &Schema::default());
+    check_reload(&batches, &stored_batches, IdentityPrecision::Rounded).unwrap_err();
     check_reload(&batches, &batches, IdentityPrecision::Rounded).unwrap();
 }

@@ -263,4 +263,14 @@ fn a_key_matches_the_events_that_have_its_text_whatever_type_they_get() {
     }
     put_table_and_load(&shell, "versions", "code,label\n1.1,a\n1.10,b\n2.0.1,c\n", &[&["1.10"]]);
     assert_contains(&shell.run_failing(&format!("query versions {query}")), &["\"1.1\"", "\"1.10\"", "decimal"]);
+    for (dataset, keys, values) in [("numbers", ["1", "1.0"], ["1.5"]), ("dates", ["13/03/2026", "13/3/2026"], ["TBD"])]
+    {
+        put_table_and_load(
+            &shell,
+            dataset,
+            &format!("code,label\n{},a\n{},b\n2.0.1,c\n", keys[0], keys[1]),
+            &[&values],
+        );
+        assert_contains(&shell.run_failing(&format!("query {dataset} {query}")), &[keys[1], "their rows differ"]);
+    }
 }
