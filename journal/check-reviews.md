@@ -87,7 +87,7 @@ Nothing was run for these verdicts.
 
 ## Later changes for 0.4.0
 
-These are the commits from 30a9f4c to 1a4e144, and two older ones that had no row. Only the scripts marked "run" were run.
+These are the commits from 30a9f4c to e593b27, and two older ones that had no row. Only the scripts marked "run" were run.
 
 | change | as strict? | reason and outcome |
 |---|---|---|
@@ -105,6 +105,7 @@ These are the commits from 30a9f4c to 1a4e144, and two older ones that had no ro
 | A test of loads commits before it reads the new properties; two scripts share their setup. | Yes. | Columns now come with the commit. No assertion changed. |
 | `an_unchecked_report_stores_no_user_id_and_stays_invalid` reads the reply of its `PUT` instead of a `GET` (08bed4b). | Yes. | No such `GET` exists, and the reply describes the record that is stored. |
 | The test of a hung disk covers three kinds of operation (6085cee). | Stricter. | Each has all the former assertions. |
+| The test and the script of an earlier release's decimals use the sample `decimals-0.2.0` (e593b27). | Yes. | The former sample has only integers, and would now pass as an exact dataset. Rows that 0.2.0 really rounded must be recognised after a restore and a move. The refusal that names 12 places is still required, of a newer backup. Both remainders have expected failures. |
 | `sole_voter_with_a_silent_join_list_needs_an_override` (04bb6cb). | For safety, stricter. For availability, no; accepted. | A restart record no longer suffices, because a moved node's former directory has one too and lost acknowledged events. `docs/guarantees.md` and the upgrade steps name the wait. A restart without silent nodes must still resume. |
 | The cache test allows 200, 750 and 1,300 loads instead of 170, 650 and 1,200, and has no bound on a new loop's total (1ebdf48). | The limits are fair; the bound is missing. | At 4b1c7c5, which introduced them, an earlier run failed with 183 loads against 170, and 2,426 against 1,500, so neither test passed. It did not reach 650 and 1,200. 1ebdf48 did not change eviction. The limits are 1.3 to 2 times the optimum, LRU fails each, and the test before allowed 400 instead of 200. A new loop must hit from its tenth pass instead of its twelfth, but may load 4,500 values. |
 
