@@ -87,12 +87,12 @@ Nothing was run for these verdicts.
 
 ## Later changes for 0.4.0
 
-These are the commits from 30a9f4c to e593b27, and two older ones that had no row. Only the scripts marked "run" were run.
+These are the commits from 30a9f4c to 8766ef7, and two older ones that had no row. Only the scripts marked "run" were run.
 
 | change | as strict? | reason and outcome |
 |---|---|---|
 | The reference engine and its exhaustive search match a lookup key by value (c2f4012, bda526c). | The rule is justified, but less independent. | The definition in `docs/tables.md` changed to fix missed rows. Each does its own search, but both call the engine's `KeyReading`, so they would repeat its mistakes. Neither refuses two keys of one value, and the only random key with another reading is `01`. The literal results of `a_key_matches_the_events_that_have_its_text_whatever_type_they_get` are the independent check. |
-| A table key `13/03/2026` keeps its spelling, and the refusal test has `1,10` instead of `1.10`, `19.50` and `True`. | Yes. | Those keys are now accepted, and the test of the row above requires such keys to match. A new refusal remains: a query fails if `1.1` and `1.10` have different rows in a numeric property, also in a table of 0.3.0. |
+| A table key `13/03/2026` keeps its spelling, and the refusal test has `1,10` instead of `1.10`, `19.50` and `True`. | Yes. | Those keys are now accepted, and the test of the row above requires such keys to match. A new refusal remains: a query fails if two spellings of one number or date have different rows, also in a table of 0.3.0. |
 | Parts with `1.250`, `0.5` and with `3,5` now conflict. | Yes. | One load of both is refused too. The unambiguous pair must still pass, and a property test compares accepted parts with one load. |
 | `batch_parsed_with_dropped_schema` needs 200. | Stricter. | It accepted any refusal. |
 | `batch_adds_snake_case_copy_of_property` declares `Cost ($)`; the test of punctuation in two loads is removed (5d43bbd, f6d72b9). | For the script, yes. For the test, no. | Both relied on the undone 2bd5e1a. The script expects the same properties. The test required a property for each column; its successor accepts a refusal that names `--rename`. That covers only a property with a recorded column: `Clicks %` still fills a `clicks` that was loaded beside `user_id` (run). |
