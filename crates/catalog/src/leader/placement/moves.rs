@@ -82,8 +82,8 @@ fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId]) 
 }
 
 /// Drops the replicas outside `group` once its members are complete. If that leaves fewer than [`REPLICA_COUNT`], they
-/// must all be leaving the cluster, since one that is merely down may return. While a member is down, it drops only
-/// leaving replicas, and keeps [`REPLICA_COUNT`].
+/// must all be leaving the cluster, since one that is merely down may return, and enough copies for a commit must stay.
+/// While a member is down, it drops only leaving replicas, and keeps [`REPLICA_COUNT`].
 fn release_surplus_replicas(inputs: Inputs, partition: &mut Partition, group: &[NodeId], pinned: &BTreeSet<NodeId>) {
     let is_confirmed = |node_id: &NodeId| {
         let progress = inputs.reports.get_progress(inputs.state, *node_id);
@@ -92,7 +92,8 @@ fn release_surplus_replicas(inputs: Inputs, partition: &mut Partition, group: &[
             && is_caught_up(inputs, partition, *node_id)
     };
     let is_group_sufficient = group.len() == REPLICA_COUNT
-        || partition.replicas.iter().all(|node_id| group.contains(node_id) || is_leaving(inputs, *node_id));
+        || group.len() >= inputs.state.get_min_copy_count()
+            && partition.replicas.iter().all(|node_id| group.contains(node_id) || is_leaving(inputs, *node_id));
     if is_group_sufficient && group.iter().all(is_confirmed) {
         partition.replicas.retain(|node_id| group.contains(node_id) || pinned.contains(node_id));
     } else if group.iter().filter(|node_id| is_confirmed(node_id)).count() >= REPLICA_COUNT - 1

@@ -513,3 +513,19 @@ fn target_that_becomes_unreachable_is_not_promoted() {
     fixture.settle(true);
     assert_eq!(fixture.state.count_under_replicated_partitions(), 0);
 }
+
+#[test]
+fn a_draining_replica_stays_while_the_only_other_member_is_displaced() {
+    let mut fixture = Fixture::with_zones(3);
+    let mut registration = create_registration(1, 1, 1);
+    registration.peer.address = fixture.state.members[&NodeId(2)].peer.address.clone();
+    fixture.mark_down(NodeId(2));
+    fixture.state.apply(&crate::AdmitMember(registration)).unwrap();
+    assert!(fixture.state.is_displaced(NodeId(2)));
+    fixture.settle(true);
+    fixture.state.apply(&DrainMember { node_id: NodeId(0) }).unwrap();
+    fixture.settle(true);
+    for partition in &fixture.state.placement.partitions {
+        assert!(partition.replicas.contains(&NodeId(0)) && partition.replicas.contains(&NodeId(1)), "{partition:?}");
+    }
+}
