@@ -140,8 +140,15 @@ impl Client {
     }
 
     /// Records the (property, column) names in `columns`. Fails if one of these properties has the values of another column.
-    pub async fn record_source_columns(&self, dataset: &str, columns: &BTreeSet<(String, String)>) -> Result<()> {
-        self.execute((Method::PUT, &["datasets", dataset, "source-columns"]), |request| request.json(columns)).await
+    /// `load_id` is their load, if they are not live.
+    pub async fn record_source_columns(
+        &self,
+        dataset: &str,
+        columns: &BTreeSet<(String, String)>,
+        load_id: Option<u64>,
+    ) -> Result<()> {
+        let customize = |request: RequestBuilder| request.query(&[("load_id", load_id)]).json(columns);
+        self.execute((Method::PUT, &["datasets", dataset, "source-columns"]), customize).await
     }
 
     /// Commits one live batch. Without `idempotency_key`, a random one covers the retries of this call.

@@ -53,7 +53,7 @@ pub async fn check_reload(
 ) -> Result<Vec<EventBatch>, LoadError> {
     let source_columns = EventBatch::list_source_columns(&batches);
     if !source_columns.is_empty() {
-        client.record_source_columns(dataset, &source_columns).await?;
+        client.record_source_columns(dataset, &source_columns, load_id).await?;
     }
     let (keys, batches) = tokio::task::spawn_blocking(move || (list_reload_keys(&batches), batches)).await?;
     let mut bodies = Vec::new();

@@ -55,6 +55,7 @@ impl CatalogState {
 
     /// Gives the dataset of the load `load_id`, which is being committed, the load's schema.
     pub(super) fn commit_load_types(&mut self, load_id: LoadId) -> Result<(), Error> {
+        self.commit_source_columns(load_id)?;
         if self.list_load_properties(load_id).is_empty() {
             return Ok(());
         }
@@ -71,12 +72,9 @@ impl CatalogState {
 
     /// Removes the properties of the loads that no longer exist.
     pub(super) fn prune_load_types(&mut self) {
-        let load_count = self.load_types.len();
         let entries = std::mem::take(&mut self.load_types).into_iter();
         self.load_types = entries.filter(|(load_id, _)| self.loads.contains_key(load_id)).collect();
-        if self.load_types.len() < load_count {
-            self.prune_source_columns();
-        }
+        self.prune_source_columns();
     }
 
     /// Makes the schema of `load` hold `properties`. Only an open load can change.

@@ -222,7 +222,7 @@ pub struct CatalogState {
     predecessors: OrdMap<DatasetId, Predecessor>,
     /// What [`RecordSourceColumns`] has recorded for each dataset, by property. Read it with [`Self::find_source_column`].
     #[serde(default)]
-    source_columns: OrdMap<DatasetId, OrdMap<String, String>>,
+    source_columns: OrdMap<DatasetId, OrdMap<String, source_columns::SourceColumn>>,
 }
 
 impl CatalogState {

@@ -1,46 +1,106 @@
 //! The input column whose values each property has, where its name alone cannot tell `Cost ($)` from `Cost (€)`.
 //!
-//! Invariant: an entry never changes while its property is defined, so a node may accept a column by its local state.
+//! Invariant: an entry stays as long as one of the writes that it [covers](SourceColumn::covers_write) can commit, so a
+//! node may accept such a write by its local state.
 
 use serde::{Deserialize, Serialize};
+use userseq_model::Error;
 
-use super::{CatalogState, DatasetId, Proposal};
+use super::{CatalogState, DatasetId, LoadId, LoadStatus, Proposal};
 use crate::Rejection;
 
+/// The first column that [`RecordSourceColumns`] has recorded for a property.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct SourceColumn {
+    /// The name of the column.
+    pub name: String,
+    /// Whether the property cannot have had values before, such as those of a feed that predates an upgrade or a restore.
+    pub is_first_writer: bool,
+    /// The uncommitted loads that have the column. It is empty once the entry is permanent.
+    load_ids: Vec<LoadId>,
+}
+
+impl SourceColumn {
+    /// Returns whether the entry outlasts a write, which is the load `load_id` or else live.
+    pub fn covers_write(&self, load_id: Option<LoadId>) -> bool {
+        self.load_ids.is_empty() || load_id.is_some_and(|load_id| self.load_ids.contains(&load_id))
+    }
+}
+
 impl CatalogState {
-    /// Returns the first column that [`RecordSourceColumns`] has recorded for `property`.
-    pub fn find_source_column(&self, dataset_id: DatasetId, property: &str) -> Option<&str> {
-        self.source_columns.get(&dataset_id)?.get(property).map(String::as_str)
+    /// Returns the entry of `property`.
+    pub fn find_source_column(&self, dataset_id: DatasetId, property: &str) -> Option<&SourceColumn> {
+        self.source_columns.get(&dataset_id)?.get(property)
     }
 
-    /// Removes the entries of the properties that only a discarded load had.
+    /// Makes the entries of the load `load_id`, which is being committed, permanent.
+    pub(super) fn commit_source_columns(&mut self, load_id: LoadId) -> Result<(), Error> {
+        let dataset_id = self.get_load(load_id)?.dataset_id;
+        for (property, column) in self.source_columns.get(&dataset_id).cloned().unwrap_or_default() {
+            if column.load_ids.contains(&load_id) {
+                let column = SourceColumn { load_ids: Vec::new(), ..column };
+                self.source_columns.entry(dataset_id).or_default().insert(property, column);
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the entries that only discarded loads had.
     pub(super) fn prune_source_columns(&mut self) {
+        let is_discarded = |load_id: &LoadId| !self.loads.contains_key(load_id);
         for (dataset_id, columns) in self.source_columns.clone() {
-            let columns = columns.into_iter().filter(|(property, _)| self.is_property_defined(dataset_id, property));
-            self.source_columns.insert(dataset_id, columns.collect());
+            for (property, column) in columns.iter().filter(|(_, column)| column.load_ids.iter().any(is_discarded)) {
+                let mut column = column.clone();
+                column.load_ids.retain(|load_id| !is_discarded(load_id));
+                let columns = self.source_columns.entry(dataset_id).or_default();
+                if column.load_ids.is_empty() {
+                    columns.remove(property);
+                } else {
+                    columns.insert(property.clone(), column);
+                }
+            }
         }
     }
 }
 
-/// Records the source column of each property that has none. The proposer compares the names, so that the rules for
-/// spellings stay out of the Raft log.
+/// Records the source column of each property that has none, and makes an entry with exactly that name cover the write.
+/// The proposer compares the names, so that the rules for spellings stay out of the Raft log.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RecordSourceColumns {
     /// The dataset.
     pub dataset_id: DatasetId,
     /// (property, column) names. A property that neither the dataset nor one of its loads has is ignored.
     pub columns: Vec<(String, String)>,
+    /// The load that has the columns, unless they are those of a live batch.
+    pub load_id: Option<LoadId>,
 }
 
 impl Proposal for RecordSourceColumns {
     type Reply = ();
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        let dataset_id = state.get_dataset_by_id(self.dataset_id)?.id;
-        for (property, column) in &self.columns {
-            if state.is_property_defined(dataset_id, property) {
-                let recorded_columns = state.source_columns.entry(dataset_id).or_default();
-                recorded_columns.entry(property.clone()).or_insert_with(|| column.clone());
+        let dataset = state.get_dataset_by_id(self.dataset_id)?.clone();
+        let load = self.load_id.map(|load_id| state.get_load(load_id)).transpose()?;
+        if load.is_some_and(|load| matches!(load.status, LoadStatus::Committed(_))) {
+            return Ok(());
+        }
+        let is_unused = state.exact_datasets.get(&dataset.id) == Some(&false);
+        for (property, name) in &self.columns {
+            if !state.is_property_defined(dataset.id, property) {
+                continue;
+            }
+            let create_column = || SourceColumn {
+                name: name.clone(),
+                is_first_writer: is_unused || dataset.schema.find_property(property).is_none(),
+                load_ids: Vec::from_iter(self.load_id),
+            };
+            let columns = state.source_columns.entry(dataset.id).or_default();
+            let column = columns.entry(property.clone()).or_insert_with(create_column);
+            if column.name == *name && !column.covers_write(self.load_id) {
+                match self.load_id {
+                    Some(load_id) => column.load_ids.push(load_id),
+                    None => column.load_ids.clear(),
+                }
             }
         }
         Ok(())

@@ -62,7 +62,7 @@ pub(super) async fn check_reload(
     load_id: Option<u64>,
     batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>> {
-    check_source_columns(api, dataset, EventBatch::list_source_columns(&batches)).await?;
+    check_source_columns(api, dataset, load_id.map(LoadId), EventBatch::list_source_columns(&batches)).await?;
     if batches.iter().all(|batch| batch.respellings.is_empty()) {
         return Ok(batches);
     }

@@ -4,78 +4,117 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::State;
+use serde::Deserialize;
 use userseq_api::Empty;
-use userseq_catalog::{CatalogState, Dataset, RecordSourceColumns};
+use userseq_catalog::{CatalogState, Dataset, LoadId, RecordSourceColumns};
 use userseq_formats::is_same_name;
 use userseq_model::{Error, ErrorCode, Property, Result};
+use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
 use super::error::ApiResult;
-use super::extract::JsonBody;
+use super::extract::{JsonBody, QueryString};
+use super::loads::authorize_load;
 use super::{Api, ApiState};
 use crate::security::Role;
 
 /// Four times the longest property name.
 const MAX_COLUMN_NAME_BYTES: usize = 1024;
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SourceParameters {
+    /// The load that has the columns, unless they are those of a live batch.
+    load_id: Option<u64>,
+}
+
 /// Records which column fills each property, unless another column has.
 /// It serves the command line, and is no stable interface.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/source-columns",
+    params(SourceParameters),
     request_body = Vec<Vec<String>>,
     responses((status = OK, body = Empty))
 )]
 pub(super) async fn record_source_columns(
     State(api): ApiState,
     access: DatasetAccess,
+    QueryString(SourceParameters { load_id }): QueryString<SourceParameters>,
     JsonBody(columns): JsonBody<BTreeSet<(String, String)>>,
 ) -> ApiResult<Json<Empty>> {
-    let dataset = api.node.refresh_dataset(access.authorize(Role::Write)?).await?;
-    check_source_columns(&api, &dataset, columns).await?;
+    let dataset = match load_id {
+        Some(load_id) => authorize_load(&api, &access, load_id).await?,
+        None => api.node.refresh_dataset(access.authorize(Role::Write)?).await?,
+    };
+    check_source_columns(&api, &dataset, load_id.map(LoadId), columns).await?;
     Ok(Json(Empty {}))
 }
 
 /// Records the (property, column) names in `columns`. Fails if one of these properties has the values of another column.
+/// `load_id` is their load, if they are not live.
 pub(super) async fn check_source_columns(
     api: &Api,
     dataset: &Dataset,
+    load_id: Option<LoadId>,
     columns: BTreeSet<(String, String)>,
 ) -> Result<()> {
     let catalog = api.node.catalog();
-    let new_columns = list_new_columns(&catalog.get_state(), dataset, &columns)?;
+    let list_columns = |state: &CatalogState| list_new_columns(state, dataset, load_id, &columns);
+    let new_columns = match list_columns(&catalog.get_state()) {
+        // The local state may have the column of an aborted load.
+        Err(_) => list_columns(&*catalog.read_linearizable().await?)?,
+        Ok(new_columns) => new_columns,
+    };
     if !new_columns.is_empty() {
-        catalog.propose(RecordSourceColumns { dataset_id: dataset.id, columns: new_columns }).await?;
+        catalog.propose(RecordSourceColumns { dataset_id: dataset.id, columns: new_columns, load_id }).await?;
         // A concurrent write may have recorded another column first.
-        list_new_columns(&catalog.get_state(), dataset, &columns)?;
+        list_columns(&catalog.get_state())?;
     }
     Ok(())
 }
 
-/// Returns a column for each property of `columns` that has none in `state`. Fails if a property would have two.
+/// Returns a column for each property of `columns` that has no entry for this write in `state`. Fails if a property would
+/// have two, unless the column has the property's own name, or may be that of a feed that filled it before the entry.
 fn list_new_columns(
     state: &CatalogState,
     dataset: &Dataset,
+    load_id: Option<LoadId>,
     columns: &BTreeSet<(String, String)>,
 ) -> Result<Vec<(String, String)>> {
-    let mut new_columns = Vec::<(String, String)>::new();
+    let (mut new_columns, mut previous) = (Vec::new(), None::<(&String, &String)>);
     for (property, column) in columns {
-        let new_column = new_columns.last().filter(|last| last.0 == *property).map(|last| last.1.as_str());
-        match state.find_source_column(dataset.id, property).or(new_column) {
-            Some(other) if is_same_name(other, column) => {}
-            Some(other) => {
-                return Err(Error::invalid_request(format!(
-                    "the columns {other:?} and {column:?} would both be the property {property:?}; map {column:?} to \
-                     that property or to a new one with --rename, or declare a property of its name"
-                )));
+        let check_name = |other: &str| {
+            if is_same_name(other, column) {
+                return Ok(());
             }
+            Err(Error::invalid_request(format!(
+                "the columns {other:?} and {column:?} would both be the property {property:?}; map {column:?} to \
+                 that property or to a new one with --rename, or declare a property of its name"
+            )))
+        };
+        // A live batch can have the messages of several producers.
+        if let Some((_, other)) = previous.replace((property, column)).filter(|previous| previous.0 == property)
+            && load_id.is_some()
+        {
+            check_name(other)?;
+        }
+        match state.find_source_column(dataset.id, property) {
+            Some(source) if is_same_name(&source.name, column) => {
+                new_columns.extend((!source.covers_write(load_id)).then(|| (property.clone(), source.name.clone())));
+            }
+            Some(source) if column != property && (load_id.is_some() || source.is_first_writer) => {
+                check_name(&source.name)?;
+            }
+            Some(_) => {}
             None if column.len() > MAX_COLUMN_NAME_BYTES => {
                 let message = format!(
                     "the column name of property {property:?} exceeds the limit of {MAX_COLUMN_NAME_BYTES} bytes"
                 );
                 return Err(Error::new(ErrorCode::TooLarge, message));
             }
-            None if state.is_property_defined(dataset.id, property) => {
+            None if load_id.is_some() || state.is_property_defined(dataset.id, property) => {
                 new_columns.push((property.clone(), column.clone()));
             }
             None => {}
@@ -89,7 +128,7 @@ fn list_new_columns(
 pub(super) fn check_new_properties(state: &CatalogState, dataset: &Dataset, new_properties: &[Property]) -> Result<()> {
     for Property { name: property, .. } in &dataset.schema.properties {
         if let Some(column) = state.find_source_column(dataset.id, property)
-            && let Some(Property { name, .. }) = new_properties.iter().find(|new| is_same_name(&new.name, column))
+            && let Some(Property { name, .. }) = new_properties.iter().find(|new| is_same_name(&new.name, &column.name))
         {
             return Err(Error::invalid_request(format!(
                 "column {name:?} is the property {property:?} in input with a header such as \"User ID\"; map it with --rename"

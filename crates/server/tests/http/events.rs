@@ -139,14 +139,20 @@ async fn send_columns(cluster: &TestCluster, columns: &str) -> Reply {
 async fn columns_of_two_writes_never_share_a_property() {
     let cluster = TestCluster::start_single_node().await;
     send_columns(&cluster, "User ID,Clicks,Cost ($)").await.expect_json();
-    for columns in ["User ID,Clicks %", "User ID,Cost (€)", "userId,cost", "user_id,Cost ($)"] {
+    for columns in ["User ID,Clicks %", "User ID,Cost (€)", "user_id,Cost ($)"] {
         send_columns(&cluster, columns).await.expect_error(400, "invalid_request", "--rename");
     }
     let columns = [("clicks".to_owned(), "Clicks %".to_owned())].into();
     assert!(
-        cluster.client.record_source_columns(DATASET, &columns).await.unwrap_err().to_string().contains("Clicks %")
+        cluster
+            .client
+            .record_source_columns(DATASET, &columns, None)
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("Clicks %")
     );
-    for columns in ["userId,CLICKS,cost($)", "user_id,clicks,cost"] {
+    for columns in ["userId,CLICKS,cost($)", "user_id,clicks,cost", "userId,clicks,cost"] {
         let sequence = send_columns(&cluster, columns).await.expect_json()["sequence"].as_u64().unwrap();
         assert_eq!(cluster.count_events(sequence).await, 1, "{columns}");
     }
@@ -155,6 +161,36 @@ async fn columns_of_two_writes_never_share_a_property() {
     send_columns(&cluster, "User ID,Clicks,Clicks %,Note").await.expect_json();
     let properties = cluster.client.get_dataset(DATASET).await.unwrap().properties;
     assert_eq!(Vec::from_iter(properties.keys().skip(2)), ["clicks", "cost", "Clicks %", "note"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_that_may_predate_a_source_column_is_accepted() {
+    let cluster = TestCluster::start_single_node().await;
+    // This fills the property without a source column, as an earlier release did.
+    send_columns(&cluster, "user_id,os").await.expect_json();
+    for columns in ["User ID,OS", "userId,$os", "userId,os"] {
+        send_columns(&cluster, columns).await.expect_json();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_column_of_a_load_stays_only_if_the_load_commits() {
+    let cluster = TestCluster::start_single_node().await;
+    let (cluster, path) = (&cluster, &format!("/v1/datasets/{DATASET}/loads"));
+    let begin_load = || async { cluster.send(Method::POST, path, "").await.expect_json()["load_id"].as_u64().unwrap() };
+    let record_column = |load_id, column: &str| {
+        let columns = [("revenue".to_owned(), column.to_owned())].into();
+        async move { cluster.client.record_source_columns(DATASET, &columns, Some(load_id)).await }
+    };
+    let load_ids = [begin_load().await, begin_load().await, begin_load().await, begin_load().await];
+    record_column(load_ids[0], "Revenue (€)").await.unwrap();
+    record_column(load_ids[1], "Revenue ($)").await.unwrap_err();
+    cluster.send(Method::DELETE, &format!("{path}/{}", load_ids[0]), "").await.expect_json();
+    record_column(load_ids[1], "Revenue ($)").await.unwrap();
+    record_column(load_ids[2], "revenue($)").await.unwrap();
+    cluster.send(Method::POST, &format!("{path}/{}/commit", load_ids[2]), "").await.expect_json();
+    cluster.send(Method::DELETE, &format!("{path}/{}", load_ids[1]), "").await.expect_json();
+    record_column(load_ids[3], "Revenue (€)").await.unwrap_err();
 }
 
 /// Sends `body` to `path` once the node has begun to handle the request and `change` is done. Returns the response.
