@@ -32,6 +32,8 @@ impl Evidence {
     const COMMA_CHARACTER: Self = Self(1 << 8);
     /// A number such as `1.234`, whose value depends on the separator.
     const AMBIGUOUS_NUMBER: Self = Self(1 << 11);
+    /// A text such as `12.750.000`. It makes a new property a `string`, but proves a decimal comma in a numeric one.
+    const POINT_GROUPS: Self = Self(1 << 12);
 
     pub(crate) fn from_type(property_type: PropertyType) -> Self {
         match property_type {
@@ -75,7 +77,7 @@ impl Evidence {
             (None, None) if is_amount(text) => return Self::TEXT | Self::NUMBER,
             (None, None) => return Self::TEXT,
             // In other files, text such as 192.168.100.200 is more probably an address than a number.
-            (None, Some(_)) if !is_semicolon_delimited && !has_comma() => return Self::TEXT,
+            (None, Some(_)) if !is_semicolon_delimited && !has_comma() => return Self::TEXT | Self::POINT_GROUPS,
             (None, Some(_)) => Self::COMMA_ONLY,
             (Some(_), None) => Self::POINT_ONLY,
             (Some(point), Some(comma)) if point != comma => Self::AMBIGUOUS_NUMBER,
@@ -131,16 +133,24 @@ impl Evidence {
     }
 
     pub(crate) fn proves_both_separators(self) -> bool {
-        self.has(Self::POINT_ONLY) && self.has(Self::COMMA_ONLY)
+        self.proves_separator(DecimalSeparator::Point) && self.proves_separator(DecimalSeparator::Comma)
+    }
+
+    /// Returns what the text of a numeric property proves about the separator.
+    pub(crate) fn keep_point_groups(self) -> Self {
+        Self(self.0 & Self::POINT_GROUPS.0)
+    }
+
+    fn proves_any_separator(self) -> bool {
+        self.proves_separator(DecimalSeparator::Point) || self.proves_separator(DecimalSeparator::Comma)
     }
 
     /// Returns the separator that the column's values prove, else the one that `file` (the evidence of all
     /// numeric columns) proves, else a point where that is the only usual reading. `file` never overrides that point.
     pub(crate) fn get_decimal_separator(self, file: Self, is_semicolon_delimited: bool) -> Option<DecimalSeparator> {
-        let has_proof = self.has(Self::POINT_ONLY | Self::COMMA_ONLY);
-        let (decisive, is_point_usual) =
-            (if has_proof { self } else { file }, !is_semicolon_delimited && !self.has(Self::COMMA_CHARACTER));
-        match (decisive.has(Self::POINT_ONLY), decisive.has(Self::COMMA_ONLY)) {
+        let decisive = if self.proves_any_separator() { self } else { file };
+        let is_point_usual = !is_semicolon_delimited && !self.has(Self::COMMA_CHARACTER | Self::POINT_GROUPS);
+        match (decisive.proves_separator(DecimalSeparator::Point), decisive.proves_separator(DecimalSeparator::Comma)) {
             (true, false) => Some(DecimalSeparator::Point),
             (false, true) if !is_point_usual => Some(DecimalSeparator::Comma),
             (false, false) if is_point_usual => Some(DecimalSeparator::Point),
@@ -154,13 +164,13 @@ impl Evidence {
 
     /// Returns whether the column has an ambiguous number, and no value that proves a separator.
     pub(crate) fn needs_decimal_separator(self) -> bool {
-        self.has_ambiguous_number() && !self.has(Self::POINT_ONLY | Self::COMMA_ONLY)
+        self.has_ambiguous_number() && !self.proves_any_separator()
     }
 
     pub(crate) fn proves_separator(self, separator: DecimalSeparator) -> bool {
         self.has(match separator {
             DecimalSeparator::Point => Self::POINT_ONLY,
-            DecimalSeparator::Comma => Self::COMMA_ONLY,
+            DecimalSeparator::Comma => Self::COMMA_ONLY | Self::POINT_GROUPS,
         })
     }
 

@@ -6,8 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
+use userseq_model::{Property, PropertyType, Schema};
 
 use crate::arrow::{ArrowColumn, get_header};
+use crate::binding::find_property;
 use crate::error::shorten_text;
 use crate::evidence::Evidence;
 use crate::limits::MAX_COLUMN_COUNT;
@@ -178,6 +180,16 @@ impl Survey {
         numeric_columns.fold(Evidence::default(), |evidence, column| evidence | column.evidence)
     }
 
+    /// Like [`Self::join_number_evidence`], for a dataset of `schema`, in whose numeric properties `12.750.000` is a number.
+    pub(crate) fn join_typed_number_evidence(&self, schema: &Schema) -> Evidence {
+        let get_type = |role: &Role| find_role_property(schema, role).map(|property| property.property_type);
+        let evidence = self.join_number_evidence(|role| get_type(role) == Some(PropertyType::String));
+        self.columns
+            .iter()
+            .filter(|column| matches!(get_type(&column.role), Some(PropertyType::Integer | PropertyType::Decimal)))
+            .fold(evidence, |evidence, column| evidence | column.evidence.keep_point_groups())
+    }
+
     /// `number_evidence` comes from [`Self::join_number_evidence`].
     pub(crate) fn get_decimal_separator(&self, column: &str, number_evidence: Evidence) -> Option<DecimalSeparator> {
         self.find_column(column)?.evidence.get_decimal_separator(number_evidence, self.delimiter == Some(b';'))
@@ -305,6 +317,11 @@ impl Survey {
             }
         }
     }
+}
+
+pub(crate) fn find_role_property<'a>(schema: &'a Schema, role: &Role) -> Option<&'a Property> {
+    let Role::Property { name, spelling } = role else { return None };
+    find_property(schema, name, spelling).map(|index| &schema.properties[index])
 }
 
 /// Returns whether `text` is certainly no number, version, date or word for null.

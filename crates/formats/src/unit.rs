@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use userseq_model::{EventBatch, PropertyType, Schema};
+use userseq_model::{EventBatch, Schema};
 
 use crate::arrow::convert_record_batch;
 use crate::binding::{Binding, Target};
@@ -51,8 +51,6 @@ impl Units {
             names.allow_missing_columns(&options);
         }
         let has_occurrence_column = names.has_column(&header, Reserved::Occurrence).into();
-        let mut string_properties = schema.clone();
-        string_properties.properties.retain(|property| property.property_type == PropertyType::String);
         let conventions = Conventions {
             options,
             survey,
@@ -60,7 +58,7 @@ impl Units {
             delimiter: reader.layout.get_delimiter(),
             has_quoted_header: reader.layout.has_quoted_header(),
             may_spell_null: matches!(reader.layout, Layout::Arrow(_)) && !reader.layout.is_export(),
-            string_properties,
+            schema: schema.clone(),
             ..Conventions::default()
         };
         let binding = Binding {

@@ -11,12 +11,11 @@ use serde_json::Value;
 use userseq_model::{Property, PropertyType, Schema};
 
 use crate::arrow::infer_property_type;
-use crate::binding::find_property;
 use crate::evidence::Evidence;
 use crate::infer::get_survey;
 use crate::names::{ColumnNames, Reserved, Role, is_same_name};
 use crate::reader::Layout;
-use crate::survey::{ColumnSurvey, LoadSurvey, Survey, join_surveys};
+use crate::survey::{ColumnSurvey, LoadSurvey, Survey, find_role_property, join_surveys};
 use crate::{DateOrder, DecimalSeparator, Error, FloatLabels, Input, ReadOptions, Result};
 
 const SURVEY_NAME: &str = "load_survey";
@@ -124,9 +123,7 @@ impl ReadingCollector<'_> {
                 self.add_reading(&values, "pass --date-order with every part", order.name());
             }
         }
-        let number_evidence = survey.join_number_evidence(|role| {
-            find_role_property(schema, role).is_some_and(|property| property.property_type == PropertyType::String)
-        });
+        let number_evidence = survey.join_typed_number_evidence(schema);
         self.add_separators(ALL_NUMBERS, number_evidence, None);
         for column in &survey.columns {
             if let Role::Reserved(reserved @ (Reserved::UserId | Reserved::EventId)) = column.role {
@@ -227,11 +224,6 @@ impl ReadingCollector<'_> {
 fn list_claims<T: Copy>([first, second]: [T; 2], is_proven: impl Fn(T) -> bool, chosen: Option<T>) -> Vec<(T, T)> {
     let proofs = [(second, first), (first, second)].into_iter().filter(|(_, convention)| is_proven(*convention));
     proofs.chain(chosen.map(|convention| (convention, convention))).collect()
-}
-
-fn find_role_property<'a>(schema: &'a Schema, role: &Role) -> Option<&'a Property> {
-    let Role::Property { name, spelling } = role else { return None };
-    find_property(schema, name, spelling).map(|index| &schema.properties[index])
 }
 
 fn decode_value<T: serde::de::DeserializeOwned>(value: Value) -> Result<T> {

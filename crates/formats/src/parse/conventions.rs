@@ -8,9 +8,7 @@ use jiff::tz::TimeZone;
 use userseq_model::{Schema, Timestamp};
 
 use super::{LabelEvidence, Problem};
-use crate::binding::find_property;
 use crate::evidence::Evidence;
-use crate::names::Role;
 use crate::survey::{LazyLoadSurvey, LazySurvey, Survey};
 use crate::{DateOrder, DecimalSeparator, ReadOptions};
 
@@ -28,8 +26,8 @@ pub(crate) struct Conventions {
     pub has_quoted_header: bool,
     /// Whether the input is Parquet or Arrow from another program, where a cast to text turns null into `nan` or `None`.
     pub may_spell_null: bool,
-    /// The dataset's `string` properties. They have no numbers, whatever their values look like.
-    pub string_properties: Schema,
+    /// The dataset's schema. Its `string` properties have no numbers, whatever their values look like.
+    pub schema: Schema,
     /// What the numbers of the other columns prove.
     pub number_evidence: OnceLock<Evidence>,
     /// Like `number_evidence`, for this input alone.
@@ -64,13 +62,12 @@ impl Conventions {
         let Some(survey) = self.get_survey() else {
             return (self.delimiter != Some(b';') && !text.contains(',')).then_some(DecimalSeparator::Point);
         };
-        let is_string = |role: &Role| matches!(role, Role::Property { name, spelling } if find_property(&self.string_properties, name, spelling).is_some());
-        let evidence = *self.number_evidence.get_or_init(|| survey.join_number_evidence(is_string));
+        let evidence = *self.number_evidence.get_or_init(|| survey.join_typed_number_evidence(&self.schema));
         let detect_in_file = || {
             let survey = self.get_file_survey()?;
             survey.get_decimal_separator(
                 column,
-                *self.file_number_evidence.get_or_init(|| survey.join_number_evidence(is_string)),
+                *self.file_number_evidence.get_or_init(|| survey.join_typed_number_evidence(&self.schema)),
             )
         };
         survey

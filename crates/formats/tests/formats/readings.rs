@@ -153,6 +153,32 @@ fn files_that_prove_opposite_separators_settle_no_value() {
 }
 
 #[test]
+fn a_million_in_a_numeric_property_proves_the_thousands_separator() {
+    for fields in [["1.250", "12.750.000"], ["1,250", "12,750,000"]] {
+        let arrow = encode_arrow(vec![("value", Arc::new(StringArray::from(fields.to_vec())))]);
+        for bytes in [build_value_csv('\t', &fields).into_bytes(), arrow] {
+            let events = read_typed(bytes, PropertyType::Integer).unwrap();
+            assert_eq!(get_values(&events), [1_250, 12_750_000].map(Value::Integer), "{fields:?}");
+        }
+    }
+    let contradiction = build_value_csv(',', &["1.250", "12.750.000", "0.5"]);
+    assert_error(read_typed(contradiction, PropertyType::Decimal), &["row 2", "--decimal-separator"]);
+}
+
+#[test]
+fn a_million_with_points_affects_other_columns_only_in_a_numeric_property() {
+    let read_value = |other_type| {
+        let schema = Schema::with_properties([("value", PropertyType::Decimal), ("other", other_type)]).unwrap();
+        let batches = read_files(&[("0", format!("{HEADER},value,other\n{KEYS},9.500,192.168.100.200\n"))], &schema);
+        batches.map(|batches| get_values(&list_events(&batches)))
+    };
+    assert_error(read_value(PropertyType::Integer), &["\"value\"", "--decimal-separator"]);
+    for other_type in [PropertyType::String, PropertyType::Unknown] {
+        assert_eq!(read_value(other_type).unwrap(), [Value::from_millionths(9_500_000)]);
+    }
+}
+
+#[test]
 fn a_stream_refuses_what_only_its_other_rows_could_settle() {
     let cases = [
         (',', "120.0", PropertyType::String, "--float-labels"),
@@ -375,7 +401,8 @@ fn an_unpaired_surrogate_is_reported_with_its_column() {
 }
 
 /// A type, a field, and another field of the same column that changes its reading.
-const OVERTURNED_READINGS: [(PropertyType, &str, &str); 3] = [
+const OVERTURNED_READINGS: [(PropertyType, &str, &str); 4] = [
+    (PropertyType::Integer, "1.250", "12.750.000"),
     (PropertyType::String, "120.0", "119.0.1"),
     (PropertyType::String, "13/03/2026", "soon"),
     (PropertyType::Decimal, "1.250", "\"3,5\""),
