@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use userseq_client::Client;
 use userseq_client::wire::{ClusterStatus, Partition};
 
+use super::status::format_displaced_name;
 use crate::connection::{ClientArguments, parse_duration};
 use crate::directory_lock::lock_directory;
 use crate::host_list::{Host, read_hosts, select_seeds};
@@ -144,12 +145,15 @@ async fn find_problems(client: &Client, hosts: &[Host], ports: &[u16]) -> Result
 }
 
 fn compare_members(cluster: &ClusterStatus, hosts: &[Host], ports: &[u16]) -> Vec<String> {
-    let mut members: BTreeMap<&str, _> = cluster
-        .nodes
-        .iter()
-        .map(|node| (node.url.split_once("://").map_or("", |(_, address)| address), node))
-        .collect();
-    let mut problems = Vec::new();
+    let (mut members, mut problems) = (BTreeMap::new(), Vec::new());
+    for node in &cluster.nodes {
+        let address = node.url.split_once("://").map_or("", |(_, address)| address);
+        let member = members.entry(address).or_insert(node);
+        match format_displaced_name(cluster, node) {
+            Some(name) => problems.push(format!("{name} is down")),
+            None => *member = node,
+        }
+    }
     for host in hosts {
         for address in ports.iter().map(|port| format!("{}:{port}", host.name)) {
             problems.push(match members.remove(address.as_str()) {

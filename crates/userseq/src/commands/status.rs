@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use userseq_client::Client;
-use userseq_client::wire::{ClusterStatus, Loss};
+use userseq_client::wire::{ClusterStatus, Loss, NodeStatus};
 
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::render::{Table, escape_text, format_count};
@@ -17,15 +17,18 @@ pub async fn print_status(client: &Client, format: OutputFormat) -> Result<()> {
     }
 }
 
+/// Names `node` by its id if it is down and shares its URL, which `remove-node` resolves to the member that has it now.
+pub(super) fn format_displaced_name(cluster: &ClusterStatus, node: &NodeStatus) -> Option<String> {
+    let is_displaced = node.state == "down" && cluster.nodes.iter().any(|it| it.url == node.url && it.id != node.id);
+    is_displaced.then(|| format!("{} (was {})", node.id, node.url))
+}
+
 fn render_status(cluster: &ClusterStatus) -> String {
     let mut table = Table::default();
     table.add_text_columns(["node", "zone", "state", "voter"]);
     table.add_number_columns(["partitions", "events", "disk"]);
     for node in &cluster.nodes {
-        // `remove-node` resolves a URL to the member that has it now.
-        let is_displaced =
-            node.state == "down" && cluster.nodes.iter().any(|it| it.url == node.url && it.id != node.id);
-        let name = if is_displaced { format!("{} (was {})", node.id, node.url) } else { node.url.clone() };
+        let name = format_displaced_name(cluster, node).unwrap_or_else(|| node.url.clone());
         let texts = [name.as_str(), &node.zone, &node.state, if node.voter { "yes" } else { "no" }].map(escape_text);
         let counts = [node.partition_count, node.event_count].map(format_count);
         table.add_row(texts.into_iter().chain(counts).chain([ByteSize(node.disk_bytes).to_string()]));
