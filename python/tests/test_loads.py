@@ -1,5 +1,6 @@
 """Loads that are empty, interrupted, repeated or cut into slices, against a real node."""
 
+import zlib
 from typing import Any
 
 import pandas as pd
@@ -8,6 +9,7 @@ import pytest
 
 from userseq import Client, Count, RequestError, UnavailableError, _frames
 from userseq import client as client_module
+from userseq._fingerprints import fingerprint_table
 
 CLICKS = pd.DataFrame({"user_id": ["ana", "ben"], "timestamp": "2024-03-01T10:00:00Z", "event_type": "click"})
 DAY = ("2024-03-01", "2024-03-02")
@@ -33,7 +35,8 @@ def raise_after_request(monkeypatch: pytest.MonkeyPatch, path_suffix: str, error
 def test_a_frame_without_columns_replaces_nothing(client: Client, dataset: str) -> None:
     client.load(dataset, CLICKS)
     client.put_table(dataset, "buyers", CLICKS[["user_id"]], key="user_id")
-    for frame in [pd.DataFrame([]), pd.DataFrame(index=["a", "b"])]:
+    structs = [pa.table({"record": [{}]}), pa.table({"record": [{"fields": {}}]})[:0]]
+    for frame in [pd.DataFrame([]), pd.DataFrame(index=["a", "b"]), *structs]:
         with pytest.raises(ValueError, match="no columns"):
             client.put_table(dataset, "buyers", frame, key="user_id")
         with pytest.raises(ValueError, match="no columns"):
@@ -84,11 +87,23 @@ def test_a_key_of_an_earlier_release_accepts_only_its_frame(
 ) -> None:
     frame, options = CLICKS.assign(revenue=[1.5, None]), {"idempotency_key": "monday", "replace_range": replace_range}
     with monkeypatch.context() as patch:
-        patch.setattr(client_module, "fingerprint_values", lambda table: _frames.fingerprint_table(table) % 2**32)
+        patch.setattr(client_module, "fingerprint_values", lambda table: fingerprint_table(table) % 2**32)
         commit = client.load(dataset, frame, **options)
     assert client.load(dataset, frame, **options) == commit
     with pytest.raises(RequestError, match="use a new key"):
         client.load(dataset, frame[:1], **options)
+
+
+@pytest.mark.parametrize("extra_columns", [{}, {"__index_level_0__": [7] * 600}])
+def test_a_key_of_an_earlier_release_covers_the_index_and_its_own_slices(
+    client: Client, dataset: str, monkeypatch: pytest.MonkeyPatch, extra_columns: dict[str, list[int]]
+) -> None:
+    monkeypatch.setattr(_frames, "MAX_SLICE_ROW_COUNT", 300)
+    table = pa.table({"user_id": range(600), "timestamp": [10**9] * 600, "event_type": ["buy"] * 600, **extra_columns})
+    with monkeypatch.context() as patch:
+        patch.setattr(client_module, "fingerprint_values", lambda _: zlib.crc32(_frames.encode_table(table)))
+        commit = client.load(dataset, table, idempotency_key="monday")
+    assert client.load(dataset, table, idempotency_key="monday") == commit
 
 
 def create_purchases(first_revenue: str, last_revenue: str) -> pa.Table:

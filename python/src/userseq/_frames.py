@@ -1,10 +1,8 @@
 """Encodes data frames as Arrow streams. The server validates and converts their values."""
 
 import contextlib
-import hashlib
 import json
 import re
-import zlib
 from collections.abc import Container, Iterator, Sequence
 from typing import Literal, Protocol, TypeAlias
 
@@ -32,13 +30,21 @@ class DataFrame(Protocol):
 
 
 def convert_to_table(frame: DataFrame) -> pa.Table:
+    return remove_views(read_frame(frame))
+
+
+def read_frame(frame: DataFrame) -> pa.Table:
+    """Return the columns that `frame` exports, unchanged. A stream can be read only once."""
     table = pa.RecordBatchReader.from_stream(frame).read_all()
-    fields = [_replace_view_types(field) for field in table.schema]
     metadata = dict(table.schema.metadata or {})
     if not hasattr(frame, "index"):
         # Only in a pandas frame itself does this describe the rows: an Arrow table keeps it when it is sorted.
         metadata.pop(b"pandas", None)
-    return table.cast(pa.schema(fields, metadata))
+    return table.replace_schema_metadata(metadata)
+
+
+def remove_views(table: pa.Table) -> pa.Table:
+    return table.cast(pa.schema(map(_replace_view_types, table.schema), table.schema.metadata))
 
 
 def _replace_view_types(field: pa.Field) -> pa.Field:
@@ -101,8 +107,7 @@ def read_event_order(table: pa.Table) -> list[str] | None:
 def infer_properties(table: pa.Table, key_columns: Sequence[str] = KEY_COLUMNS) -> dict[str, PropertyType]:
     # An export declares the types of its dataset. Other writers give an empty column an arbitrary type.
     is_export = read_event_order(table) is not None
-    while any(pa.types.is_struct(field.type) or _is_extension(field.type) for field in table.schema):
-        table = pa.table([_get_storage(column) for column in table.columns], names=table.column_names).flatten()
+    table = flatten_table(table)
     # The server also reads `User ID` as `user_id`, unless the frame has both.
     absent_keys = {_fold_name(name) for name in key_columns if name not in table.schema.names}
     return {
@@ -112,6 +117,13 @@ def infer_properties(table: pa.Table, key_columns: Sequence[str] = KEY_COLUMNS) 
         for field, column in zip(table.schema, table.columns, strict=True)
         if field.name not in (*key_columns, *IGNORED_COLUMNS) and _fold_name(field.name) not in absent_keys
     }
+
+
+def flatten_table(table: pa.Table) -> pa.Table:
+    """Return the columns that a node reads from `table`. A struct without fields has none."""
+    while any(pa.types.is_struct(field.type) or _is_extension(field.type) for field in table.schema):
+        table = pa.table([_get_storage(column) for column in table.columns], names=table.column_names).flatten()
+    return table
 
 
 def _is_extension(column_type: pa.DataType) -> bool:
@@ -150,16 +162,6 @@ def encode_table(table: pa.Table) -> bytes:
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
     return bytes(sink.getvalue())
-
-
-def fingerprint_table(table: pa.Table) -> int:
-    """Return a 64-bit hash of the Arrow buffers of `table`. Releases up to 0.3.0 sent its low 32 bits."""
-    checksum, hasher = 0, hashlib.sha256()
-    for _, rows in split_table(table.replace_schema_metadata()):
-        body = encode_table(rows.combine_chunks())
-        checksum = zlib.crc32(body, checksum)
-        hasher.update(body)
-    return int.from_bytes(hasher.digest()[:4], "big") << 32 | checksum
 
 
 def split_table(table: pa.Table, first_row: int = 0) -> Iterator[tuple[int, pa.Table]]:

@@ -18,7 +18,7 @@ import pyarrow as pa
 
 from userseq import _frames
 from userseq._events import is_event_id_name
-from userseq._fingerprints import fingerprint_values
+from userseq._fingerprints import fingerprint_table, fingerprint_values
 from userseq._frames import DataFrame, PropertyType
 from userseq._json import convert_to_fields, encode_json, list_items
 from userseq._transport import Transport
@@ -179,9 +179,10 @@ class Client:
         that range, and every row must lie in it. Dates and times without a zone are in UTC.
         """
         with self._retain_replaced_events(dataset, replace_range) as replacement:
-            table = _frames.convert_to_table(frame)
+            source_table = _frames.read_frame(frame)
+            table = _frames.remove_views(source_table)
             recorded_order, table = _frames.read_event_order(table), self._convert_index(dataset, table)
-            if replace_range is not None and not table.num_columns:
+            if replace_range is not None and not _frames.flatten_table(table).num_columns:
                 raise ValueError(
                     "the frame has no columns; with replace_range it needs user_id, timestamp and event_type"
                 )
@@ -195,7 +196,7 @@ class Client:
             if definition.get("properties"):
                 # The node names the properties, by the rules that it reads the slices with.
                 request["header"] = table.column_names
-            return self._run_load(dataset, request, table, idempotency_key, on_conflict)
+            return self._run_load(dataset, request, table, idempotency_key, on_conflict, source_table)
 
     def put_table(
         self,
@@ -211,7 +212,7 @@ class Client:
         It fails if two rows have one key and other values, unless `on_conflict` is `"keep-first"`.
         """
         table = _frames.convert_index(_frames.convert_to_table(frame), [key])
-        if not table.num_columns:
+        if not _frames.flatten_table(table).num_columns:
             raise ValueError(f"the frame has no columns; a table needs at least its key {key!r}")
         request = {"table": {"name": name, "key": key, "columns": _frames.infer_properties(table, [key])}}
         return self._run_load(dataset, request, table, None, on_conflict).inserted_count or 0
@@ -362,15 +363,21 @@ class Client:
             raise
 
     def _run_load(
-        self, dataset: str, request: Mapping[str, Any], table: pa.Table, idempotency_key: str | None, on_conflict: str
+        self,
+        dataset: str,
+        request: Mapping[str, Any],
+        table: pa.Table,
+        idempotency_key: str | None,
+        on_conflict: str,
+        source_table: pa.Table | None = None,
     ) -> Commit:
         headers = _build_key_header(idempotency_key)
         try:
-            load = self._begin_load(dataset, request, table, headers)
+            load = self._begin_load(dataset, request, source_table, headers)
         except KeyboardInterrupt:
             # The load may have begun. Repeating the request returns its id.
             with contextlib.suppress(UserseqError):
-                load = self._begin_load(dataset, request, table, headers)
+                load = self._begin_load(dataset, request, source_table, headers)
                 self._request("DELETE", f"{_get_path(dataset)}/loads/{load['load_id']}")
             raise
         if load["committed"]:
@@ -390,16 +397,16 @@ class Client:
         return self._record_commit(dataset, commit)
 
     def _begin_load(
-        self, dataset: str, request: Mapping[str, Any], table: pa.Table, headers: Mapping[str, str]
+        self, dataset: str, request: Mapping[str, Any], source_table: pa.Table | None, headers: Mapping[str, str]
     ) -> dict[str, Any]:
         path = _get_path(dataset, "loads")
         try:
             return self._request("POST", path, encode_json(request).encode(), headers=headers)
         except RequestError as error:
-            if error.code != "conflict" or request.get("fingerprint") is None:
+            if error.code != "conflict" or request.get("fingerprint") is None or source_table is None:
                 raise
         # A release up to 0.3.0 may have recorded the key with its own fingerprint of this frame.
-        body = encode_json({**request, "fingerprint": _frames.fingerprint_table(table)}).encode()
+        body = encode_json({**request, "fingerprint": fingerprint_table(source_table)}).encode()
         return self._request("POST", path, body, headers=headers)
 
     def _delete_events(self, dataset: str, request: Mapping[str, Any]) -> int:
