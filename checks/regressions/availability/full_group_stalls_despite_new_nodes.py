@@ -17,11 +17,10 @@ service. crates/catalog/src/leader/placement/balance.rs balances event counts an
 """
 
 import shutil
-import subprocess
 import time
 
-from manual_cluster import ManualCluster
 from short_feed import send_short_feed
+from tmpfs_cluster import TmpfsCluster
 
 from harness import IS_CONTROL, check, run_case
 
@@ -29,23 +28,8 @@ FREE_BYTES = 30 << 20
 TIMEOUT_SECONDS = 60
 
 
-class TmpfsCluster(ManualCluster):
-    def start(self):
-        super().start()
-        self.mount_points = []
-        for path in map(self.get_data_directory, range(self.node_count)):
-            path.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", path], check=True)
-            self.mount_points.append(path)
-
-    def stop(self):
-        super().stop()
-        for path in self.mount_points:
-            subprocess.run(["umount", path], check=True)
-
-
 def case():
-    with TmpfsCluster(9, thread_count=1) as cluster:
+    with TmpfsCluster(9, disk_mebibytes=160, thread_count=1) as cluster:
         for index in range(6):
             cluster.start_node(index)
         cluster.initialize(6)

@@ -16,17 +16,10 @@ Cause: nothing takes a node out of service whose syncs do not return. It goes on
 `plan_log_floor` (crates/catalog/src/leader/progress.rs) waits for its `durable_sequence` without a timeout.
 """
 
-import os
-import shutil
-import subprocess
-import time
+from hung_follower import check_commits_beside_hung_follower
 
-from manual_cluster import ManualCluster
+from harness import run_case
 
-from harness import IS_CONTROL, check, run_case
-
-DURATION_SECONDS = 500
-MAX_OUTAGE_SECONDS = 30
 LIBRARY_SOURCE = """
 #define _GNU_SOURCE
 #include <stdlib.h>
@@ -38,55 +31,4 @@ int fdatasync(int descriptor) { wait_for_disk(); return syscall(SYS_fdatasync, d
 """
 
 
-class TmpfsCluster(ManualCluster):
-    def start(self):
-        super().start()
-        self.mount_points = []
-        for path in map(self.get_data_directory, range(self.node_count)):
-            path.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=165m", "tmpfs", path], check=True)
-            self.mount_points.append(path)
-
-    def stop(self):
-        super().stop()
-        for path in self.mount_points:
-            subprocess.run(["umount", path], check=True)
-
-
-def case():
-    with TmpfsCluster(3, node_options=["--flush-interval", "15s"], thread_count=1) as cluster:
-        library_path, source_path = cluster.directory / "hung_disk.so", cluster.write_file("hung.c", LIBRARY_SOURCE)
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
-        flag_paths = [cluster.directory / f"hung-{index}" for index in range(3)]
-        for index, path in enumerate(flag_paths):
-            cluster.start_node(index, {**os.environ, "LD_PRELOAD": str(library_path), "HUNG_DISK_FLAG_PATH": str(path)})
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
-        assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"url": "string"}})[0] == 200
-        leader_url = next(node["url"] for node in cluster.request("GET", "/v1/cluster")[1]["nodes"] if node["leader"])
-        faulty_index = 1 if leader_url.rstrip("/") == cluster.urls[2] else 2
-        if IS_CONTROL:
-            cluster.kill_nodes(faulty_index)
-        else:
-            flag_paths[faulty_index].touch()
-
-        rows = "".join(f"u{number},1790000000,click,{os.urandom(200).hex()}\n" for number in range(1200))
-        body = "user_id,timestamp,event_type,url\n" + rows
-        start_time = last_commit_time = time.monotonic()
-        for second in range(DURATION_SECONDS):
-            time.sleep(max(0, start_time + second - time.monotonic()))
-            status, reply = cluster.request("POST", "/v1/datasets/ads/events", body, {"Content-Type": "text/csv"})
-            if status == 200:
-                last_commit_time = time.monotonic()
-            if second % 10 == 0:
-                state = cluster.request("GET", "/v1/cluster")[1]
-                description = (
-                    f"after {time.monotonic() - start_time:.0f} s: states {[node['state'] for node in state['nodes']]}, "
-                    f"{state['under_replicated_partitions']} under-replicated partitions, "
-                    f"{shutil.disk_usage(cluster.mount_points[0]).used >> 20} MiB used on a healthy node"
-                )
-                print(description, flush=True)
-                check(time.monotonic() - last_commit_time < MAX_OUTAGE_SECONDS, f"{description}; {status} {reply}")
-
-
-run_case(case)
+run_case(lambda: check_commits_beside_hung_follower(LIBRARY_SOURCE))

@@ -1,35 +1,19 @@
 """A deletion in a cluster of six nodes on tmpfs, of which one replica group is nearly full."""
 
 import shutil
-import subprocess
 import time
 
-from manual_cluster import ManualCluster
 from short_feed import send_short_feed
+from tmpfs_cluster import TmpfsCluster
 
 from harness import IS_CONTROL, check
 
 TIMEOUT_SECONDS = 130
 
 
-class TmpfsCluster(ManualCluster):
-    def start(self):
-        super().start()
-        self.mount_points = []
-        for path in map(self.get_data_directory, range(self.node_count)):
-            path.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", path], check=True)
-            self.mount_points.append(path)
-
-    def stop(self):
-        super().stop()
-        for path in self.mount_points:
-            subprocess.run(["umount", path], check=True)
-
-
 def check_deletion_on_full_group(free_bytes: int) -> None:
     """Leave `free_bytes` on the replicas of one partition, offer batches unless IS_CONTROL, and wait for a deletion."""
-    with TmpfsCluster(6, thread_count=1) as cluster:
+    with TmpfsCluster(6, disk_mebibytes=160, thread_count=1) as cluster:
         for index in range(6):
             cluster.start_node(index)
         cluster.initialize(6)
