@@ -17,3 +17,14 @@
   are four that pyarrow reads, and each has an invalid footer or page: `dict-page-offset-zero` (a list of the wrong type),
   `int32_with_uuid_logical_type`, `nation.dict-malformed`, and `repeated_no_annotation` (two different row counts). The errors say so.
   Reading past such faults would also let damaged files lose rows silently.
+
+**Tests.** No test can expect another result, so these pass and pin the chosen reading.
+
+| case | test |
+|---|---|
+| The reload check finds a date's former spelling | `every_other_reading_of_a_value_is_found` in `crates/formats` |
+| A cut that leaves an invalid last value is an error | `a_cut_off_last_line_is_an_error_that_names_the_row` in `crates/userseq` |
+| A word for null is no `event_id` | `files_of_other_writers_give_the_clean_result_and_reload_as_the_same_events` in `crates/userseq` |
+| `1.234` | `other_values_settle_the_decimal_separator` and `an_ambiguous_number_needs_the_option` in `crates/formats` |
+
+The Parquet corpus is not in the repository, so no test reads its four files.

@@ -14,7 +14,8 @@ records those keys any more, so the lookup need not be atomic with the commit, a
 
 **Cost:** during those two hours, one more call to the leader for each keyed batch of that name.
 
-**Limit:** if 0.3.0 also dropped the dataset, and has written a checkpoint since, nothing has its name any more.
+**Limit:** if 0.3.0 also dropped the dataset, and has written a checkpoint since, nothing has its name any more. The expected failure
+`legacy_batch_enters_dataset_recreated_before_upgrade` shows that; an erasure causes its checkpoint.
 
 **Tests:** `a_batch_of_an_earlier_release_is_recognised` in `crates/userseq/tests/commands/upgrade.rs`, and the script
 `legacy_batch_enters_recreated_dataset`.

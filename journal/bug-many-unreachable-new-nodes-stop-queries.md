@@ -25,6 +25,8 @@ A node that awaits its first probe still joins a group. Otherwise the replacemen
 **Cost:** while partitions move, the leader sends each target a probe every 4 s.
 
 **Limit:** the first placement of a new cluster is not probed. While a live node is draining, a repair can still wait for unreachable nodes.
+The expected failure `repair_waits_for_unreachable_nodes_during_removal` shows that: in three runs, 3, 5 and 1 of 16 partitions were
+still under-replicated after 90 s. The number depends on the placement, so the script is listed as dependent on timing.
 
 **Test:** `checks/regressions/availability/many_unreachable_new_nodes_stop_queries.py`, and
 `many_unreachable_nodes_get_no_partition_and_no_vote` and `dead_node_is_replaced_beside_unreachable_nodes` in

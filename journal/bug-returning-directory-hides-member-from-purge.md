@@ -12,7 +12,8 @@ nodes replay different parts of an earlier release's log, and their states would
 
 **Cost.** The catalog keeps one member record for each replaced disk.
 
-**Limit.** A directory that a release before 0.4.0 replaced and forgot still passes for a new one.
+**Limit.** A directory that a release before 0.4.0 replaced and forgot still passes for a new one. The expected failure
+`directory_replaced_before_upgrade_hides_member_from_purge` shows that.
 
 **Tests.** `returning_directory_hides_member_from_purge`, and `a_forgotten_directory_displaces_a_member_unless_it_returns_at_its_own_address` in
 `crates/catalog/src/state/members.rs`.

@@ -24,7 +24,8 @@ checkpoint has another map. A file whose `Cost ($)` becomes `Cost` needs `--rena
 
 **Limits.** A property that was declared, restored, written by an earlier release or written only under `user_id` has no record, so the
 next such column claims it. Nothing stored tells which column it was, and a refusal would hit the daily file of such a dataset. A
-live batch that fails after the check leaves its record. `--dry-run` does not compare. The refusal
+live batch that fails after the check leaves its record. `--dry-run` does not compare. The expected failure
+`column_joins_unrecorded_property` shows the first limit. The refusal
 [exempts running feeds](bug-feed-is-refused-its-own-property.md).
 
 **Tests.** `columns_of_two_writes_never_share_a_property` in `crates/server`, and `column_with_punctuation_joins_plain_property`.

@@ -14,26 +14,15 @@ Cause: `has_moved` in `AdmitMember::apply` (crates/catalog/src/state/members.rs)
 forgotten. The moved directory is thus taken for an empty disk that replaces node 3, which does not enter `displaced_members`.
 """
 
-import json
 import time
 
 from manual_cluster import ManualCluster
+from purge_status import check_purge_stays_pending, read_files
 
-from harness import IS_CONTROL, check, run_case, wait_until
+from harness import IS_CONTROL, run_case, wait_until
 
 USER_IDS = [f"secret{number}x" for number in range(1000)]
 RETIREMENT_SECONDS = 20
-OBSERVATION_SECONDS = 30
-
-
-def read_files(directory):
-    return b"".join(path.read_bytes() for path in directory.rglob("*") if path.is_file())
-
-
-def run_json_command(cluster, *arguments):
-    result = cluster.run_command(*arguments, "--format", "json")
-    assert result.returncode == 0, result.stderr
-    return json.loads(result.stdout)
 
 
 def case():
@@ -54,12 +43,7 @@ def case():
         cluster.start_node(3, data_directory=cluster.get_data_directory(4))
         wait_until(lambda: cluster.request("GET", "/v1/ready", index=3)[0] == 200, 30, "the moved node to be ready")
 
-        sequence = run_json_command(cluster, "erase", "ads", user_id, "--yes")["sequence"]
-        deadline = time.monotonic() + OBSERVATION_SECONDS
-        while time.monotonic() < deadline:
-            status = run_json_command(cluster, "purge-status", sequence)
-            check(not status["is_complete"], f"purge-status gave {status}, but the disk of node 3 has {user_id}")
-            time.sleep(1)
+        check_purge_stays_pending(cluster, user_id, down_index=3)
 
 
 run_case(case)
