@@ -51,3 +51,6 @@ only six places, since the reference engine no longer rounds.
 `model/src/precision.rs`, and the scripts `seventh_decimal_merges_events`, `seventh_decimal_merges_events_of_earlier_release` and
 `upgraded_dataset_keeps_seventh_decimal`. `decimals-0.2.0.tar.gz` is a backup that release 0.2.0 wrote; the older sample has only
 integers, so it gets no ranges.
+
+**Open.** An independent model test of the fix showed that the ranges also cover what a feed commits between the upgrade and the scan,
+because batches with at most six places do not start it (`seventh_decimal_merges_events_after_upgrade`). Starting the scan at the upgrade is untested.

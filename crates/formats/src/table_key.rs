@@ -46,11 +46,20 @@ pub(crate) fn format_table_key<'a>(
     }
     match cell.to_number(key_type, column, conventions) {
         Ok(Some(number)) if key_type == PropertyType::Boolean => Cell::Boolean(number.stored.value != 0).to_text(),
+        // A query matches it with its number, unless the table has that key too.
+        Ok(Some(_)) if cell.format_value().is_some_and(|key| is_padded_integer(&key)) => cell.to_text(),
         Ok(Some(number)) if number.is_decimal => Cell::Decimal(number.stored).to_text(),
         Ok(Some(number)) => Cell::Integer(number.stored.value).to_text(),
         Ok(None) | Err(Problem::WrongType(_) | Problem::DecimalOutOfRange | Problem::NumericCode) => cell.to_text(),
         Err(problem) => Err(problem),
     }
+}
+
+/// Returns whether `key` is a text such as `07`, which a query reads as a number.
+fn is_padded_integer(key: &str) -> bool {
+    key.starts_with('0')
+        && key.bytes().all(|byte| byte.is_ascii_digit())
+        && KeyReading::Number.format_key(key).is_some()
 }
 
 /// Returns whether `key` is a text such as `192.168.100.200`, whose points separate thousands only beside semicolons.
@@ -92,6 +101,17 @@ mod tests {
             "192.168.100.200",
         ] {
             assert_eq!(read_table(key).expect(key).1.batches[0].user_ids.get(0).to_string(), key);
+        }
+    }
+
+    #[test]
+    fn a_padded_key_of_a_numeric_property_stays_distinct() {
+        let content = "code,label\n1,a\n01,b\n";
+        for key_type in [PropertyType::Integer, PropertyType::Decimal] {
+            let budget = BodyBudget::new(u64::MAX);
+            let (_, body) =
+                budget.read_table_body(content.into(), Some(Format::Csv), ("code", Some(key_type)), None).unwrap();
+            assert_eq!([0, 1].map(|row| body.batches[0].user_ids.get(row).to_string()), ["1", "01"]);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Tells every node which disks are nearly full.
 //!
-//! A partition is *full* if a replica has no room for a segment, and those that are up and have room are no majority.
-//! Other nodes could still store the log, but nothing would be published once that replica stops applying it. So every
+//! A partition is *full* if the replicas that are up and have no room for a segment leave no majority.
+//! Other nodes could still store the log, but nothing would be published once those replicas stop applying it. So every
 //! node refuses live batches meanwhile.
 
 use std::collections::BTreeMap;
@@ -56,8 +56,10 @@ impl Shortages {
         }
         state.placement.partitions.iter().filter(|partition| is_included(partition)).find_map(|partition| {
             let up_replicas = partition.replicas.iter().filter(|node_id| state.is_up(**node_id));
-            let (_, error) = up_replicas.clone().find_map(|node_id| reports.get(node_id))?;
-            let writable_count = up_replicas.filter(|node_id| !reports.contains_key(node_id)).count();
+            let mut shortages = up_replicas.filter_map(|node_id| reports.get(node_id));
+            let (_, error) = shortages.next()?;
+            // A replica that is down counts as writable, since it returns or is replaced.
+            let writable_count = partition.replicas.len() - 1 - shortages.count();
             (writable_count <= partition.replicas.len().min(REPLICA_COUNT) / 2).then(|| error.clone())
         })
     }

@@ -7,6 +7,7 @@ use userseq_catalog::{
     create_schema_conflict,
 };
 use userseq_cluster::{CommitOptions, LoadReceipt};
+use userseq_formats::is_same_name;
 use userseq_model::{ErrorCode, Property, Result};
 
 use super::Api;
@@ -51,9 +52,17 @@ pub(super) async fn extend_load(api: &Api, load_id: LoadId, properties: &[Proper
         let has_uncompared_properties = state.has_uncompared_properties(load_id);
         if has_uncompared_properties {
             let earlier = state.list_load_properties(load_id);
-            let outcome = choose_names(state.get_dataset_by_id(dataset.id)?, earlier).await;
+            let committed_dataset = state.get_dataset_by_id(dataset.id)?;
+            let outcome = choose_names(committed_dataset, earlier).await;
             let kept = outcome.map_err(|error| create_schema_conflict(load_id, &error.message))?.definition.properties;
-            if let Some(Property { name, .. }) = earlier.iter().find(|property| !kept.contains(property)) {
+            // The column of such a property would fill the dataset's from now on.
+            let has_moved_column = |Property { name, .. }: &Property| {
+                let Some(source) = state.find_source_column(dataset.id, name) else { return false };
+                let mut others = committed_dataset.schema.properties.iter().filter(|other| other.name != *name);
+                others.any(|other| is_same_name(&other.name, &source.name))
+            };
+            let is_respelled = |property: &&Property| !kept.contains(property) || has_moved_column(property);
+            if let Some(Property { name, .. }) = earlier.iter().find(is_respelled) {
                 return Err(create_schema_conflict(load_id, &format!("property {name:?} has another spelling")));
             }
         }

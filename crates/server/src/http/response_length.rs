@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
@@ -27,16 +28,18 @@ const PROTOCOL_ADVICE: &str = "use HTTP/1.1, which streams any size (nginx: `pro
 pub(super) struct ResponseBudget {
     budget_bytes: usize,
     available_bytes: Arc<Semaphore>,
+    /// The number of responses that have found no room.
+    refusal_count: Arc<AtomicU64>,
 }
 
 impl ResponseBudget {
     pub fn new(budget_bytes: usize) -> Self {
         let budget_bytes = budget_bytes.clamp(MIN_BUDGET_BYTES, Semaphore::MAX_PERMITS);
-        Self { budget_bytes, available_bytes: Arc::new(Semaphore::new(budget_bytes)) }
+        Self { budget_bytes, available_bytes: Arc::new(Semaphore::new(budget_bytes)), refusal_count: Arc::default() }
     }
 
     /// Reads `body` to its end, and returns its length and a copy that frees its memory as it is sent. The copy ends
-    /// early, short of that length, if nothing is read for [`STALL_TIMEOUT`].
+    /// early, short of that length, if nothing is read for [`STALL_TIMEOUT`] and another response is refused meanwhile.
     async fn buffer_body(&self, body: Body) -> Result<(usize, Body)> {
         let (mut source, mut chunks, mut byte_count) = (body.into_data_stream(), Vec::new(), 0);
         while let Some(chunk) = source.next().await {
@@ -47,15 +50,22 @@ impl ResponseBudget {
                 return Err(Error::new(ErrorCode::TooLarge, format!("{message}; {PROTOCOL_ADVICE}")));
             }
             let permit = self.available_bytes.clone().try_acquire_many_owned(chunk.len() as u32).map_err(|_| {
+                self.refusal_count.fetch_add(1, Ordering::Relaxed);
                 Error::new(ErrorCode::Overloaded, format!("this node buffers too many responses; {PROTOCOL_ADVICE}"))
             })?;
             chunks.push((chunk, permit));
         }
         let (sender, mut receiver) = mpsc::channel(1);
+        let refusal_count = self.refusal_count.clone();
         tokio::spawn(async move {
             for (chunk, _permit) in chunks {
-                if sender.send_timeout(Ok::<_, Infallible>(chunk), STALL_TIMEOUT).await.is_err() {
-                    return;
+                let initial_count = refusal_count.load(Ordering::Relaxed);
+                loop {
+                    match tokio::time::timeout(STALL_TIMEOUT, sender.reserve()).await {
+                        Ok(Ok(slot)) => break slot.send(Ok::<_, Infallible>(chunk)),
+                        Err(_) if refusal_count.load(Ordering::Relaxed) == initial_count => {}
+                        _ => return,
+                    }
                 }
             }
         });
@@ -99,6 +109,8 @@ mod tests {
         assert_eq!(find_error(create_body(20, None)).await, Some(ErrorCode::Overloaded));
         assert_eq!([byte_count, axum::body::to_bytes(body, usize::MAX).await.unwrap().len()], [20 << 20; 2]);
         let _stalled_body = budget.buffer_body(create_body(32, None)).await.unwrap();
+        tokio::time::sleep(2 * STALL_TIMEOUT).await;
+        assert_eq!(find_error(create_body(32, None)).await, Some(ErrorCode::Overloaded));
         tokio::time::sleep(2 * STALL_TIMEOUT).await;
         assert_eq!(find_error(create_body(32, None)).await, None);
     }
