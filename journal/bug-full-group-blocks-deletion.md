@@ -14,8 +14,8 @@ acknowledged already. If something else fills the disks at once, the replicas of
 **Not chosen.** The lower margin alone moves the stall to 16 MiB. The leader knows every node's free space, but would need a new catalog
 command to pass it on.
 
-**Cost.** One full group gets the batches of all datasets refused, where they were acknowledged and stayed invisible. So does one nearly
-full replica beside one that is down. Each nearly full node sends one message to every member every 4 s.
+**Cost.** One full group gets the batches of all datasets refused, where they were acknowledged and stayed invisible.
+Each nearly full node sends one message to every member every 4 s.
 
 **Remaining.** If the disks lose all but 16 MiB within the second or two that a report takes, a batch of that interval still waits for
 space, and so does a deletion behind it (`suddenly_full_group_blocks_deletion`).

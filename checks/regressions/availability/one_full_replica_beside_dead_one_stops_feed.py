@@ -15,7 +15,7 @@ Cause: `find_full_partition` (crates/cluster/src/space/full_partitions.rs) count
 import shutil
 import time
 
-from full_group import TmpfsCluster
+from tmpfs_cluster import TmpfsCluster
 
 from harness import IS_CONTROL, check, run_case, wait_until
 
@@ -23,7 +23,7 @@ NODE_COUNT, FREE_BYTES, FEED_SECONDS = 6, 50 << 20, 20
 
 
 def case():
-    with TmpfsCluster(NODE_COUNT, thread_count=1) as cluster:
+    with TmpfsCluster(NODE_COUNT, disk_mebibytes=160, thread_count=1) as cluster:
         for index in range(NODE_COUNT):
             cluster.start_node(index)
         cluster.initialize(NODE_COUNT)
