@@ -35,6 +35,21 @@ one build differ by up to 54%, and the two builds' ranges overlap in every row, 
 Not measured: wide data, reloads, loads into a dataset that has events, and feeds without event ids whose rows need the reload
 check. Each `bug-*.md` has the costs in availability of its own fix.
 
+## Loads of files, with more runs
+
+To tell the two largest ratios from noise, the same builds loaded the same files again on a fresh machine: only the two `load`
+commands, into an empty cluster, alternately, seven runs each after one warm-up. Each load reported 60,000,000 inserted events;
+no query checked them.
+
+| figure | 0.3.0 | 38850ff | ratio of the medians |
+|---|---|---|--:|
+| CSV, wall s | 12.88, 12.10, 12.81, 12.19, 12.38, 11.64, 11.91 | 13.43, 12.83, 12.95, 13.07, 13.74, 13.32, 13.38 | 1.09 |
+| CSV, user CPU s of the client | 80.2, 72.8, 76.8, 73.5, 70.8, 67.7, 66.7 | 83.5, 77.8, 80.0, 81.0, 86.5, 81.4, 81.9 | 1.12 |
+| Parquet, wall s | 3.48, 3.39, 3.42, 3.66, 3.86, 3.48, 3.50 | 3.32, 3.65, 3.54, 3.50, 3.45, 3.23, 3.51 | 1.01 |
+
+A load of CSV takes about 9% longer, and was slower in all seven pairs. The client uses more CPU; which fixes cause that was not
+measured. The ratio of 1.25 for Parquet did not repeat.
+
 ## The earlier measurement
 
 The three `bench` commands, with bb172e2 against 0.3.0, gave these ratios: load 1.05, median latency 1.03, p99 0.94, scan CPU 1.00
