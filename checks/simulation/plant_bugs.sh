@@ -43,9 +43,9 @@ plant_bug "range answered twice" cluster/src/query/scanner.rs \
 plant_bug "log truncated before the flush" cluster/src/replica/report.rs \
   'durable_sequence.max(store.durable_sequence())' 'durable_sequence.max(store.applied_sequence())'
 plant_bug "idempotency key ignored" catalog/src/state/log.rs \
-  'first_sequence.or_else(|| {' 'first_sequence.filter(|_| false).or_else(|| {'
+  '= first_sequence.or_else(' '= first_sequence.filter(|_| false).or_else('
 plant_bug "watermark from the fastest clock" catalog/src/leader/epochs.rs \
-  'clocks.len().checked_sub(1)? / 2' 'clocks.len().checked_sub(1)?'
+  'clocks[(clocks.len() - 1) / 2]' 'clocks[clocks.len() - 1]'
 plant_bug "restarted voter trusts its disk" catalog/src/raft/lifecycle.rs \
   'launch(context, role.id, Origin::EarlierBoot)' 'launch(context, role.id, Origin::ThisBoot)'
 plant_bug "restart record accepts an old disk" catalog/src/raft/restart_record.rs \
