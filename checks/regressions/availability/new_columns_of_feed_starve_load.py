@@ -6,9 +6,8 @@ Steps: load 3 million rows with `--add-columns` and the new column `price`. Mean
 Got: the load does not commit until the feed stops adding columns.
 Expected: it commits within seconds, as in f95b12a. No write conflicts with its column.
 
-Cause: each added property moves the index of the load's new one. `has_outdated_indexes`
-(crates/cluster/src/replica/preparation.rs) then discards the prepared runs, and every replica sorts the whole load again. So the commit
-needs an interval without a new column that is as long as the preparation, which grows with the load.
+Cause: each added property moves the index of the load's new one. Every replica then discarded its prepared runs and sorted the
+whole load again. So the commit needed an interval without a new column that is as long as the preparation.
 """
 
 import time

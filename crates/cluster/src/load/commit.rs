@@ -38,7 +38,13 @@ enum Readiness {
 }
 
 /// Seals and commits a load. Repeating the call, on any node, continues the wait or returns the same receipt.
-pub(crate) async fn commit_load(context: &Context, load_id: LoadId, options: CommitOptions) -> Result<LoadReceipt> {
+/// `validate` runs before each proposal of the commit.
+pub(crate) async fn commit_load<F: Future<Output = Result<()>>>(
+    context: &Context,
+    load_id: LoadId,
+    options: CommitOptions,
+    validate: impl Fn() -> F,
+) -> Result<LoadReceipt> {
     let settings = context.settings();
     context.catalog.propose(SealLoad { load_id }).await?;
     let (mut last_seal_time, mut last_success_time) = (Instant::now(), Instant::now());
@@ -63,7 +69,9 @@ pub(crate) async fn commit_load(context: &Context, load_id: LoadId, options: Com
                 if is_ready && !has_counts {
                     continue;
                 }
-                if is_ready && let Some(sequence) = propose_commit(context, &state, load_id, &polls, options).await? {
+                if is_ready
+                    && let Some(sequence) = propose_commit(context, &state, load_id, &polls, options, &validate).await?
+                {
                     return collect_receipt(context, load_id, sequence).await;
                 }
             }
@@ -91,12 +99,13 @@ async fn collect_receipt(context: &Context, load_id: LoadId, sequence: Sequence)
 }
 
 /// Commits a load whose every partition is prepared in `polls`. Returns `None` if the placement has changed.
-async fn propose_commit(
+async fn propose_commit<F: Future<Output = Result<()>>>(
     context: &Context,
     state: &CatalogState,
     load_id: LoadId,
     polls: &Polls,
     options: CommitOptions,
+    validate: impl Fn() -> F,
 ) -> Result<Option<Sequence>> {
     let (counts, replaced_count) = sum_counts(polls);
     let load = state.get_load(load_id)?;
@@ -123,6 +132,7 @@ async fn propose_commit(
         placement_version: state.placement.version,
         latest_timestamp: find_latest_timestamp(polls).max(min_timestamp).min(Some(options.complete_until)),
     };
+    validate().await?;
     let outcome = match options.request_key {
         key if options.is_create_only => {
             let key = key.unwrap_or_else(|| context.generate_idempotency_key(load.dataset_id));
@@ -257,7 +267,6 @@ mod tests {
                 counted_sequence,
                 required_sequence: Sequence::ZERO,
                 counts,
-                property_names: Arc::default(),
             };
             (NodeId(node_id), Ok(vec![(HashRange::FULL, Ok(summary))]))
         });

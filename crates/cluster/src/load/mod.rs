@@ -274,6 +274,17 @@ impl Node {
 
     /// Commits the finished parts of a load atomically, once the replicas have sorted them. Safe to repeat.
     pub async fn commit_load_with(&self, load_id: u64, options: CommitOptions) -> Result<LoadReceipt> {
+        self.commit_validated_load(load_id, options, || std::future::ready(Ok(()))).await
+    }
+
+    /// Like [`Self::commit_load_with`], if `validate` succeeds. That runs after the wait for the replicas, so that what it
+    /// has checked is rarely out of date at the commit.
+    pub async fn commit_validated_load<F: Future<Output = Result<()>>>(
+        &self,
+        load_id: u64,
+        options: CommitOptions,
+        validate: impl Fn() -> F,
+    ) -> Result<LoadReceipt> {
         self.catalog().check_ready()?;
         let load_id = LoadId(load_id);
         // Checked before the seal, after which the replicas would build a section for each type.
@@ -287,7 +298,7 @@ impl Node {
             if let Some(excess) = excess.take() {
                 self.context.record_stored_event_types(excess).await?;
             }
-            let outcome = commit::commit_load(&self.context, load_id, options).await;
+            let outcome = commit::commit_load(&self.context, load_id, options, &validate).await;
             if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::TooLarge) {
                 // Another writer may have added types since the check.
                 excess = find_excess(self.catalog().read_linearizable().await?);

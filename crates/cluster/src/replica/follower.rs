@@ -186,8 +186,14 @@ impl Follower {
         load_id: LoadId,
     ) -> Result<(), StorageError> {
         let epoch = state.epochs.get(&sequence).copied();
-        let Some(load) = self.wait_for_prepared_load(store, load_id).await else { return Ok(()) };
-        let apply = move |store: &OpenStore| store.apply_unless_frozen(epoch, || store.apply_load(sequence, load));
+        let Some(mut load) = self.wait_for_prepared_load(store, load_id).await else { return Ok(()) };
+        // Only the current state has every property that the load was prepared with.
+        let state = self.context.catalog.get_state();
+        let apply = move |store: &OpenStore| {
+            let Ok(dataset) = state.get_dataset_by_id(store.key().dataset_id) else { return Ok(()) };
+            store.reorder_load_properties(&mut load, &dataset.schema)?;
+            store.apply_unless_frozen(epoch, || store.apply_load(sequence, load))
+        };
         store.run_job(&self.context, apply).await?;
         self.replicas.notify_change();
         // The staged slices can be deleted, and the base swapped, as soon as the load is in the manifest.
@@ -217,12 +223,7 @@ impl Follower {
 
     /// Takes a prepared load. Returns `None` after a short wait, so that the log floor is read again.
     async fn wait_for_prepared_load(&self, store: &OpenStore, load_id: LoadId) -> Option<PreparedLoad> {
-        let take_load = || {
-            let state = self.context.catalog.get_state();
-            // The preparer builds the runs again if they have other indexes.
-            let schema = &state.get_dataset_by_id(store.key().dataset_id).ok()?.schema;
-            store.take_prepared_load(load_id, |summary, _| summary.has_indexes_of(schema)).map(|(load, _)| load)
-        };
+        let take_load = || store.take_prepared_load(load_id, |_| true).map(|(load, _)| load);
         tokio::time::timeout(self.context.settings().retry_interval, wait_for(&self.replicas.changes, take_load))
             .await
             .ok()

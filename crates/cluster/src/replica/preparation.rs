@@ -75,14 +75,10 @@ impl LoadPreparer {
         let mut _guards = Vec::new();
         loop {
             let change = store.catalog_change.notified();
-            let state = self.context.catalog.get_state();
-            let loads = list_pending_loads(&state, replica, store);
+            let loads = list_pending_loads(&self.context.catalog.get_state(), replica, store);
             let is_pending = |load_id: &LoadId| loads.iter().any(|load| load.id == *load_id);
-            let is_obsolete = |load_id: &LoadId, preparation: &mut Preparation| {
-                !is_pending(load_id) || has_outdated_indexes(&state, *load_id, preparation)
-            };
-            let obsolete: Vec<_> = store.preparations.lock().extract_if(.., is_obsolete).collect();
-            drop(state);
+            let obsolete: Vec<_> =
+                store.preparations.lock().extract_if(.., |load_id, _| !is_pending(load_id)).collect();
             if !obsolete.is_empty() {
                 // Dropping a prepared load deletes its files.
                 self.context.environment().run_blocking(|| drop(obsolete)).await;
@@ -138,7 +134,6 @@ impl LoadPreparer {
                 Err(error) => return Ok(Preparation::Failed(error.into())),
             };
             let precision = self.context.catalog.get_state().get_identity_precision(dataset.id);
-            let property_names = Arc::new(dataset.schema.properties.iter().map(|it| it.name.clone()).collect());
             let scanned_ranges = predict_scanned_ranges(&self.context.catalog.get_state(), self.context.node_id());
             let job_count =
                 selection.estimate_bytes(store.hash_range()).div_ceil(self.context.config.get_load_job_bytes());
@@ -165,7 +160,7 @@ impl LoadPreparer {
                 Ok(prepared_load) => {
                     drop(permit);
                     self.replicas.warm_up_requests.add_dataset(load.dataset_id);
-                    self.summarize_load(store, prepared_load, property_names, earlier_sequence, required_sequence).await
+                    self.summarize_load(store, prepared_load, earlier_sequence, required_sequence).await
                 }
                 // The store is intact, and the next selection copies the damaged rows from a peer.
                 Err(StorageError::Corrupt { .. }) if selection.is_damaged() => continue,
@@ -180,7 +175,6 @@ impl LoadPreparer {
         &self,
         store: &Arc<OpenStore>,
         mut load: PreparedLoad,
-        property_names: Arc<Vec<String>>,
         earlier_sequence: Sequence,
         required_sequence: Sequence,
     ) -> Result<Preparation, StorageError> {
@@ -196,7 +190,6 @@ impl LoadPreparer {
                 replaced_count: store.count_replaced_events(&mut load)?,
                 latest_timestamp: load.find_latest_timestamp(wall_time)?,
                 counts: Arc::new(load.get_counts().clone()),
-                property_names,
             };
             Ok(Preparation::Prepared { load, written_bytes, summary })
         };
@@ -212,9 +205,8 @@ impl LoadPreparer {
         if store.applied_sequence() < required_sequence {
             return Ok(true);
         }
-        if let Some((load, summary)) = store.take_prepared_load(load_id, |_, _| true) {
-            let preparation =
-                self.summarize_load(store, load, summary.property_names, Sequence::ZERO, required_sequence).await?;
+        if let Some((load, _)) = store.take_prepared_load(load_id, |_| true) {
+            let preparation = self.summarize_load(store, load, Sequence::ZERO, required_sequence).await?;
             store.preparations.lock().insert(load_id, preparation);
             self.replicas.notify_change();
         }
@@ -246,7 +238,7 @@ impl LoadPreparer {
     async fn update_load(&self, store: &Arc<OpenStore>, load_id: LoadId) -> Result<(), StorageError> {
         let written_bytes = store.statistics().written_bytes;
         if let Some((mut load, summary)) =
-            store.take_prepared_load(load_id, |_, probed_bytes| probed_bytes != written_bytes)
+            store.take_prepared_load(load_id, |probed_bytes| probed_bytes != written_bytes)
         {
             let load = store
                 .run_job_at(&self.context, JobPriority::Low, move |store| store.update_load(&mut load).map(|()| load))
@@ -272,10 +264,8 @@ impl LoadPreparer {
     }
 
     fn list_outcomes(&self, load_id: LoadId) -> Vec<(HashRange, Option<Result<PreparationSummary, FetchError>>)> {
-        let state = self.context.catalog.get_state();
-        let Some(load) = state.loads.get(&load_id) else { return Vec::new() };
+        let Some(load) = self.context.catalog.get_state().loads.get(&load_id).cloned() else { return Vec::new() };
         let get_outcome = |replica: &Replica| match replica.get_store()?.preparations.lock().get(&load_id)? {
-            preparation if has_outdated_indexes(&state, load_id, preparation) => None,
             Preparation::Failed(error) => Some(Err(error.clone())),
             Preparation::Prepared { summary, .. } | Preparation::Taken(summary) => Some(Ok(summary.clone())),
         };
@@ -283,13 +273,6 @@ impl LoadPreparer {
         let replicas = table.iter_replicas(load.dataset_id, HashRange::FULL);
         replicas.map(|replica| (replica.key.range, get_outcome(replica))).collect()
     }
-}
-
-/// Returns whether another write has appended a property since `preparation`, which moves the new ones of its load.
-fn has_outdated_indexes(state: &CatalogState, load_id: LoadId, preparation: &Preparation) -> bool {
-    let Preparation::Prepared { summary, .. } = preparation else { return false };
-    let dataset = state.get_load(load_id).and_then(|load| state.get_load_dataset(load));
-    dataset.is_ok_and(|dataset| !summary.has_indexes_of(&dataset.schema))
 }
 
 /// Returns the sealed and committed loads that `store` has yet to apply, in the order in which it will need them.

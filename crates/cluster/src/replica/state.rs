@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 use userseq_catalog::{CatalogState, DatasetId, Epoch, HistoryId, LoadId, Sequence};
-use userseq_model::{AtomicSequence, DuplicateCounts, Error, HashRange, Schema, Timestamp};
+use userseq_model::{AtomicSequence, DuplicateCounts, Error, HashRange, Timestamp};
 use userseq_runtime::JobPriority;
 use userseq_storage::{PreparedLoad, StorageError, Store, sync};
 
@@ -166,18 +166,9 @@ pub(crate) struct PreparationSummary {
     pub required_sequence: Sequence,
     /// Empty in a poll that does not ask for it.
     pub counts: Arc<DuplicateCounts>,
-    /// The properties of the schema that the runs were built with. It is not sent.
-    #[serde(skip)]
-    pub property_names: Arc<Vec<String>>,
 }
 
 impl PreparationSummary {
-    /// Returns whether each property has the same index in the runs as in `schema`. If not, they must not be applied.
-    pub fn has_indexes_of(&self, schema: &Schema) -> bool {
-        let names = schema.properties.iter().map(|property| &property.name);
-        names.take(self.property_names.len()).eq(self.property_names.iter())
-    }
-
     pub fn is_exact(&self) -> bool {
         self.counted_sequence >= self.required_sequence
     }
@@ -232,14 +223,14 @@ impl OpenStore {
     pub fn take_prepared_load(
         &self,
         load_id: LoadId,
-        condition: impl Fn(&PreparationSummary, u64) -> bool,
+        condition: impl Fn(u64) -> bool,
     ) -> Option<(PreparedLoad, PreparationSummary)> {
         let mut preparations = self.preparations.lock();
         let preparation = preparations.get_mut(&load_id)?;
         let Preparation::Prepared { summary, .. } = preparation else { return None };
         let summary = summary.clone();
         match std::mem::replace(preparation, Preparation::Taken(summary.clone())) {
-            Preparation::Prepared { load, written_bytes, .. } if condition(&summary, written_bytes) => {
+            Preparation::Prepared { load, written_bytes, .. } if condition(written_bytes) => {
                 return Some((load, summary));
             }
             other => *preparation = other,

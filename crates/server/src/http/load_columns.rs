@@ -82,11 +82,16 @@ pub(super) async fn extend_load(api: &Api, load_id: LoadId, properties: &[Proper
 
 /// Commits a load, unless its dataset has gained another spelling of one of the load's new properties.
 pub(super) async fn commit_with_columns(api: &Api, load_id: LoadId, options: CommitOptions) -> Result<LoadReceipt> {
-    loop {
+    let compare_names = || async {
         if api.node.catalog().get_state().has_uncompared_properties(load_id) {
             extend_load(api, load_id, &[]).await?;
         }
-        let outcome = api.node.commit_load_with(load_id.0, options).await;
+        Ok(())
+    };
+    loop {
+        // A load that already conflicts is not prepared.
+        compare_names().await?;
+        let outcome = api.node.commit_validated_load(load_id.0, options, compare_names).await;
         let is_conflict = outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Conflict);
         if !is_conflict || !api.node.catalog().read_linearizable().await?.has_uncompared_properties(load_id) {
             return outcome;

@@ -4,6 +4,7 @@ mod block;
 mod dictionary;
 mod entry_dictionaries;
 mod index;
+mod property_order;
 mod read_ahead;
 mod reader;
 mod section_list;
@@ -99,6 +100,8 @@ pub(crate) struct SectionDescriptor {
 pub struct Run {
     pub(crate) stored: Arc<StoredContainer>,
     pub(crate) footer: Arc<RunFooter>,
+    /// The names of the properties by index, if the file has other indexes.
+    pub(crate) property_order: Option<Arc<Vec<String>>>,
     time_range: (i64, i64),
     event_count: usize,
     pub(crate) recent_filters: RecentFilters,
@@ -149,6 +152,7 @@ impl Run {
             has_many_sections: footer.blocks.iter().any(|block| block.sections.is_very_long()),
             stored: Arc::new(stored),
             footer: Arc::new(footer),
+            property_order: None,
             time_range,
             event_count,
             entry_count,
@@ -166,6 +170,7 @@ impl Run {
         Self {
             stored,
             footer,
+            property_order: self.property_order.clone(),
             legacy_orders,
             derived,
             recent_filters: RecentFilters::default(),

@@ -135,6 +135,22 @@ impl SectionList {
         })
     }
 
+    /// Changes each property index `index` to `new_indexes[index]`.
+    pub fn renumber_properties(&mut self, new_indexes: &[usize]) {
+        let renumber_page = |page: &mut SectionPage| {
+            let sections = Arc::get_mut(page).expect("no reader has the run yet");
+            for property in sections.iter_mut().flat_map(|section| &mut section.rows.properties) {
+                property.index = new_indexes[property.index];
+            }
+        };
+        renumber_page(&mut self.decoded_page);
+        for page in &mut self.compressed_pages {
+            let mut sections = page.decode();
+            renumber_page(&mut sections);
+            page.bytes = CompressedPage::new(&sections).bytes;
+        }
+    }
+
     /// Iterates over the sections, which then stay in memory as long as `container`, a reader of their run.
     #[inline]
     pub fn read_all<'a>(&'a self, container: &'a Container) -> impl Iterator<Item = &'a SectionDescriptor> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use userseq_model::query::Matcher;
 use userseq_model::{DuplicateCounts, HashRange, IdentityPrecision, PrecisionMap, Schema, Sequence, Timestamp};
@@ -175,6 +176,18 @@ impl Store {
         )?;
         let views = layers.iter().flat_map(|layer| layer.iter_latest_views().zip(&load.replaced_rows[&layer.id]));
         Ok(views.map(|(view, replaced_rows)| replaced_rows.count_rows_not_in(view.mask.as_deref()) as u64).sum())
+    }
+
+    /// Gives the properties of `load`, prepared by this store, their indexes in `schema`. It reads only the footers of the
+    /// runs, and nothing if they have those indexes.
+    pub fn reorder_load_properties(&self, load: &mut PreparedLoad, schema: &Schema) -> Result<()> {
+        let names = Arc::new(Vec::from_iter(schema.properties.iter().map(|property| property.name.clone())));
+        for LayerRun { run, file, .. } in load.runs.iter_mut().filter(|run| !run.run.has_property_order(&names)) {
+            let file = file.as_ref().expect("the runs of a load are on disk");
+            let reopened_run = self.directory.open_run(file, run.stored.trailer.checksum)?;
+            *run = Arc::new(reopened_run.reorder_properties(names.clone())?);
+        }
+        Ok(())
     }
 
     /// Commits `load` at `sequence`, after all earlier commits were applied. From that snapshot on its events replace

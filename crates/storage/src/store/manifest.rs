@@ -1,9 +1,10 @@
 //! The manifest: the one file whose replacement publishes a change to a store.
 //!
 //! It is a container without columns. Its footer is the zstd-compressed postcard form of [`Manifest`], followed by
-//! its [earlier tags](RetainedSequences::earlier_tags). Compression shrinks the masks, which are mostly all zeros or
-//! all ones.
+//! its [earlier tags](RetainedSequences::earlier_tags) and, if it has any, its [`PropertyOrders`]. Compression shrinks the
+//! masks, which are mostly all zeros or all ones.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,6 +19,9 @@ use crate::{Result, StorageError};
 
 const MANIFEST_MAGIC: Magic = *b"USQM";
 const COMPRESSION_LEVEL: i32 = 1;
+
+/// Each [`RunEntry::property_order`], by file number.
+type PropertyOrders = BTreeMap<u64, Arc<Vec<String>>>;
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(super) struct Manifest {
@@ -40,6 +44,9 @@ pub(super) struct RunEntry {
     pub checksum: u32,
     hash_range: HashRange,
     masks: Vec<VersionedMask>,
+    /// See [`Run::property_order`](crate::Run::property_order).
+    #[serde(skip)]
+    property_order: Option<Arc<Vec<String>>>,
 }
 
 impl Manifest {
@@ -54,6 +61,7 @@ impl Manifest {
             checksum: run.run.stored.trailer.checksum,
             hash_range: run.hash_range,
             masks: run.masks.clone(),
+            property_order: run.run.property_order.clone(),
         };
         let describe_layer = |layer: &Layer| LayerEntry {
             sequences: layer.sequences.clone(),
@@ -64,7 +72,14 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Bytes {
-        let encoded = postcard::to_vec(&(self, &self.sequences.earlier_tags)).expect("a manifest has known lengths");
+        let mut encoded =
+            postcard::to_vec(&(self, &self.sequences.earlier_tags)).expect("a manifest has known lengths");
+        let runs = self.layers.iter().flat_map(|layer| &layer.runs);
+        let orders: PropertyOrders =
+            runs.filter_map(|run| Some((run.file_number, run.property_order.clone()?))).collect();
+        if !orders.is_empty() {
+            encoded.extend(postcard::to_vec(&orders).expect("a map has a known length"));
+        }
         let compressed = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL).expect("the compression level is valid");
         ContainerWriter::default().finish(MANIFEST_MAGIC, &compressed)
     }
@@ -72,12 +87,16 @@ impl Manifest {
     pub fn decode(bytes: Bytes, name: &str) -> Result<Self> {
         let (container, compressed) = StoredContainer::open::<Vec<u8>>(bytes, name, MANIFEST_MAGIC)?;
         let encoded = zstd::decode_all(&compressed[..]).map_err(|error| StorageError::corrupt(name, error))?;
-        let (mut manifest, tags): (Self, _) =
-            postcard::take_from_bytes(&encoded).map_err(|error| StorageError::corrupt(name, error))?;
+        let create_error = |error| StorageError::corrupt(name, error);
+        let (mut manifest, mut remainder): (Self, _) = postcard::take_from_bytes(&encoded).map_err(create_error)?;
         // The manifests of earlier releases end here.
-        if !tags.is_empty() {
-            manifest.sequences.earlier_tags =
-                postcard::from_bytes_exact(tags).map_err(|error| StorageError::corrupt(name, error))?;
+        if !remainder.is_empty() {
+            (manifest.sequences.earlier_tags, remainder) =
+                postcard::take_from_bytes(remainder).map_err(create_error)?;
+        }
+        if !remainder.is_empty() {
+            let orders: PropertyOrders = postcard::from_bytes_exact(remainder).map_err(create_error)?;
+            manifest.iter_runs().for_each(|run| run.property_order = orders.get(&run.file_number).cloned());
         }
         let is_valid = manifest.sequences.is_valid() && manifest.layers.iter().all(|layer| !layer.sequences.is_empty());
         container.require(is_valid, "its sequences are inconsistent").map(|()| manifest)
@@ -102,7 +121,10 @@ impl Manifest {
     pub fn open_state(&self, directory: &Directory) -> Result<State> {
         let open_run = |entry: &RunEntry| {
             let file = directory.create_handle(entry.file_number, true);
-            let run = directory.open_run(&file, entry.checksum)?;
+            let mut run = directory.open_run(&file, entry.checksum)?;
+            if let Some(names) = &entry.property_order {
+                run = run.reorder_properties(names.clone())?;
+            }
             run.stored
                 .require(entry.masks.iter().all(|(_, mask)| mask.matches_run(&run)), "a mask does not match it")?;
             let (hash_range, masks) = (entry.hash_range, entry.masks.clone());

@@ -14,6 +14,7 @@ mod large_users;
 mod late_events;
 mod maintenance;
 mod model;
+mod property_order;
 mod scan;
 mod slices;
 mod wide;
