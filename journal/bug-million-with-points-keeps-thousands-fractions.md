@@ -13,9 +13,7 @@ case, `1,250` beside `12,750,000`, was already right.
 **Cost:** `1.250` needs `--decimal-separator` if only another numeric column, part or slice has such a million, or if its column
 also has `0.5`. A file that an earlier release read with fractions is refused by the reload check, which knows both readings.
 
-**Open:** standard input to `ingest` has no survey, and reads `1.250` as a fraction. Its batch may be committed before the million
-arrives, so only refusing every number with three decimals there would prevent that. No fix was built.
-`checks/regressions/input/stream_reads_thousands_as_fraction.py` shows it.
+Standard input to `ingest` has no survey, and has [its own fix](bug-stream-reads-thousands-as-fraction.md).
 
 **Tests:** the two tests `a_million_*` and `OVERTURNED_READINGS` in `crates/formats/tests/formats/readings.rs`, and
 `checks/regressions/input/million_with_points_keeps_thousands_fractions.py`.

@@ -4,8 +4,8 @@
 
 **Cause.** An id that looked like a float was always an integer.
 
-**Fix.** Beside an id such as `07` or `1.10` it is an error, which `--float-labels` settles. A stream still reads the
-integer.
+**Fix.** Beside an id such as `07` or `1.10` it is an error, which `--float-labels` settles. A stream has
+[its own fix](bug-stream-merges-text-ids-as-floats.md).
 
 **Cost.** A file with such an id is read twice.
 

@@ -1,6 +1,6 @@
 //! Binds the columns of one input to a dataset's schema.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
@@ -38,6 +38,8 @@ pub(crate) struct Binding {
     pub conventions: Conventions,
     /// The types that the values of the whole load imply. A stream has none.
     pub inferred_schema: Option<LazySchema>,
+    /// In a stream, the type that its first value gave each untyped property, by the property's index.
+    pub stream_types: Mutex<BTreeMap<usize, PropertyType>>,
     /// See [`Units::has_provisional_column`](crate::Units::has_provisional_column).
     pub has_provisional_column: AtomicBool,
     /// The index of the property and the name of each restyled column so far.
@@ -98,10 +100,21 @@ impl Binding {
         }
         // If the inference fails, so does the read of the same bytes, which reports the cause.
         let columns = self.inferred_schema.as_ref().and_then(|columns| columns.as_ref().as_ref().ok());
-        columns
+        let property_type = columns
             .and_then(|columns| columns.join_evidence(&self.schema, index))
             .unwrap_or_else(|| Evidence::observe(cell, false).resolve(self.conventions.options.decimal_separator))
-            .get_property_type()
+            .get_property_type();
+        if self.inferred_schema.is_some() || property_type == PropertyType::Unknown {
+            return property_type;
+        }
+        *self.stream_types.lock().entry(index).or_insert(property_type)
+    }
+
+    /// Returns the type of each property, with those that earlier rows of a stream have given.
+    pub(crate) fn list_property_types(&self) -> Vec<PropertyType> {
+        let mut types = Vec::from_iter(self.schema.properties.iter().map(|property| property.property_type));
+        self.stream_types.lock().iter().for_each(|(&index, &property_type)| types[index] = property_type);
+        types
     }
 
     pub(crate) fn is_table(&self) -> bool {
@@ -226,6 +239,9 @@ impl Binding {
 
     /// Fails with `problem`, unless the options collect rejected rows.
     pub(crate) fn reject_row(&self, problem: RowProblem, row: u64, record: &str) -> Result<()> {
+        if problem.contradicts_earlier_rows() {
+            return Err(Error::ContradictedReading(Box::new(problem.locate(&self.input, row))));
+        }
         let error = problem.locate(&self.input, row);
         match &self.conventions.options.rejected_rows {
             Some(rejected_rows) => rejected_rows.add(error, record),

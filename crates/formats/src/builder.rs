@@ -59,12 +59,7 @@ impl<'a> BatchBuilder<'a> {
             former_id_columns: Vec::new(),
             batch: EventBatch::default(),
             event_types: DictionaryBuilder::default(),
-            properties: binding
-                .schema
-                .properties
-                .iter()
-                .map(|property| PropertyBuilder::new(property.property_type))
-                .collect(),
+            properties: binding.list_property_types().into_iter().map(PropertyBuilder::new).collect(),
             pending_values: Vec::new(),
             attempt_count: 0,
             respellings: RespellingLog::default(),
@@ -238,9 +233,14 @@ impl<'a> BatchBuilder<'a> {
         let table_key = table_key.transpose().map_err(describe(Reserved::UserId))?;
         let mut get_key = |reserved: Reserved| {
             let (cell, column, target) = (get_cell(reserved), get_column(reserved), Target::Reserved(reserved));
-            let respelled = match (cell, get_cell(Reserved::Timestamp)) {
-                // A writer that quotes timestamps may quote floats and nulls too.
-                (Cell::Quoted(text), Cell::Quoted(_)) => {
+            // A writer that quotes timestamps may quote floats and nulls too.
+            let has_quoted_timestamp = matches!(get_cell(Reserved::Timestamp), Cell::Quoted(_));
+            if reserved != Reserved::EventType {
+                let id = if has_quoted_timestamp { cell.remove_quotes() } else { cell };
+                binding.conventions.record_id(column, id).map_err(describe(reserved))?;
+            }
+            let respelled = match cell {
+                Cell::Quoted(text) if has_quoted_timestamp => {
                     match Cell::Bare(text).respell_key(reserved, column, &binding.conventions) {
                         Ok(None) if is_float_spelling(text) => {
                             self.respellings.add_text(binding, target, self.batch.len(), Cell::Bare(text), false);

@@ -19,6 +19,9 @@ pub enum Error {
     /// One row is invalid.
     #[error(transparent)]
     Row(Box<RowError>),
+    /// A row of a stream contradicts the reading of earlier rows, so skipping it would hide their wrong values.
+    #[error(transparent)]
+    ContradictedReading(Box<RowError>),
     /// The input as a whole is unreadable, truncated, corrupt or has the wrong columns.
     #[error("{input}: {message}")]
     Input {
@@ -64,7 +67,7 @@ impl Error {
 impl From<Error> for userseq_model::Error {
     fn from(error: Error) -> Self {
         let code = match error {
-            Error::Row(_) | Error::Input { .. } => ErrorCode::InvalidRequest,
+            Error::Row(_) | Error::ContradictedReading(_) | Error::Input { .. } => ErrorCode::InvalidRequest,
             Error::TooLarge { .. } => ErrorCode::TooLarge,
             Error::Overloaded => ErrorCode::Overloaded,
             Error::Write(_) => ErrorCode::Internal,
@@ -115,6 +118,11 @@ impl RowProblem {
     #[cold]
     pub(crate) fn new(column: Option<&str>, value: Option<&str>, problem: Problem) -> Box<Self> {
         Box::new(Self { column: column.map(shorten_text), value: value.map(shorten_text), problem })
+    }
+
+    /// Returns whether the problem is an [`Error::ContradictedReading`].
+    pub(crate) fn contradicts_earlier_rows(&self) -> bool {
+        matches!(self.problem, Problem::ContradictedFractions(_) | Problem::ContradictedFloatIds)
     }
 
     pub(crate) fn locate(self, input: &str, row: u64) -> RowError {

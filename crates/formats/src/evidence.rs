@@ -65,9 +65,9 @@ impl Evidence {
 
     #[inline]
     fn observe_text(text: &str, is_semicolon_delimited: bool) -> Self {
-        let NumberReadings { point, comma } = NumberReadings::parse(text);
+        let readings @ NumberReadings { point, comma } = &NumberReadings::parse(text);
         let has_comma = || text.contains(',');
-        let evidence = match (&point, &comma) {
+        let evidence = match (point, comma) {
             (None, None) if is_null_name(text) => return Self::NULL_MARKER | Self::NULL_NAME,
             (None, None) if is_null_marker(text) => return Self::NULL_MARKER,
             (None, None) if ["true", "false"].iter().any(|word| word.eq_ignore_ascii_case(text)) => {
@@ -78,10 +78,7 @@ impl Evidence {
             (None, None) => return Self::TEXT,
             // In other files, text such as 192.168.100.200 is more probably an address than a number.
             (None, Some(_)) if !is_semicolon_delimited && !has_comma() => return Self::TEXT | Self::POINT_GROUPS,
-            (None, Some(_)) => Self::COMMA_ONLY,
-            (Some(_), None) => Self::POINT_ONLY,
-            (Some(point), Some(comma)) if point != comma => Self::AMBIGUOUS_NUMBER,
-            (Some(_), Some(_)) => Self::default(),
+            _ => Self::observe_separators(readings),
         };
         let observe = |plain: Option<&str>, fraction| {
             plain.map_or(Self::default(), |plain| Self::observe_reading(plain, fraction))
@@ -90,6 +87,17 @@ impl Evidence {
             | observe(point.as_deref(), Self::POINT_FRACTION)
             | observe(comma.as_deref(), Self::COMMA_FRACTION)
             | if has_comma() { Self::COMMA_CHARACTER } else { Self::default() }
+    }
+
+    /// Returns what a number with `readings` proves about the decimal separator.
+    #[inline]
+    pub(crate) fn observe_separators(readings: &NumberReadings<'_>) -> Self {
+        match (&readings.point, &readings.comma) {
+            (None, Some(_)) => Self::COMMA_ONLY,
+            (Some(_), None) => Self::POINT_ONLY,
+            (point, comma) if point != comma => Self::AMBIGUOUS_NUMBER,
+            _ => Self::default(),
+        }
     }
 
     /// Observes a plain number; `fraction` is the observation to add if it is not spelled as an integer.

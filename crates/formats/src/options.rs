@@ -7,8 +7,8 @@ use std::sync::Arc;
 use jiff::tz::TimeZone;
 use userseq_model::{PropertyType, Schema, Timestamp};
 
-use crate::RejectedRows;
 use crate::names::{Reserved, is_same_name};
+use crate::{RejectedRows, StreamEvidence};
 
 /// A file format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +115,8 @@ pub enum FloatLabels {
     Integer,
     /// `text`: the text `7.0`, such as a version.
     Text,
+    /// `verbatim`: like `text`, and also for an id or event type whose column has no id such as `07`.
+    Verbatim,
 }
 
 /// Gives the variants of an option their names, in both directions.
@@ -145,7 +147,7 @@ macro_rules! name_variants {
 name_variants!(DateOrder, "date order", DayFirst => "dmy", MonthFirst => "mdy");
 name_variants!(DecimalSeparator, "decimal separator", Point => "point" | ".", Comma => "comma" | ",");
 name_variants!(Quoting, "quoting", Standard => "standard", Backslash => "backslash", Escaped => "escaped", None => "none");
-name_variants!(FloatLabels, "reading of float labels", Integer => "integer", Text => "text");
+name_variants!(FloatLabels, "reading of float labels", Integer => "integer", Text => "text", Verbatim => "verbatim");
 
 /// How to read an input. The default suits any file that is not ambiguous.
 #[derive(Clone, Debug, Default)]
@@ -184,6 +186,8 @@ pub struct ReadOptions {
     pub drops_properties: bool,
     /// Where invalid rows go. By default the first one is an error.
     pub rejected_rows: Option<Arc<RejectedRows>>,
+    /// The evidence that several streams share, if they are one feed. By default each stream has its own.
+    pub stream_evidence: Option<Arc<StreamEvidence>>,
 }
 
 impl ReadOptions {

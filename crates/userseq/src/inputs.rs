@@ -48,8 +48,9 @@ pub struct InputArguments {
     /// How a CSV file quotes or escapes its values
     #[arg(long, value_name = "standard|backslash|escaped|none")]
     quoting: Option<Quoting>,
-    /// Whether a CSV field such as 7.0 in a string property is the label 7, or text such as a version
-    #[arg(long, value_name = "integer|text")]
+    /// Whether a CSV field such as 7.0 in a string property is the label 7, or text such as a version; verbatim
+    /// also keeps every such id as text
+    #[arg(long, value_name = "integer|text|verbatim")]
     float_labels: Option<FloatLabels>,
     /// The IANA time zone of timestamps that have no offset [default: UTC]
     #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
@@ -84,6 +85,7 @@ impl InputArguments {
             table_key: None,
             table_key_type: None,
             drops_properties: false,
+            stream_evidence: None,
             rejected_rows: self.rejected_rows.as_deref().map(RejectedRows::create).transpose()?.map(Arc::new),
         })
     }

@@ -15,6 +15,18 @@ pub(crate) enum Problem {
     DecimalOutOfRange,
     #[error("the number is ambiguous; pass --decimal-separator point or --decimal-separator comma")]
     AmbiguousNumber,
+    #[error(
+        "this number has a decimal comma or thousands points, and earlier ones of its column have a decimal point; use one --decimal-separator"
+    )]
+    MixedSeparators,
+    #[error(
+        "this number implies a decimal comma, but earlier numbers such as 1.250 in column {0:?} were read as fractions; pass --decimal-separator point or comma, and for comma first erase or replace any such events that were committed"
+    )]
+    ContradictedFractions(Box<str>),
+    #[error(
+        "this id is text, but earlier ids such as 7.0 in its column were read as integers; pass --float-labels integer or verbatim, and for verbatim first erase or replace any such events that were committed"
+    )]
+    ContradictedFloatIds,
     #[error("a list or a map cannot be loaded; flatten it into columns, or drop the column with --rename COLUMN=")]
     Nested,
     #[error("expected text or an integer")]

@@ -130,10 +130,11 @@ impl<'a> Cell<'a> {
                 }
             }
             Self::Bare(text) if text.len() <= MAX_NUMBER_LENGTH && is_float_spelling(text) => {
-                let has_text_id = conventions.get_label_evidence(column).is_some_and(|evidence| evidence.has_text_id);
+                let has_text_id = conventions.get_id_evidence(column).has_text_id;
                 match conventions.options.float_labels {
                     None if has_text_id => Err(Problem::AmbiguousFloatId),
                     Some(FloatLabels::Text) if has_text_id => Ok(None),
+                    Some(FloatLabels::Verbatim) => Ok(None),
                     _ => parse_float_id(text).map(Some),
                 }
             }
@@ -200,7 +201,7 @@ fn respell_bare_label<'a>(text: &'a str, column: &str, conventions: &Conventions
         let reading =
             reading.map_or_else(|| get_evidence().ok_or(Problem::AmbiguousFloatLabel)?.read_float_labels(), Ok)?;
         return (reading == FloatLabels::Integer).then(|| parse_float_id(text)).transpose();
-    } else if has_lost_digits(text) && reading != Some(FloatLabels::Text) {
+    } else if has_lost_digits(text) && !matches!(reading, Some(FloatLabels::Text | FloatLabels::Verbatim)) {
         return Err(Problem::InexactId);
     }
     let Some(readings) = (!starts_with_iso_date(text)).then(|| parse_plain_date(text)).flatten() else {

@@ -1,6 +1,7 @@
 //! A value's reading depends neither on how rows are divided, nor on the format, the path or an unrelated column.
 
 use std::collections::BTreeMap;
+use std::io::Read;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Float32Array, Int64Array, RecordBatch, StringArray, TimestampSecondArray};
@@ -190,6 +191,89 @@ fn a_stream_refuses_what_only_its_other_rows_could_settle() {
     for (delimiter, field, property_type, expected_fix) in cases {
         let text = build_value_csv(delimiter, &[field]);
         assert_error(read_as_stream(text, &ReadOptions::default(), &create_schema(property_type)), &[expected_fix]);
+    }
+}
+
+/// Reads `text` as a stream, and asserts that the outcome is the same if each line arrives by itself.
+fn read_at_both_speeds(text: &str, options: &ReadOptions, schema: &Schema) -> Result<Vec<Event>> {
+    let mut reader: Box<dyn Read + Send> = Box::new(std::io::empty());
+    for line in text.split_inclusive('\n') {
+        reader = Box::new(reader.chain(std::io::Cursor::new(line.to_owned())));
+    }
+    let outcome = collect_events(read_stream("pipe", reader, options, schema)?.into_batches());
+    assert_eq!(format!("{outcome:?}"), format!("{:?}", read_as_stream(text, options, schema)));
+    outcome
+}
+
+#[test]
+fn a_stream_reads_no_fraction_beside_a_decimal_comma() {
+    let read = |fields: &[&str], options: &ReadOptions| {
+        read_at_both_speeds(&build_value_csv(',', fields), options, &create_schema(PropertyType::Decimal))
+    };
+    let comma = ReadOptions { decimal_separator: "comma".parse().ok(), ..ReadOptions::default() };
+    let skipping = ReadOptions { rejected_rows: Some(Arc::default()), ..ReadOptions::default() };
+    for proof in ["12.750.000", "\"3,5\""] {
+        for fields in [&["1.250", proof][..], &[proof, "1.250"], &["1.250", "0.75", proof]] {
+            assert_error(read(fields, &ReadOptions::default()), &["--decimal-separator"]);
+        }
+        assert_error(read(&["1.250", proof], &skipping), &["row 3", "were read as fractions"]);
+        assert_eq!(read(&["1.250", "0.75", proof, "2.125"], &skipping).unwrap().len(), 3);
+        assert_eq!(get_values(&read(&["1.250", proof], &comma).unwrap())[0], Value::from_millionths(1_250_000_000));
+        assert_eq!(read(&[proof, "0.75"], &ReadOptions::default()).unwrap().len(), 2);
+    }
+    let events = read(&["1.250", "0.75", "2.125"], &ReadOptions::default()).unwrap();
+    assert_eq!(get_values(&events), [1_250_000, 750_000, 2_125_000].map(Value::from_millionths));
+}
+
+#[test]
+fn a_stream_merges_no_float_id_beside_text_ids() {
+    for quote in ["", "\""] {
+        let read = |ids: [&str; 2], reading: &str| {
+            let rows = ids.map(|id| format!("{quote}{id}{quote},{quote}1800000000{quote},click\n")).concat();
+            let options = ReadOptions { float_labels: reading.parse().ok(), ..ReadOptions::default() };
+            let events = read_at_both_speeds(&format!("{HEADER}\n{rows}"), &options, &Schema::default())?;
+            Result::Ok(Vec::from_iter(events.iter().map(|event| event.user_id.as_id().to_string())))
+        };
+        assert_error(read(["07", "7.0"], ""), &["--float-labels integer or text"]);
+        assert_eq!(read(["07", "7.0"], "text").unwrap(), ["07", "7.0"]);
+        for reading in ["", "text"] {
+            assert_error(read(["7.0", "07"], reading), &["--float-labels integer or verbatim"]);
+            assert_eq!(read(["7.0", "8"], reading).unwrap(), ["7", "8"]);
+        }
+        assert_eq!(read(["7.0", "07"], "verbatim").unwrap(), ["7.0", "07"]);
+        assert_eq!(read(["7.0", "07"], "integer").unwrap(), ["7", "07"]);
+    }
+}
+
+#[test]
+fn the_first_value_of_a_stream_types_a_property_for_all_chunks() {
+    let fields = ["beta", "1.10", "TRUE", "NA"];
+    let (text, schema) = (build_value_csv(',', &fields), create_schema(PropertyType::Unknown));
+    let events = read_at_both_speeds(&text, &ReadOptions::default(), &schema).unwrap();
+    assert_eq!(get_values(&events), fields.map(Value::from));
+}
+
+proptest! {
+    #![proptest_config(get_proptest_config(500))]
+
+    #[test]
+    fn a_stream_fails_or_has_the_events_of_its_file(
+        rows in prop::collection::vec(
+            (
+                prop::sample::select(&["ana", "7", "7.0", "07"][..]),
+                prop::array::uniform2(prop::sample::select(&["", "4", "0.75", "1.250", "12.750.000", "\"3,5\""][..])),
+            ),
+            1..4,
+        ),
+        reading in prop::sample::select(&["", "text", "integer", "verbatim"][..]),
+    ) {
+        let lines = rows.iter().map(|(id, [price, tax])| format!("{id},1800000000,click,{price},{tax}\n"));
+        let text = format!("{HEADER},price,tax\n{}", String::from_iter(lines));
+        let schema = Schema::with_properties(["price", "tax"].map(|name| (name, PropertyType::Decimal))).unwrap();
+        let options = ReadOptions { float_labels: reading.parse().ok(), ..ReadOptions::default() };
+        if let Ok(events) = read_at_both_speeds(&text, &options, &schema) {
+            assert_eq!(events, collect_events(open_bytes(&text, &options).read_batches(&schema)?)?);
+        }
     }
 }
 
