@@ -22,7 +22,11 @@ def case():
             process.stdin.write("user_id,timestamp,event_type,version\nana,1790000000,click,beta\n")
             if not IS_CONTROL:
                 process.stdin.flush()
-                wait_until(lambda: cluster.request("GET", "/v1/datasets/ads")[1]["properties"]["version"] == "string")
+                wait_until(
+                    lambda: cluster.request("GET", "/v1/datasets/ads")[1]["properties"]["version"] == "string",
+                    30,
+                    "the commit of the first row",
+                )
             output, _ = process.communicate("ben,1790000000,click,1.10\n")
         query = {"type": "count", "breakdown": ["version"], "min_snapshot": json.loads(output)["sequence"]}
         versions = sorted(row["group"][0] for row in cluster.query("ads", query)[1]["rows"])
