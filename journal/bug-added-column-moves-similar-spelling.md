@@ -9,6 +9,6 @@
 **Fix.** Such a row also has the [reading `InProperty`](bug-declared-spelling-doubles-reload.md) for the similarly spelled property, so the
 reload is refused. Refusing the new property instead would have missed declared properties and datasets without source columns.
 
-**Cost and limit.** Those of that reading: a lookup for each such write, and no match between two types that spell the value differently.
+**Cost.** That of the reading: a lookup for each such write.
 
 **Tests.** `a_row_that_is_stored_with_its_column_in_a_similarly_spelled_property_is_not_loaded_again`, and `added_column_moves_similar_spelling`.

@@ -14,8 +14,10 @@ separate respellings would refuse a row whose stored twin merely lacks the value
 **Cost.** Such a write waits for a lookup of its rows. A row that has in `Cost ($)` what an otherwise identical event has in `cost` is
 refused even if it is a new event.
 
-**Still open** (`declared_spelling_of_other_type_doubles_reload`): the two values are compared as text, so the decimal 5.5 in `cost` does not
-match the string `5.50`. A fix must also convert each cell to the type of the other property; none was built.
+**Two types.** At first the two values were compared as text, so the decimal 5.5 in `cost` did not match the string `5.50`. Each is now
+also read as a number under both separators, as a boolean and as a null word, and they match if one is a reading of the other. Converting
+the cell while parsing would be exact, but needs the same code in the text and Arrow paths; a needless match only refuses a write.
 
-**Tests.** `a_row_that_is_stored_with_its_column_in_the_snake_case_property_is_not_loaded_again` in `crates/formats`, and
-`declared_spelling_doubles_reload`.
+**Tests.** `a_row_that_is_stored_with_its_column_in_the_snake_case_property_is_not_loaded_again` and
+`a_row_that_is_stored_with_its_column_in_a_property_of_another_type_is_not_loaded_again` in `crates/formats`,
+`declared_spelling_doubles_reload` and `declared_spelling_of_other_type_doubles_reload`.

@@ -12,8 +12,14 @@ added the property. No feed can have filled such a property under another column
 
 **Cost.** `cost` after `Cost ($)` is one property again, unless one slice of a load has both.
 
-**Open again** (`batch_merges_column_of_used_dataset`): for any other property, a live batch with `Cost (€)` joins `Cost ($)`, as in 0.3.0.
-Narrowing that needs a record of the properties that predate the upgrade or restore, which was not built.
+**The exemption was too wide** (`batch_merges_column_of_used_dataset`, found by an independent model test of input): for any other
+property, a live batch with `Cost (€)` joined `Cost ($)`. Every property that 0.4.0 adds now gets a placeholder, and its first column binds
+live batches too. Each such feed has recorded its column, so no running one is refused. A first commit that is a load without source
+columns may be a restore, and removes the placeholders. That costs one catalog entry per property.
 
-**Tests.** `a_feed_that_may_predate_a_source_column_is_accepted` and `columns_of_two_writes_never_share_a_property` in `crates/server`, and
-`feed_is_refused_its_own_property`.
+**No fix exists** for a property of an earlier release or a backup: two running feeds that have always shared it send the same requests
+as one old feed and a new one.
+
+**Tests.** `a_feed_that_may_predate_a_source_column_is_accepted`, `columns_of_two_writes_never_share_a_property` and
+`columns_of_two_batches_do_not_share_a_property_of_a_used_dataset` in `crates/server`, `feed_is_refused_its_own_property` and
+`batch_merges_column_of_used_dataset`.

@@ -4,11 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use userseq_model::query::parse_boolean;
 use userseq_model::{Amount, Error, EventBatch, EventKey, Id, OldValue, Respelling, Result, StoredDecimal, Value};
 use userseq_model::{IdentityPrecision, PrecisionMap, format_timestamp, parse_fixed_point};
 
 use crate::names::Reserved;
-use crate::parse::{format_instant_key, is_same_instant};
+use crate::parse::{NumberReadings, format_instant_key, is_null_marker, is_same_instant};
 
 /// The decimal places that count towards the identity of an event under [`IdentityPrecision::Rounded`].
 const IDENTITY_PLACE_COUNT: u32 = 6;
@@ -155,6 +156,8 @@ struct StoredEvents<'a> {
     respelled_columns: BTreeSet<&'a str>,
     /// The columns whose times may have another spelling. Their instants are stable.
     time_columns: BTreeSet<&'a str>,
+    /// The properties that a column may have filled before it filled another one, whose type can differ.
+    former_properties: BTreeSet<&'a str>,
     /// A disjoint-set forest in which the readings of one value of a property share a root, which is the least of them.
     parent_values: HashMap<(&'a str, String), Option<String>>,
     by_stable_values: HashMap<(EventKey, Identity<'a>), BTreeSet<Identity<'a>>>,
@@ -171,7 +174,11 @@ impl<'a> StoredEvents<'a> {
             OldValue::SameInstant => return,
             OldValue::Null => None,
             OldValue::InProperty(other) => {
-                self.link_values(other, [None, format_value(value.clone(), self.precision)]);
+                self.former_properties.insert(other);
+                for reading in list_typed_readings(format_value(value.clone(), self.precision).as_ref(), self.precision)
+                {
+                    self.link_values(other, [None, reading]);
+                }
                 None
             }
             OldValue::Text(text) => format_old_text(text, value.to_amount().is_some(), self.precision),
@@ -214,8 +221,13 @@ impl<'a> StoredEvents<'a> {
     fn get_stable_values(&self, identity: &Identity<'a>) -> Identity<'a> {
         // Under another reading of `event_id`, the properties may not be part of the identity.
         let has_stable_properties = !self.respelled_columns.contains(Reserved::EventId.name());
+        let may_have_moved = |column, text: &String| {
+            let mut readings = list_typed_readings(Some(text), self.precision).into_iter();
+            readings.any(|reading| reading.and_then(|text| self.find_stable_value(column, text)).is_none())
+        };
         let find_value = |column, text: &String| match Reserved::find_exact(column) {
             Some(_) => (!self.respelled_columns.contains(column)).then(|| text.clone()),
+            None if self.former_properties.contains(column) && may_have_moved(column, text) => None,
             None => has_stable_properties.then(|| self.find_stable_value(column, text.clone()))?,
         };
         identity.iter().filter_map(|(column, text)| Some((*column, find_value(*column, text)?))).collect()
@@ -247,7 +259,7 @@ impl<'a> StoredEvents<'a> {
                     let OldValue::InProperty(other) = old_value else { return false };
                     (column == property || column == other)
                         && !stored.contains_key(property.as_str())
-                        && stored.get(other.as_str()) == identity.get(property.as_str())
+                        && may_be_same_cell(stored.get(other.as_str()), identity.get(property.as_str()), self.precision)
                 })
             };
             differences
@@ -274,6 +286,24 @@ impl<'a> StoredEvents<'a> {
             serde_json::json!(identity.get(column)),
         )))
     }
+}
+
+/// Returns the values that a cell with `text` can have in properties of any type, as an identity has them. `None` is null.
+fn list_typed_readings(text: Option<&String>, precision: IdentityPrecision) -> Vec<Option<String>> {
+    let mut readings = vec![text.cloned()];
+    if let Some(text) = text.map(|text| text.trim_ascii()) {
+        let NumberReadings { point, comma } = NumberReadings::parse(text);
+        let numbers = [point, comma].into_iter().filter_map(|plain| format_old_text(&plain?, true, precision));
+        readings.extend(numbers.chain(parse_boolean(text).map(|value| value.to_string())).map(Some));
+        readings.extend(is_null_marker(text).then_some(None));
+    }
+    readings
+}
+
+/// Returns whether properties of two types can read one cell as the values `left` and `right`.
+fn may_be_same_cell(left: Option<&String>, right: Option<&String>, precision: IdentityPrecision) -> bool {
+    let has_reading = |text, reading: Option<&String>| list_typed_readings(text, precision).contains(&reading.cloned());
+    has_reading(left, right) || has_reading(right, left)
 }
 
 /// Returns the text of an [`OldValue::Text`] as an identity has it.

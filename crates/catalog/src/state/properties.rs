@@ -35,11 +35,13 @@ impl Proposal for ExtendDataset {
                 definition.properties.extract_if(.., |property| dataset.schema.find_property(&property.name).is_some());
             WidenDataset { dataset_id: dataset.id, properties: existing.collect() }.apply(state)?;
         }
+        let new_properties = definition.properties.clone();
         let dataset =
             if self.is_provisional { PutProvisionalDataset(definition).apply(state) } else { definition.apply(state) }?;
         if is_new {
             state.exact_datasets.insert(dataset.id, false);
         }
+        state.track_source_columns(dataset.id, &new_properties);
         Ok(dataset)
     }
 }

@@ -4,23 +4,25 @@
 //! node may accept such a write by its local state.
 
 use serde::{Deserialize, Serialize};
-use userseq_model::Error;
+use userseq_model::{Error, Property};
 
-use super::{CatalogState, DatasetId, LoadId, LoadStatus, Proposal};
+use super::{CatalogState, DatasetId, LoadId, LoadStatus, Proposal, remove_where};
 use crate::Rejection;
 
 /// The first column that [`RecordSourceColumns`] has recorded for a property.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct SourceColumn {
-    /// The name of the column.
+    /// The name of the column. It is empty in the placeholder of a new property that no column has filled.
     pub name: String,
-    /// Whether the property cannot have had values before, such as those of a feed that predates an upgrade or a restore.
+    /// Whether no other column can have filled the property before, such as that of a feed that predates an upgrade or a restore.
     pub is_first_writer: bool,
     /// The uncommitted loads that have the column. It is empty once the entry is permanent.
     load_ids: Vec<LoadId>,
 }
 
 impl SourceColumn {
+    const PLACEHOLDER: Self = Self { name: String::new(), is_first_writer: true, load_ids: Vec::new() };
+
     /// Returns whether the entry outlasts a write, which is the load `load_id` or else live.
     pub fn covers_write(&self, load_id: Option<LoadId>) -> bool {
         self.load_ids.is_empty() || load_id.is_some_and(|load_id| self.load_ids.contains(&load_id))
@@ -28,14 +30,37 @@ impl SourceColumn {
 }
 
 impl CatalogState {
-    /// Returns the entry of `property`.
+    /// Returns the entry of `property`, if that has a column.
     pub fn find_source_column(&self, dataset_id: DatasetId, property: &str) -> Option<&SourceColumn> {
-        self.source_columns.get(&dataset_id)?.get(property)
+        self.source_columns.get(&dataset_id)?.get(property).filter(|column| !column.name.is_empty())
+    }
+
+    /// Records that no column has filled the `new_properties` of a dataset, except those that have an entry.
+    pub(super) fn track_source_columns(&mut self, dataset_id: DatasetId, new_properties: &[Property]) {
+        for Property { name, .. } in new_properties {
+            self.source_columns.entry(dataset_id).or_default().entry(name.clone()).or_insert(SourceColumn::PLACEHOLDER);
+        }
+    }
+
+    /// Returns whether this release has created the dataset, and no commit has added events to it.
+    fn is_dataset_unused(&self, dataset_id: DatasetId) -> bool {
+        self.exact_datasets.get(&dataset_id) == Some(&false)
     }
 
     /// Makes the entries of the load `load_id`, which is being committed, permanent.
     pub(super) fn commit_source_columns(&mut self, load_id: LoadId) -> Result<(), Error> {
         let dataset_id = self.get_load(load_id)?.dataset_id;
+        let (schema, mut properties) =
+            (&self.get_dataset_by_id(dataset_id)?.schema, self.list_load_properties(load_id).to_vec());
+        properties.retain(|property| schema.find_property(&property.name).is_none());
+        self.track_source_columns(dataset_id, &properties);
+        // Such a load may be a backup or an export, whose values had any columns.
+        if self.is_dataset_unused(dataset_id)
+            && let Some(columns) = self.source_columns.get_mut(&dataset_id)
+            && columns.values().all(|column| !column.load_ids.contains(&load_id))
+        {
+            remove_where(columns, |column| *column == SourceColumn::PLACEHOLDER);
+        }
         for (property, column) in self.source_columns.get(&dataset_id).cloned().unwrap_or_default() {
             if column.load_ids.contains(&load_id) {
                 let column = SourceColumn { load_ids: Vec::new(), ..column };
@@ -45,18 +70,22 @@ impl CatalogState {
         Ok(())
     }
 
-    /// Removes the entries that only discarded loads had.
+    /// Removes the columns that only discarded loads had.
     pub(super) fn prune_source_columns(&mut self) {
         let is_discarded = |load_id: &LoadId| !self.loads.contains_key(load_id);
         for (dataset_id, columns) in self.source_columns.clone() {
             for (property, column) in columns.iter().filter(|(_, column)| column.load_ids.iter().any(is_discarded)) {
                 let mut column = column.clone();
                 column.load_ids.retain(|load_id| !is_discarded(load_id));
+                let is_tracked = column.is_first_writer
+                    && self.get_dataset_by_id(dataset_id).is_ok_and(|it| it.schema.find_property(property).is_some());
                 let columns = self.source_columns.entry(dataset_id).or_default();
-                if column.load_ids.is_empty() {
-                    columns.remove(property);
-                } else {
+                if !column.load_ids.is_empty() {
                     columns.insert(property.clone(), column);
+                } else if is_tracked {
+                    columns.insert(property.clone(), SourceColumn::PLACEHOLDER);
+                } else {
+                    columns.remove(property);
                 }
             }
         }
@@ -84,7 +113,7 @@ impl Proposal for RecordSourceColumns {
         if load.is_some_and(|load| matches!(load.status, LoadStatus::Committed(_))) {
             return Ok(());
         }
-        let is_unused = state.exact_datasets.get(&dataset.id) == Some(&false);
+        let is_unused = state.is_dataset_unused(dataset.id);
         for (property, name) in &self.columns {
             if !state.is_property_defined(dataset.id, property) {
                 continue;
@@ -96,6 +125,9 @@ impl Proposal for RecordSourceColumns {
             };
             let columns = state.source_columns.entry(dataset.id).or_default();
             let column = columns.entry(property.clone()).or_insert_with(create_column);
+            if column.name.is_empty() {
+                *column = SourceColumn { is_first_writer: column.is_first_writer, ..create_column() };
+            }
             if column.name == *name && !column.covers_write(self.load_id) {
                 match self.load_id {
                     Some(load_id) => column.load_ids.push(load_id),

@@ -132,6 +132,47 @@ fn a_row_that_is_stored_with_its_column_in_a_similarly_spelled_property_is_not_l
 }
 
 #[test]
+fn a_row_that_is_stored_with_its_column_in_a_property_of_another_type_is_not_loaded_again() {
+    use PropertyType::{Boolean, Decimal, Integer, String};
+    let read_row = |value: &str, properties: &[(&str, PropertyType)]| {
+        let content = format!("User ID,timestamp,event_type,Cost ($)\nu,1800000000,click,{value}\n");
+        read_body_batches(content.as_bytes(), Format::Csv, &Schema::with_properties(properties.to_vec()).unwrap())
+    };
+    let cases = [
+        ("5.50", "5.60", [Decimal, String]),
+        ("0.12345678", "0.2", [Decimal, String]),
+        ("\"1,234.5\"", "1", [Decimal, String]),
+        ("1e3", "1", [Decimal, String]),
+        ("03", "4", [Integer, String]),
+        ("Yes", "No", [Boolean, String]),
+        ("1", "0", [Boolean, Integer]),
+    ];
+    for (value, other_value, [left_type, right_type]) in cases {
+        for (old_type, new_type) in [(left_type, right_type), (right_type, left_type)] {
+            let properties = [("cost", old_type), ("Cost ($)", new_type)];
+            let batches = read_row(value, &properties);
+            for precision in [IdentityPrecision::Rounded, IdentityPrecision::Exact] {
+                check_reload(&batches, &read_row(value, &properties[..1]), precision).expect_err(value);
+                check_reload(&batches, &read_row(other_value, &properties[..1]), precision).expect(value);
+                check_reload(&batches, &batches, precision).expect(value);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_rename_that_keeps_an_event_id_does_not_change_other_columns() {
+    let content = "user_id,timestamp,event_type,eventId,Cost ($)\nu,1800000000,click,a,5\n";
+    let options = ReadOptions { renames: vec![("eventId".into(), "event_id".into())], ..ReadOptions::default() };
+    let input = open_bytes(content, &options);
+    for properties in [&["cost", "eventId"][..], &["Cost ($)", "cost", "eventId"]] {
+        let batch = input.read_batches(&create_string_schema(properties)).unwrap().next().unwrap().unwrap();
+        assert_eq!(batch.event_ids.get(0), Id::parse("a"));
+        assert_eq!(Vec::from_iter(batch.properties.iter().map(|(name, _)| name)), properties[..1]);
+    }
+}
+
+#[test]
 fn a_header_keeps_the_spellings_that_its_writers_need() {
     let list_names = |reserved_columns: &[&str], columns: &[&str]| {
         let header = Vec::from_iter(reserved_columns.iter().chain(columns).map(ToString::to_string));

@@ -166,10 +166,25 @@ async fn columns_of_two_writes_never_share_a_property() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_that_may_predate_a_source_column_is_accepted() {
     let cluster = TestCluster::start_single_node().await;
-    // This fills the property without a source column, as an earlier release did.
-    send_columns(&cluster, "user_id,os").await.expect_json();
-    for columns in ["User ID,OS", "userId,$os", "userId,os"] {
+    let definition = json!({"properties": {"os": "integer"}}).to_string();
+    cluster.send(Method::PUT, &format!("/v1/datasets/{DATASET}"), definition).await.expect_json();
+    // The first commit is a load without source columns, as in a restore.
+    let path = format!("/v1/datasets/{DATASET}/loads");
+    let load = cluster.send(Method::POST, &path, "").await.expect_json();
+    cluster.send(Method::POST, &format!("{path}/{}/commit", load["load_id"]), "").await.expect_json();
+    for columns in ["user_id,os", "User ID,OS", "userId,$os", "userId,os"] {
         send_columns(&cluster, columns).await.expect_json();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn columns_of_two_batches_do_not_share_a_property_of_a_used_dataset() {
+    let cluster = TestCluster::start_single_node().await;
+    for columns in ["User ID", "User ID,Revenue ($),Cost ($)"] {
+        send_columns(&cluster, columns).await.expect_json();
+    }
+    for columns in ["User ID,Revenue (€)", "User ID,Cost (€)"] {
+        send_columns(&cluster, columns).await.expect_error(400, "invalid_request", "--rename");
     }
 }
 
