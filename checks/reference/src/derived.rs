@@ -30,6 +30,28 @@ pub(crate) struct DerivedFields<'a> {
     tables: BTreeMap<&'a str, VisibleTable<'a>>,
     /// For each lookup table of the query, the least key that is read as each value.
     keys_by_value: BTreeMap<&'a str, BTreeMap<String, &'a str>>,
+    /// For each lookup table of the query, the readings that it has recorded.
+    recorded_readings: BTreeMap<&'a str, Vec<RecordedReading<'a>>>,
+}
+
+struct RecordedReading<'a> {
+    reading: KeyReading,
+    has_converted_keys: bool,
+    /// The rows whose keys are read as each value.
+    rows_by_value: BTreeMap<String, Vec<&'a BTreeMap<String, Value>>>,
+}
+
+impl<'a> RecordedReading<'a> {
+    fn new(reading: KeyReading, content: &'a TableContent) -> Self {
+        let mut rows_by_value = BTreeMap::<_, Vec<_>>::new();
+        for (key, row) in &content.rows {
+            if let Some(value) = reading.format_key(key) {
+                rows_by_value.entry(value).or_default().push(row);
+            }
+        }
+        let has_converted_keys = reading.may_have_converted(content.rows.keys().map(String::as_str));
+        Self { reading, has_converted_keys, rows_by_value }
+    }
 }
 
 impl<'a> DerivedFields<'a> {
@@ -49,7 +71,7 @@ impl<'a> DerivedFields<'a> {
                 _ => {}
             }
         }
-        let mut keys_by_value = BTreeMap::new();
+        let (mut keys_by_value, mut recorded_readings) = (BTreeMap::new(), BTreeMap::new());
         for derived in &query.derived_fields {
             if let Derivation::Lookup { table, key, .. } = &derived.derivation
                 && let Some(visible_table) = tables.get(table.name.as_str())
@@ -58,9 +80,12 @@ impl<'a> DerivedFields<'a> {
                 let reading = KeyReading::choose(key.property_type, keys.clone().map(String::as_str));
                 let entries = keys.filter_map(|key| Some((reading.format_key(key)?, key.as_str())));
                 keys_by_value.insert(table.name.as_str(), entries.collect());
+                let readings = KeyReading::iter_recorded(&table.columns);
+                let readings = readings.map(|reading| RecordedReading::new(reading, visible_table.content));
+                recorded_readings.insert(table.name.as_str(), readings.collect());
             }
         }
-        Self { query, tables, keys_by_value }
+        Self { query, tables, keys_by_value, recorded_readings }
     }
 
     /// Returns the name of a table that the query reads and the snapshot lacks.
@@ -81,6 +106,7 @@ impl<'a> DerivedFields<'a> {
                         || self.find_row(table, self.keys_by_value.get(table.name.as_str())?.get(&spelling)?);
                     self.find_row(table, &spelling)
                         .or_else(find_by_value)
+                        .or_else(|| self.find_respelled_row(table, &spelling))
                         .and_then(|row| get_cell(table, row, *column_index))
                 }
             },
@@ -107,6 +133,14 @@ impl<'a> DerivedFields<'a> {
             }),
         };
         Some(value.unwrap_or(Value::Null))
+    }
+
+    fn find_respelled_row(&self, table: &Table, spelling: &str) -> Option<&'a BTreeMap<String, Value>> {
+        self.recorded_readings.get(table.name.as_str())?.iter().find_map(|recorded| {
+            let key = recorded.reading.format_key(spelling).filter(|_| recorded.has_converted_keys);
+            let rows = recorded.rows_by_value.get(spelling).filter(|rows| rows.iter().all(|row| *row == rows[0]));
+            key.and_then(|key| self.find_row(table, &key)).or(rows.map(|rows| rows[0]))
+        })
     }
 
     fn find_row(&self, table: &Table, key: &str) -> Option<&'a BTreeMap<String, Value>> {

@@ -15,6 +15,7 @@ use crate::naming::choose_property_names;
 use crate::parse::{Cell, NumberReadings};
 use crate::reader::Layout;
 use crate::survey::Survey;
+use crate::table_key::list_marker_columns;
 use crate::{DecimalSeparator, Error, Input, Result};
 
 /// The columns of a load, whose types are inferred on first use.
@@ -111,6 +112,11 @@ fn infer_part(input: &Input) -> Result<PartInference> {
     }
     let mut candidates = list_candidates(input, &layout)?;
     add_partition_candidates(input, &layout, &mut candidates);
+    // Only the cells of CSV are read according to other rows.
+    for name in layout.get_delimiter().map(|_| list_marker_columns(input)).unwrap_or_default() {
+        let (name, spelling, input) = (name.to_owned(), name.to_owned(), input.name().to_owned());
+        candidates.push(Candidate { name, spelling, input, evidence: Evidence::default(), first_text: None });
+    }
     Ok(PartInference { candidates, event_order, is_blank: layout.is_blank() })
 }
 

@@ -5,11 +5,35 @@ use std::borrow::Cow;
 use userseq_model::query::KeyReading;
 use userseq_model::{PropertyType, Schema};
 
+use crate::names::{Reserved, Role};
 use crate::parse::{Cell, Conventions, Problem};
+use crate::{DateOrder, Input};
 
 /// Returns the [`ReadOptions::table_key_type`](crate::ReadOptions::table_key_type) of `key` in a dataset of `schema`.
 pub fn find_table_key_type(schema: &Schema, key: &str) -> Option<PropertyType> {
     schema.find_property(key).map(|(_, property_type)| property_type)
+}
+
+/// Returns the [marker columns](KeyReading::MARKER_COLUMNS) of the table whose load has `input`. Events with the cells of
+/// its keys have other rows, which can give those cells another spelling.
+pub(crate) fn list_marker_columns(input: &Input) -> Vec<&'static str> {
+    let (options, mut readings) = (&input.descriptor.options, Vec::new());
+    if !matches!(options.table_key_type, Some(PropertyType::String | PropertyType::Unknown)) {
+        return Vec::new();
+    }
+    for survey in input.get_load_survey().values() {
+        for column in survey.columns.iter().filter(|column| column.role == Role::Reserved(Reserved::UserId)) {
+            let evidence = column.label_evidence;
+            readings.extend(evidence.may_have_float_labels(options.float_labels).then_some(KeyReading::WholeFloat));
+            if evidence.has_respelled_date() && !column.proves_date_order() {
+                readings.extend(options.date_order.or_else(|| survey.get_date_order()).map(|order| match order {
+                    DateOrder::DayFirst => KeyReading::DayFirstDate,
+                    DateOrder::MonthFirst => KeyReading::MonthFirstDate,
+                }));
+            }
+        }
+    }
+    KeyReading::MARKER_COLUMNS.iter().filter(|(reading, _)| readings.contains(reading)).map(|(_, name)| *name).collect()
 }
 
 /// Returns the spelling of the value that `cell` of the file's `column` has in a property of `key_type`. A cell that

@@ -24,6 +24,8 @@ pub struct LookupTable {
     index: HashTable<(u32, u32)>,
     /// One for each of [`KEY_TYPES`].
     aliases: Vec<Aliases>,
+    /// One for each recorded reading, with the result of [`KeyReading::may_have_converted`].
+    recorded_aliases: Vec<(Aliases, bool)>,
     hasher: foldhash::fast::RandomState,
     page_bytes: usize,
     memory: Reservation,
@@ -61,8 +63,17 @@ impl Page {
 impl LookupTable {
     /// Returns an empty table with `columns`, whose memory is taken from `pool`.
     pub fn new(columns: &[Property], pool: &MemoryPool) -> Result<Self> {
-        let (pages, index, aliases, hasher) = Default::default();
-        Ok(Self { columns: columns.to_vec(), pages, index, aliases, hasher, page_bytes: 0, memory: pool.reserve(0)? })
+        let (pages, index, aliases, recorded_aliases, hasher) = Default::default();
+        Ok(Self {
+            columns: columns.to_vec(),
+            pages,
+            index,
+            aliases,
+            recorded_aliases,
+            hasher,
+            page_bytes: 0,
+            memory: pool.reserve(0)?,
+        })
     }
 
     /// Adds the stored rows in `batch`. They cannot be found before [`Self::build_index`].
@@ -91,22 +102,66 @@ impl LookupTable {
             }
         }
         for key_type in KEY_TYPES {
-            let texts = self.pages.iter().flat_map(|page| page.keys.texts.iter());
-            let aliases = self.index_aliases(KeyReading::choose(key_type, texts));
+            let aliases = self.index_aliases(KeyReading::choose(key_type, self.iter_text_keys()));
             self.memory.resize(self.memory.byte_count() + aliases.index.allocation_size())?;
             self.aliases.push(aliases);
+        }
+        for reading in KeyReading::iter_recorded(&self.columns) {
+            let mut aliases = self.index_aliases(reading);
+            self.remove_conflicts(&mut aliases);
+            self.memory.resize(self.memory.byte_count() + aliases.index.allocation_size())?;
+            self.recorded_aliases.push((aliases, reading.may_have_converted(self.iter_text_keys())));
         }
         Ok(())
     }
 
+    fn iter_text_keys(&self) -> impl Iterator<Item = &str> {
+        self.pages.iter().flat_map(|page| page.keys.texts.iter())
+    }
+
+    fn iter_addresses(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.pages.iter().zip(0..).flat_map(|(page, index)| (0..page.keys.len() as u32).map(move |row| (index, row)))
+    }
+
+    fn are_rows_equal(&self, left: (u32, u32), right: (u32, u32)) -> bool {
+        (0..self.columns.len()).all(|index| self.get_value(left, index) == self.get_value(right, index))
+    }
+
+    /// Removes from `aliases` each value that the keys of differing rows are read as.
+    fn remove_conflicts(&self, aliases: &mut Aliases) {
+        if aliases.conflict.take().is_none() {
+            return;
+        }
+        for address in self.iter_addresses() {
+            let Some(spelling) = self.format_alias(address, aliases.reading) else { continue };
+            let is_match = |other: &_| self.format_alias(*other, aliases.reading).as_ref() == Some(&spelling);
+            if let Ok(entry) = aliases.index.find_entry(self.hasher.hash_one(&spelling), is_match)
+                && !self.are_rows_equal(address, *entry.get())
+            {
+                entry.remove();
+            }
+        }
+    }
+
+    /// Returns the row of `aliases` whose key is read as the value that has `spelling`.
+    fn find_alias_row(&self, aliases: &Aliases, spelling: &str) -> Option<(u32, u32)> {
+        let is_match = |address: &_| self.format_alias(*address, aliases.reading).as_deref() == Some(spelling);
+        aliases.index.find(self.hasher.hash_one(spelling), is_match).copied()
+    }
+
+    /// Returns the row that a recorded reading matches with the value that has `spelling`.
+    fn find_respelled_row(&self, spelling: &str) -> Option<(u32, u32)> {
+        self.recorded_aliases.iter().find_map(|(aliases, has_converted_keys)| {
+            let converted_key = has_converted_keys.then(|| aliases.reading.format_key(spelling)).flatten();
+            converted_key
+                .and_then(|key| self.find_row(Id::parse(&key)))
+                .or_else(|| self.find_alias_row(aliases, spelling))
+        })
+    }
+
     fn index_aliases(&self, reading: KeyReading) -> Aliases {
         let mut aliases = Aliases { reading, index: HashTable::new(), conflict: None };
-        let rows = self
-            .pages
-            .iter()
-            .zip(0..)
-            .flat_map(|(page, index)| (0..page.keys.len() as u32).map(move |row| (index, row)));
-        for address in rows {
+        for address in self.iter_addresses() {
             let Some(spelling) = self.format_alias(address, reading) else { continue };
             let other_address = match self.find_row(Id::parse(&spelling)) {
                 // `07` is the code of another row than `7`.
@@ -125,9 +180,7 @@ impl LookupTable {
                     }
                 }
             };
-            if (0..self.columns.len())
-                .any(|index| self.get_value(address, index) != self.get_value(other_address, index))
-            {
+            if !self.are_rows_equal(address, other_address) {
                 aliases.conflict.get_or_insert([other_address, address]);
             }
         }
@@ -225,10 +278,10 @@ pub(super) struct LookupColumn {
 impl LookupColumn {
     /// Returns the value of the row whose key is only read as the value that `format_value` spells.
     fn find_alias_value(&self, format_value: impl FnOnce() -> String) -> Option<Scalar<'_>> {
-        let aliases = Some(&self.table.aliases[self.alias_index]).filter(|aliases| !aliases.index.is_empty())?;
-        let spelling = format_value();
-        let is_match = |address: &_| self.table.format_alias(*address, aliases.reading).as_ref() == Some(&spelling);
-        self.table.get_value(*aliases.index.find(self.table.hasher.hash_one(&spelling), is_match)?, self.column_index)
+        let (table, aliases) = (&self.table, &self.table.aliases[self.alias_index]);
+        let spelling = (!aliases.index.is_empty() || !table.recorded_aliases.is_empty()).then(format_value)?;
+        let address = table.find_alias_row(aliases, &spelling).or_else(|| table.find_respelled_row(&spelling))?;
+        table.get_value(address, self.column_index)
     }
 }
 

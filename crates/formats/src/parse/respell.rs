@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
+use userseq_model::query::strip_zero_fraction;
 use userseq_model::{MICROS_PER_DAY, Timestamp};
 
 use super::cell::{MAX_EXACT_FLOAT, is_spreadsheet_exponent};
@@ -76,6 +77,16 @@ impl LabelEvidence {
     /// Returns the reading of labels such as `7.0`, if the column has one or proves that they are text.
     pub(crate) fn find_label_reading(self) -> Option<FloatLabels> {
         self.read_float_labels().ok().filter(|_| self.has_whole_float || self.has_dotted_text)
+    }
+
+    /// Returns whether labels such as `120.0` are integers in a file with some of these values and the option `float_labels`.
+    pub(crate) fn may_have_float_labels(self, float_labels: Option<FloatLabels>) -> bool {
+        float_labels
+            .map_or(self.has_long_whole_float, |reading| reading == FloatLabels::Integer && self.has_whole_float)
+    }
+
+    pub(crate) fn has_respelled_date(self) -> bool {
+        self.has_respelled_date
     }
 
     /// Like [`Self::find_label_reading`], for a column of ids.
@@ -226,16 +237,6 @@ fn get_midnight(date: Date) -> Timestamp {
 #[inline(always)]
 pub(crate) fn is_null_key(text: &str) -> bool {
     text.len() <= "undefined".len() && !text.ends_with(|last: char| last.is_ascii_digit()) && NULL_KEYS.contains(&text)
-}
-
-/// Returns the whole part of a number such as `101.0` or `101,00`.
-#[inline]
-fn strip_zero_fraction(text: &str) -> Option<&str> {
-    let whole = text.strip_suffix('0')?.trim_end_matches('0').strip_suffix(['.', ','])?;
-    let digits = whole.strip_prefix('-').unwrap_or(whole).as_bytes();
-    // `1.000` may be a thousand, and `007.0` was never a float.
-    let is_plain = matches!(digits, [b'0'] | [b'1'..=b'9', ..]) && (text.len() - whole.len() != 4 || digits.len() > 3);
-    (is_plain && digits.iter().all(u8::is_ascii_digit)).then_some(whole)
 }
 
 /// Returns whether `text` is a whole float such as `101.0`, or one in Java's notation such as `1.2345678E7`.

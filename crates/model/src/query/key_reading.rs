@@ -1,8 +1,10 @@
 //! The values that a key of a lookup table matches besides its own spelling. A table can be put before its key property
 //! has a type, so a query reads the keys in the type that the property has then. A date can have two spellings in events.
+//!
+//! A reading that the stored keys do not show is recorded as a column without values, which exports and backups keep.
 
 use super::date::parse_plain_date;
-use crate::{Amount, PropertyType};
+use crate::{Amount, Property, PropertyType};
 
 /// Reads the keys of one lookup table as values of one type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,9 +19,30 @@ pub enum KeyReading {
     MonthFirstDate,
     /// Only a date that the order does not change, such as `13/03/2026`, is also the `string` `2026-03-13`.
     UnorderedDate,
+    /// `120.0` is the `string` `120`.
+    WholeFloat,
 }
 
 impl KeyReading {
+    /// The readings that a table can record, each with the name of its marker column.
+    pub const MARKER_COLUMNS: [(Self, &str); 3] = [
+        (Self::WholeFloat, "_key_is_float"),
+        (Self::DayFirstDate, "_key_is_dmy"),
+        (Self::MonthFirstDate, "_key_is_mdy"),
+    ];
+
+    /// Iterates over the readings that a table with `columns` has recorded. They apply to a value that matches no key otherwise.
+    pub fn iter_recorded(columns: &[Property]) -> impl Iterator<Item = Self> {
+        let has_column = |name| columns.iter().any(|column| column.name == name);
+        Self::MARKER_COLUMNS.into_iter().filter_map(move |(reading, name)| has_column(name).then_some(reading))
+    }
+
+    /// Returns whether a put with this recorded reading may have converted some of `keys`, which are all those of a table.
+    /// A value then also matches the key that it is read as. Floats are converted together, so the version `2.0` is not `2`.
+    pub fn may_have_converted<'a>(self, mut keys: impl Iterator<Item = &'a str>) -> bool {
+        self != Self::WholeFloat || keys.all(|key| strip_zero_fraction(key).is_none())
+    }
+
     /// Returns the reading of `keys`, which are all those of a table, for a key property of `property_type`.
     pub fn choose<'a>(property_type: PropertyType, keys: impl Iterator<Item = &'a str>) -> Self {
         match property_type {
@@ -46,6 +69,7 @@ impl KeyReading {
         match self {
             Self::Boolean => parse_boolean(key).map(|value| value.to_string()),
             Self::Number => Amount::parse(key).filter(|_| !is_numeric_code(key)).map(|amount| amount.to_string()),
+            Self::WholeFloat => strip_zero_fraction(key).map(str::to_owned),
             Self::DayFirstDate => parse_plain_date(key)?.day_first.map(|date| date.to_string()),
             Self::MonthFirstDate => parse_plain_date(key)?.month_first.map(|date| date.to_string()),
             Self::UnorderedDate => match parse_plain_date(key).map(|date| (date.day_first, date.month_first))? {
@@ -54,6 +78,16 @@ impl KeyReading {
             },
         }
     }
+}
+
+/// Returns the whole part of a number such as `101.0` or `101,00`.
+#[inline]
+pub fn strip_zero_fraction(text: &str) -> Option<&str> {
+    let whole = text.strip_suffix('0')?.trim_end_matches('0').strip_suffix(['.', ','])?;
+    let digits = whole.strip_prefix('-').unwrap_or(whole).as_bytes();
+    // `1.000` may be a thousand, and `007.0` was never a float.
+    let is_plain = matches!(digits, [b'0'] | [b'1'..=b'9', ..]) && (text.len() - whole.len() != 4 || digits.len() > 3);
+    (is_plain && digits.iter().all(u8::is_ascii_digit)).then_some(whole)
 }
 
 /// Parses the text of a `boolean`.

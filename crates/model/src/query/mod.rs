@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 pub use attribution::{Attribution, AttributionModel, CreditMeasure, MAX_MARKOV_GROUPS, Touch};
 pub use derived::{Derivation, DerivedField, FIRST_DERIVED_INDEX};
 pub use funnel::{Attempts, Exclusion, Funnel, HoldConstant, StepOrder};
-pub use key_reading::{KeyReading, is_numeric_code, parse_boolean};
+pub use key_reading::{KeyReading, is_numeric_code, parse_boolean, strip_zero_fraction};
 pub use lookup::{Sample, Timeline, Users};
 pub use matcher::{Condition, Matcher, Operator, Predicate};
 pub use value_test::{Scalar, ValueTest};

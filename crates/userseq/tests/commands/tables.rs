@@ -231,6 +231,49 @@ fn put_table_and_load(shell: &Shell, dataset: &str, table: &str, files: &[&[&str
 }
 
 #[test]
+fn a_key_matches_the_events_that_have_its_cell_whatever_their_other_rows_are() {
+    let shell = Shell::start_cluster(1);
+    let cases = [
+        ("120.0,a 7.0,b 120,a", "", json!({"120": "a", "120.0": "a", "7": "b", "7.0": "b", "7.5": null})),
+        ("7.0,a", "--float-labels integer", json!({"7": "a", "7.0": "a"})),
+        ("120.0,a", "--float-labels text", json!({"120": null, "120.0": "a"})),
+        ("\"120.0\",a", "", json!({"120": null, "120.0": "a"})),
+        ("120,a", "", json!({"120": "a", "120.0": null})),
+        ("2.0,a 2.1.3,b", "", json!({"2": null, "2.0": "a"})),
+        ("120.0,a 1.10,b 2,c", "", json!({"120": "a", "120.0": "a", "1.1": null, "2.0": null})),
+        ("120.0,a 120,b 5.0,c 5.00,d 1.10,e", "", json!({"120": "b", "120.0": "a", "5": null, "5.00": "d"})),
+        (
+            "01/03/2026,a 02/02/2026,b",
+            "--date-order dmy",
+            json!({"01/03/2026": "a", "2026-03-01": "a", "03/01/2026": null, "2026-01-03": null, "2026-02-02": "b"}),
+        ),
+        ("01/03/2026,a TBD,b", "--date-order mdy", json!({"01/03/2026": "a", "2026-01-03": "a", "2026-03-01": null})),
+        ("01/03/2026,31/03/2026", "", json!({"01/03/2026": "2026-03-31", "2026-03-01": "2026-03-31"})),
+    ];
+    let query = json!({"type": "count", "breakdown": ["code", "codes.label"]});
+    for (index, (rows, options, expected)) in cases.into_iter().enumerate() {
+        let create_event =
+            |code| json!({"user_id": "ana", "timestamp": "2026-11-01", "event_type": "buy", "code": code});
+        let events = expected.as_object().unwrap().keys().map(|code| format!("{}\n", create_event(code)));
+        shell.write_file("events.ndjson", String::from_iter(events));
+        shell.run(&format!("load ads{index} events.ndjson"));
+        let check_put = |arguments: &str| {
+            shell.run(format!("table put ads{index} codes --key code {arguments}").trim());
+            let result_rows = shell.query_rows(&format!("ads{index}"), query.clone());
+            let groups = result_rows.as_array().unwrap().iter().map(|row| &row["group"]);
+            let labels = Value::from_iter(groups.map(|group| (group[0].as_str().unwrap(), group[1].clone())));
+            assert_eq!(labels, expected, "{rows}: {arguments}");
+        };
+        shell.write_file("codes.csv", format!("code,label\n{}\n", rows.replace(' ', "\n")));
+        check_put(&format!("codes.csv {options}"));
+        for extension in ["csv", "ndjson", "parquet"].into_iter().filter(|_| index == 0) {
+            shell.run(&format!("table export ads{index} codes export.{extension}"));
+            check_put(&format!("export.{extension}"));
+        }
+    }
+}
+
+#[test]
 fn a_key_matches_the_events_that_have_its_text_whatever_type_they_get() {
     let shell = Shell::start_cluster(1);
     let cases: [(&str, &[&[&str]], Value); _] = [
