@@ -42,8 +42,10 @@ pub(crate) struct Binding {
     pub stream_types: Mutex<BTreeMap<usize, PropertyType>>,
     /// See [`Units::has_provisional_column`](crate::Units::has_provisional_column).
     pub has_provisional_column: AtomicBool,
-    /// The index of the property and the name of each restyled column so far.
+    /// The [`EventBatch::source_columns`] so far, with the indexes of their properties.
     pub source_columns: Mutex<BTreeSet<(usize, String)>>,
+    /// Whether the input may be an export, whose names do not show which columns its values came from.
+    pub may_be_export: bool,
 }
 
 impl Binding {
@@ -63,6 +65,8 @@ impl Binding {
                 let index = self.find_property(&name, &spelling)?;
                 if self.names.is_restyled_column(column) {
                     self.source_columns.lock().insert((index, spelling));
+                } else if spelling == column && !self.may_be_export && !self.is_table() {
+                    self.source_columns.lock().insert((index, String::new()));
                 }
                 Ok(Target::Property(index))
             }
@@ -190,16 +194,19 @@ impl Binding {
     /// Sets the `source_columns` of the properties that `batch` has values of, and their respellings.
     pub(crate) fn add_source_columns(&self, batch: &mut EventBatch) {
         for (index, column) in self.source_columns.lock().iter() {
-            let property = &self.schema.properties[*index].name;
-            if batch.find_property(property).is_none() {
+            let Property { name: property, property_type } = &self.schema.properties[*index];
+            let has_values = batch.find_property(property).is_some();
+            batch.source_columns.extend(has_values.then(|| (property.clone(), column.clone())));
+            if column.is_empty() {
                 continue;
             }
-            batch.source_columns.push((property.clone(), column.clone()));
             // `Cost ($)` filled `cost` before the dataset had `Cost ($)`, and `cost ($)` before it had `cost`.
             for name in [&convert_to_snake_case(column), column] {
                 if !is_same_name(name, property)
                     && let Some(other_index) = find_property(&self.schema, name, name)
-                    && let other = &self.schema.properties[other_index].name
+                    && let Property { name: other, property_type: other_type } = &self.schema.properties[other_index]
+                    // Only a `string` has a value for `NA`.
+                    && (has_values || (*other_type == PropertyType::String && other_type != property_type))
                     && batch.find_property(other).is_none()
                 {
                     self.add_batch_respelling(batch, *index, OldValue::InProperty(other.clone()));

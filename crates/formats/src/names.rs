@@ -20,6 +20,8 @@ pub(crate) enum Reserved {
 
 impl Reserved {
     pub(crate) const ALL: [Self; 5] = [Self::UserId, Self::Timestamp, Self::EventType, Self::EventId, Self::Occurrence];
+    /// The first columns of every export of events.
+    pub(crate) const EXPORTED: [Self; 4] = [Self::UserId, Self::Timestamp, Self::EventType, Self::EventId];
 
     pub(crate) fn name(self) -> &'static str {
         match self {

@@ -7,6 +7,7 @@ use arrow_array::{ArrayRef, RecordBatch};
 use arrow_schema::SchemaRef;
 
 use crate::arrow::{EVENT_ORDER_KEY, FILE_MAGIC, IpcReader, ParquetFile, get_header};
+use crate::names::Reserved;
 use crate::source::{self, Content, Source};
 use crate::text::{Chunk, Syntax, TextReader};
 use crate::{Error, Format, ReadOptions, Result};
@@ -54,6 +55,13 @@ impl Layout {
     /// Returns whether this crate wrote the input.
     pub(crate) fn is_export(&self) -> bool {
         matches!(self, Self::Arrow(schema) if schema.metadata().contains_key(EVENT_ORDER_KEY))
+    }
+
+    /// Returns whether the input starts with the columns of an export, which another program may have saved again.
+    pub(crate) fn may_be_export(&self) -> bool {
+        // NDJSON omits a null `event_id`.
+        let column_count = Reserved::EXPORTED.len() - usize::from(!self.is_fixed());
+        self.get_header().starts_with(&Reserved::EXPORTED.map(|reserved| reserved.name().to_owned())[..column_count])
     }
 
     /// Returns whether the input is text without a header or a row.

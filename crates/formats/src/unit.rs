@@ -71,6 +71,7 @@ impl Units {
             stream_types: Default::default(),
             has_provisional_column: false.into(),
             source_columns: Default::default(),
+            may_be_export: reader.layout.may_be_export(),
         };
         let targets = if reader.layout.is_fixed() { binding.bind_header(&header)? } else { Vec::new() };
         let has_partition_property = |input: &&Input| {

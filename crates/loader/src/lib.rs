@@ -52,7 +52,8 @@ pub async fn check_reload(
     batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>, LoadError> {
     let source_columns = EventBatch::list_source_columns(&batches);
-    if !source_columns.is_empty() {
+    // Only a load records its plain columns.
+    if source_columns.iter().any(|(_, column)| load_id.is_some() || !column.is_empty()) {
         client.record_source_columns(dataset, &source_columns, load_id).await?;
     }
     let (keys, batches) = tokio::task::spawn_blocking(move || (list_reload_keys(&batches), batches)).await?;

@@ -26,6 +26,7 @@ pub struct EventBatch {
     /// The values that an earlier write may have read otherwise.
     pub respellings: Vec<Respelling>,
     /// The (property, column) names of the input's columns that were matched without their punctuation, if they had any.
+    /// An empty column name stands for a *plain* column, whose name is the property's under a header such as `user_id`.
     #[serde(skip)]
     pub source_columns: Vec<(String, String)>,
 }

@@ -12,16 +12,20 @@ use crate::Rejection;
 /// The first column that [`RecordSourceColumns`] has recorded for a property.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct SourceColumn {
-    /// The name of the column. It is empty in the placeholder of a new property that no column has filled.
+    /// The name of the column. It is empty while no column has filled a new property, or only a *plain* one, which has
+    /// the name of the property under a header such as `user_id`.
     pub name: String,
     /// Whether no other column can have filled the property before, such as that of a feed that predates an upgrade or a restore.
     pub is_first_writer: bool,
+    /// Whether a committed load had a plain column before the entry had a name.
+    has_plain_column: bool,
     /// The uncommitted loads that have the column. It is empty once the entry is permanent.
     load_ids: Vec<LoadId>,
 }
 
 impl SourceColumn {
-    const PLACEHOLDER: Self = Self { name: String::new(), is_first_writer: true, load_ids: Vec::new() };
+    const PLACEHOLDER: Self =
+        Self { name: String::new(), is_first_writer: true, has_plain_column: false, load_ids: Vec::new() };
 
     /// Returns whether the entry outlasts a write, which is the load `load_id` or else live.
     pub fn covers_write(&self, load_id: Option<LoadId>) -> bool {
@@ -32,7 +36,28 @@ impl SourceColumn {
 impl CatalogState {
     /// Returns the entry of `property`, if that has a column.
     pub fn find_source_column(&self, dataset_id: DatasetId, property: &str) -> Option<&SourceColumn> {
-        self.source_columns.get(&dataset_id)?.get(property).filter(|column| !column.name.is_empty())
+        self.find_source_entry(dataset_id, property).filter(|column| !column.name.is_empty())
+    }
+
+    /// Returns whether the first column of `property` was a plain one of a committed load.
+    pub fn has_plain_column(&self, dataset_id: DatasetId, property: &str) -> bool {
+        self.find_source_entry(dataset_id, property).is_some_and(|column| column.has_plain_column)
+    }
+
+    /// Returns whether a plain column of the load `load_id` may be the first column of `property`, and is not recorded.
+    pub fn lacks_plain_column(&self, dataset_id: DatasetId, property: &str, load_id: LoadId) -> bool {
+        match self.find_source_entry(dataset_id, property) {
+            Some(column) => column.name.is_empty() && !column.has_plain_column && !column.load_ids.contains(&load_id),
+            None => !self.has_committed_property(dataset_id, property),
+        }
+    }
+
+    fn find_source_entry(&self, dataset_id: DatasetId, property: &str) -> Option<&SourceColumn> {
+        self.source_columns.get(&dataset_id)?.get(property)
+    }
+
+    fn has_committed_property(&self, dataset_id: DatasetId, property: &str) -> bool {
+        self.get_dataset_by_id(dataset_id).is_ok_and(|dataset| dataset.schema.find_property(property).is_some())
     }
 
     /// Records that no column has filled the `new_properties` of a dataset, except those that have an entry.
@@ -63,7 +88,8 @@ impl CatalogState {
         }
         for (property, column) in self.source_columns.get(&dataset_id).cloned().unwrap_or_default() {
             if column.load_ids.contains(&load_id) {
-                let column = SourceColumn { load_ids: Vec::new(), ..column };
+                let has_plain_column = column.has_plain_column || column.name.is_empty();
+                let column = SourceColumn { has_plain_column, load_ids: Vec::new(), ..column };
                 self.source_columns.entry(dataset_id).or_default().insert(property, column);
             }
         }
@@ -77,13 +103,12 @@ impl CatalogState {
             for (property, column) in columns.iter().filter(|(_, column)| column.load_ids.iter().any(is_discarded)) {
                 let mut column = column.clone();
                 column.load_ids.retain(|load_id| !is_discarded(load_id));
-                let is_tracked = column.is_first_writer
-                    && self.get_dataset_by_id(dataset_id).is_ok_and(|it| it.schema.find_property(property).is_some());
+                let is_tracked = column.is_first_writer && self.has_committed_property(dataset_id, property);
                 let columns = self.source_columns.entry(dataset_id).or_default();
                 if !column.load_ids.is_empty() {
                     columns.insert(property.clone(), column);
                 } else if is_tracked {
-                    columns.insert(property.clone(), SourceColumn::PLACEHOLDER);
+                    columns.insert(property.clone(), SourceColumn { name: String::new(), ..column });
                 } else {
                     columns.remove(property);
                 }
@@ -98,7 +123,8 @@ impl CatalogState {
 pub struct RecordSourceColumns {
     /// The dataset.
     pub dataset_id: DatasetId,
-    /// (property, column) names. A property that neither the dataset nor one of its loads has is ignored.
+    /// (property, column) names, with an empty one for a plain column of a load.
+    /// A property that neither the dataset nor one of its loads has is ignored.
     pub columns: Vec<(String, String)>,
     /// The load that has the columns, unless they are those of a live batch.
     pub load_id: Option<LoadId>,
@@ -115,20 +141,25 @@ impl Proposal for RecordSourceColumns {
         }
         let is_unused = state.is_dataset_unused(dataset.id);
         for (property, name) in &self.columns {
-            if !state.is_property_defined(dataset.id, property) {
+            let is_new_plain_column = |load_id| state.lacks_plain_column(dataset.id, property, load_id);
+            if !state.is_property_defined(dataset.id, property)
+                || (name.is_empty() && !self.load_id.is_some_and(is_new_plain_column))
+            {
                 continue;
             }
             let create_column = || SourceColumn {
                 name: name.clone(),
                 is_first_writer: is_unused || dataset.schema.find_property(property).is_none(),
+                has_plain_column: false,
                 load_ids: Vec::from_iter(self.load_id),
             };
             let columns = state.source_columns.entry(dataset.id).or_default();
             let column = columns.entry(property.clone()).or_insert_with(create_column);
-            if column.name.is_empty() {
-                *column = SourceColumn { is_first_writer: column.is_first_writer, ..create_column() };
-            }
-            if column.name == *name && !column.covers_write(self.load_id) {
+            if name.is_empty() {
+                column.load_ids.extend(self.load_id.filter(|load_id| !column.load_ids.contains(load_id)));
+            } else if column.name.is_empty() {
+                (column.name, column.load_ids) = (name.clone(), Vec::from_iter(self.load_id));
+            } else if column.name == *name && !column.covers_write(self.load_id) {
                 match self.load_id {
                     Some(load_id) => column.load_ids.push(load_id),
                     None => column.load_ids.clear(),

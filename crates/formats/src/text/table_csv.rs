@@ -8,8 +8,6 @@ use crate::formula::unescape_formula;
 use crate::names::{ColumnNames, Reserved, Role, is_same_name};
 use crate::parse::{is_float_spelling, is_text_id};
 
-const EXPORT_COLUMNS: [Reserved; 4] = [Reserved::UserId, Reserved::Timestamp, Reserved::EventType, Reserved::EventId];
-
 /// The fields that the writer of a file quotes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum QuoteStyle {
@@ -27,7 +25,8 @@ impl QuoteStyle {
         let header = Vec::from_iter(names.iter().map(|(name, _)| name.as_str()));
         // An export of events also starts with these columns, so that no file of another writer changes its reading.
         let is_events = options.table_key.is_none() || has_event_columns(&header);
-        if is_export_header(names, delimiter) && (!is_events || header.starts_with(&EXPORT_COLUMNS.map(Reserved::name)))
+        if is_export_header(names, delimiter)
+            && (!is_events || header.starts_with(&Reserved::EXPORTED.map(Reserved::name)))
         {
             return Self::Strings;
         }

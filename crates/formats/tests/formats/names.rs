@@ -144,6 +144,7 @@ fn a_row_that_is_stored_with_its_column_in_a_property_of_another_type_is_not_loa
         ("\"1,234.5\"", "1", [Decimal, String]),
         ("1e3", "1", [Decimal, String]),
         ("03", "4", [Integer, String]),
+        ("NA", "4", [Integer, String]),
         ("Yes", "No", [Boolean, String]),
         ("1", "0", [Boolean, Integer]),
     ];

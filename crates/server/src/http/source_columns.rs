@@ -85,6 +85,11 @@ fn list_new_columns(
 ) -> Result<Vec<(String, String)>> {
     let (mut new_columns, mut previous) = (Vec::new(), None::<(&String, &String)>);
     for (property, column) in columns {
+        if column.is_empty() {
+            let is_new = load_id.is_some_and(|load_id| state.lacks_plain_column(dataset.id, property, load_id));
+            new_columns.extend(is_new.then(|| (property.clone(), String::new())));
+            continue;
+        }
         let check_name = |other: &str| {
             if is_same_name(other, column) {
                 return Ok(());
@@ -115,6 +120,10 @@ fn list_new_columns(
                 return Err(Error::new(ErrorCode::TooLarge, message));
             }
             None if load_id.is_some() || state.is_property_defined(dataset.id, property) => {
+                // A feed cannot rename its columns, and its history may have been loaded under plain names.
+                if load_id.is_some() && state.has_plain_column(dataset.id, property) {
+                    check_name(property)?;
+                }
                 new_columns.push((property.clone(), column.clone()));
             }
             None => {}
