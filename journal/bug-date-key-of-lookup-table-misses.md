@@ -12,8 +12,6 @@ been simpler, but changes the row count and the export.
 
 **Cost:** a table's export has such keys as they were written. Two spellings of one date are two keys, whose [conflict fails a query](bug-lookup-accepts-conflicting-spellings.md).
 
-**Still open** (`respelled_lookup_key_misses_text`): if only an option or another column gives the order, a query cannot find it, so the
-key is converted as before. `120.0` still becomes `120`; reading it so in queries would also join the version `2.0` with `2`. Both need
-a table to store two spellings of a key, through exports and backups. That was not built.
+A key whose order only an option or another column gives is converted as before, and [has a marker](bug-respelled-lookup-key-misses-text.md).
 
 **Tests:** `a_key_matches_the_events_that_have_its_text_whatever_type_they_get`, and `date_key_of_lookup_table_misses`.

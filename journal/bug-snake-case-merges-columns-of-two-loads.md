@@ -22,10 +22,18 @@ not compared. `add_columns` also refuses a new property named like a recorded co
 **Cost.** One catalog command per new column, and one request per slice or batch of the command line, for such headers only. The
 checkpoint has another map. A file whose `Cost ($)` becomes `Cost` needs `--rename`.
 
-**Limits.** A property that was declared, restored, written by an earlier release or written only under `user_id` has no record, so the
-next such column claims it. Nothing stored tells which column it was, and a refusal would hit the daily file of such a dataset. A
-live batch that fails after the check leaves its record. `--dry-run` does not compare. The expected failure
-`column_joins_unrecorded_property` shows the first limit. The refusal
+**Plain columns** (`column_joins_unrecorded_property`, found by an independent model test of input). A load under `user_id` recorded nothing,
+so `Clicks %` still joined its `clicks`. It now marks each property that no column has filled, and a later load with a punctuated column is
+refused. The command line makes one more request per slice of such a load. A history with `cost`, followed by sheets with `Cost ($)`, needs
+`--rename` from the first sheet on.
+
+**No fix exists** for the rest (`column_joins_property_of_export`). A dataset that `Cost ($)` has filled has the same export, backup and 0.3.0
+catalog as one that `cost` has filled, and its daily file must still load. Keeping the columns in backups and Parquet exports would narrow that, and
+was not built. Live batches neither set nor obey the mark: a feed beside files with other names is the usual setup, and cannot pass `--rename`.
+
+**Limits.** A live batch that fails after the check leaves its record. `--dry-run` does not compare. The refusal
 [exempts running feeds](bug-feed-is-refused-its-own-property.md).
 
-**Tests.** `columns_of_two_writes_never_share_a_property` in `crates/server`, and `column_with_punctuation_joins_plain_property`.
+**Tests.** `columns_of_two_writes_never_share_a_property` in `crates/server`,
+`a_punctuated_column_fills_the_property_of_an_export_but_not_of_a_plain_column` in `crates/userseq`,
+`column_with_punctuation_joins_plain_property` and `column_joins_unrecorded_property`.
