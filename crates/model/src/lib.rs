@@ -47,7 +47,7 @@ pub use flat_result::FlatLayout;
 pub use hash_range::HashRange;
 pub use id::{Id, IdColumn, OwnedId};
 pub use measure::Measure;
-pub use occurrence::{OccurrenceCounter, fingerprint_events, fingerprint_rows};
+pub use occurrence::{OccurrenceCounter, assign_occurrences, fingerprint_events, fingerprint_rows};
 pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use period::Period;

@@ -1,6 +1,7 @@
 //! Recognises identical rows: numbers those that have no `event_id`, so that they stay distinct events, and
 //! fingerprints a batch, so that a retry differs from other events under the same idempotency key.
 
+use std::convert::Infallible;
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
@@ -31,18 +32,29 @@ impl OccurrenceCounter {
 
     /// Gives each derived id of `batch` the number of identical rows that this counter saw before it.
     pub fn assign(&mut self, batch: &mut EventBatch) {
-        let is_derived = |word: &u64| *word >= IdColumn::DERIVED_TAG;
-        if !batch.event_ids.words.iter().any(is_derived) {
-            return;
-        }
-        let fingerprints = hash_rows(batch, false, &self.precision);
-        for (word, fingerprint) in batch.event_ids.words.iter_mut().zip(fingerprints).filter(|pair| is_derived(pair.0))
-        {
+        let Ok(()) = assign_occurrences(batch, &self.precision, |fingerprint| {
             let row_count = self.row_counts.entry([fingerprint as u64, (fingerprint >> 64) as u64]).or_default();
-            *word = IdColumn::DERIVED_TAG | u64::from(*row_count);
-            *row_count += 1;
-        }
+            Ok::<_, Infallible>(std::mem::replace(row_count, *row_count + 1))
+        });
     }
+}
+
+/// Like [`OccurrenceCounter::assign`], for a caller that stores the counts. `add_row` gets the fingerprint of each row
+/// that has a derived id, and returns how often it got that one before.
+pub fn assign_occurrences<E>(
+    batch: &mut EventBatch,
+    precision: &PrecisionMap,
+    mut add_row: impl FnMut(u128) -> Result<u32, E>,
+) -> Result<(), E> {
+    let is_derived = |word: &u64| *word >= IdColumn::DERIVED_TAG;
+    if !batch.event_ids.words.iter().any(is_derived) {
+        return Ok(());
+    }
+    let fingerprints = hash_rows(batch, false, precision);
+    for (word, fingerprint) in batch.event_ids.words.iter_mut().zip(fingerprints).filter(|pair| is_derived(pair.0)) {
+        *word = IdColumn::DERIVED_TAG | u64::from(add_row(fingerprint)?);
+    }
+    Ok(())
 }
 
 /// Returns a fingerprint of the events of `batches` that depends neither on their format nor on their order.

@@ -17,6 +17,7 @@ mod output;
 mod progress;
 mod render;
 mod restart;
+mod row_counts;
 mod selection;
 mod signals;
 mod upload;

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
-use std::{iter, thread};
+use std::{env, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -16,18 +16,21 @@ use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, ReadReport};
 use userseq_formats::{BatchGroup, Format, ReadOptions, Units, encode_live_body, open_inputs, read_stream};
 use userseq_loader::check_reload;
-use userseq_model::{EventBatch, OccurrenceCounter, PrecisionMap, RoundedRanges, Schema};
+use userseq_model::{EventBatch, PrecisionMap, RoundedRanges, Schema, assign_occurrences};
 
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::inputs::{InputArguments, count_cores, extend_schema, parse_inputs, start_input_bar};
 use crate::output::print_json;
 use crate::progress::start_spinner;
 use crate::render::format_count;
+use crate::row_counts::RowCounts;
 
 const BATCH_ROW_COUNT: usize = 100_000;
 const BATCH_BYTE_COUNT: usize = 16 << 20;
 /// A stream yields many small batches, and this many can wait for the next commit.
 const QUEUED_BATCH_COUNT: usize = 64;
+/// The distinct rows of standard input that are counted in memory: the capacity of a map of 42 MiB.
+const MAX_STREAM_MEMORY_ROW_COUNT: usize = 7 << 18;
 
 #[derive(Args)]
 pub struct IngestArguments {
@@ -75,7 +78,9 @@ impl IngestArguments {
             precision =
                 client.round_identities(&self.dataset, &RoundedRanges::default()).await?.get_identity_precision();
         }
-        let batches = start_reader(files, precision, progress.clone());
+        let row_counts =
+            RowCounts::new(if self.file == Path::new("-") { MAX_STREAM_MEMORY_ROW_COUNT } else { usize::MAX });
+        let batches = start_reader(files, precision, row_counts, progress.clone());
         let mut summary = Summary::default();
         let outcome = send_batches(&client, &self.dataset, batches, &mut summary, &progress).await;
         progress.finish_and_clear();
@@ -110,17 +115,24 @@ fn open_files(path: &Path, options: &ReadOptions, schema: &Schema) -> Result<(Fi
 }
 
 /// Parses `files` on a thread, and numbers identical rows without an `event_id` over the whole input.
-fn start_reader(mut files: Files, precision: PrecisionMap, progress: ProgressBar) -> Receiver<Result<EventBatch>> {
+fn start_reader(
+    mut files: Files,
+    precision: PrecisionMap,
+    mut row_counts: RowCounts,
+    progress: ProgressBar,
+) -> Receiver<Result<EventBatch>> {
     let (sender, receiver) = mpsc::sync_channel(QUEUED_BATCH_COUNT);
     thread::spawn(move || {
-        let mut counter = OccurrenceCounter::new(precision);
+        let describe_failure =
+            || format!("cannot count identical rows in a temporary file in {:?}; set TMPDIR", env::temp_dir());
         let mut forward_batches = |mut units: Units| -> Result<()> {
             while let Some(unit) = units.next().transpose()? {
                 progress.inc(unit.byte_count());
                 for batch in unit.read_batches() {
                     let mut batch = batch?;
                     if !units.has_occurrence_column() {
-                        counter.assign(&mut batch);
+                        assign_occurrences(&mut batch, &precision, |fingerprint| row_counts.add_row(fingerprint))
+                            .with_context(describe_failure)?;
                     }
                     sender.send(Ok(batch))?;
                 }
