@@ -112,7 +112,25 @@ def create_purchases(first_revenue: str, last_revenue: str) -> pa.Table:
     return pa.table({"user_id": range(600), "timestamp": [10**9] * 600, "event_type": ["buy"] * 600, "cost": revenues})
 
 
+def test_all_slices_of_a_frame_settle_a_number(client: Client, dataset: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_frames, "MAX_SLICE_ROW_COUNT", 300)
+    client.put_dataset(dataset, {"cost": "decimal"})
+    cases = [
+        (("1.250", "2.500,00"), 3750),
+        (("2.500,00", "1.250"), 3750),
+        (("1,250", "2.00"), 1252),
+        (("1.250", "2.75"), 4),
+    ]
+    for revenues, expected_sum in cases:
+        client.load(dataset, create_purchases(*revenues), replace_range=("2001-01-01", "2002-01-01"))
+        assert client.query(dataset, Count(sum="cost")).rows[0]["sum"] == expected_sum
+    with pytest.raises(RequestError, match="ambiguous"):
+        client.load(dataset, create_purchases("1.250", "2,500"))
+
+
 def test_slices_do_not_read_a_number_in_two_ways(client: Client, dataset: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    # The client of release 0.3.0 sends no survey.
+    monkeypatch.setattr(Client, "_survey_slices", lambda *_: None)
     monkeypatch.setattr(_frames, "MAX_SLICE_ROW_COUNT", 300)
     client.put_dataset(dataset, {"cost": "decimal"})
     for revenues in [("1.250", "2.500,75"), ("2.500,75", "1.250")]:

@@ -8,10 +8,12 @@ use userseq_model::{EventBatch, PropertyType, Schema, Value, fingerprint_events}
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::arrow::{ParquetFile, count_decompressed_ipc_bytes};
+use crate::binding::check_header;
 use crate::grouping::{count_batch_bytes, count_text_bytes};
 use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
 use crate::names::Reserved;
 use crate::parse::is_null_marker;
+use crate::reader::Block;
 use crate::source::{Content, Source};
 use crate::{
     BodyBudget, BodyReservation, Error, Format, Input, ReadOptions, Result, infer_schema, infer_schema_with_notes,
@@ -102,6 +104,26 @@ impl BodyBudget {
         let mut reservation = self.create_reservation();
         let input = open_body(bytes, Some(format), &ReadOptions::default().adapt_to_schema(schema), &mut reservation)?;
         Ok(infer_schema_with_notes(&[input], schema)?.0)
+    }
+
+    /// Returns the survey of an Arrow slice of a frame, joined with the one in its metadata `userseq.survey`, as the
+    /// next value of that metadata. Returns `None` if no value of its column types can be ambiguous under `schema`.
+    pub fn survey_slice(&self, bytes: Bytes, schema: &Schema) -> Result<Option<String>> {
+        let (mut reservation, options) = (self.create_reservation(), ReadOptions::default().adapt_to_schema(schema));
+        let input = open_body(bytes, Some(Format::Arrow), &options, &mut reservation)?;
+        let (reader, mut cell_count) = (input.open_reader()?, 0);
+        check_header(BODY_NAME, &reader.layout.get_header(), &options)?;
+        if !input.may_have_ambiguous_values(schema)? {
+            return Ok(None);
+        }
+        for block in reader.blocks {
+            let (Block::Arrow { batches, .. }, _) = block? else { continue };
+            for batch in batches {
+                cell_count += batch.map(|batch| (batch.num_rows() * batch.num_columns()) as u64)?;
+                check_limit(cell_count, MAX_BODY_CELL_COUNT, "values")?;
+            }
+        }
+        Ok(Some(input.encode_survey()?.to_string()))
     }
 
     /// Like [`Self::read_body`], for the rows of a table whose key column is `key`. Returns them with `schema`, or else

@@ -16,10 +16,13 @@ use crate::limits::MAX_COLUMN_COUNT;
 use crate::names::{ColumnNames, Reserved, Role, fold_name};
 use crate::parallel::map_in_parallel;
 use crate::parse::{Cell, DateReadings, LabelEvidence, MAX_NUMBER_LENGTH, is_null_key, parse_plain_date};
-use crate::reader::{Block, BlockReader, Descriptor};
+use crate::reader::{Block, BlockReader, Descriptor, Layout};
 use crate::source::Source;
 use crate::unit::stop_after_error;
 use crate::{DateOrder, DecimalSeparator, Error, Input, Result};
+
+/// The key of the schema metadata in which a slice of a frame carries the [`Survey`] of other slices, as JSON.
+const FRAME_SURVEY_KEY: &str = "userseq.survey";
 
 /// A survey that runs on first use.
 pub(crate) type LazySurvey = Arc<LazyLock<Result<Survey>, Box<dyn FnOnce() -> Result<Survey> + Send>>>;
@@ -128,7 +131,7 @@ impl Survey {
         })?;
         let mut survey = new_survey();
         survey.add_columns(&names, &header);
-        for part in parts {
+        for part in parts.into_iter().chain(decode_frame_survey(&descriptor.name, &reader.layout)?) {
             survey.merge(part);
             if survey.columns.len() > MAX_COLUMN_COUNT {
                 let message = format!("the rows exceed the limit of {MAX_COLUMN_COUNT} columns");
@@ -317,6 +320,15 @@ impl Survey {
             }
         }
     }
+}
+
+fn decode_frame_survey(input: &str, layout: &Layout) -> Result<Option<Survey>> {
+    let Layout::Arrow(schema) = layout else { return Ok(None) };
+    let Some(json) = schema.metadata().get(FRAME_SURVEY_KEY) else { return Ok(None) };
+    let has_same_columns = |survey: &Survey| survey.columns.iter().map(|column| &column.name).eq(&get_header(schema));
+    let describe =
+        || Error::from_input(input, format!("the metadata {FRAME_SURVEY_KEY} is no survey of these columns"));
+    serde_json::from_str(json).ok().filter(has_same_columns).map(Some).ok_or_else(describe)
 }
 
 pub(crate) fn find_role_property<'a>(schema: &'a Schema, role: &Role) -> Option<&'a Property> {

@@ -21,6 +21,7 @@ MAX_CHUNK_COUNT = 64
 KEY_COLUMNS = ("user_id", "timestamp", "event_type", "event_id")
 IGNORED_COLUMNS = ("_occurrence",)
 EVENT_ORDER_KEY = b"userseq.event_order"
+SURVEY_KEY = b"userseq.survey"
 
 
 class DataFrame(Protocol):
@@ -153,7 +154,10 @@ def _infer_property_type(column_type: pa.DataType) -> PropertyType:
     return "decimal" if pa.types.is_floating(column_type) or pa.types.is_decimal(column_type) else "string"
 
 
-def encode_table(table: pa.Table) -> bytes:
+def encode_table(table: pa.Table, survey: str | None = None) -> bytes:
+    """Return `table` as an Arrow stream. A node settles its ambiguous text by `survey` too."""
+    if survey is not None:
+        table = table.replace_schema_metadata({**(table.schema.metadata or {}), SURVEY_KEY: survey})
     if any(column.num_chunks > MAX_CHUNK_COUNT for column in table.columns):
         # Arrow cannot join dictionaries that have nulls, or together more entries than their index type holds.
         with contextlib.suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):

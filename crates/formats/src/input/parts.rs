@@ -88,7 +88,7 @@ impl Input {
     }
 
     /// Returns false for Parquet and Arrow, unless a timestamp, a number or an untyped property is stored as a string.
-    fn may_have_ambiguous_values(&self, schema: &Schema) -> Result<bool> {
+    pub(crate) fn may_have_ambiguous_values(&self, schema: &Schema) -> Result<bool> {
         let layout = self.open_reader()?.layout;
         let Layout::Arrow(arrow_schema) = &layout else { return Ok(true) };
         let names = ColumnNames::new(&layout.get_header(), &self.descriptor.options);

@@ -165,6 +165,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(loads::finish_part))
         .routes(routes!(loads::record_part_fingerprint))
         .routes(routes!(readings::record_readings))
+        .routes(routes!(readings::survey_slice))
         .routes(routes!(source_columns::record_source_columns))
         .routes(routes!(loads::commit_load))
         .routes(routes!(loads::abort_load))

@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
 use bytes::Bytes;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use userseq_api::Empty;
 use userseq_catalog::{Dataset, LoadId, RecordLoadReadings};
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_model::{Error, Result};
 use userseq_runtime::JobPriority;
+use utoipa::ToSchema;
 
 use super::access::DatasetAccess;
 use super::error::ApiResult;
@@ -44,6 +46,40 @@ pub(super) async fn record_readings(
     authorize_load(&api, &access, load_id).await?;
     api.node.catalog().propose(RecordLoadReadings { load_id: LoadId(load_id), readings }).await.map_err(Error::from)?;
     Ok(Json(Empty {}))
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct SliceSurvey {
+    /// The schema metadata `userseq.survey` for later slices. Null if the frame needs none.
+    survey: Option<String>,
+}
+
+/// Returns what the text of an Arrow slice and of the earlier slices of its frame proves. It stages nothing.
+/// It serves the Python client, and is no stable interface.
+#[utoipa::path(
+    post,
+    path = "/v1/datasets/{dataset}/loads/{load_id}/slices/survey",
+    request_body(content_type = "*/*"),
+    responses((status = OK, body = SliceSurvey))
+)]
+pub(super) async fn survey_slice(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(ReadingsPath { load_id }): Path<ReadingsPath>,
+    body: Body,
+) -> ApiResult<Json<SliceSurvey>> {
+    let dataset = authorize_load(&api, &access, load_id).await?;
+    let (bytes, _reservation) = api.uploads.read_body(body).await?;
+    if api.node.catalog().get_state().find_stored_table(dataset.id).is_some() {
+        return Ok(Json(SliceSurvey { survey: None }));
+    }
+    let (slot, budget) = (Arc::clone(&api.parser_slots).acquire_owned().await, api.decoded_bodies.clone());
+    let run_survey = move || {
+        let _slot = slot;
+        budget.survey_slice(bytes, &dataset.schema)
+    };
+    let survey = api.environment.run_blocking_at(JobPriority::Feed, run_survey).await.map_err(Error::from)?;
+    Ok(Json(SliceSurvey { survey }))
 }
 
 /// Records how an Arrow slice of events reads ambiguous text, unless another slice of the load differs. Such slices are

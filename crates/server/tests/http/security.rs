@@ -137,6 +137,7 @@ async fn each_route_requires_its_role_and_dataset() {
         (Role::Write, Method::PUT, "/v1/datasets/ads/loads/99/parts/0/attempts/1/slices/0", ""),
         (Role::Write, Method::PUT, "/v1/datasets/ads/loads/99/parts/0", finished_part),
         (Role::Write, Method::PUT, "/v1/datasets/ads/loads/99/readings", "{}"),
+        (Role::Write, Method::POST, "/v1/datasets/ads/loads/99/slices/survey", ""),
         (Role::Write, Method::PUT, "/v1/datasets/ads/source-columns", "[]"),
         (Role::Write, Method::PUT, "/v1/datasets/ads/loads/99/parts/0/fingerprint", "1"),
         (Role::Write, Method::POST, "/v1/datasets/ads/loads/99/commit", ""),
