@@ -10,7 +10,8 @@
 - **A Parquet `event_id` of `null` or `NA` is no id.** A cast to text writes these words. As an id, one of them would drop all but one
   event of a user and time; as none, the rows are numbered and all are kept. Exports keep such an id.
 - **`1.234` without any other evidence is a fraction.** A program's output of a decimal is the same text, and refusing it would refuse
-  ordinary files. A contrary number in the load, or semicolons, prevent that reading.
+  ordinary files. A contrary number in the load, or semicolons, prevent that reading. One in another load or HTTP body does not, since
+  that may have another writer.
 - **An existing dataset ignores a directory `NAME=VALUE` that is none of its properties.** Any ancestor of a file may have such a name.
   `--add-columns` adds it.
 - **Some files of the Apache Parquet test corpus are refused.** Apart from wrong checksums and binary columns, which `--rename` drops, there

@@ -16,6 +16,16 @@ when it is loaded again. CSV and NDJSON slices are cut by their sender, and each
 
 **Cost:** a slice whose timestamp, numeric or untyped column is text is surveyed once more, and may take one more catalog proposal.
 
-**Open:** such a frame is refused although all its rows together are unambiguous, as is `01/02/2026` that only another slice settles.
-Settling them needs a first pass that sends every slice to be surveyed, and the joined survey with each slice, as a load from S3 has.
-That was not attempted. `checks/regressions/clients/python_slice_ignores_rows_of_other_slices.py` is expected to fail.
+## Rows of other slices
+
+That check alone refused a frame whose rows together are unambiguous, and `01/02/2026` that only another slice settles.
+
+**Fix:** Python first sends each slice to be surveyed. The survey so far travels in the Arrow schema metadata `userseq.survey`, and a node
+joins it with that of the slice's own rows. Every staged slice carries the final one, so it is read as in a frame of one slice, on any
+node and in any repeat. A request without rows first asks whether the column types need a survey.
+
+**Cost:** a frame of several slices whose timestamp, numeric or untyped column is text is sent twice. Two million rows with text timestamps
+took 2.3 to 2.8 s instead of 1.8 to 2.0 s, in three alternating runs of a development build on a busy machine.
+
+**Tests:** `test_all_slices_of_a_frame_settle_a_number`, and `checks/regressions/clients/python_slice_ignores_rows_of_other_slices.py`.
+`test_slices_do_not_read_a_number_in_two_ways` turns the survey off, as the client of 0.3.0 has none.

@@ -14,10 +14,11 @@ postcode such as `0800` still becomes 800 once its property is an `integer`.
 
 ## `0800` stays open
 
-`postcode_like_time_becomes_number` is expected to fail. These designs were worked through, and none was built:
+`postcode_like_time_becomes_number` is expected to fail. The postcodes `2000` and `0800` have the same bytes as the departure times
+`2000` and `0800`, so any reader that refuses the former refuses the latter.
 
 | Option | Why not |
 |---|---|
-| Refuse `HHMM` in a numeric property | That is the fault above: it refuses the times that 0.3.0 accepted. |
+| Refuse `HHMM` in a numeric property | Built and run. The script passed, but the same two loads of a column `departure`, which 0.3.0 accepts, failed. An HTTP feed has no option to settle that. |
 | Refuse it if its column has a number that is no time, such as `2600` | The script's `2000` and `0800` are both times, and a live batch has too few rows. |
 | Refuse it unless the type was declared | It meets the script. But `load` declares its inferred types through the same request as a user, no release recorded the difference, and a file of times that begins with `1000` is refused again. |
