@@ -11,11 +11,18 @@ dataset gives them to it. If they are not known yet, `load` finds them in the fi
 an open load. The manual no longer advises the move, since new events are exact in place. Making the rounded value a second reading
 instead would refuse distinct events such as 0.000012 and 0.0000121 in every dataset.
 
-Only files that all record the same ranges pass them on: the ranges of one dataset could merge the numbered rows of another's backup.
+Files that record different ranges [pass on their union](bug-export-across-first-write-loses-rounded-ranges.md), also to a dataset that is
+declared and has had no write.
 
 **Cost:** such a move no longer makes the old time ranges exact.
 
-**Still open** (`rounded_events_moved_as_text_duplicate_on_reload`): CSV and NDJSON have no place for the ranges, and a dataset that
-has had a write cannot take them. Python, S3 loads and `load-add` could read them, but do not yet.
+**No fix exists for CSV and NDJSON** (`rounded_events_moved_as_text_duplicate_on_reload`). Let dataset A have a 1.0000001 that 0.2.0
+stored as 1, and dataset B a true 1. Their text exports have the same bytes, so the datasets loaded from them are equal. A later row with
+1.0000001 must add nothing to the copy of A, and one event to the copy of B. Only other bytes could tell them apart, but neither format
+has metadata. A further column or line would reach every program that reads exports, and the files that releases have exported lack it.
+
+**Still open:** a dataset that has had a write cannot take ranges, since its runs are sorted and numbered by all places. Python, S3 loads
+and `load-add` could read them, which was not attempted. They see one part at a time, so they cannot check that the ranges of one part merge
+no numbered rows of another.
 
 **Tests:** `the_backup_of_an_earlier_release_still_recognises_its_rounded_rows`, and `moved_rounded_events_duplicate_on_reload`.

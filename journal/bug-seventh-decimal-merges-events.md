@@ -42,7 +42,7 @@ Elsewhere a dataset is exact, and one without such rows becomes wholly exact. Ru
 widest gaps, so many events of wrong clocks can also cover the present. Closing that needs a mark on each stored row.
 
 **Cost:** run format 4, and up to 10 KB of ranges in each run. The first write that waits for the scan gets 503 while a partition is
-unavailable. The scan was not timed on a large dataset.
+unavailable.
 In a new dataset, a feed and a nightly file that print one float with six and with more places now have
 different events; before, they matched by chance of rounding. After an upgrade, the promise check sends id-less rows with
 only six places, since the reference engine no longer rounds.
@@ -52,5 +52,5 @@ only six places, since the reference engine no longer rounds.
 `upgraded_dataset_keeps_seventh_decimal`. `decimals-0.2.0.tar.gz` is a backup that release 0.2.0 wrote; the older sample has only
 integers, so it gets no ranges.
 
-**Open.** An independent model test of the fix showed that the ranges also cover what a feed commits between the upgrade and the scan,
-because batches with at most six places do not start it (`seventh_decimal_merges_events_after_upgrade`). Starting the scan at the upgrade is untested.
+Independent model tests of the fix found that the ranges [covered the live feed](bug-seventh-decimal-merges-events-after-upgrade.md), and
+that [the scan stalled writes](bug-rounded-range-scan-stalls-writes.md).

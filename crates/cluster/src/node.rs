@@ -92,6 +92,7 @@ impl Node {
         let node = Self { context, files, staged, replicas, log, coordinator };
         node.register_purge_check();
         node.context.environment().spawn(node.clone().abort_orphaned_loads());
+        node.context.environment().spawn(node.clone().run_range_scans());
         Ok(node)
     }
 
@@ -323,6 +324,7 @@ impl Node {
         self.catalog().get_state().get_dataset_by_id(dataset.id)?;
         self.context.check_in_service()?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
+        self.begin_range_scan(dataset.id).await?;
         let key = self.bind_batch_key(&dataset, key).await?;
         let conflict = match self
             .log

@@ -1,33 +1,35 @@
 //! Gives a dataset of a release before 0.4.0 its final precision, from a scan of one replica of each partition.
 //!
-//! No commit after the scan depends on the provisional precision: writers call [`Node::finalize_precision`] before they
-//! begin a load, or number rows that [need the ranges](PrecisionMap::needs_ranges). A load that is uncommitted at that
-//! time is therefore of an earlier release. No snapshot has its rows, so the whole dataset stays rounded.
+//! No commit after the scan depends on the provisional precision: writers wait for the final one before they begin a load,
+//! or number rows that [need the ranges](PrecisionMap::needs_ranges). A load that is uncommitted at that time is therefore
+//! of an earlier release. No snapshot has its rows, so the whole dataset stays rounded.
+//!
+//! Other live batches do not wait. The first records where the commits of earlier releases end, and the catalog's leader
+//! scans that snapshot in the background. Any later snapshot is safe too, but its ranges cover those batches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
-use userseq_catalog::{CatalogState, DatasetId, LoadStatus, RoundIdentities, Sequence};
+use tokio::sync::{OnceCell, Semaphore};
+use userseq_catalog::{BeginRangeScan, CatalogState, DatasetId, RoundIdentities, Sequence};
 use userseq_model::{Error, ErrorCode, HashRange, PrecisionMap, PropertyType, Result, RoundedRanges, Schema};
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{JobPriority, NodeId, Request};
 
 use crate::Node;
 use crate::context::Context;
 use crate::error::ClusterError;
-use crate::log::failover::{Failover, order_replicas};
-use crate::replica::Replicas;
-
-const CONCURRENT_REQUEST_COUNT: usize = 16;
+use crate::log::failover::Failover;
+use crate::replica::{Refusal, Replicas};
 
 #[derive(Serialize, Deserialize)]
 struct FindRoundedRanges {
     dataset_id: DatasetId,
     schema: Schema,
-    sequence: Sequence,
+    /// The scan reads the oldest of these snapshots that the replica retains.
+    sequences: BTreeSet<Sequence>,
     range: HashRange,
 }
 
@@ -43,11 +45,16 @@ struct RoundedRangeService {
     context: Arc<Context>,
     replicas: Arc<Replicas>,
     results: Mutex<ScanResults>,
+    permits: Semaphore,
 }
 
 pub(crate) fn register_service(context: &Arc<Context>, replicas: &Arc<Replicas>) {
-    let service =
-        RoundedRangeService { context: context.clone(), replicas: replicas.clone(), results: Mutex::default() };
+    let service = RoundedRangeService {
+        context: context.clone(),
+        replicas: replicas.clone(),
+        results: Mutex::default(),
+        permits: Semaphore::new(context.config.get_job_limit()),
+    };
     context.register(&Arc::new(service), RoundedRangeService::find_ranges);
 }
 
@@ -61,12 +68,23 @@ impl RoundedRangeService {
     }
 
     async fn scan_snapshots(&self, request: FindRoundedRanges) -> Result<RoundedRanges> {
-        let FindRoundedRanges { dataset_id, schema, sequence, range } = request;
-        let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, self.context.settings().rpc_timeout);
-        let snapshots = snapshots.await.map_err(|refusal| {
-            let message = format!("{} cannot read snapshot {sequence}: {refusal}", self.context.rpc.address());
+        let FindRoundedRanges { dataset_id, schema, sequences, range } = request;
+        let (context, mut snapshots) = (&self.context, Err(Refusal::Expired));
+        for &sequence in &sequences {
+            if matches!(snapshots, Err(Refusal::Expired)) {
+                snapshots =
+                    self.replicas.get_snapshots(dataset_id, range, sequence, context.settings().rpc_timeout).await;
+            }
+        }
+        let snapshots = snapshots.map_err(|refusal| {
+            let message = format!("{} cannot read a snapshot: {refusal}", context.rpc.address());
             Error::new(ErrorCode::PartitionUnavailable, message)
         })?;
+        let _permit = self.permits.acquire().await;
+        if !context.catalog.get_state().get_identity_precision(dataset_id).is_provisional() {
+            // The catalog ignores the result of a second scan.
+            return Ok(RoundedRanges::create_unbounded());
+        }
         let scan = move || {
             let mut ranges = RoundedRanges::default();
             for (snapshot, range) in snapshots {
@@ -74,11 +92,61 @@ impl RoundedRangeService {
             }
             Ok(ranges)
         };
-        self.context.environment().run_blocking(scan).await
+        context.environment().run_blocking_at(JobPriority::Low, scan).await
     }
 }
 
 impl Node {
+    /// Keeps the live batches that follow out of the ranges of a provisional dataset, and starts its scan.
+    pub(crate) async fn begin_range_scan(&self, dataset_id: DatasetId) -> Result<()> {
+        if self.catalog().get_state().can_begin_range_scan(dataset_id) {
+            self.catalog().propose(BeginRangeScan { dataset_id }).await?;
+        }
+        Ok(())
+    }
+
+    /// Completes each scan that is unfinished while this node leads the catalog.
+    pub(crate) async fn run_range_scans(self) {
+        self.catalog().wait_until_ready().await;
+        let mut started_ids = BTreeSet::new();
+        loop {
+            let find_new_scan = |state: Arc<CatalogState>| {
+                let dataset_id = state.range_scans.keys().copied().find(|id| !started_ids.contains(id));
+                dataset_id.filter(|_| state.leader == Some(self.context.node_id()))
+            };
+            let (dataset_id, node) = (self.context.wait_for(find_new_scan).await, self.clone());
+            started_ids.insert(dataset_id);
+            self.context.environment().spawn(async move {
+                while node.catalog().get_state().range_scans.contains_key(&dataset_id) {
+                    if let Err(error) = node.finalize_precision(dataset_id, RoundedRanges::default()).await {
+                        tracing::debug!("the scan for the rounded ranges of dataset {dataset_id} failed: {error}");
+                    }
+                    node.context.sleep_before_retry().await;
+                }
+            });
+        }
+    }
+
+    /// Returns the final precision of a dataset, for a live batch. A waiting batch holds memory that all datasets share,
+    /// so it fails once the scan has taken the RPC timeout.
+    pub async fn wait_for_final_precision(&self, dataset_id: DatasetId) -> Result<PrecisionMap> {
+        self.begin_range_scan(dataset_id).await?;
+        let timeout = self.context.settings().rpc_timeout;
+        let scan_end = self.catalog().wait_until(|state| {
+            state.range_scans.get(&dataset_id).is_none_or(|scan| state.clock > scan.started_at + timeout)
+        });
+        match tokio::time::timeout(timeout, scan_end).await {
+            Ok(state) if !state.range_scans.contains_key(&dataset_id) => {
+                self.finalize_precision(dataset_id, RoundedRanges::default()).await
+            }
+            _ => Err(Error::new(
+                ErrorCode::PartitionUnavailable,
+                "rows that have no event_id and over 6 decimal places must wait for the scan of the events of the \
+                 earlier release, which needs every partition; retry the batch",
+            )),
+        }
+    }
+
     /// Returns the precision of a dataset, which is not provisional. If it was, it also rounds within `ranges`.
     pub async fn finalize_precision(&self, dataset_id: DatasetId, mut ranges: RoundedRanges) -> Result<PrecisionMap> {
         let catalog = &self.context.catalog;
@@ -94,39 +162,41 @@ impl Node {
         Ok(state.get_identity_precision(dataset_id))
     }
 
-    /// Returns ranges that cover all commits of `state`.
+    /// Returns ranges that cover the commits of earlier releases, which `state` must all have.
     async fn scan_rounded_ranges(&self, state: &CatalogState, dataset_id: DatasetId) -> Result<RoundedRanges> {
         let (context, mut ranges) = (&self.context, RoundedRanges::default());
-        if state
-            .loads
-            .values()
-            .any(|load| load.dataset_id == dataset_id && !matches!(load.status, LoadStatus::Committed(_)))
-        {
+        if state.has_uncommitted_load(dataset_id) {
             return Ok(RoundedRanges::create_unbounded());
         }
         let schema = &state.get_dataset_by_id(dataset_id)?.schema;
         if schema.properties.iter().all(|property| property.property_type != PropertyType::Decimal) {
             return Ok(ranges);
         }
-        let publication = context.catalog.wait_until(|later| later.published.sequence >= state.last_sequence);
+        let last_sequence = state.range_scans.get(&dataset_id).map_or(state.last_sequence, |scan| scan.last_sequence);
+        let publication = context.catalog.wait_until(|later| later.published.sequence >= last_sequence);
         let published_state = tokio::time::timeout(context.settings().rpc_timeout, publication).await;
-        let published_state = published_state.map_err(|_| ClusterError::ReplicaBehind(state.last_sequence))?;
+        let published_state = published_state.map_err(|_| ClusterError::ReplicaBehind(last_sequence))?;
+        let sequences = list_scan_sequences(&published_state, last_sequence);
+        // All requests are sent at once, so that each replica takes its snapshot before that expires.
         let mut scans = Vec::new();
-        for partition in published_state.placement.find_partitions(HashRange::FULL) {
-            let sequence = published_state.published.sequence;
-            let request = FindRoundedRanges { dataset_id, schema: schema.clone(), sequence, range: partition.range };
-            scans.push(request_ranges(
-                context,
-                order_replicas(context, &published_state, &partition.replicas),
-                request,
-            ));
+        for (index, partition) in published_state.placement.partitions.iter().enumerate() {
+            let (schema, sequences) = (schema.clone(), sequences.clone());
+            // The rotation spreads the scans over the replicas, and is the same for all callers, who share the results.
+            let replicas = partition.replicas.iter().copied().cycle().skip(index).take(partition.replicas.len());
+            let request = FindRoundedRanges { dataset_id, schema, sequences, range: partition.range };
+            scans.push(request_ranges(context, replicas.collect(), request));
         }
-        let mut results = stream::iter(scans).buffered(CONCURRENT_REQUEST_COUNT);
-        while let Some(result) = results.try_next().await? {
-            ranges.merge(&result);
-        }
+        try_join_all(scans).await?.iter().for_each(|result| ranges.merge(result));
         Ok(ranges)
     }
+}
+
+/// Returns the snapshots from `last_sequence` on that a scan tries: the first epoch, which may never have been
+/// published, the first readable snapshot, and the newest.
+fn list_scan_sequences(state: &CatalogState, last_sequence: Sequence) -> BTreeSet<Sequence> {
+    let first_epoch = state.epochs.range(last_sequence..).next().map(|(sequence, _)| *sequence);
+    let first_retired = state.retired_snapshots.range(last_sequence..).next().map(|(sequence, _)| *sequence);
+    [first_epoch, first_retired, Some(state.published.sequence)].into_iter().flatten().collect()
 }
 
 /// Sends `request` to `node_ids`, until one answers.

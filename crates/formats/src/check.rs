@@ -100,7 +100,7 @@ pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>, on_conflict: Conf
 }
 
 /// Calls `visit`, on many threads, with the valid rows of `input` and the number of their unit. Returns the others.
-fn visit_batches(
+pub(crate) fn visit_batches(
     input: &Input,
     schema: &Schema,
     next_unit_number: &AtomicU32,

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EventBatch, Id, IdentityPrecision, MICROS_PER_DAY, PropertyColumn, PropertyType, Schema, Timestamp};
+use crate::{
+    Amount, EventBatch, Id, IdentityPrecision, MICROS_PER_DAY, PropertyColumn, PropertyType, Schema, Timestamp,
+};
 
 /// Every run stores the ranges of its dataset, so their number is limited.
 const MAX_TYPE_COUNT: usize = 32;
@@ -36,10 +38,15 @@ impl RoundedRanges {
         Id::Text(event_type).hash_user() as u32
     }
 
-    /// Returns whether the events of `type_hash` from `first` through `last` are covered.
-    pub fn contains(&self, type_hash: u32, (first, last): (Timestamp, Timestamp)) -> bool {
-        let mut ranges = [type_hash, ANY_TYPE].into_iter().filter_map(|key| self.0.get(&key)).flatten();
-        ranges.any(|range| range.0 <= first && last <= range.1)
+    /// Returns whether the events of `type_hash` in the inclusive `range` are covered.
+    pub fn contains(&self, type_hash: u32, range: (Timestamp, Timestamp)) -> bool {
+        self.find_range(type_hash, range).is_some()
+    }
+
+    /// Returns a range that covers the events of `type_hash` from `first` through `last`.
+    pub fn find_range(&self, type_hash: u32, (first, last): (Timestamp, Timestamp)) -> Option<(Timestamp, Timestamp)> {
+        let ranges = [type_hash, ANY_TYPE].into_iter().filter_map(|key| self.0.get(&key)).flatten();
+        ranges.copied().find(|range| range.0 <= first && last <= range.1)
     }
 
     /// Returns whether every event of `other` is covered.
@@ -83,6 +90,18 @@ impl RoundedRanges {
                 self.add_range(type_hash, (batch.timestamps[row], batch.timestamps[row]));
             }
         }
+    }
+
+    /// Counts the covered rows of `batch` that have no `event_id`, and a value with more than six places.
+    pub fn count_rounded_rows(&self, batch: &EventBatch) -> usize {
+        let has_seventh_place = |amount: Amount| amount.0 % Amount::from_millionths(1).0 != 0;
+        let is_rounded = |&row: &usize| {
+            let type_hash = Self::hash_type(batch.event_types.get(row).unwrap_or_default());
+            matches!(batch.event_ids.get(row), Id::Derived(_))
+                && self.contains(type_hash, (batch.timestamps[row], batch.timestamps[row]))
+                && batch.properties.iter().any(|(_, column)| column.get(row).to_amount().is_some_and(has_seventh_place))
+        };
+        (0..batch.len()).filter(is_rounded).count()
     }
 
     fn iter_ranges(&self) -> impl Iterator<Item = (u32, (Timestamp, Timestamp))> {

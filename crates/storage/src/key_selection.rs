@@ -39,7 +39,7 @@ impl RunView {
                 mask.hide_rows(block_index, section, rows.filter(is_hidden));
             }
         }
-        Ok(Some(Self { run: self.run.clone(), hash_range, mask: Some(Arc::new(mask)) }))
+        Ok(Some(Self { hash_range, mask: Some(Arc::new(mask)), ..self.clone() }))
     }
 
     /// Returns the rows, hidden or not, that have one of `keys`, and the range of their user hashes.

@@ -27,7 +27,7 @@ impl RunView {
     fn select_events(self, times: &Range<Timestamp>, matcher: &Matcher) -> Result<Self> {
         let mut mask = self.find_rows(times, matcher, false)?;
         self.mask.inspect(|hidden_rows| mask.extend(hidden_rows));
-        Ok(Self { run: self.run, hash_range: self.hash_range, mask: Some(Arc::new(mask)) })
+        Ok(Self { mask: Some(Arc::new(mask)), ..self })
     }
 
     /// Returns the rows, hidden or not, for which lying in `times` and passing `matcher` equals `is_selected`.

@@ -14,6 +14,8 @@ pub struct RunView {
     pub(crate) run: Arc<Run>,
     pub(crate) hash_range: HashRange,
     pub(crate) mask: Option<Arc<Mask>>,
+    /// The rows of this origin and above are of commits after the snapshot. `mask` hides them too.
+    pub(crate) first_hidden_origin: Option<usize>,
 }
 
 impl RunView {

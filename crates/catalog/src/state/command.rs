@@ -130,4 +130,5 @@ define_commands![
     RecordSourceColumns,
     ExtendLoad,
     CreateDataset,
+    BeginRangeScan,
 ];

@@ -189,6 +189,7 @@ impl CatalogState {
         self.record_predecessor(&dataset);
         self.exact_datasets.remove(&dataset.id);
         self.rounded_ranges.remove(&dataset.id);
+        self.range_scans.remove(&dataset.id);
         self.source_columns.remove(&dataset.id);
         self.remove_latest_timestamps(dataset.id);
         let (id, name) = (dataset.id, dataset.name.clone());

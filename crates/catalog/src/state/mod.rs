@@ -223,6 +223,9 @@ pub struct CatalogState {
     /// What [`RecordSourceColumns`] has recorded for each dataset, by property. Read it with [`Self::find_source_column`].
     #[serde(default)]
     source_columns: OrdMap<DatasetId, OrdMap<String, source_columns::SourceColumn>>,
+    /// What [`BeginRangeScan`] has recorded for each dataset whose precision is still provisional.
+    #[serde(default)]
+    pub range_scans: OrdMap<DatasetId, RangeScan>,
 }
 
 impl CatalogState {

@@ -5,11 +5,12 @@
 //! later commit that depends on it is proposed before the change.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, IdentityPrecision, PrecisionMap, RoundedRanges};
 
-use super::{CatalogState, DatasetId, LoadStatus, Proposal};
+use super::{CatalogState, DatasetId, LoadStatus, Proposal, Sequence};
 use crate::Rejection;
 
 impl CatalogState {
@@ -22,11 +23,54 @@ impl CatalogState {
         }
     }
 
+    /// Returns whether a dataset has a load that is open or sealed.
+    pub fn has_uncommitted_load(&self, dataset_id: DatasetId) -> bool {
+        self.loads
+            .values()
+            .any(|load| load.dataset_id == dataset_id && !matches!(load.status, LoadStatus::Committed(_)))
+    }
+
+    /// Returns whether [`BeginRangeScan`] would have an effect.
+    pub fn can_begin_range_scan(&self, dataset_id: DatasetId) -> bool {
+        self.get_identity_precision(dataset_id).is_provisional()
+            && !self.range_scans.contains_key(&dataset_id)
+            && !self.has_uncommitted_load(dataset_id)
+    }
+
     /// Records that a dataset has a commit of events.
     pub(super) fn freeze_identity_precision(&mut self, dataset_id: DatasetId) {
         if self.exact_datasets.get(&dataset_id) == Some(&false) {
             self.exact_datasets.insert(dataset_id, true);
         }
+    }
+}
+
+/// An unfinished scan for the [`RoundedRanges`] of a dataset.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeScan {
+    /// No later commit has rows of a release before 0.4.0.
+    pub last_sequence: Sequence,
+    /// By [`CatalogState::clock`].
+    pub started_at: Duration,
+}
+
+/// Records a [`RangeScan`] for a provisional dataset. It precedes the dataset's first live batch of release 0.4.0.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BeginRangeScan {
+    /// The dataset.
+    pub dataset_id: DatasetId,
+}
+
+impl Proposal for BeginRangeScan {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        state.get_dataset_by_id(self.dataset_id)?;
+        if state.can_begin_range_scan(self.dataset_id) {
+            let scan = RangeScan { last_sequence: state.last_sequence, started_at: state.clock };
+            state.range_scans.insert(self.dataset_id, scan);
+        }
+        Ok(())
     }
 }
 
@@ -63,6 +107,7 @@ impl Proposal for RoundIdentities {
                 .into());
             }
         }
+        state.range_scans.remove(&self.dataset_id);
         if !self.ranges.is_empty() {
             state.rounded_ranges.insert(self.dataset_id, self.ranges.clone());
         }
@@ -72,7 +117,7 @@ impl Proposal for RoundIdentities {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{BeginLoad, ExtendDataset, IdempotencyKey, PutDataset, SealLoad};
+    use super::super::{AbortLoad, BeginLoad, DropDataset, ExtendDataset, IdempotencyKey, PutDataset, SealLoad};
     use super::*;
 
     fn create_definition(name: &str) -> PutDataset {
@@ -100,6 +145,26 @@ mod tests {
                 .unwrap();
             assert_eq!(state.get_identity_precision(dataset_id), PrecisionMap::Partial(create_ranges(5)));
         }
+    }
+
+    #[test]
+    fn a_scan_keeps_the_first_sequence_without_an_uncommitted_load() {
+        let mut state = CatalogState::default();
+        let dataset_id = state.apply(&create_definition("old")).unwrap().id;
+        let begin_scan = |state: &mut CatalogState| {
+            state.apply(&BeginRangeScan { dataset_id }).unwrap();
+            // A drop is a commit, so it advances the last sequence.
+            let other_id = extend_dataset(state, "other");
+            let key = IdempotencyKey::new(other_id, "drop");
+            state.apply(&DropDataset { name: "other".into(), dataset_id: Some(other_id), key }).unwrap();
+            state.range_scans.get(&dataset_id).map(|scan| scan.last_sequence)
+        };
+        let load_id = state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "load") }).unwrap().id;
+        assert_eq!(begin_scan(&mut state), None);
+        state.apply(&AbortLoad { load_id }).unwrap();
+        assert_eq!([begin_scan(&mut state), begin_scan(&mut state)], [Some(Sequence(1)); 2]);
+        state.apply(&RoundIdentities { dataset_id, ranges: create_ranges(5), is_scanned: true }).unwrap();
+        assert_eq!(begin_scan(&mut state), None);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use userseq_catalog::{CatalogError, CatalogState, Dataset, ExtendDataset, PutDat
 use userseq_cluster::{BatchKey, CommitReceipt};
 use userseq_formats::{BodyReservation, Format, add_new_properties, find_table_key_type};
 use userseq_model::{
-    Error, ErrorCode, EventBatch, OccurrenceCounter, OffsetUpdate, PrecisionMap, Result, RoundedRanges, count_conflicts,
+    Error, ErrorCode, EventBatch, OccurrenceCounter, OffsetUpdate, PrecisionMap, Result, count_conflicts,
 };
 use userseq_runtime::JobPriority;
 use utoipa::IntoParams;
@@ -244,6 +244,6 @@ pub(super) async fn parse_with_schema<T: Send + 'static>(
         ControlFlow::Continue(unfinished) => unfinished,
         ControlFlow::Break(outcome) => return Ok(outcome),
     };
-    let precision = api.node.finalize_precision(dataset_id, RoundedRanges::default()).await?;
+    let precision = api.node.wait_for_final_precision(dataset_id).await?;
     Ok(api.environment.run_blocking_at(JobPriority::Feed, move || finish(body, precision)).await)
 }

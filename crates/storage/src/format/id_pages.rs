@@ -46,6 +46,14 @@ impl IdPage {
         }
     }
 
+    /// See [`IdsDescriptor::find_derived_words`].
+    pub fn find_derived_words(&self) -> Option<&ColumnDescriptor> {
+        match self {
+            Self::Plain(ids) => ids.find_derived_words(),
+            Self::Compressed { .. } => None,
+        }
+    }
+
     fn compress(writer: &mut ContainerWriter, texts: &TextColumn) -> Self {
         let frame = zstd::bulk::compress(texts.as_parts().0.as_bytes(), COMPRESSION_LEVEL);
         Self::Compressed {

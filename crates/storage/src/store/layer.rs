@@ -34,7 +34,8 @@ impl LayerRun {
     /// Returns the run with the rows hidden that were replaced or are duplicates at `sequence`.
     pub fn get_view(&self, sequence: Sequence) -> RunView {
         let mask = self.masks.iter().rfind(|(first_sequence, _)| *first_sequence <= sequence);
-        RunView { run: self.run.clone(), hash_range: self.hash_range, mask: mask.map(|(_, mask)| mask.clone()) }
+        let mask = mask.map(|(_, mask)| mask.clone());
+        RunView { run: self.run.clone(), hash_range: self.hash_range, mask, first_hidden_origin: None }
     }
 
     /// Like [`Self::get_view`], also hiding the rows whose origin is at least `first_hidden_origin`.
@@ -46,7 +47,8 @@ impl LayerRun {
             mask.hide_origins(&self.run, first_hidden_origin)?;
             *cache = Some((sequence, Arc::new(mask)));
         }
-        Ok(RunView { mask: cache.as_ref().map(|(_, mask)| mask.clone()), ..view })
+        let mask = cache.as_ref().map(|(_, mask)| mask.clone());
+        Ok(RunView { mask, first_hidden_origin: Some(first_hidden_origin), ..view })
     }
 
     /// Estimates the number of (all, hidden) rows in the run's valid range.

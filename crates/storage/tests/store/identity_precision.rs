@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use userseq_model::{
-    Event, EventBatch, HashRange, IdentityPrecision, OccurrenceCounter, OwnedId, PrecisionMap, PropertyType,
-    RoundedRanges, Schema, Sequence, Value,
+    Event, EventBatch, HashRange, IdentityPrecision, MICROS_PER_DAY, OccurrenceCounter, OwnedId, PrecisionMap,
+    PropertyType, RoundedRanges, Schema, Sequence, Value,
 };
 use userseq_storage::{MemoryDisk, MergeInput, Origins, Slice, Store, StoreOptions};
 
@@ -134,5 +134,41 @@ fn only_the_events_beside_those_of_an_earlier_release_stay_rounded() -> Result<(
         store = open_store()?;
     }
     assert_eq!(count_events(&store)?, 120);
+    Ok(())
+}
+
+#[test]
+fn the_scan_covers_exactly_the_rows_of_its_snapshot_with_a_decimal_and_no_id() -> Result<()> {
+    let schema = Schema::with_properties([("cost", PropertyType::Decimal), ("size", PropertyType::Integer)])?;
+    let ids = ["", "7", "9223372036854775807", "text", "123e4567-e89b-42d3-a456-426614174000"];
+    // Each subset of the kinds of id is packed differently, and each period of the costs has another layout.
+    for (id_mask, period) in (1..1 << ids.len()).flat_map(|mask| [1, 2, 7, 31].map(|period| (mask, period))) {
+        let ids = Vec::from_iter((0..ids.len()).filter(|index| id_mask >> index & 1 == 1).map(|index| ids[index]));
+        let create_event = |index: usize| Event {
+            user_id: OwnedId::parse("ana"),
+            timestamp: (index / 8 * 2) as i64 * MICROS_PER_DAY + index as i64,
+            event_type: "bid".into(),
+            event_id: match ids[index % ids.len()] {
+                "" => OwnedId::Derived(0),
+                id => OwnedId::parse(id),
+            },
+            properties: match index % period {
+                0 => [("cost".into(), Value::Decimal(userseq_model::Amount(5)))].into(),
+                _ => [("size".into(), Value::Integer(1))].into(),
+            },
+        };
+        let batches = [0..100, 100..120]
+            .map(|indexes| EventBatch::from_events(&schema, &Vec::from_iter(indexes.map(create_event))));
+        let store = Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, StoreOptions::default())?;
+        for (batch, sequence) in batches.chunks(1).zip(1..) {
+            store.apply_live(Sequence(sequence), &schema, &[Slice::from_batches(batch)?])?;
+        }
+        // The flush merges both commits into one run.
+        store.flush()?;
+        let (mut ranges, mut expected) = (RoundedRanges::default(), RoundedRanges::default());
+        store.snapshot(Sequence(1))?.find_rounded_ranges(HashRange::FULL, &schema, &mut ranges)?;
+        expected.add_batch(&batches[0], &schema);
+        assert_eq!(ranges, expected, "ids {ids:?}, period {period}");
+    }
     Ok(())
 }

@@ -8,7 +8,7 @@ use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ReadReport};
 use userseq_formats::{Input, ReadOptions, check_inputs, describe_null_words, open_inputs};
 use userseq_loader::Loader;
-use userseq_model::{EventSelection, RoundedRanges, Schema, Timestamp};
+use userseq_model::{ErrorCode, EventSelection, RoundedRanges, Schema, Timestamp};
 
 use super::export::print_warning;
 use super::load_objects::{ObjectLoad, find_object_urls};
@@ -113,8 +113,7 @@ impl LoadArguments {
         let schema = self.choose_schema(existing_schema.clone(), &inputs)?;
         let fingerprint = self.idempotency_key.as_ref().map(|_| fingerprint_inputs(&inputs, &self.input));
         let fingerprint = fingerprint.transpose()?;
-        let ranges =
-            if existing_schema.is_none() { find_rounded_ranges(&inputs, &schema)? } else { RoundedRanges::default() };
+        let ranges = Input::find_rounded_ranges(&inputs, &schema)?;
         let part = self.source.read_part(inputs, &schema).await?;
         let definition = DatasetDefinition::from_schema(&schema);
         let definition =
@@ -128,9 +127,7 @@ impl LoadArguments {
         let loader = Loader { client, dataset: &self.dataset, load_id: load.load_id };
         let upload = part.upload(&loader, 0, fingerprint, || self.input.report_rejected_rows(&options));
         let stage_events = async {
-            if !ranges.is_empty() {
-                client.round_identities(&self.dataset, &ranges).await?;
-            }
+            offer_rounded_ranges(client, &self.dataset, &ranges).await?;
             Ok(upload.await?.rounded_value_count)
         };
         complete_load(&loader, self.conflicts.on_conflict, false, stage_events).await
@@ -172,25 +169,13 @@ impl LoadArguments {
     }
 }
 
-/// Returns the ranges in which the dataset that `inputs` were exported from compares decimals to six places. Inputs that
-/// record different ranges get none, since the ranges of one could merge the numbered rows of another.
-fn find_rounded_ranges(inputs: &[Input], schema: &Schema) -> Result<RoundedRanges> {
-    let mut recorded_ranges = RoundedRanges::default();
-    for (index, input) in inputs.iter().enumerate() {
-        let input_ranges = input.read_rounded_ranges()?;
-        if input_ranges.is_empty() || (index > 0 && input_ranges != recorded_ranges) {
-            return Ok(RoundedRanges::default());
-        }
-        recorded_ranges = input_ranges;
+/// Gives `ranges` to a dataset that has none, unless it has had a write.
+async fn offer_rounded_ranges(client: &Client, dataset: &str, ranges: &RoundedRanges) -> Result<()> {
+    if ranges.is_empty() || client.get_dataset(dataset).await?.has_rounded_identities {
+        return Ok(());
     }
-    if !recorded_ranges.covers(&RoundedRanges::create_unbounded()) {
-        return Ok(recorded_ranges);
+    match client.round_identities(dataset, ranges).await {
+        Err(error) if error.code() != Some(ErrorCode::InvalidRequest) => Err(error.into()),
+        _ => Ok(()),
     }
-    let mut ranges = RoundedRanges::default();
-    for input in inputs {
-        for batch in input.read_batches(schema)? {
-            ranges.add_batch(&batch?, schema);
-        }
-    }
-    Ok(ranges)
 }

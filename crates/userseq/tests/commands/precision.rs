@@ -64,11 +64,19 @@ fn the_backup_of_an_earlier_release_still_recognises_its_rounded_rows() {
     assert_eq!(write_costs(&shell, "ingest", "copy", &["0.0000121"]), 1);
     assert_eq!(write_costs(&shell, "ingest", "copy", &["0.0000124"]), 2);
 
+    shell.run("dataset put declared");
+    shell.write_file("other.csv", "user_id,timestamp,event_type,revenue\nbob,2026-11-01T10:00:00Z,bid,0.0000121\n");
+    shell.run("load declared other.csv files --add-columns");
+    assert_eq!(write_events(&shell, "load", "declared", ("2026-11-02", "click"), &["2.0000001"]), 7);
+
     write_events(&shell, "load", "exact", old_click, &["0.0000121", "0.0000124"]);
     shell.run("backup exact third");
     wait_for_success(shell.spawn_script("mkdir parts && cp third/*.parquet parts"));
     shell.run("load mixed files parts");
     assert_eq!(write_events(&shell, "load", "mixed", new_click, &["1.0000004"]), 9);
+
+    shell.run("load exact files");
+    assert_eq!(write_events(&shell, "ingest", "exact", old_click, &["0.0000122"]), 10);
 
     write_events(&shell, "load", "used", ("2020-01-01", "bid"), &["0.5"]);
     shell.run("erase used --before 2026-12-01T00:00:00Z --yes");
