@@ -12,6 +12,9 @@ scans the first epoch from there in the background, and resumes after a restart.
 has put into the same run. Those rows have at most six places, so their identities are the same under any ranges, and replicas that apply
 them before and after the result agree. Making every batch with a decimal wait for the scan would be simpler, but would stop ordinary feeds.
 
+The first version broke `legacy_batch_enters_recreated_dataset`: a scanned dataset was recorded like a new one, so its drop forgot the keys of
+0.3.0. Any load after the upgrade already had that effect. A scan now records only its ranges, even if they are empty.
+
 **Limits:** the ranges still cover what the feed commits while a load of the earlier release is uncommitted. They also cover some of it if
 the snapshot expires before a replica of each partition has begun a scan that it completes.
 

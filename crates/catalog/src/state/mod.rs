@@ -198,11 +198,11 @@ pub struct CatalogState {
     /// What [`RecordLoadReadings`] has recorded for each open load.
     #[serde(default)]
     load_readings: OrdMap<LoadId, OrdMap<String, String>>,
-    /// The datasets whose identities are exact outside their `rounded_ranges`, each with whether it has a commit of
-    /// events. Read it with [`Self::get_identity_precision`].
+    /// The datasets that were created with exact identities, each with whether it has a commit of events. Read it with
+    /// [`Self::get_identity_precision`].
     #[serde(default)]
     exact_datasets: OrdMap<DatasetId, bool>,
-    /// No entry is empty.
+    /// A dataset of an earlier release is provisional until it has an entry, which may be empty.
     #[serde(default)]
     rounded_ranges: OrdMap<DatasetId, Arc<userseq_model::RoundedRanges>>,
     /// The members that may return although another has taken their address, with the lifecycle that they then have.

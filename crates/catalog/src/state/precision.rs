@@ -17,6 +17,7 @@ impl CatalogState {
     /// Returns the precision of a dataset. It is exact unless a release before 0.4.0 created the dataset or its backup.
     pub fn get_identity_precision(&self, dataset_id: DatasetId) -> PrecisionMap {
         match self.rounded_ranges.get(&dataset_id) {
+            Some(ranges) if ranges.is_empty() => IdentityPrecision::Exact.into(),
             Some(ranges) => PrecisionMap::Partial(ranges.clone()),
             None if self.exact_datasets.contains_key(&dataset_id) => IdentityPrecision::Exact.into(),
             None => IdentityPrecision::Rounded.into(),
@@ -95,10 +96,10 @@ impl Proposal for RoundIdentities {
         let has_load =
             state.loads.values().any(|load| load.dataset_id == self.dataset_id && load.status != LoadStatus::Open);
         let old_ranges = state.rounded_ranges.get(&self.dataset_id).cloned().unwrap_or_default();
-        match (state.exact_datasets.get(&self.dataset_id), self.is_scanned) {
-            (None, true) => _ = state.exact_datasets.insert(self.dataset_id, true),
-            (Some(_), _) if self.is_scanned || old_ranges.covers(&self.ranges) => return Ok(()),
-            (Some(false), _) if !has_load => {}
+        match (state.get_identity_precision(self.dataset_id).is_provisional(), self.is_scanned) {
+            (true, true) => {}
+            (false, _) if self.is_scanned || old_ranges.covers(&self.ranges) => return Ok(()),
+            _ if state.exact_datasets.get(&self.dataset_id) == Some(&false) && !has_load => {}
             _ => {
                 return Err(Error::invalid_request(format!(
                     "dataset {name:?} has had a write that compares decimals to 12 places, so it cannot take a backup \
@@ -108,9 +109,7 @@ impl Proposal for RoundIdentities {
             }
         }
         state.range_scans.remove(&self.dataset_id);
-        if !self.ranges.is_empty() {
-            state.rounded_ranges.insert(self.dataset_id, self.ranges.clone());
-        }
+        state.rounded_ranges.insert(self.dataset_id, self.ranges.clone());
         Ok(())
     }
 }
@@ -165,6 +164,19 @@ mod tests {
         assert_eq!([begin_scan(&mut state), begin_scan(&mut state)], [Some(Sequence(1)); 2]);
         state.apply(&RoundIdentities { dataset_id, ranges: create_ranges(5), is_scanned: true }).unwrap();
         assert_eq!(begin_scan(&mut state), None);
+    }
+
+    #[test]
+    fn a_dataset_that_a_scan_makes_exact_still_has_keys_of_an_earlier_release() {
+        let mut state = CatalogState::default();
+        let dataset_id = state.apply(&create_definition("old")).unwrap().id;
+        for ranges in [Arc::default(), create_ranges(5)] {
+            state.apply(&RoundIdentities { dataset_id, ranges, is_scanned: true }).unwrap();
+            assert_eq!(state.get_identity_precision(dataset_id), IdentityPrecision::Exact.into());
+        }
+        let key = IdempotencyKey::new(dataset_id, "drop");
+        state.apply(&DropDataset { name: "old".into(), dataset_id: Some(dataset_id), key }).unwrap();
+        assert_eq!(state.list_predecessor_ids("old"), [dataset_id]);
     }
 
     #[test]
