@@ -1,18 +1,28 @@
 # Concurrent writes of one row in two spellings both count
 
-Open. It was in the README without a test.
+Partly fixed. It was in the README without a test.
 
-**How it shows.** A load stages a row without an id whose property is `2026-03-01 02:00:00+01:00`. A batch then commits it with
-`2026-03-01T01:00:00Z`, and the load commits. The dataset has 2 events; one after the other, the second write is refused.
+**How it showed.** A load stages a row without an id whose property is `2026-03-01 02:00:00+01:00`. A batch then commits it with
+`2026-03-01T01:00:00Z`, and the load commits. The dataset had 2 events; one after the other, the second write is refused.
 
 **Cause.** The reload check runs before a write is staged or logged. Slices and log records do not keep the respellings, so no commit
-can repeat it.
+could repeat it.
 
-**Options.** None was built.
+**Fix.** The spellings of a time follow from the stored text, so they need no respellings. A replica compares a prepared load with its
+layers under that equivalence (`storage/src/duplicates/spellings.rs`), and each new layer while the load waits. The commit gets 409 if a row
+is stored only in another spelling, which the load neither replaces nor deletes. This covers each write that was acknowledged before the
+first request to commit, and each later one that a replica has compared by the last poll.
 
-- One identity for all spellings changes the identities of stored events, and `1.250` or `NA` have no canonical reading.
-- A commit that is conditional on the dataset's last sequence at the lookup would never succeed beside a live feed.
-- The same condition for each looked-up key is sound. Slices would keep their respellings, a load would repeat the lookup once it is
-  sealed, and the log's leader would have to refuse a batch whose keys were written after its lookup or belong to a sealed load.
+**Cost.** A preparation reads its dictionaries once more. If they have a time, it probes the overlapping runs a second time. Neither was
+measured. The reply to `PollLoad` has one more field.
 
-**Test.** `concurrent_spellings_both_count` is expected to fail.
+**What remains.** No fix for these was built.
+
+| case | script | what a fix needs |
+|---|---|---|
+| Two batches, or a batch and a load, commit within a second or two. | `simultaneous_spellings_both_count` | The catalog orders commits and sees no rows, so each respelled row would put a hash into the Raft log. A commit that is conditional on the dataset's last sequence would never succeed beside a feed. |
+| The reading is not that of a time, such as `1.250`. | `open_load_misses_other_reading` | Slices would keep their respellings, since 1.25 and 1250 are also the prices of two real events. |
+
+One identity for all spellings would change the identities of stored events.
+
+**Tests.** `concurrent_spellings_both_count` and `a_commit_is_refused_only_if_it_would_add_a_second_spelling_of_an_event`.

@@ -5,7 +5,7 @@ Commit the load.
 Got: every request succeeds, and the dataset has 2 events.
 Expected: 1 event. "A write looks up every row that has a second reading, and is refused if the dataset has it in that reading only"
 (docs/loading.md).
-Cause: `check_reload` (crates/server/src/http/reload.rs) runs before a write is staged, and nothing repeats it at the commit.
+Cause: `check_reload` (crates/server/src/http/reload.rs) runs before a write is staged, and nothing repeated it at the commit.
 Control: the batch precedes the load.
 """
 

@@ -83,16 +83,22 @@ pub fn compare_event_ids(left: (Section, usize), right: (Section, usize)) -> Res
     }
 }
 
-fn compare_values(left: (Section, usize), right: (Section, usize)) -> Result<Ordering> {
+/// Returns the precision with which two rows of one user, timestamp and type are compared.
+#[inline]
+pub(crate) fn get_precision(left: (Section, usize), right: (Section, usize)) -> Result<IdentityPrecision> {
     let [left_map, right_map] = [left.0, right.0].map(|section| &section.run().container.precision);
-    let precision = match if left_map.is_provisional() { right_map } else { left_map } {
+    Ok(match if left_map.is_provisional() { right_map } else { left_map } {
         PrecisionMap::Uniform(precision) => *precision,
         map => {
             let (section, run) = (left.0, left.0.run());
             let timestamp = run.container.read_value(&section.descriptor.rows.timestamps, left.1)?;
             map.get_precision(&run.event_types()[section.type_code() as usize], timestamp)
         }
-    };
+    })
+}
+
+fn compare_values(left: (Section, usize), right: (Section, usize)) -> Result<Ordering> {
+    let precision = get_precision(left, right)?;
     let (mut left_pairs, mut right_pairs) = (iter_pairs(left, precision), iter_pairs(right, precision));
     loop {
         let (left_pair, right_pair) = (left_pairs.next().transpose()?, right_pairs.next().transpose()?);

@@ -26,6 +26,7 @@ pub mod sync;
 pub use build::{MergeInput, Origins, PageLimits, ReadPosition};
 pub use cache::{CacheSlot, CacheStatistics, CacheValue, ColumnCache};
 pub use derived::{DerivedProperty, DerivedSource, FunctionInput, ValueFunction};
+pub use duplicates::SpellingRules;
 pub use error::{Result, StorageError, WithPath};
 pub use format::{
     CodeAutomaton, IdBuffer, PropertyView, StoredId, StoredIds, StoredText, StyledUuid, TextBuffer,

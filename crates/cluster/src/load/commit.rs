@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::error::ClusterError;
 use crate::load::FetchError;
 use crate::multicast::{Outcomes, call_storing_nodes};
-use crate::replica::PollLoad;
+use crate::replica::{PollLoad, PreparationSummary};
 
 type Polls = Outcomes<PollLoad>;
 type Copies = Outcomes<CopyRows>;
@@ -117,6 +117,7 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         );
         return Err(Error::new(ErrorCode::Conflict, message));
     }
+    check_spellings(load_id, polls)?;
     match state.find_stored_table(load.dataset_id) {
         Some(table) => check_table_rows(table, counts.sum_types(), options.on_conflict)?,
         None => counts.check_policy(options.on_conflict)?,
@@ -145,6 +146,18 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         Err(CatalogError::Rejected(Rejection::Stale(_))) => Ok(None),
         outcome => outcome?.map(Some),
     }
+}
+
+/// Fails if a replica has found a duplicate that the lookup before each slice could not, because it was committed later.
+fn check_spellings(load_id: LoadId, polls: &Polls) -> Result<()> {
+    if iter_summaries(polls).all(|summary| summary.respelled_count == 0) {
+        return Ok(());
+    }
+    let message = format!(
+        "another write has stored events of load {load_id} with another spelling of a time, so the commit would duplicate \
+         them; abort the load and send it again to see which, or replace the time range with load --replace-from and --replace-to"
+    );
+    Err(Error::new(ErrorCode::Conflict, message))
 }
 
 /// Unlike events, no two rows of a table may conflict.
@@ -180,8 +193,11 @@ fn sum_counts(polls: &Polls) -> (DuplicateCounts, u64) {
 }
 
 fn find_latest_timestamp(polls: &Polls) -> Option<Timestamp> {
-    let summaries = polls.values().flatten().flatten().filter_map(|(_, outcome)| outcome.as_ref().ok());
-    summaries.filter_map(|summary| summary.latest_timestamp).max()
+    iter_summaries(polls).filter_map(|summary| summary.latest_timestamp).max()
+}
+
+fn iter_summaries(polls: &Polls) -> impl Iterator<Item = &PreparationSummary> {
+    polls.values().flatten().flatten().filter_map(|(_, outcome)| outcome.as_ref().ok())
 }
 
 /// Returns the readiness of the least ready partition, or an error if one cannot get enough copies at present.
@@ -255,7 +271,6 @@ mod tests {
     use userseq_runtime::NodeId;
 
     use super::*;
-    use crate::replica::PreparationSummary;
 
     #[test]
     fn the_counts_of_a_range_are_those_of_its_most_advanced_store() {
@@ -264,6 +279,7 @@ mod tests {
             let summary = PreparationSummary {
                 latest_timestamp: None,
                 replaced_count,
+                respelled_count: 0,
                 counted_sequence,
                 required_sequence: Sequence::ZERO,
                 counts,

@@ -58,7 +58,6 @@ pub(crate) use self::purge::find_unpurged_files;
 use self::recovery::Recovery;
 use self::report::StoreTotals;
 pub(crate) use self::report::serve_progress;
-#[cfg(test)]
 pub(crate) use self::state::PreparationSummary;
 use self::state::{Replica, ReplicaKey};
 use self::supervisor::Supervisor;

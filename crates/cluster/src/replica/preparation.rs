@@ -10,9 +10,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Replacement, Sequence};
+use userseq_formats::{format_instant_key, is_same_instant, may_be_instant};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
-use userseq_storage::{PreparedLoad, StorageError};
+use userseq_storage::{PreparedLoad, SpellingRules, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
@@ -23,6 +24,12 @@ use crate::log::get_dataset_id;
 use crate::multicast::{Multicast, register_relay};
 use crate::query::predict_scanned_ranges;
 use crate::space::Reservation;
+
+/// Unlike the other readings of a row, the spellings of a time follow from its stored values.
+const TIME_SPELLINGS: SpellingRules = SpellingRules {
+    format_key: |text| may_be_instant(text).then(|| format_instant_key(text))?,
+    is_same_value: is_same_instant,
+};
 
 /// Asks how far the recipient's replicas have come with a sealed load. It waits briefly for all of them to finish.
 #[derive(Serialize, Deserialize)]
@@ -160,7 +167,7 @@ impl LoadPreparer {
                 Ok(prepared_load) => {
                     drop(permit);
                     self.replicas.warm_up_requests.add_dataset(load.dataset_id);
-                    self.summarize_load(store, prepared_load, earlier_sequence, required_sequence).await
+                    self.summarize_load(store, load.id, prepared_load, earlier_sequence, required_sequence).await
                 }
                 // The store is intact, and the next selection copies the damaged rows from a peer.
                 Err(StorageError::Corrupt { .. }) if selection.is_damaged() => continue,
@@ -174,6 +181,7 @@ impl LoadPreparer {
     async fn summarize_load(
         &self,
         store: &Arc<OpenStore>,
+        load_id: LoadId,
         mut load: PreparedLoad,
         earlier_sequence: Sequence,
         required_sequence: Sequence,
@@ -182,10 +190,19 @@ impl LoadPreparer {
             wait_for(&self.replicas.changes, || (store.applied_sequence() >= earlier_sequence).then_some(()));
         let _ = tokio::time::timeout(self.context.settings().rpc_timeout, application).await;
         let wall_time = self.context.read_commit_time().await;
+        let is_sealed =
+            self.context.catalog.get_state().get_load(load_id).is_ok_and(|load| load.status == LoadStatus::Sealed);
         let summarize = move |store: &OpenStore| {
             let written_bytes = store.statistics().written_bytes;
+            let counted_sequence = store.applied_sequence();
+            // A store that is behind may have events that were deleted.
+            let respelled_count = match is_sealed && counted_sequence >= required_sequence {
+                true => store.count_respelled_events(&mut load, TIME_SPELLINGS)?,
+                false => 0,
+            };
             let summary = PreparationSummary {
-                counted_sequence: store.applied_sequence(),
+                counted_sequence,
+                respelled_count,
                 required_sequence,
                 replaced_count: store.count_replaced_events(&mut load)?,
                 latest_timestamp: load.find_latest_timestamp(wall_time)?,
@@ -196,17 +213,24 @@ impl LoadPreparer {
         store.run_job_at(&self.context, JobPriority::Low, summarize).await
     }
 
-    /// Counts again if `store` was behind when it counted, and has caught up. Returns whether it is still behind.
+    /// Counts again if `store` was behind when it counted, and has caught up, or if a later commit may have respelled an event
+    /// of the load. Returns whether it is still behind.
     async fn recount_load(&self, store: &Arc<OpenStore>, load_id: LoadId) -> Result<bool, StorageError> {
+        let applied_sequence = store.applied_sequence();
         let required_sequence = match store.preparations.lock().get(&load_id) {
             Some(Preparation::Prepared { summary, .. }) if !summary.is_exact() => summary.required_sequence,
+            Some(Preparation::Prepared { load, summary, .. })
+                if load.needs_spelling_check() && summary.counted_sequence < applied_sequence =>
+            {
+                summary.required_sequence
+            }
             _ => return Ok(false),
         };
-        if store.applied_sequence() < required_sequence {
+        if applied_sequence < required_sequence {
             return Ok(true);
         }
         if let Some((load, _)) = store.take_prepared_load(load_id, |_| true) {
-            let preparation = self.summarize_load(store, load, Sequence::ZERO, required_sequence).await?;
+            let preparation = self.summarize_load(store, load_id, load, Sequence::ZERO, required_sequence).await?;
             store.preparations.lock().insert(load_id, preparation);
             self.replicas.notify_change();
         }

@@ -164,6 +164,8 @@ pub(crate) struct PreparationSummary {
     pub counted_sequence: Sequence,
     /// The commits that it must reflect to be exact, which include those that were acknowledged before the seal.
     pub required_sequence: Sequence,
+    /// The number of its events that the store has only with another spelling of a time. It is 0 unless the summary is exact.
+    pub respelled_count: u64,
     /// Empty in a poll that does not ask for it.
     pub counts: Arc<DuplicateCounts>,
 }

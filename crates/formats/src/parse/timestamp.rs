@@ -61,7 +61,7 @@ fn parse_instants(text: &str) -> Option<[Timestamp; 2]> {
 
 /// Returns `true` for each `text` of a property that is a date or a time, and for few others.
 #[inline]
-pub(crate) fn may_be_instant(text: &str) -> bool {
+pub fn may_be_instant(text: &str) -> bool {
     // The letters are the initials of months and weekdays.
     let has_date_start = text.starts_with(|first: char| first.is_ascii_digit() || "ADFJMNOSTW".contains(first));
     has_date_start
@@ -70,14 +70,14 @@ pub(crate) fn may_be_instant(text: &str) -> bool {
 }
 
 /// Returns whether two texts of a property are the same date or time under one order of day and month.
-pub(crate) fn is_same_instant(left: &str, right: &str) -> bool {
+pub fn is_same_instant(left: &str, right: &str) -> bool {
     parse_instants(left)
         .zip(parse_instants(right))
         .is_some_and(|(left, right)| left[0] == right[0] || left[1] == right[1])
 }
 
 /// Returns a key that the spellings of the date or time `text` share, whatever their order of day and month.
-pub(crate) fn format_instant_key(text: &str) -> Option<String> {
+pub fn format_instant_key(text: &str) -> Option<String> {
     let datetime = to_datetime(parse_instants(text)?[0]).ok()?;
     let (month, day) = (datetime.month(), datetime.day());
     Some(format!("{} {} {} {}", datetime.year(), month.min(day), month.max(day), datetime.time()))

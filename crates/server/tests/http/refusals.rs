@@ -66,6 +66,38 @@ async fn a_refused_commit_widens_no_type() {
     assert_eq!(cluster.send(Method::GET, &path, "").await.expect_json()["properties"]["price"], "decimal");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_is_refused_only_if_it_would_add_a_second_spelling_of_an_event() {
+    const LOCAL: &str = "user_id,timestamp,event_type,shipped\nana,2026-11-01,buy,2026-03-01 02:00:00+01:00\n";
+    const UTC: &str = "user_id,timestamp,event_type,shipped\nana,2026-11-01,buy,2026-03-01T01:00:00Z\n";
+    const JANUARY: &str = "user_id,timestamp,event_type,shipped\nana,2026-11-01,buy,2026-01-03T01:00:00Z\n";
+    const BOTH: &str = "user_id,timestamp,event_type,shipped\nana,2026-11-01,buy,2026-03-01T01:00:00Z\n\
+                        ana,2026-11-01,buy,2026-03-01 02:00:00+01:00\n";
+    const REPLACEMENT: &str = r#"{"replace": {"from": "2026-11-01", "to": "2026-11-02"}}"#;
+    let cluster = TestCluster::start_single_node().await;
+    let path = format!("/v1/datasets/{DATASET}");
+    for (slice, batch, status) in
+        [(LOCAL, UTC, 409), (LOCAL, LOCAL, 200), (LOCAL, JANUARY, 200), (LOCAL, BOTH, 200), (BOTH, UTC, 200)]
+    {
+        cluster.send(Method::DELETE, &path, "").await.expect_json();
+        cluster.send(Method::PUT, &path, r#"{"properties": {"shipped": "string"}}"#).await.expect_json();
+        let load_path = begin_load(&cluster, "{}").await;
+        add_part(&cluster, &load_path, 0, slice).await;
+        let request = cluster.build_request(0, Method::POST, &format!("{path}/events"));
+        Reply::receive(request.header("content-type", "text/csv").body(batch)).await.expect_json();
+        assert_eq!(
+            cluster.send(Method::POST, &format!("{load_path}/commit"), "").await.status,
+            status,
+            "{slice}{batch}"
+        );
+        if status == 409 {
+            let load_path = begin_load(&cluster, REPLACEMENT).await;
+            add_part(&cluster, &load_path, 0, slice).await;
+            cluster.send(Method::POST, &format!("{load_path}/commit"), "").await.expect_json();
+        }
+    }
+}
+
 /// Returns the path of a new load.
 pub(crate) async fn begin_load(cluster: &TestCluster, request: &'static str) -> String {
     let path = format!("/v1/datasets/{DATASET}/loads");

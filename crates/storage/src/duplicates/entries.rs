@@ -84,6 +84,22 @@ impl UserRows<'_> {
 
 /// Matches the rows of two users that have the same hash.
 pub(super) fn match_entries(outer: &UserRows, inner: &UserRows, matches: &mut Matches) -> Result<()> {
+    visit_shared_timestamps(outer, inner, |outer_rows, inner_rows| {
+        for outer_row in narrow_rows(outer.side, outer_rows, inner.side, &inner_rows)? {
+            let inner_row = find_event_id(outer.side, outer_row, inner.side, inner_rows.clone())?;
+            matches.extend(inner_row.map(|inner_row| (outer_row, inner_row)));
+        }
+        Ok(())
+    })
+}
+
+/// If `outer` and `inner` are of one user, calls `visit` with their rows of each timestamp that both have.
+#[inline]
+pub(super) fn visit_shared_timestamps(
+    outer: &UserRows,
+    inner: &UserRows,
+    mut visit: impl FnMut(Range<usize>, Range<usize>) -> Result<()>,
+) -> Result<()> {
     let (mut outer_indexes, mut inner_indexes) = (outer.indexes.clone(), inner.indexes.clone());
     let mut is_same_user = false;
     while !outer_indexes.is_empty() && !inner_indexes.is_empty() {
@@ -101,12 +117,7 @@ pub(super) fn match_entries(outer: &UserRows, inner: &UserRows, matches: &mut Ma
             if !is_same_user {
                 break;
             }
-            let inner_rows = inner.get_rows(inner_indexes.start..inner_end);
-            let outer_rows = outer.get_rows(outer_indexes.start..outer_end);
-            for outer_row in narrow_rows(outer.side, outer_rows, inner.side, &inner_rows)? {
-                let inner_row = find_event_id(outer.side, outer_row, inner.side, inner_rows.clone())?;
-                matches.extend(inner_row.map(|inner_row| (outer_row, inner_row)));
-            }
+            visit(outer.get_rows(outer_indexes.start..outer_end), inner.get_rows(inner_indexes.start..inner_end))?;
         }
         (outer_indexes.start, inner_indexes.start) = (outer_end, inner_end);
     }
@@ -126,7 +137,7 @@ fn narrow_rows(outer: Side, outer_rows: Range<usize>, inner: Side, inner_rows: &
 
 /// Returns the one of `inner_rows`, which have the user and the timestamp of `outer_row`, that also has its event id.
 /// If none has, the inner `Err` is the first row with a greater one.
-fn find_event_id(
+pub(super) fn find_event_id(
     outer: Side,
     outer_row: usize,
     inner: Side,

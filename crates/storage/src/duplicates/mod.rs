@@ -7,6 +7,7 @@
 mod entries;
 mod filter;
 mod paged;
+mod spellings;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +17,8 @@ use userseq_model::HashRange;
 use self::entries::{Entries, Matches, match_entries};
 pub(crate) use self::filter::RecentFilters;
 use self::filter::load_filter;
+pub use self::spellings::SpellingRules;
+pub(crate) use self::spellings::find_respelled_rows;
 use crate::mask::Mask;
 use crate::{Block, Result, Run, RunView, Section};
 

@@ -1,6 +1,6 @@
 //! Applies live commits and bulk loads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use super::Store;
 use super::layer::{Layer, LayerRun};
 use super::state::{MissedCommit, State};
 use crate::build::BuildPlan;
+use crate::duplicates::{SpellingRules, find_copies, find_respelled_rows};
 use crate::latest_timestamp::find_latest_timestamp;
 use crate::mask::Mask;
 use crate::{MergeInput, Result, RunView, Slice, StorageError};
@@ -27,6 +28,18 @@ pub struct PreparedLoad {
     deleted_events: Vec<RunView>,
     /// Their rows, like `replaced_rows`.
     deleted_rows: BTreeMap<u64, Vec<Mask>>,
+    spellings: Box<SpellingCheck>,
+}
+
+/// The state of [`Store::count_respelled_events`].
+#[derive(Debug, Default)]
+struct SpellingCheck {
+    /// The runs that have a text with another spelling, once it has listed them.
+    ambiguous_runs: Option<Vec<RunView>>,
+    /// The layers with which it has compared them.
+    compared_layer_ids: BTreeSet<u64>,
+    /// Its last result.
+    respelled_count: u64,
 }
 
 impl PreparedLoad {
@@ -43,6 +56,21 @@ impl PreparedLoad {
     /// Returns the greatest timestamp of the events that is at most `bound`.
     pub fn find_latest_timestamp(&self, bound: Timestamp) -> Result<Option<Timestamp>> {
         find_latest_timestamp(&self.list_views(), HashRange::FULL, bound)
+    }
+
+    /// Returns whether a later commit can change the result of [`Store::count_respelled_events`].
+    pub fn needs_spelling_check(&self) -> bool {
+        self.spellings.respelled_count == 0
+            && self.spellings.ambiguous_runs.as_ref().is_none_or(|runs| !runs.is_empty())
+    }
+
+    /// Returns the runs of `layer`, which was probed, without the rows that the commit hides.
+    fn list_remaining_views(&self, layer: &Layer) -> Vec<RunView> {
+        let mut layer = layer.clone();
+        for rows in [&self.replaced_rows, &self.deleted_rows] {
+            layer.hide_rows(Sequence::MAX, rows.get(&layer.id).cloned().unwrap_or_default());
+        }
+        layer.iter_latest_views().collect()
     }
 
     fn list_views(&self) -> Vec<RunView> {
@@ -131,6 +159,7 @@ impl Store {
             counts: DuplicateCounts::default(),
             deleted_events: Vec::new(),
             deleted_rows: BTreeMap::new(),
+            spellings: Box::default(),
         };
         let precision = precision.into();
         for range in self.hash_range.split(job_count) {
@@ -170,12 +199,44 @@ impl Store {
 
     /// Like [`Self::update_load`], and returns the number of events of the newest snapshot that `load` replaces.
     pub fn count_replaced_events(&self, load: &mut PreparedLoad) -> Result<u64> {
+        let layers = self.probe_current_layers(load)?;
+        let views = layers.iter().flat_map(|layer| layer.iter_latest_views().zip(&load.replaced_rows[&layer.id]));
+        Ok(views.map(|(view, replaced_rows)| replaced_rows.count_rows_not_in(view.mask.as_deref()) as u64).sum())
+    }
+
+    /// Counts the events of `load` that the newest snapshot has only in another spelling, which the commit would keep. Each call
+    /// compares only the layers that are new, and the first count above 0 is final.
+    pub fn count_respelled_events(&self, load: &mut PreparedLoad, rules: SpellingRules) -> Result<u64> {
+        if load.spellings.ambiguous_runs.is_none() {
+            let select_view =
+                |view| rules.matches_any_text(&view).map(|has_match| has_match.then_some(view)).transpose();
+            load.spellings.ambiguous_runs =
+                Some(load.list_views().into_iter().filter_map(select_view).collect::<Result<_>>()?);
+        }
+        if !load.needs_spelling_check() {
+            return Ok(load.spellings.respelled_count);
+        }
+        let layers = self.probe_current_layers(load)?;
+        let new_layers = layers.iter().filter(|layer| !load.spellings.compared_layer_ids.contains(&layer.id));
+        let new_views = Vec::from_iter(new_layers.flat_map(|layer| load.list_remaining_views(layer)));
+        let all_views = Vec::from_iter(layers.iter().flat_map(Layer::iter_latest_views));
+        for view in load.spellings.ambiguous_runs.iter().flatten() {
+            let rows = find_respelled_rows(view, &new_views, rules)?;
+            if rows.hidden_count() > 0 {
+                load.spellings.respelled_count += rows.count_rows_not_in(Some(&find_copies(view, &all_views)?)) as u64;
+            }
+        }
+        load.spellings.compared_layer_ids = layers.iter().map(|layer| layer.id).collect();
+        Ok(load.spellings.respelled_count)
+    }
+
+    /// Like [`Self::update_load`], and returns all layers of the newest snapshot.
+    fn probe_current_layers(&self, load: &mut PreparedLoad) -> Result<Vec<Layer>> {
         let layers = self.state.lock().list_layers_without(&BTreeMap::new());
         load.probe_layers(
             layers.iter().filter(|layer| !load.replaced_rows.contains_key(&layer.id)).cloned().collect(),
         )?;
-        let views = layers.iter().flat_map(|layer| layer.iter_latest_views().zip(&load.replaced_rows[&layer.id]));
-        Ok(views.map(|(view, replaced_rows)| replaced_rows.count_rows_not_in(view.mask.as_deref()) as u64).sum())
+        Ok(layers)
     }
 
     /// Gives the properties of `load`, prepared by this store, their indexes in `schema`. It reads only the footers of the
