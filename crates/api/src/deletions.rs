@@ -15,6 +15,8 @@ pub enum UserId {
     Text(String),
     /// A signed 64-bit integer.
     Integer(i64),
+    /// An unsigned 64-bit integer, such as a hash.
+    Unsigned(u64),
 }
 
 /// Deletes events of earlier commits. It has `user_ids`, or `before`, or any of the other fields.
@@ -61,6 +63,7 @@ impl DeletionRequest {
         let spell_id = |user_id| match user_id {
             UserId::Text(text) => text,
             UserId::Integer(value) => value.to_string(),
+            UserId::Unsigned(value) => value.to_string(),
         };
         let has_selection = self.from.is_some() || self.to.is_some() || self.events.is_some();
         match (self.user_ids, self.before, has_selection) {

@@ -71,6 +71,28 @@ def test_the_text_in_the_json_tab_is_the_query(workbench: Workbench, query: dict
     assert workbench.read_query() == query
 
 
+def test_a_repeated_field_in_the_json_tab_is_an_error(workbench: Workbench) -> None:
+    page = workbench.page
+    spring, click, punctuation = (
+        json.dumps({"property": name, "op": operator, "value": value})
+        for name, operator, value in [
+            ("campaign", "eq", "spring"),
+            ("event_type", "eq", "click"),
+            ("campaign", "ne", '}"op": \\'),
+        ]
+    )
+    workbench.open_query({"type": "count"})
+    workbench.find_button("JSON").click()
+    page.get_by_label("Query JSON").fill(f'{{"type": "count", "events": {{"where": [{spring}], "where": [{click}]}}}}')
+    workbench.find_button("Run").click()
+    expect(page.locator(".json-editor").get_by_role("alert")).to_contain_text('"where" appears twice')
+    page.get_by_label("Query JSON").fill(
+        f'{{"type": "count", "events": {{"where": [{spring}, {click}, {punctuation}]}}}}'
+    )
+    workbench.find_button("Run").click()
+    expect(page.locator(".tile strong").first).to_have_text("6")
+
+
 def test_input_is_read_as_people_type_it(workbench: Workbench) -> None:
     page = workbench.page
     condition = {"property": "revenue", "op": "ge", "value": 0}

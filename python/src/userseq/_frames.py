@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import weakref
 from collections.abc import Container, Iterator, Sequence
 from typing import Literal, Protocol, TypeAlias
 
@@ -21,6 +22,9 @@ MAX_CHUNK_COUNT = 64
 KEY_COLUMNS = ("user_id", "timestamp", "event_type", "event_id")
 IGNORED_COLUMNS = ("_occurrence",)
 EVENT_ORDER_KEY = b"userseq.event_order"
+
+# A second read of one of these would return only the rows that the first one left, usually none.
+_used_readers: weakref.WeakSet[pa.RecordBatchReader] = weakref.WeakSet()
 SURVEY_KEY = b"userseq.survey"
 
 
@@ -36,6 +40,10 @@ def convert_to_table(frame: DataFrame) -> pa.Table:
 
 def read_frame(frame: DataFrame) -> pa.Table:
     """Return the columns that `frame` exports, unchanged. A stream can be read only once."""
+    if isinstance(frame, pa.RecordBatchReader):
+        if frame in _used_readers:
+            raise ValueError("an earlier call has read this RecordBatchReader; pass a new one, or a table")
+        _used_readers.add(frame)
     table = pa.RecordBatchReader.from_stream(frame).read_all()
     metadata = dict(table.schema.metadata or {})
     if not hasattr(frame, "index"):
@@ -112,9 +120,7 @@ def infer_properties(table: pa.Table, key_columns: Sequence[str] = KEY_COLUMNS) 
     # The server also reads `User ID` as `user_id`, unless the frame has both.
     absent_keys = {_fold_name(name) for name in key_columns if name not in table.schema.names}
     return {
-        field.name: "unknown"
-        if column.null_count == len(column) and not is_export
-        else _infer_property_type(field.type)
+        field.name: "unknown" if column.null_count == len(column) and not is_export else _infer_column_type(column)
         for field, column in zip(table.schema, table.columns, strict=True)
         if field.name not in (*key_columns, *IGNORED_COLUMNS) and _fold_name(field.name) not in absent_keys
     }
@@ -140,6 +146,17 @@ def _get_storage(column: pa.ChunkedArray) -> pa.ChunkedArray:
 
 def _fold_name(name: str) -> str:
     return re.sub(r"[\s_-]", "", name.lower())
+
+
+def _infer_column_type(column: pa.ChunkedArray) -> PropertyType:
+    """Integers beyond the signed 64-bit range, such as hashes, are text, as in a file."""
+    property_type = _infer_property_type(column.type)
+    if property_type == "integer":
+        try:
+            column.cast(pa.int64())
+        except pa.ArrowInvalid:
+            return "string"
+    return property_type
 
 
 def _infer_property_type(column_type: pa.DataType) -> PropertyType:

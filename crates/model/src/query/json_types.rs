@@ -249,6 +249,9 @@ impl JsonType for OwnedId {
     type Output = Self;
 
     fn read(fields: &Fields, name: &str, raw: &RawValue) -> Result<Self> {
+        if raw.get().parse::<u64>().is_ok() {
+            return Ok(Self::parse(raw.get()));
+        }
         match fields.decode(name, raw)? {
             Value::String(text) => Ok(Self::parse(&text)),
             Value::Integer(number) => Ok(Self::parse(&number.to_string())),

@@ -22,6 +22,19 @@ export function parseJson(text) {
   );
 }
 
+/** Throws if an object in `text`, which must be valid JSON, has a key twice. `JSON.parse` would keep only the last. */
+export function checkUniqueKeys(text) {
+  const openObjects = [];
+  for (const [token, string, colon] of text.matchAll(/("[^"\\]*(?:\\.[^"\\]*)*")\s*(:)?|[{}]/g)) {
+    if (token === "{") openObjects.push(new Set());
+    if (token === "}") openObjects.pop();
+    if (!colon) continue;
+    const [keys, key] = [openObjects.at(-1), JSON.parse(string)];
+    if (keys.has(key)) throw new Error(`the field ${string} appears twice in one object`);
+    keys.add(key);
+  }
+}
+
 export function cloneJson(value) {
   return parseJson(JSON.stringify(value));
 }

@@ -7,13 +7,14 @@ import { createCommonSections } from "../controls/sections.js";
 import { createErrorNotice } from "../controls/status.js";
 import { createButton, createSegments } from "../controls/widgets.js";
 import { html, setChildren, updateChildren } from "../lib/dom.js";
-import { parseJson } from "../lib/json.js";
+import { checkUniqueKeys, parseJson } from "../lib/json.js";
 
 const TABS = Object.entries({ builder: "Builder", json: "JSON" });
 
 /** Parses the query of an analysis page, and sets the absent fields that the page needs. */
 export function parseQuery(text, types) {
   const query = parseJson(text);
+  checkUniqueKeys(text);
   if (!types.includes(query?.type))
     throw new Error(`type: expected one of ${types.join(", ")}, found ${JSON.stringify(query?.type)}`);
   if (query.sample) throw new Error("sample: remove this field, and click a number in the result instead");

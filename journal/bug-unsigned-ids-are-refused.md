@@ -1,0 +1,10 @@
+# Integer ids from 2^63 could not be erased or looked up
+
+**Found by** an independent model test of the clients. Hashed `uint64` ids load, but `erase_users` and `timeline` answered 400 for half of
+them, and Python could not create a property from such a column.
+
+**Cause.** Both requests read an integer id as an `i64`. Python chose a property's type from the Arrow type alone.
+
+**Fix.** The requests also take a `u64`. A column of integers that do not fit an `i64` becomes a `string`, as in the command line.
+
+**Test.** `unsigned_ids_are_refused`.
