@@ -31,7 +31,10 @@ refused. The command line makes one more request per slice of such a load. A his
 catalog as one that `cost` has filled, and its daily file must still load. Keeping the columns in backups and Parquet exports would narrow that, and
 was not built. Live batches neither set nor obey the mark: a feed beside files with other names is the usual setup, and cannot pass `--rename`.
 
-**Limits.** A live batch that fails after the check leaves its record. `--dry-run` does not compare. The refusal
+**A dry run** accepted such a column, since only a write compared it. It now sends its columns with `dry_run`, which needs the role `read` and
+records nothing (`a_dry_run_compares_source_columns_and_records_none`).
+
+**Limits.** A live batch that fails after the check leaves its record. The refusal
 [exempts running feeds](bug-feed-is-refused-its-own-property.md).
 
 **Tests.** `columns_of_two_writes_never_share_a_property` in `crates/server`,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
-use userseq_model::{RoundedRanges, format_timestamp};
+use userseq_model::{ErrorCode, RoundedRanges, format_timestamp};
 
 use crate::ClientError;
 use crate::connection::{Connection, Json, Route};
@@ -149,6 +149,21 @@ impl Client {
     ) -> Result<()> {
         let customize = |request: RequestBuilder| request.query(&[("load_id", load_id)]).json(columns);
         self.execute((Method::PUT, &["datasets", dataset, "source-columns"]), customize).await
+    }
+
+    /// Returns the reason for which [`Self::record_source_columns`] would refuse the `columns` of a new load, if it would.
+    pub async fn find_source_column_conflict(
+        &self,
+        dataset: &str,
+        columns: &BTreeSet<(String, String)>,
+    ) -> Result<Option<String>> {
+        let customize = |request: RequestBuilder| request.query(&[("dry_run", true)]).json(columns);
+        match self.execute((Method::PUT, &["datasets", dataset, "source-columns"]), customize).await {
+            Err(error) if error.code() == Some(ErrorCode::InvalidRequest) => Ok(Some(error.to_string())),
+            // Releases before 0.4.0 lack the endpoint.
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
+            outcome => outcome.map(|()| None),
+        }
     }
 
     /// Commits one live batch. Without `idempotency_key`, a random one covers the retries of this call.

@@ -20,6 +20,8 @@ use crate::security::Role;
 
 /// Four times the longest property name.
 const MAX_COLUMN_NAME_BYTES: usize = 1024;
+/// The id of no load, since the catalog allocates ids from 1.
+const DRY_RUN_LOAD_ID: LoadId = LoadId(0);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +29,9 @@ const MAX_COLUMN_NAME_BYTES: usize = 1024;
 pub(super) struct SourceParameters {
     /// The load that has the columns, unless they are those of a live batch.
     load_id: Option<u64>,
+    /// Only compares the columns, as those of a new load. It needs the role `read`, and no quorum.
+    #[serde(default)]
+    dry_run: bool,
 }
 
 /// Records which column fills each property, unless another column has.
@@ -41,9 +46,14 @@ pub(super) struct SourceParameters {
 pub(super) async fn record_source_columns(
     State(api): ApiState,
     access: DatasetAccess,
-    QueryString(SourceParameters { load_id }): QueryString<SourceParameters>,
+    QueryString(SourceParameters { load_id, dry_run }): QueryString<SourceParameters>,
     JsonBody(columns): JsonBody<BTreeSet<(String, String)>>,
 ) -> ApiResult<Json<Empty>> {
+    if dry_run {
+        let dataset = api.node.get_dataset(access.authorize(Role::Read)?).await?;
+        list_new_columns(&api.node.catalog().get_state(), &dataset, Some(DRY_RUN_LOAD_ID), &columns)?;
+        return Ok(Json(Empty {}));
+    }
     let dataset = match load_id {
         Some(load_id) => authorize_load(&api, &access, load_id).await?,
         None => api.node.refresh_dataset(access.authorize(Role::Write)?).await?,

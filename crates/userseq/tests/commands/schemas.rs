@@ -108,3 +108,15 @@ fn a_punctuated_column_fills_the_property_of_an_export_but_not_of_a_plain_column
         shell.run(&format!("load {dataset} sheet.csv"));
     }
 }
+
+#[test]
+fn a_dry_run_compares_source_columns_and_records_none() {
+    let shell = Shell::start_cluster(1);
+    for (name, column, value) in [("empty", "Cost", ""), ("dollars", "Cost ($)", "5"), ("euros", "Cost (€)", "6")] {
+        shell.write_file(name, format!("User ID,timestamp,event_type,{column}\nana,2026-11-01,buy,{value}\n"));
+    }
+    for arguments in ["empty", "euros --dry-run", "dollars", "dollars --dry-run"] {
+        shell.run(&format!("load ads {arguments}"));
+    }
+    assert_contains(&shell.run_failing("load ads euros --dry-run"), &["1 problems"]);
+}
