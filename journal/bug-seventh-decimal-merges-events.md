@@ -39,7 +39,12 @@ Elsewhere a dataset is exact, and one without such rows becomes wholly exact. Ru
   writes until that load ends was the first design; but a refused commit stays sealed for an hour, and would have blocked all loads.
 
 **Still open:** a late event inside a range (`seventh_decimal_merges_late_events_of_earlier_release`). Sixteen ranges keep the
-widest gaps, so many events of wrong clocks can also cover the present. Closing that needs a mark on each stored row.
+widest gaps, so many events of wrong clocks can also cover the present. Closing that needs a mark on each stored row, which was not built.
+
+**A failed attempt** without such marks was built and run. Release 0.2.0 stored no seventh place, so two rows that both have one were compared
+exactly, after their rounded values and occurrence numbers. That keeps the order of stored runs, and the script passed. But rows must still be
+numbered by six places, to match those of 0.3.0. A feed numbered 0.0000121 and 0.0000124 both 0, and the nightly file with both rows numbered them
+0 and 1, which left three events. Without the change that file restores the right count of two, so the attempt was dropped.
 
 **Cost:** run format 4, and up to 10 KB of ranges in each run. The first write that waits for the scan gets 503 while a partition is
 unavailable.
