@@ -7,8 +7,7 @@ stored value changes.
 **Cause.** `WidenDataset` and `ExtendDataset` are commands of their own, which preceded the commit. Undoing one is unsound, since
 another write may have relied on it.
 
-**Fix for batches.** A live batch widens a type only after its admission, and only if neither its key nor its offsets would void it. Its
-key is also looked up before it adds columns (`late_batch_changes_recreated_schema`).
+**Fix for batches.** See `bug-refused-batch-leaves-added-column.md`.
 
 **Fix for loads.** A load has a schema of its own: the dataset's, with the types of its slices (`WidenLoad`) and the properties of its
 begin (`ExtendLoad`). `CommitLoad` gives it to the dataset. No release has either command, so a released Raft log replays as before. A
@@ -24,20 +23,13 @@ late copy of a begin has the bytes of a rerun and cannot be refused, but it now 
 
 **Cost.**
 
-- One more call to the leader for a batch with a key that changes the schema, and for a begin with a definition.
+- One more call to the leader for a begin with a definition.
 - A load gets 409 and must be sent again if another write meanwhile gives one of its new or `unknown` properties an incompatible type,
   or adds it in another spelling. Before, the later write adapted or failed.
-- A load with new properties is prepared again whenever another property is added during its commit, so it waits for a pause in such
-  additions, of which a dataset has at most 1,000. Committing first would stall live events during the preparation. On three debug nodes
-  of an overloaded machine, two loads did not commit within 30 s beside 7 new columns per second. With pauses of up to 3 s, 16 loads
-  committed in 33 s beside 84 new columns, and had the expected sums before and after a compaction.
+- A load with new properties starved beside a feed that added others (`bug-new-columns-of-feed-starve-load.md`).
 - `load-add` of 0.3.0 reads the dataset's schema, so it is refused if its part implies another type than an earlier part.
 
 **What remains.**
-
-| case | reason | script |
-|---|---|---|
-| A batch fails after it has added columns or widened a type. | The commit would have to carry the schema, in a segment of its own. That was not tried. | `refused_batch_leaves_added_column` |
 
 A load that creates its dataset still defines the properties at once, because an abort drops the dataset. A `PUT` before that abort keeps
 the dataset with them.

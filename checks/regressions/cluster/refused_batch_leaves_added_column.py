@@ -6,7 +6,7 @@ gets 409. With --control, the batch has no new column.
 Got: the dataset has `price`.
 Expected: no properties, since nothing was committed.
 
-Cause: `add_new_columns` (crates/server/src/http/events.rs) is a command of its own, which precedes the commit.
+Cause: the column was added by a command of its own, which preceded the commit.
 """
 
 import json

@@ -49,3 +49,4 @@ pub use query::Answer;
 pub use status::{ClusterStatus, NodeStatus};
 pub use tables::TableDefinition;
 pub use userseq_engine::{Evictor, MemoryPool};
+pub use widening::NewColumns;

@@ -22,6 +22,7 @@ use crate::query::{Answer, Coordinator};
 use crate::replica::{Replicas, serve_progress};
 use crate::slices::SliceFiles;
 use crate::status::ReadProgress;
+use crate::widening::NewColumns;
 use crate::{ClusterStatus, NodeConfig, log, status};
 
 const KEY_CONFLICT_MESSAGE: &str = "the Idempotency-Key was used for other events within the last hour, or in a dropped \
@@ -251,7 +252,7 @@ impl Node {
     ) -> Result<CommitReceipt> {
         let key = idempotency_key.map(|text| BatchKey::new(text, &batches));
         let ticket = self.issue_ingest_ticket()?;
-        self.ingest_with_offsets(ticket, self.get_dataset(dataset_name).await?, batches, key, None).await
+        self.ingest_with_offsets(ticket, self.get_dataset(dataset_name).await?, batches, key, None, None).await
     }
 
     /// Returns the sequence of the batch that `dataset` has committed within the last hour with the client's key `text` and
@@ -298,18 +299,12 @@ impl Node {
         Ok(body_keys.map_or(key, |body_keys| key.with_body_keys(body_keys)))
     }
 
-    /// Fails with `conflict` if a batch of the last hour has used the client's key `text` in a dataset of this name.
-    pub async fn check_batch_key_is_unused(&self, dataset: &Dataset, text: &str) -> Result<()> {
-        let reply = self.catalog().find_repeated_reply(CommitKey::bind(dataset, text, 0)).await?;
-        reply.map_or(Ok(()), |_| Err(Error::new(ErrorCode::Conflict, KEY_CONFLICT_MESSAGE)))
-    }
-
     /// Fails with `overloaded` if the next live batch must be refused. Ask before parsing it.
     pub fn issue_ingest_ticket(&self) -> Result<IngestTicket> {
         self.log.issue_ticket()
     }
 
-    /// Like [`Self::ingest`], and commits `offsets` atomically with the batch. If the stored offsets are not those
+    /// Like [`Self::ingest`], and commits `offsets` and `new_columns` atomically with the batch. If the stored offsets are not those
     /// that `offsets` starts from, nothing commits and the error is `conflict`.
     pub async fn ingest_with_offsets(
         &self,
@@ -318,6 +313,7 @@ impl Node {
         batches: Vec<EventBatch>,
         key: Option<BatchKey>,
         offsets: Option<OffsetUpdate>,
+        new_columns: Option<NewColumns>,
     ) -> Result<CommitReceipt> {
         offsets.as_ref().map(OffsetUpdate::validate).transpose()?;
         // The events were parsed for `dataset`, and no other of its name may take them.
@@ -328,7 +324,12 @@ impl Node {
         let key = self.bind_batch_key(&dataset, key).await?;
         let conflict = match self
             .log
-            .append(ticket, &dataset, AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets })
+            .append(
+                ticket,
+                &dataset,
+                AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets },
+                new_columns,
+            )
             .await?
         {
             OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",

@@ -1,34 +1,65 @@
-//! Widens the property types of a dataset before it takes events that need wider ones.
+//! Finds the properties that the commit of a live batch must add to its dataset or widen.
 
-use userseq_catalog::{CommitKey, Dataset, OFFSET_CONFLICT, Sequence, WidenDataset};
-use userseq_model::{EventBatch, Property, Result};
+use std::sync::Arc;
+
+use userseq_catalog::{CatalogState, Dataset, DatasetId, SchemaChange};
+use userseq_model::{EventBatch, Property, Result, Schema};
+use userseq_runtime::JobPriority;
 
 use crate::context::Context;
-use crate::log::AppendBatch;
 
-/// Widens `dataset` for `batch`, unless that needs wider types and would be void. Returns its reply in that case.
-pub(crate) async fn widen_for_batch(
+/// Fails if a state no longer allows the names of a batch's new properties. Returns the [`SchemaChange::source_columns`]. It
+/// may block.
+type ColumnCheck = Arc<dyn Fn(&CatalogState) -> Result<Vec<(String, String)>> + Send + Sync>;
+
+/// The columns of a live batch that its dataset lacks.
+pub struct NewColumns {
+    /// Their properties.
+    pub properties: Vec<Property>,
+    /// It runs before each proposal of the commit, so another write's new column does not make the batch start again.
+    pub check: ColumnCheck,
+}
+
+/// The part of a [`SchemaChange`] that does not depend on the state at the commit.
+#[derive(Clone)]
+pub(crate) struct SchemaPlan {
+    dataset_id: DatasetId,
+    properties: Vec<Property>,
+    check: Option<ColumnCheck>,
+}
+
+impl SchemaPlan {
+    /// Returns the change for the local catalog state.
+    pub async fn build_change(&self, context: &Context) -> Result<SchemaChange> {
+        let Self { dataset_id, properties, check } = self.clone();
+        let mut change = SchemaChange { dataset_id, properties, known_names: None, source_columns: Vec::new() };
+        if let Some(check) = check {
+            let state = context.catalog.get_state();
+            let properties = &state.get_dataset_by_id(dataset_id)?.schema.properties;
+            change.known_names = Some(properties.iter().map(|property| property.name.clone()).collect());
+            change.source_columns =
+                context.environment().run_blocking_at(JobPriority::Feed, move || check(&state)).await?;
+        }
+        Ok(change)
+    }
+}
+
+/// Returns what `dataset` lacks for `inputs` and their `new_columns`, if anything.
+pub(crate) async fn plan_schema_change(
     context: &Context,
     dataset: &Dataset,
-    batch: &AppendBatch,
-) -> Result<Option<Sequence>> {
-    let properties = batch.inputs.iter().flat_map(EventBatch::iter_properties).collect();
-    let properties = list_wider_properties(context, dataset, properties).await?;
-    if properties.is_empty() {
-        return Ok(None);
-    }
-    // The offsets are read before the key, because a concurrent copy of the batch may advance them.
-    let has_offset_conflict = (batch.offsets.as_ref())
-        .is_some_and(|update| context.catalog.get_state().find_advanced_offsets(dataset.id, update).is_none());
-    let repeated_reply = match batch.key {
-        CommitKey::None => None,
-        key => context.catalog.find_repeated_reply(key).await?,
-    };
-    let reply = repeated_reply.or(has_offset_conflict.then_some(OFFSET_CONFLICT));
-    if reply.is_none() {
-        context.catalog.propose(WidenDataset { dataset_id: dataset.id, properties }).await?;
-    }
-    Ok(reply)
+    inputs: &[EventBatch],
+    new_columns: Option<NewColumns>,
+) -> Result<Option<SchemaPlan>> {
+    let (new_properties, check) = new_columns.map(|columns| (columns.properties, columns.check)).unzip();
+    let mut additions = Schema { properties: new_properties.unwrap_or_default(), event_order: Vec::new() };
+    let (added, existing): (Vec<_>, _) = inputs
+        .iter()
+        .flat_map(EventBatch::iter_properties)
+        .partition(|property| additions.find_property(&property.name).is_some());
+    additions.widen(added)?;
+    let properties = [additions.properties, list_wider_properties(context, dataset, existing).await?].concat();
+    Ok((!properties.is_empty()).then_some(SchemaPlan { dataset_id: dataset.id, properties, check }))
 }
 
 /// Returns those of `properties` whose types `dataset` does not hold; it must have all of them. If there are any, the local

@@ -77,7 +77,7 @@ impl StateMachine {
                 if let Command::CommitSegmentsV2(commit) = &command {
                     command = commit.convert().into();
                 }
-                if let Command::CommitSegments(commit) = &mut command {
+                if let Some(commit) = command.get_segment_commit_mut() {
                     keys.resolve(commit);
                 }
                 Effect::Command(command)
@@ -93,7 +93,9 @@ impl StateMachine {
         let (start, position) = (state.position, to_position(&entry.log_id));
         let mut change = Change { position, leader, effect };
         let reply = change.apply(state);
-        if let (Effect::Command(Command::CommitSegments(commit)), Ok(reply)) = (&mut change.effect, &reply) {
+        if let (Effect::Command(command), Ok(reply)) = (&mut change.effect, &reply)
+            && let Some(commit) = command.get_segment_commit_mut()
+        {
             let sequences: Vec<Vec<Sequence>> = frame::decode(reply).expect("the reply was just encoded");
             keys.record(commit, &sequences);
             commit.remove_keys(&sequences);

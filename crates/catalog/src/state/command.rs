@@ -67,6 +67,16 @@ macro_rules! define_commands {
     };
 }
 
+impl Command {
+    /// Returns the part of the command that has the idempotency keys of batches, if any.
+    pub(crate) fn get_segment_commit_mut(&mut self) -> Option<&mut CommitSegments> {
+        match self {
+            Self::CommitSegments(commit) | Self::CommitWithSchema(CommitWithSchema { commit, .. }) => Some(commit),
+            _ => None,
+        }
+    }
+}
+
 // The index in this list is the tag on disk: append only.
 define_commands![
     RegisterMember,
@@ -131,4 +141,5 @@ define_commands![
     ExtendLoad,
     CreateDataset,
     BeginRangeScan,
+    CommitWithSchema,
 ];

@@ -8,6 +8,7 @@
 //! - Collections are persistent, so a clone takes constant time.
 
 mod anchors;
+mod batch_types;
 mod branches;
 mod command;
 mod completeness;
@@ -51,6 +52,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use userseq_runtime::NodeId;
 
+pub use batch_types::{CommitWithSchema, SchemaChange};
 use branches::Branches;
 pub use branches::RecordBranch;
 pub use command::{Command, Proposal};

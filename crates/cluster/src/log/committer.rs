@@ -5,18 +5,22 @@
 //! - One proposal is in flight at a time, with segment numbers above those of every earlier one. A proposal that
 //!   timed out can therefore commit only before the next, and the catalog rejects it afterwards. The
 //!   exception is a proposal that was rejected for a dropped dataset, which is repeated without that dataset.
+//! - A segment with a schema plan has a proposal of its own, which is repeated with another change if that was stale.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot};
-use userseq_catalog::{CatalogError, CommitSegments, DatasetId, LeaseId, NewSegment, Rejection, Sequence};
+use userseq_catalog::{
+    CatalogError, CommitSegments, CommitWithSchema, DatasetId, LeaseId, NewSegment, Rejection, Sequence,
+};
 use userseq_model::{Error, Result};
 use userseq_runtime::{Cancelled, Task};
 
 use super::admission::Permit;
 use crate::context::Context;
 use crate::error::ClusterError;
+use crate::widening::SchemaPlan;
 
 pub(super) type Reply = oneshot::Sender<Result<Sequence>>;
 
@@ -24,6 +28,7 @@ pub(super) type Reply = oneshot::Sender<Result<Sequence>>;
 pub(super) struct PendingSegment {
     pub lease_id: LeaseId,
     pub dataset_id: DatasetId,
+    pub schema_plan: Option<SchemaPlan>,
     pub write: Task<Result<NewSegment>>,
     /// One per batch.
     pub replies: Vec<Reply>,
@@ -88,6 +93,16 @@ impl Group {
         }
     }
 
+    /// Commits the only segment, if it was written, with the change of `plan`.
+    async fn commit_with_schema(self, context: &Context, lease_id: LeaseId, plan: &SchemaPlan) {
+        let Some(written) = self.segments.first() else { return };
+        let commit = CommitSegments { lease_id, segments: vec![written.segment.clone()] };
+        match propose_with_schema(context, commit, plan).await {
+            Ok(sequences) => self.acknowledge_batches(sequences),
+            Err(error) => self.segments.into_iter().for_each(|written| fail_batches(written.replies, &error)),
+        }
+    }
+
     fn acknowledge_batches(self, sequences: Vec<Vec<Sequence>>) {
         for (WrittenSegment { replies, permits, .. }, sequences) in self.segments.into_iter().zip(sequences) {
             permits.into_iter().for_each(Permit::record_commit);
@@ -111,20 +126,46 @@ impl Group {
     }
 }
 
+async fn propose_with_schema(
+    context: &Context,
+    commit: CommitSegments,
+    plan: &SchemaPlan,
+) -> Result<Vec<Vec<Sequence>>> {
+    let mut change = plan.build_change(context).await?;
+    loop {
+        let command = CommitWithSchema { commit: commit.clone(), change: change.clone() };
+        let error = match context.catalog.propose(command).await {
+            Err(error @ CatalogError::Rejected(Rejection::Stale(_))) => error,
+            outcome => return Ok(outcome?),
+        };
+        // The local state now has the properties that were added meanwhile.
+        let next_change = plan.build_change(context).await?;
+        if next_change == change {
+            return Err(error.into());
+        }
+        change = next_change;
+    }
+}
+
 async fn commit_segments(context: Arc<Context>, mut queue: mpsc::UnboundedReceiver<PendingSegment>) {
     let mut next_segment = queue.recv().await;
     while let Some(mut first_segment) = next_segment {
         let (lease_id, mut group) = (first_segment.lease_id, Group::default());
         let outcome = (&mut first_segment.write).await;
+        let schema_plan = first_segment.schema_plan.take();
         group.add(first_segment, outcome);
         let unfinished_segment = loop {
             let Ok(mut segment) = queue.try_recv() else { break None };
-            match (segment.lease_id == lease_id).then(|| (&mut segment.write).now_or_never()).flatten() {
+            let can_share = segment.lease_id == lease_id && schema_plan.is_none() && segment.schema_plan.is_none();
+            match can_share.then(|| (&mut segment.write).now_or_never()).flatten() {
                 Some(outcome) => group.add(segment, outcome),
                 None => break Some(segment),
             }
         };
-        group.commit(&context, lease_id).await;
+        match &schema_plan {
+            Some(plan) => group.commit_with_schema(&context, lease_id, plan).await,
+            None => group.commit(&context, lease_id).await,
+        }
         next_segment = match unfinished_segment {
             Some(segment) => Some(segment),
             None => queue.recv().await,

@@ -20,7 +20,7 @@ use super::plan::WritePlan;
 use super::writer::Writer;
 use crate::context::Context;
 use crate::slices::SliceFiles;
-use crate::widening::widen_for_batch;
+use crate::widening::{NewColumns, plan_schema_change};
 
 /// An entry node sends its batches to this many writers in turn. More would even out the load, and cost connections.
 const WRITERS_PER_ENTRY: usize = 4;
@@ -70,7 +70,7 @@ impl Log {
         context.register(&log, |log, batch: AppendBatch| async move {
             log.context.catalog.check_ready()?;
             let permit = log.admission.admit(batch.count_events())?;
-            log.writer.append(batch, permit).await
+            log.writer.append(batch, None, permit).await
         });
         register_probe(context);
         context.environment().spawn(log.clone().update_plan());
@@ -84,14 +84,21 @@ impl Log {
     }
 
     /// Commits `batch` and returns its sequence. After an error other than `overloaded` it may still commit.
-    pub async fn append(&self, _: IngestTicket, dataset: &Dataset, batch: AppendBatch) -> Result<Sequence> {
+    pub async fn append(
+        &self,
+        _: IngestTicket,
+        dataset: &Dataset,
+        batch: AppendBatch,
+        new_columns: Option<NewColumns>,
+    ) -> Result<Sequence> {
         let permit = self.admission.admit(batch.count_events())?;
         let event_types = Vec::from_iter(batch.inputs.iter().flat_map(list_event_types));
         let removal = self.context.add_event_types(batch.dataset_id, None, &event_types).await?;
-        // After the other checks, so that a batch that they refuse changes no type.
-        let outcome = match widen_for_batch(&self.context, dataset, &batch).await.transpose() {
-            None => self.route_batch(batch, permit).await,
-            Some(outcome) => outcome,
+        let outcome = match plan_schema_change(&self.context, dataset, &batch.inputs, new_columns).await {
+            Ok(None) => self.route_batch(batch, permit).await,
+            // A plan cannot be sent to another node.
+            Ok(schema_plan) => self.writer.append(batch, schema_plan, permit).await,
+            Err(error) => Err(error),
         };
         let is_refused = match &outcome {
             Ok(sequence) => [KEY_CONFLICT, OFFSET_CONFLICT].contains(sequence),
@@ -149,7 +156,7 @@ impl Log {
             }
             first_error.get_or_insert(error);
         }
-        self.writer.append(batch, permit).await.map_err(|error| choose_error(first_error, error))
+        self.writer.append(batch, None, permit).await.map_err(|error| choose_error(first_error, error))
     }
 
     /// Waits for `node_id` for as long as it answers probes. If a slow commit counted as a failure, an election or an

@@ -1,7 +1,7 @@
 //! Groups live batches into segments.
 //!
 //! Invariants:
-//! - A segment holds batches of one dataset.
+//! - A segment holds batches of one dataset. A batch that changes the schema has one of its own.
 //! - In a segment of several batches, a row's origin is the index of its batch, so replicas can drop the void ones.
 //! - Segments reach the [`Committer`] in the order of their numbers, though they are written concurrently.
 
@@ -25,6 +25,7 @@ use super::plan::WritePlan;
 use crate::context::Context;
 use crate::error::ClusterError;
 use crate::slices::{FileKey, RangeSlice, SliceFiles, WriteFile, encode_file};
+use crate::widening::SchemaPlan;
 
 /// The fewest segments that one writer sorts and replicates at a time.
 const MIN_CONCURRENT_SEGMENT_COUNT: usize = 4;
@@ -35,6 +36,7 @@ struct QueuedBatch {
     event_count: usize,
     key: CommitKey,
     offsets: Option<OffsetUpdate>,
+    schema_plan: Option<SchemaPlan>,
     reply: Reply,
     permit: Permit,
 }
@@ -64,11 +66,17 @@ impl Writer {
 
     /// Commits `batch` and returns its sequence. If the caller stops waiting, the batch is dropped unless its
     /// segment has been started; `permit` is held until either.
-    pub async fn append(&self, batch: AppendBatch, permit: Permit) -> Result<Sequence> {
+    pub async fn append(
+        &self,
+        batch: AppendBatch,
+        schema_plan: Option<SchemaPlan>,
+        permit: Permit,
+    ) -> Result<Sequence> {
         let (event_count, AppendBatch { dataset_id, inputs, key, offsets }) = (batch.count_events(), batch);
         let (reply, receiver) = oneshot::channel();
         // If the node has shut down, the batch and with it `reply` are dropped.
-        let _ = self.queue.send(QueuedBatch { dataset_id, inputs, event_count, key, offsets, reply, permit });
+        let _ =
+            self.queue.send(QueuedBatch { dataset_id, inputs, event_count, key, offsets, schema_plan, reply, permit });
         receiver.await.map_err(|_| ClusterError::Shutdown)?
     }
 }
@@ -160,6 +168,7 @@ impl Grouper {
         }
         let (id, dataset_id) = (SegmentId { lease_id, number: self.next_number }, group[0].dataset_id);
         self.next_number += 1;
+        let schema_plan = group[0].schema_plan.take();
         let (mut inputs, mut batches, mut replies, mut permits) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let wall_time = self.context.read_commit_time().await;
         for batch in group {
@@ -175,17 +184,18 @@ impl Grouper {
             let _slot = slot;
             write_segment(&context, &files, id, inputs, batches).await
         });
-        self.committer.push(PendingSegment { lease_id, dataset_id, write, replies, permits });
+        self.committer.push(PendingSegment { lease_id, dataset_id, schema_plan, write, replies, permits });
     }
 }
 
 /// Distributes `batches` over segments, keeping the order of arrival within each dataset. A batch of `full_event_count`
-/// events gets a segment of its own.
+/// events, or with a schema plan, gets a segment of its own.
 fn group_batches(batches: Vec<QueuedBatch>, full_event_count: usize) -> Vec<Vec<QueuedBatch>> {
+    let can_share = |batch: &QueuedBatch| batch.event_count < full_event_count && batch.schema_plan.is_none();
     let mut groups: Vec<Vec<QueuedBatch>> = Vec::new();
     for batch in batches {
         let last_group = groups.iter_mut().rfind(|group| group[0].dataset_id == batch.dataset_id);
-        match last_group.filter(|group| group[0].event_count.max(batch.event_count) < full_event_count) {
+        match last_group.filter(|group| can_share(&group[0]) && can_share(&batch)) {
             Some(group) => group.push(batch),
             None => groups.push(vec![batch]),
         }

@@ -1,5 +1,6 @@
 //! Parses bodies of events, and commits live batches.
 
+mod new_columns;
 mod repeats;
 
 use std::ops::ControlFlow;
@@ -64,14 +65,15 @@ pub(super) async fn commit_events(
     let offsets = parse_offsets_header(&headers)?;
     let (bytes, _reservation) = api.uploads.read_body(body).await?;
     let batch = LiveBatch { format, bytes, key, offsets };
-    let commit = |dataset| commit_batch(&api, dataset, &batch);
+    let commit = |dataset| commit_batch(&api, Arc::clone(&dataset), dataset, &batch);
     let mut outcome = api.node.retry_if_schema_changed(Arc::clone(&dataset), commit).await;
     if add_columns && outcome.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
-        let extend = |dataset| add_new_columns(&api, dataset, &batch);
-        outcome = match api.node.retry_if_schema_changed(api.node.get_dataset(&dataset.name).await?, extend).await {
-            Ok(dataset) => api.node.retry_if_schema_changed(dataset, commit).await,
-            Err(error) => Err(error),
+        let (api, batch) = (&api, &batch);
+        let extend_and_commit = |dataset: Arc<Dataset>| async move {
+            let extended_dataset = new_columns::infer_extended_dataset(api, &dataset, batch).await?;
+            commit_batch(api, dataset, extended_dataset, batch).await
         };
+        outcome = api.node.retry_if_schema_changed(api.node.get_dataset(&dataset.name).await?, extend_and_commit).await;
     }
     Ok(Json(match outcome {
         Err(error) if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict) => {
@@ -89,10 +91,16 @@ struct LiveBatch {
     offsets: Option<OffsetUpdate>,
 }
 
-/// Parses `batch` with the schema of `dataset`, and commits it to that dataset and no successor of its name.
-async fn commit_batch(api: &Api, dataset: Arc<Dataset>, batch: &LiveBatch) -> Result<ReadReport<Commit>> {
+/// Parses `batch` with the schema of `extended_dataset`, which is `dataset` with any new columns. Commits both to that
+/// dataset and no successor of its name.
+async fn commit_batch(
+    api: &Api,
+    dataset: Arc<Dataset>,
+    extended_dataset: Arc<Dataset>,
+    batch: &LiveBatch,
+) -> Result<ReadReport<Commit>> {
     let (ticket, key) = (api.node.issue_ingest_ticket()?, batch.key.clone());
-    let (parsed_dataset, format) = (Arc::clone(&dataset), batch.format);
+    let (parsed_dataset, format) = (Arc::clone(&extended_dataset), batch.format);
     let inspect = move |body: &userseq_formats::Body| {
         let bind_key = |text: String| {
             // Only such a body has other events under a later schema.
@@ -101,32 +109,15 @@ async fn commit_batch(api: &Api, dataset: Arc<Dataset>, batch: &LiveBatch) -> Re
         };
         (count_conflicts(&body.batches), key.map(bind_key))
     };
-    let (batches, (conflict_count, key), _reservation) =
-        parse_events(api, Arc::clone(&dataset), None, batch.format, batch.bytes.clone(), inspect).await?;
+    let (body, (conflict_count, key)) =
+        parse_with_schema(api, Arc::clone(&extended_dataset), batch.format, batch.bytes.clone(), inspect).await?;
+    let (batches, _reservation) = check_body(api, &dataset, None, body).await?;
+    let new_columns = new_columns::find_new_columns(&dataset, &extended_dataset, &batches);
     let rounded_value_count = EventBatch::count_rounded_values(&batches);
     let CommitReceipt { sequence, event_count } =
-        api.node.ingest_with_offsets(ticket, dataset, batches, key, batch.offsets.clone()).await?;
+        api.node.ingest_with_offsets(ticket, dataset, batches, key, batch.offsets.clone(), new_columns).await?;
     api.metrics.record_live_events(event_count);
     Ok(ReadReport { outcome: Commit { sequence: sequence.0, event_count, conflict_count }, rounded_value_count })
-}
-
-/// Adds the columns of `batch` that `dataset` lacks, unless a row is invalid even with them or its key was used.
-async fn add_new_columns(api: &Api, dataset: Arc<Dataset>, batch: &LiveBatch) -> Result<Arc<Dataset>> {
-    let (mut schema, format, bytes) = (dataset.schema.clone(), batch.format, batch.bytes.clone());
-    let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
-    let budget = api.decoded_bodies.clone();
-    let list_new_properties = move || -> Result<_> {
-        let (_slot, old_count) = (slot, schema.properties.len());
-        let inferred = budget.infer_body_schema(bytes.clone(), format, &schema)?;
-        add_new_properties(&mut schema, &inferred.properties)?;
-        budget.read_body(bytes, format, &schema)?;
-        Ok(schema.properties.split_off(old_count))
-    };
-    let properties = api.environment.run_blocking_at(JobPriority::Feed, list_new_properties).await?;
-    if let Some(key) = batch.key.as_ref().filter(|_| !properties.is_empty()) {
-        api.node.check_batch_key_is_unused(&dataset, key).await?;
-    }
-    add_columns(api, PutDataset { name: dataset.name.clone(), properties, event_order: None }, None).await
 }
 
 /// Puts `definition`, without the properties that the dataset has under another spelling, even if a concurrent request
@@ -155,19 +146,22 @@ pub(super) async fn build_extension(
     api: &Api,
     state: Arc<CatalogState>,
     dataset: Option<Arc<Dataset>>,
-    mut definition: PutDataset,
+    definition: PutDataset,
 ) -> Result<ExtendDataset> {
-    let mut schema = dataset.as_ref().map(|dataset| dataset.schema.clone()).unwrap_or_default();
+    api.environment
+        .run_blocking_at(JobPriority::Feed, move || compare_names(&state, dataset.as_deref(), definition))
+        .await
+}
+
+/// The blocking part of [`build_extension`].
+fn compare_names(state: &CatalogState, dataset: Option<&Dataset>, mut definition: PutDataset) -> Result<ExtendDataset> {
+    let mut schema = dataset.map(|dataset| dataset.schema.clone()).unwrap_or_default();
     let known_names = Some(schema.properties.iter().map(|property| property.name.clone()).collect());
-    let choose_names = move || -> Result<_> {
-        add_new_properties(&mut schema, &definition.properties)?;
-        if let Some(dataset) = dataset {
-            check_new_properties(&state, &dataset, &schema.properties[dataset.schema.properties.len()..])?;
-        }
-        definition.properties.retain(|property| schema.find_property(&property.name).is_some());
-        Ok(definition)
-    };
-    let definition = api.environment.run_blocking_at(JobPriority::Feed, choose_names).await?;
+    add_new_properties(&mut schema, &definition.properties)?;
+    if let Some(dataset) = dataset {
+        check_new_properties(state, dataset, &schema.properties[dataset.schema.properties.len()..])?;
+    }
+    definition.properties.retain(|property| schema.find_property(&property.name).is_some());
     Ok(ExtendDataset { definition, is_provisional: false, known_names })
 }
 
@@ -194,11 +188,21 @@ pub(super) async fn parse_events<T: Send + 'static>(
     inspect: impl FnOnce(&userseq_formats::Body) -> T + Send + 'static,
 ) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
     let (body, findings) = parse_with_schema(api, Arc::clone(&dataset), format, bytes, inspect).await?;
+    let (batches, reservation) = check_body(api, &dataset, load_id, body).await?;
+    Ok((batches, findings, reservation))
+}
+
+/// The checks of [`parse_events`].
+async fn check_body(
+    api: &Api,
+    dataset: &Dataset,
+    load_id: Option<u64>,
+    body: userseq_formats::Body,
+) -> Result<(Vec<EventBatch>, BodyReservation)> {
     if body.has_provisional_column {
-        api.node.confirm_schema(&dataset, load_id).await?;
+        api.node.confirm_schema(dataset, load_id).await?;
     }
-    let batches = super::reload::check_reload(api, &dataset, load_id, body.batches).await?;
-    Ok((batches, findings, body.reservation))
+    Ok((super::reload::check_reload(api, dataset, load_id, body.batches).await?, body.reservation))
 }
 
 /// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job unless the numbers must

@@ -87,7 +87,7 @@ pub(super) async fn check_source_columns(
 
 /// Returns a column for each property of `columns` that has no entry for this write in `state`. Fails if a property would
 /// have two, unless the column has the property's own name, or may be that of a feed that filled it before the entry.
-fn list_new_columns(
+pub(super) fn list_new_columns(
     state: &CatalogState,
     dataset: &Dataset,
     load_id: Option<LoadId>,

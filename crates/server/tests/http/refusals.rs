@@ -98,6 +98,24 @@ async fn a_commit_is_refused_only_if_it_would_add_a_second_spelling_of_an_event(
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn of_concurrent_batches_with_one_key_only_the_committed_one_adds_its_column() {
+    let cluster = TestCluster::start_single_node().await;
+    let path = format!("/v1/datasets/{DATASET}");
+    let send_batch = |index: usize| {
+        let request = cluster.build_request(0, Method::POST, &format!("{path}/events?add_columns=true"));
+        let request = request.header("content-type", "text/csv").header("idempotency-key", "monday");
+        Reply::receive(request.body(format!("user_id,timestamp,event_type,flag_{index}\nana,2026-11-05,buy,1\n")))
+    };
+    let replies = futures::future::join_all((0..8).map(send_batch)).await;
+    assert_eq!(replies.iter().filter(|reply| reply.status == 200).count(), 1);
+    let dataset = cluster.send(Method::GET, &path, "").await.expect_json();
+    for (index, reply) in replies.iter().enumerate() {
+        assert_eq!(dataset["properties"].get(format!("flag_{index}")).is_some(), reply.status == 200);
+        assert_eq!(send_batch(index).await.status, reply.status);
+    }
+}
+
 /// Returns the path of a new load.
 pub(crate) async fn begin_load(cluster: &TestCluster, request: &'static str) -> String {
     let path = format!("/v1/datasets/{DATASET}/loads");
