@@ -9,4 +9,6 @@
 read. That covers `put_table`, `ingest` and `erase_users`, and a read that failed halfway. Refusing every empty stream was rejected: a day
 without events is valid input. A reader that the caller has exhausted cannot be told from an empty one.
 
-**Test.** `exhausted_stream_empties_replaced_range`.
+The first version knew only pyarrow's reader. A test of the fix emptied a range with Polars' `collect_batches()`, so every iterator counts.
+
+**Tests.** `exhausted_stream_empties_replaced_range` and `reused_polars_stream_empties_replaced_range`.

@@ -7,4 +7,7 @@ them, and Python could not create a property from such a column.
 
 **Fix.** The requests also take a `u64`. A column of integers that do not fit an `i64` becomes a `string`, as in the command line.
 
-**Test.** `unsigned_ids_are_refused`.
+The first version cast every integer column to find out. pyarrow refuses that cast for any `decimal32`, so those became strings. Only
+types that can exceed an `i64` are cast.
+
+**Tests.** `unsigned_ids_are_refused` and `decimal32_column_becomes_string`.

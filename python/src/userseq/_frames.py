@@ -24,7 +24,7 @@ IGNORED_COLUMNS = ("_occurrence",)
 EVENT_ORDER_KEY = b"userseq.event_order"
 
 # A second read of one of these would return only the rows that the first one left, usually none.
-_used_readers: weakref.WeakSet[pa.RecordBatchReader] = weakref.WeakSet()
+_used_readers: weakref.WeakSet[object] = weakref.WeakSet()
 SURVEY_KEY = b"userseq.survey"
 
 
@@ -40,10 +40,12 @@ def convert_to_table(frame: DataFrame) -> pa.Table:
 
 def read_frame(frame: DataFrame) -> pa.Table:
     """Return the columns that `frame` exports, unchanged. A stream can be read only once."""
-    if isinstance(frame, pa.RecordBatchReader):
+    if isinstance(frame, pa.RecordBatchReader | Iterator):
         if frame in _used_readers:
-            raise ValueError("an earlier call has read this RecordBatchReader; pass a new one, or a table")
-        _used_readers.add(frame)
+            raise ValueError("an earlier call has read this stream; pass a new one, or a table")
+        # Some extension types support no weak references.
+        with contextlib.suppress(TypeError):
+            _used_readers.add(frame)
     table = pa.RecordBatchReader.from_stream(frame).read_all()
     metadata = dict(table.schema.metadata or {})
     if not hasattr(frame, "index"):
@@ -151,7 +153,8 @@ def _fold_name(name: str) -> str:
 def _infer_column_type(column: pa.ChunkedArray) -> PropertyType:
     """Integers beyond the signed 64-bit range, such as hashes, are text, as in a file."""
     property_type = _infer_property_type(column.type)
-    if property_type == "integer":
+    value_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+    if property_type == "integer" and (value_type == pa.uint64() or value_type.bit_width > 64):
         try:
             column.cast(pa.int64())
         except pa.ArrowInvalid:
