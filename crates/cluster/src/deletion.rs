@@ -68,6 +68,11 @@ impl Node {
     ) -> Result<Sequence> {
         filter.validate()?;
         let dataset = self.refresh_dataset(dataset_name).await?;
+        let filter = match filter {
+            // The dataset may have replaced the one whose schema the caller saw.
+            DeletionFilter::Events(events) => DeletionFilter::Events(events.resolve_properties(&dataset.schema)?),
+            filter => filter,
+        };
         self.record_latest_timestamp(&dataset).await?;
         let (dataset_id, filter) = (dataset.id, Arc::new(filter));
         if !matches!(*filter, DeletionFilter::Users(_)) {

@@ -306,8 +306,5 @@ impl Node {
 
 /// Resolves the properties of `selection` in `dataset`, which may have replaced the one that the caller saw.
 fn validate_selection(selection: Option<EventSelection>, dataset: &Dataset) -> Result<Option<EventSelection>> {
-    let validate = |selection: EventSelection| {
-        EventSelection::new(selection.range().clone(), Some(selection.matcher_json()), &dataset.schema)
-    };
-    selection.map(validate).transpose()
+    selection.map(|selection| selection.resolve_properties(&dataset.schema)).transpose()
 }

@@ -28,6 +28,11 @@ impl EventSelection {
         Ok(Self { range, matcher_json, schema: schema.clone(), matcher })
     }
 
+    /// Validates the same selection against `schema`, in which its properties may have other indexes.
+    pub fn resolve_properties(&self, schema: &Schema) -> Result<Self> {
+        Self::new(self.range.clone(), Some(&self.matcher_json), schema)
+    }
+
     /// Returns the times of the selected events.
     pub fn range(&self) -> &Range<Timestamp> {
         &self.range

@@ -5,7 +5,8 @@ use std::time::Duration;
 use tokio::time::sleep;
 use userseq_catalog::DeletionKind;
 use userseq_model::{
-    DeletionFilter, ErrorCode, Event, EventBatch, HashRange, MICROS_PER_SECOND, OwnedId, PropertyType, Schema, Sequence,
+    DeletionFilter, ErrorCode, Event, EventBatch, EventSelection, HashRange, MICROS_PER_SECOND, OwnedId, PropertyType,
+    Schema, Sequence,
 };
 use userseq_reference::{Commit, CommitKind};
 use userseq_storage::Disk;
@@ -196,6 +197,21 @@ async fn dropped_dataset_leaves_every_file_and_spares_the_others() {
     assert_eq!(node.drop_dataset(name, Some("key")).await, Ok(sequence));
     assert_eq!(retry(async || read_events(node.export(name, None).await?).await).await, []);
     cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_matcher_that_was_parsed_for_a_dropped_dataset_selects_properties_by_name() {
+    let cluster = Cluster::start(3, create_config()).await;
+    let (name, node) = ("recreated", cluster.node(0));
+    let create_schema = |names: [&str; 2]| Schema::with_properties(names.map(|name| (name, PropertyType::String)));
+    node.put_dataset(name, create_schema(["page", "referrer"]).unwrap().properties, None).await.unwrap();
+    node.ingest(name, vec![create_user_batch("ana", 0..5)], None).await.unwrap();
+
+    let matcher = r#"{"where": [{"property": "referrer", "op": "eq", "value": "page-ana"}]}"#;
+    let selection = EventSelection::new(0..5, Some(matcher), &create_schema(["referrer", "page"]).unwrap()).unwrap();
+    let sequence = node.delete_events(name, DeletionFilter::Events(selection), None).await.unwrap();
+    wait_until("the deletion is published", async || cluster.get_state().published.sequence >= sequence).await;
+    assert_eq!(retry(async || read_events(node.export(name, None).await?).await).await.len(), 5);
 }
 
 #[tokio::test(start_paused = true)]
