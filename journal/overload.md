@@ -38,6 +38,9 @@ so fewer are admitted, down to two. Its target is now at least twice the delay o
 The simulated overload fails if each store reads the log for itself, as in 0.2.0 (five of six seeds), or if a busy holder counts as
 silent (one seed). It still refuses everything for up to seven seconds after a first burst of seven times the capacity.
 
+After the fixes of 0.4.0, the overload case passed with the first of those planted bugs.
+`the_stores_of_a_node_share_their_reads_of_the_log` counts the reads instead: 261 and 294 with the bug, against a bound of 60.
+
 ## Scans against the feed
 The feed's jobs ran above the priority of scans, on any number of threads. They now have two threads per core and two more, at a
 niceness of 8 where scans have 5.

@@ -82,6 +82,27 @@ fn an_overload_is_refused_and_disturbs_neither_members_nor_queries() {
     });
 }
 
+#[test]
+fn the_stores_of_a_node_share_their_reads_of_the_log() {
+    const MACHINE_COUNT: usize = 6;
+    const BATCH_COUNT: usize = 10;
+    check_seeds(0..2, async |simulation| {
+        let cluster = &simulation.cluster;
+        cluster.configure(|config| {
+            config.catalog = CatalogConfig { partitions_per_group: 8, ..CatalogConfig::default() };
+            config.settings = Settings::default();
+        });
+        let client = simulation.start(MACHINE_COUNT).await?;
+        for _ in 0..BATCH_COUNT {
+            client.ingest(200).await;
+            sleep_seconds(3).await;
+        }
+        let read_count = cluster.network.get_call_counts()["slices.read_segments"] as usize;
+        ensure!(read_count <= MACHINE_COUNT * BATCH_COUNT, "{read_count} reads of {BATCH_COUNT} batches");
+        Ok(())
+    });
+}
+
 /// Each read waits for seconds, as on a saturated core, while its holder answers every probe.
 #[test]
 fn probes_back_off_while_reads_of_the_log_are_slow() {
