@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use userseq_model::query::{Derivation, Field, KeyReading};
-use userseq_model::{DeletionFilter, Query, Table, Value};
+use userseq_model::{DeletionFilter, PropertyType, Query, Table, Value};
 
 use crate::event::EventRef;
 use crate::{Commit, CommitKind};
@@ -79,6 +79,10 @@ impl<'a> DerivedFields<'a> {
                 let keys = visible_table.content.rows.keys().rev();
                 let reading = KeyReading::choose(key.property_type, keys.clone().map(String::as_str));
                 let entries = keys.filter_map(|key| Some((reading.format_key(key)?, key.as_str())));
+                let rows_by_value = RecordedReading::new(reading, visible_table.content).rows_by_value;
+                let is_ambiguous = |value: &String| rows_by_value[value].windows(2).any(|pair| pair[0] != pair[1]);
+                let entries =
+                    entries.filter(|(value, _)| key.property_type != PropertyType::String || !is_ambiguous(value));
                 keys_by_value.insert(table.name.as_str(), entries.collect());
                 let readings = KeyReading::iter_recorded(&table.columns);
                 let readings = readings.map(|reading| RecordedReading::new(reading, visible_table.content));

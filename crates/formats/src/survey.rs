@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Property, PropertyType, Schema};
 
@@ -77,6 +78,12 @@ pub(crate) struct ColumnSurvey {
     has_month_first_date: bool,
     /// Whether some date depends on the order.
     has_ambiguous_date: bool,
+    /// In the key of a lookup table, the first spelling of each date, for the day-first and the month-first order.
+    #[serde(skip)]
+    date_spellings: [BTreeMap<Date, String>; 2],
+    /// Whether the key of a lookup table has one date in two spellings.
+    #[serde(skip)]
+    pub has_repeated_date: bool,
 }
 
 impl ColumnSurvey {
@@ -97,6 +104,15 @@ impl ColumnSurvey {
         self.has_day_first_date |= other.has_day_first_date;
         self.has_month_first_date |= other.has_month_first_date;
         self.has_ambiguous_date |= other.has_ambiguous_date;
+        self.has_repeated_date |= other.has_repeated_date;
+        for (order_index, spellings) in other.date_spellings.iter().enumerate() {
+            spellings.iter().for_each(|(date, text)| self.add_date_spelling(order_index, *date, text));
+        }
+    }
+
+    fn add_date_spelling(&mut self, order_index: usize, date: Date, text: &str) {
+        self.has_repeated_date |=
+            self.date_spellings[order_index].entry(date).or_insert_with(|| text.to_owned()) != text;
     }
 }
 
@@ -250,6 +266,8 @@ impl Survey {
                 has_day_first_date: false,
                 has_month_first_date: false,
                 has_ambiguous_date: false,
+                date_spellings: Default::default(),
+                has_repeated_date: false,
             });
         }
     }
@@ -274,7 +292,15 @@ impl Survey {
                 column.evidence |= evidence;
                 column.label_evidence.observe(cell);
                 if let Cell::Bare(text) = cell {
-                    self.add_date(parse_plain_date(text.trim_ascii()), column_index);
+                    let readings = parse_plain_date(text.trim_ascii());
+                    if let Some(readings) =
+                        readings.filter(|_| self.has_property_key && column.role == Role::Reserved(Reserved::UserId))
+                    {
+                        for (order_index, date) in [readings.day_first, readings.month_first].into_iter().enumerate() {
+                            date.inspect(|date| column.add_date_spelling(order_index, *date, text.trim_ascii()));
+                        }
+                    }
+                    self.add_date(readings, column_index);
                 }
             }
             (Role::Reserved(Reserved::Timestamp), Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text)) => {

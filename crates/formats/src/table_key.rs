@@ -25,11 +25,16 @@ pub(crate) fn list_marker_columns(input: &Input) -> Vec<&'static str> {
         for column in survey.columns.iter().filter(|column| column.role == Role::Reserved(Reserved::UserId)) {
             let evidence = column.label_evidence;
             readings.extend(evidence.may_have_float_labels(options.float_labels).then_some(KeyReading::WholeFloat));
-            if evidence.has_respelled_date() && !column.proves_date_order() {
-                readings.extend(options.date_order.or_else(|| survey.get_date_order()).map(|order| match order {
-                    DateOrder::DayFirst => KeyReading::DayFirstDate,
-                    DateOrder::MonthFirst => KeyReading::MonthFirstDate,
-                }));
+            let has_converted_dates = column.has_repeated_date && evidence.are_dates_text() == Some(false);
+            if has_converted_dates || (evidence.has_respelled_date() && !column.proves_date_order()) {
+                // Without a known order, only dates that both orders read alike are converted.
+                let default_order = has_converted_dates.then_some(DateOrder::DayFirst);
+                readings.extend(options.date_order.or_else(|| survey.get_date_order()).or(default_order).map(
+                    |order| match order {
+                        DateOrder::DayFirst => KeyReading::DayFirstDate,
+                        DateOrder::MonthFirst => KeyReading::MonthFirstDate,
+                    },
+                ));
             }
         }
     }
@@ -64,7 +69,8 @@ pub(crate) fn format_table_key<'a>(
                 || cell.format_value().is_some_and(|key| KeyReading::UnorderedDate.format_key(&key).is_some())
         };
         return match cell.respell_label(column, conventions)? {
-            Some(Cell::Date(_)) if has_date_reading() => cell.to_text(),
+            // Two spellings of a date become one key, so that the put compares their rows.
+            Some(Cell::Date(_)) if has_date_reading() && !conventions.has_repeated_date(column) => cell.to_text(),
             respelled => respelled.unwrap_or(cell).to_text(),
         };
     }

@@ -46,6 +46,7 @@ macro_rules! define_case_tests {
             one_ranking_lists_the_same_groups_for_all_models
             a_replacement_keeps_only_what_arrived_after_it_began an_erasure_takes_the_matches_in_its_range
             a_lookup_reads_the_newest_rows an_erased_user_leaves_the_audience a_filter_counts_in_its_own_range
+            two_spellings_of_a_date_are_two_keys a_marker_column_matches_both_spellings
             a_first_time_precedes_the_range_or_starts_the_analysis measures_count_users_without_a_value
             hours_follow_the_offset_of_the_time_zone a_first_time_without_the_held_value_starts_no_attempt
             frequency_stops_at_the_conversion colliding_hashes_stay_two_users);

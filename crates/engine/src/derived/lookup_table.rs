@@ -102,7 +102,11 @@ impl LookupTable {
             }
         }
         for key_type in KEY_TYPES {
-            let aliases = self.index_aliases(KeyReading::choose(key_type, self.iter_text_keys()));
+            let mut aliases = self.index_aliases(KeyReading::choose(key_type, self.iter_text_keys()));
+            // Two spellings of a date are two values of a `string`, and each matches its own key.
+            if key_type == PropertyType::String {
+                self.remove_conflicts(&mut aliases);
+            }
             self.memory.resize(self.memory.byte_count() + aliases.index.allocation_size())?;
             self.aliases.push(aliases);
         }

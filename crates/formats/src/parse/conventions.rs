@@ -110,6 +110,11 @@ impl Conventions {
         self.get_survey().and_then(|survey| survey.find_column(column)).is_some_and(|column| column.proves_date_order())
     }
 
+    /// Returns whether `column` is the key of a lookup table, and has one date in two spellings.
+    pub(crate) fn has_repeated_date(&self, column: &str) -> bool {
+        self.get_survey().and_then(|survey| survey.find_column(column)).is_some_and(|column| column.has_repeated_date)
+    }
+
     fn get_file_survey(&self) -> Option<&Survey> {
         (***self.file_survey.as_ref()?).as_ref().ok()
     }

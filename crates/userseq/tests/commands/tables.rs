@@ -306,14 +306,22 @@ fn a_key_matches_the_events_that_have_its_text_whatever_type_they_get() {
     }
     put_table_and_load(&shell, "versions", "code,label\n1.1,a\n1.10,b\n2.0.1,c\n", &[&["1.10"]]);
     assert_contains(&shell.run_failing(&format!("query versions {query}")), &["\"1.1\"", "\"1.10\"", "decimal"]);
-    for (dataset, keys, values) in [("numbers", ["1", "1.0"], ["1.5"]), ("dates", ["13/03/2026", "13/3/2026"], ["TBD"])]
-    {
-        put_table_and_load(
-            &shell,
-            dataset,
-            &format!("code,label\n{},a\n{},b\n2.0.1,c\n", keys[0], keys[1]),
-            &[&values],
-        );
-        assert_contains(&shell.run_failing(&format!("query {dataset} {query}")), &[keys[1], "their rows differ"]);
+    put_table_and_load(&shell, "numbers", "code,label\n1,a\n1.0,b\n2.0.1,c\n", &[&["1.5"]]);
+    assert_contains(&shell.run_failing(&format!("query numbers {query}")), &["1.0", "their rows differ"]);
+}
+
+#[test]
+fn two_spellings_of_a_date_are_one_key_only_in_a_column_of_dates() {
+    let shell = Shell::start_cluster(1);
+    let query = json!({"type": "count", "events": {"event": "buy"}, "breakdown": ["code", "codes.label"]});
+    for (dataset, rows, labels) in [
+        ("texts", "13/03/2026,a\n13/3/2026,b\n2.0.1,c", json!(["b", null, null])),
+        ("dates", "13/03/2026,a\n13/3/2026,a", json!(["a", "a", null])),
+    ] {
+        put_table_and_load(&shell, dataset, &format!("code,label\n{rows}\n"), &[&["13/3/2026", "TBD"], &["13/3/2026"]]);
+        let rows = shell.query_rows(dataset, query.clone());
+        assert_eq!(Value::from_iter(rows.as_array().unwrap().iter().map(|row| row["group"][1].clone())), labels);
     }
+    shell.write_file("codes", "code,label\n13/03/2026,a\n13/3/2026,b\n");
+    assert_contains(&shell.run_failing("table put dates codes codes --key code"), &["2026-03-13"]);
 }
