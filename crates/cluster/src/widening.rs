@@ -12,9 +12,9 @@ use crate::context::Context;
 /// may block.
 type ColumnCheck = Arc<dyn Fn(&CatalogState) -> Result<Vec<(String, String)>> + Send + Sync>;
 
-/// The columns of a live batch that its dataset lacks.
+/// The columns of a live batch that its dataset lacks, or has not recorded as the source of a property.
 pub struct NewColumns {
-    /// Their properties.
+    /// The properties that the dataset lacks.
     pub properties: Vec<Property>,
     /// It runs before each proposal of the commit, so another write's new column does not make the batch start again.
     pub check: ColumnCheck,
@@ -59,7 +59,7 @@ pub(crate) async fn plan_schema_change(
         .partition(|property| additions.find_property(&property.name).is_some());
     additions.widen(added)?;
     let properties = [additions.properties, list_wider_properties(context, dataset, existing).await?].concat();
-    Ok((!properties.is_empty()).then_some(SchemaPlan { dataset_id: dataset.id, properties, check }))
+    Ok((!properties.is_empty() || check.is_some()).then_some(SchemaPlan { dataset_id: dataset.id, properties, check }))
 }
 
 /// Returns those of `properties` whose types `dataset` does not hold; it must have all of them. If there are any, the local

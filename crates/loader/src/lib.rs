@@ -51,11 +51,22 @@ pub async fn check_reload(
     load_id: Option<u64>,
     batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>, LoadError> {
+    // The columns of refused batches are not recorded.
+    let batches = check_readings(client, dataset, load_id, batches).await?;
     let source_columns = EventBatch::list_source_columns(&batches);
     // Only a load records its plain columns.
     if source_columns.iter().any(|(_, column)| load_id.is_some() || !column.is_empty()) {
         client.record_source_columns(dataset, &source_columns, load_id).await?;
     }
+    Ok(batches)
+}
+
+async fn check_readings(
+    client: &Client,
+    dataset: &str,
+    load_id: Option<u64>,
+    batches: Vec<EventBatch>,
+) -> Result<Vec<EventBatch>, LoadError> {
     let (keys, batches) = tokio::task::spawn_blocking(move || (list_reload_keys(&batches), batches)).await?;
     let mut bodies = Vec::new();
     for keys in keys.chunks(MAX_LOOKUP_KEY_COUNT) {

@@ -39,6 +39,12 @@ impl CatalogState {
         self.find_source_entry(dataset_id, property).filter(|column| !column.name.is_empty())
     }
 
+    /// Returns whether `property` has no column yet, and the next one will be its [first writer](SourceColumn::is_first_writer).
+    pub fn awaits_first_column(&self, dataset_id: DatasetId, property: &str) -> bool {
+        self.find_source_entry(dataset_id, property)
+            .is_some_and(|column| column.name.is_empty() && column.is_first_writer)
+    }
+
     /// Returns whether the first column of `property` was a plain one of a committed load.
     pub fn has_plain_column(&self, dataset_id: DatasetId, property: &str) -> bool {
         self.find_source_entry(dataset_id, property).is_some_and(|column| column.has_plain_column)

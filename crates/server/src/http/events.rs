@@ -112,7 +112,8 @@ async fn commit_batch(
     let (body, (conflict_count, key)) =
         parse_with_schema(api, Arc::clone(&extended_dataset), batch.format, batch.bytes.clone(), inspect).await?;
     let (batches, _reservation) = check_body(api, &dataset, None, body).await?;
-    let new_columns = new_columns::find_new_columns(&dataset, &extended_dataset, &batches);
+    let new_columns = new_columns::find_new_columns(api, &dataset, &extended_dataset, &batches).await?;
+    let batches = super::reload::check_readings(api, &dataset, None, batches).await?;
     let rounded_value_count = EventBatch::count_rounded_values(&batches);
     let CommitReceipt { sequence, event_count } =
         api.node.ingest_with_offsets(ticket, dataset, batches, key, batch.offsets.clone(), new_columns).await?;
@@ -189,10 +190,10 @@ pub(super) async fn parse_events<T: Send + 'static>(
 ) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
     let (body, findings) = parse_with_schema(api, Arc::clone(&dataset), format, bytes, inspect).await?;
     let (batches, reservation) = check_body(api, &dataset, load_id, body).await?;
-    Ok((batches, findings, reservation))
+    Ok((super::reload::check_reload(api, &dataset, load_id, batches).await?, findings, reservation))
 }
 
-/// The checks of [`parse_events`].
+/// Returns the events of `body`, unless `dataset` is out of date in a way that matters to them.
 async fn check_body(
     api: &Api,
     dataset: &Dataset,
@@ -202,7 +203,7 @@ async fn check_body(
     if body.has_provisional_column {
         api.node.confirm_schema(dataset, load_id).await?;
     }
-    Ok((super::reload::check_reload(api, dataset, load_id, body.batches).await?, body.reservation))
+    Ok((body.batches, body.reservation))
 }
 
 /// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job unless the numbers must

@@ -63,6 +63,16 @@ pub(super) async fn check_reload(
     batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>> {
     check_source_columns(api, dataset, load_id.map(LoadId), EventBatch::list_source_columns(&batches)).await?;
+    check_readings(api, dataset, load_id, batches).await
+}
+
+/// Returns `batches`, unless they would duplicate events that `dataset` has under another reading.
+pub(super) async fn check_readings(
+    api: &Api,
+    dataset: &Dataset,
+    load_id: Option<u64>,
+    batches: Vec<EventBatch>,
+) -> Result<Vec<EventBatch>> {
     if batches.iter().all(|batch| batch.respellings.is_empty()) {
         return Ok(batches);
     }

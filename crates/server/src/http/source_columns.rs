@@ -71,18 +71,28 @@ pub(super) async fn check_source_columns(
     columns: BTreeSet<(String, String)>,
 ) -> Result<()> {
     let catalog = api.node.catalog();
-    let list_columns = |state: &CatalogState| list_new_columns(state, dataset, load_id, &columns);
-    let new_columns = match list_columns(&catalog.get_state()) {
-        // The local state may have the column of an aborted load.
-        Err(_) => list_columns(&*catalog.read_linearizable().await?)?,
-        Ok(new_columns) => new_columns,
-    };
+    let new_columns = compare_source_columns(api, dataset, load_id, &columns).await?;
     if !new_columns.is_empty() {
         catalog.propose(RecordSourceColumns { dataset_id: dataset.id, columns: new_columns, load_id }).await?;
         // A concurrent write may have recorded another column first.
-        list_columns(&catalog.get_state())?;
+        list_new_columns(&catalog.get_state(), dataset, load_id, &columns)?;
     }
     Ok(())
+}
+
+/// Like [`list_new_columns`] for the local state, but fails only by the current one.
+pub(super) async fn compare_source_columns(
+    api: &Api,
+    dataset: &Dataset,
+    load_id: Option<LoadId>,
+    columns: &BTreeSet<(String, String)>,
+) -> Result<Vec<(String, String)>> {
+    let catalog = api.node.catalog();
+    match list_new_columns(&catalog.get_state(), dataset, load_id, columns) {
+        // The local state may have the column of an aborted load.
+        Err(_) => list_new_columns(&*catalog.read_linearizable().await?, dataset, load_id, columns),
+        new_columns => new_columns,
+    }
 }
 
 /// Returns a column for each property of `columns` that has no entry for this write in `state`. Fails if a property would
@@ -109,9 +119,9 @@ pub(super) fn list_new_columns(
                  that property or to a new one with --rename, or declare a property of its name"
             )))
         };
-        // A live batch can have the messages of several producers.
+        // A live batch can have the messages of several producers. Their order, which `columns` lacks, decides the first column.
         if let Some((_, other)) = previous.replace((property, column)).filter(|previous| previous.0 == property)
-            && load_id.is_some()
+            && (load_id.is_some() || state.awaits_first_column(dataset.id, property))
         {
             check_name(other)?;
         }

@@ -164,6 +164,23 @@ async fn columns_of_two_writes_never_share_a_property() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_refused_batch_records_no_source_column() {
+    let cluster = TestCluster::start_single_node().await;
+    let send_keyed_batch = |column: &str| {
+        let request = cluster.build_request(0, Method::POST, &format!("/v1/datasets/{DATASET}/events"));
+        let body = format!("User ID,timestamp,event_type,{column}\n5,2026-11-02,click,5\n");
+        Reply::receive(request.header("content-type", "text/csv").header("idempotency-key", "first").body(body))
+    };
+    send_keyed_batch("Campaign").await.expect_json();
+    send_keyed_batch("Revenue ($)").await.expect_error(409, "conflict", "");
+    let columns = ["Revenue ($)", "Revenue (€)"].map(|column| ("revenue".to_owned(), column.to_owned())).into();
+    let error = cluster.client.record_source_columns(DATASET, &columns, None).await.unwrap_err();
+    assert!(error.to_string().contains("--rename"), "{error}");
+    send_columns(&cluster, "User ID,Revenue (€)").await.expect_json();
+    send_columns(&cluster, "User ID,Revenue ($)").await.expect_error(400, "invalid_request", "--rename");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_feed_that_may_predate_a_source_column_is_accepted() {
     let cluster = TestCluster::start_single_node().await;
     let definition = json!({"properties": {"os": "integer"}}).to_string();

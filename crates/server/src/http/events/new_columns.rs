@@ -10,7 +10,7 @@ use userseq_model::{Error, ErrorCode, EventBatch, Property, Result};
 use userseq_runtime::JobPriority;
 
 use super::{Api, LiveBatch, compare_names};
-use crate::http::source_columns::list_new_columns;
+use crate::http::source_columns::{compare_source_columns, list_new_columns};
 
 /// Returns `dataset` with the columns of `batch` that it lacks.
 pub(super) async fn infer_extended_dataset(api: &Api, dataset: &Dataset, batch: &LiveBatch) -> Result<Arc<Dataset>> {
@@ -26,21 +26,24 @@ pub(super) async fn infer_extended_dataset(api: &Api, dataset: &Dataset, batch: 
     api.environment.run_blocking_at(JobPriority::Feed, extend).await
 }
 
-/// Returns what `extended_dataset`, with which `batches` were parsed, adds to `dataset`.
-pub(super) fn find_new_columns(
+/// Returns what `extended_dataset`, with which `batches` were parsed, adds to `dataset`, and the source columns that
+/// their commit records. Fails if they would merge two columns in one property.
+pub(super) async fn find_new_columns(
+    api: &Api,
     dataset: &Arc<Dataset>,
     extended_dataset: &Dataset,
     batches: &[EventBatch],
-) -> Option<NewColumns> {
+) -> Result<Option<NewColumns>> {
     let properties = extended_dataset.schema.properties[dataset.schema.properties.len()..].to_vec();
-    if properties.is_empty() {
-        return None;
+    let columns = EventBatch::list_source_columns(batches);
+    if compare_source_columns(api, dataset, None, &columns).await?.is_empty() && properties.is_empty() {
+        return Ok(None);
     }
-    let (dataset, columns) = (Arc::clone(dataset), EventBatch::list_source_columns(batches));
-    Some(NewColumns {
+    let dataset = Arc::clone(dataset);
+    Ok(Some(NewColumns {
         properties: properties.clone(),
         check: Arc::new(move |state| check_columns(state, &dataset, &properties, &columns)),
-    })
+    }))
 }
 
 /// Fails unless `state` allows the new `properties` and the source `columns` of a batch that was parsed for
