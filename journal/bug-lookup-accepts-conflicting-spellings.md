@@ -9,6 +9,6 @@
 **Fix.** Both are conflicts like `1.1` and `1.10`: a query of the table fails and names the keys. The put cannot decide it for an `unknown`
 property, and would not cover stored tables.
 
-**Cost.** A table of 0.3.0 with such keys and differing rows must be put again, even if its events have kept their text.
+**Cost.** For dates this broke tables of 0.3.0, so [the put refuses those keys instead](bug-date-spellings-break-string-lookup.md).
 
 **Tests.** `a_key_matches_the_events_that_have_its_text_whatever_type_they_get`, and `lookup_accepts_conflicting_spellings`.

@@ -36,7 +36,6 @@ pub(crate) struct DerivedFields<'a> {
 
 struct RecordedReading<'a> {
     reading: KeyReading,
-    has_converted_keys: bool,
     /// The rows whose keys are read as each value.
     rows_by_value: BTreeMap<String, Vec<&'a BTreeMap<String, Value>>>,
 }
@@ -45,12 +44,11 @@ impl<'a> RecordedReading<'a> {
     fn new(reading: KeyReading, content: &'a TableContent) -> Self {
         let mut rows_by_value = BTreeMap::<_, Vec<_>>::new();
         for (key, row) in &content.rows {
-            if let Some(value) = reading.format_key(key) {
+            if let Some(value) = reading.format_key(key).filter(|_| reading.may_have_kept_text()) {
                 rows_by_value.entry(value).or_default().push(row);
             }
         }
-        let has_converted_keys = reading.may_have_converted(content.rows.keys().map(String::as_str));
-        Self { reading, has_converted_keys, rows_by_value }
+        Self { reading, rows_by_value }
     }
 }
 
@@ -141,7 +139,7 @@ impl<'a> DerivedFields<'a> {
 
     fn find_respelled_row(&self, table: &Table, spelling: &str) -> Option<&'a BTreeMap<String, Value>> {
         self.recorded_readings.get(table.name.as_str())?.iter().find_map(|recorded| {
-            let key = recorded.reading.format_key(spelling).filter(|_| recorded.has_converted_keys);
+            let key = recorded.reading.format_key(spelling).filter(|_| recorded.reading.may_have_converted());
             let rows = recorded.rows_by_value.get(spelling).filter(|rows| rows.iter().all(|row| *row == rows[0]));
             key.and_then(|key| self.find_row(table, &key)).or(rows.map(|rows| rows[0]))
         })

@@ -7,7 +7,7 @@ use userseq_model::{PropertyType, Schema};
 
 use crate::names::{Reserved, Role};
 use crate::parse::{Cell, Conventions, Problem};
-use crate::{DateOrder, Input};
+use crate::{DateOrder, FloatLabels, Input};
 
 /// Returns the [`ReadOptions::table_key_type`](crate::ReadOptions::table_key_type) of `key` in a dataset of `schema`.
 pub fn find_table_key_type(schema: &Schema, key: &str) -> Option<PropertyType> {
@@ -24,7 +24,11 @@ pub(crate) fn list_marker_columns(input: &Input) -> Vec<&'static str> {
     for survey in input.get_load_survey().values() {
         for column in survey.columns.iter().filter(|column| column.role == Role::Reserved(Reserved::UserId)) {
             let evidence = column.label_evidence;
-            readings.extend(evidence.may_have_float_labels(options.float_labels).then_some(KeyReading::WholeFloat));
+            let float_reading = match options.float_labels.or_else(|| evidence.find_label_reading()) {
+                Some(FloatLabels::Integer) => KeyReading::ConvertedFloat,
+                _ => KeyReading::WholeFloat,
+            };
+            readings.extend(evidence.may_have_float_labels(options.float_labels).then_some(float_reading));
             let has_converted_dates = column.has_repeated_date && evidence.are_dates_text() == Some(false);
             if has_converted_dates || (evidence.has_respelled_date() && !column.proves_date_order()) {
                 // Without a known order, only dates that both orders read alike are converted.

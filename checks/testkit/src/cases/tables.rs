@@ -63,7 +63,11 @@ pub fn a_marker_column_matches_both_spellings(dataset: &mut dyn TestDataset) -> 
         expect_labels(dataset, expected)
     };
     check_table("note", &[("120", "a")], &[("120", Some("a")), ("120.0", None)])?;
-    check_table("_key_is_float", &[("120", "a")], &[("120", Some("a")), ("120.0", Some("a"))])?;
+    check_table(
+        "_key_was_float",
+        &[("120", "a"), ("5.0", "b")],
+        &[("120", Some("a")), ("120.0", Some("a")), ("5", None)],
+    )?;
     check_table("_key_is_float", &[("120", "a"), ("120.0", "b")], &[("120", Some("a")), ("120.0", Some("b"))])?;
     let labels = [("120.0", "a"), ("5.0", "b"), ("5.00", "c"), ("2", "d")];
     check_table("_key_is_float", &labels, &[("120", Some("a")), ("5", None), ("2.0", None)])?;

@@ -24,8 +24,8 @@ pub struct LookupTable {
     index: HashTable<(u32, u32)>,
     /// One for each of [`KEY_TYPES`].
     aliases: Vec<Aliases>,
-    /// One for each recorded reading, with the result of [`KeyReading::may_have_converted`].
-    recorded_aliases: Vec<(Aliases, bool)>,
+    /// One for each recorded reading.
+    recorded_aliases: Vec<Aliases>,
     hasher: foldhash::fast::RandomState,
     page_bytes: usize,
     memory: Reservation,
@@ -114,7 +114,7 @@ impl LookupTable {
             let mut aliases = self.index_aliases(reading);
             self.remove_conflicts(&mut aliases);
             self.memory.resize(self.memory.byte_count() + aliases.index.allocation_size())?;
-            self.recorded_aliases.push((aliases, reading.may_have_converted(self.iter_text_keys())));
+            self.recorded_aliases.push(aliases);
         }
         Ok(())
     }
@@ -155,8 +155,9 @@ impl LookupTable {
 
     /// Returns the row that a recorded reading matches with the value that has `spelling`.
     fn find_respelled_row(&self, spelling: &str) -> Option<(u32, u32)> {
-        self.recorded_aliases.iter().find_map(|(aliases, has_converted_keys)| {
-            let converted_key = has_converted_keys.then(|| aliases.reading.format_key(spelling)).flatten();
+        self.recorded_aliases.iter().find_map(|aliases| {
+            let converted_key =
+                aliases.reading.may_have_converted().then(|| aliases.reading.format_key(spelling)).flatten();
             converted_key
                 .and_then(|key| self.find_row(Id::parse(&key)))
                 .or_else(|| self.find_alias_row(aliases, spelling))
@@ -194,7 +195,7 @@ impl LookupTable {
     /// Returns the spelling of the value that the key at `address` is read as, unless that is the key.
     fn format_alias(&self, address: (u32, u32), reading: KeyReading) -> Option<String> {
         match self.get_key(address) {
-            Id::Text(key) => reading.format_key(key).filter(|spelling| spelling != key),
+            Id::Text(key) if reading.may_have_kept_text() => reading.format_key(key).filter(|spelling| spelling != key),
             Id::Integer(key @ (0 | 1)) if reading == KeyReading::Boolean => reading.format_key(&key.to_string()),
             _ => None,
         }

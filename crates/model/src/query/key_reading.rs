@@ -21,11 +21,14 @@ pub enum KeyReading {
     UnorderedDate,
     /// `120.0` is the `string` `120`.
     WholeFloat,
+    /// The key `120` may have been `120.0`. A key that still has such a spelling was quoted, and is exact.
+    ConvertedFloat,
 }
 
 impl KeyReading {
     /// The readings that a table can record, each with the name of its marker column.
-    pub const MARKER_COLUMNS: [(Self, &str); 3] = [
+    pub const MARKER_COLUMNS: [(Self, &str); 4] = [
+        (Self::ConvertedFloat, "_key_was_float"),
         (Self::WholeFloat, "_key_is_float"),
         (Self::DayFirstDate, "_key_is_dmy"),
         (Self::MonthFirstDate, "_key_is_mdy"),
@@ -37,10 +40,14 @@ impl KeyReading {
         Self::MARKER_COLUMNS.into_iter().filter_map(move |(reading, name)| has_column(name).then_some(reading))
     }
 
-    /// Returns whether a put with this recorded reading may have converted some of `keys`, which are all those of a table.
-    /// A value then also matches the key that it is read as. Floats are converted together, so the version `2.0` is not `2`.
-    pub fn may_have_converted<'a>(self, mut keys: impl Iterator<Item = &'a str>) -> bool {
-        self != Self::WholeFloat || keys.all(|key| strip_zero_fraction(key).is_none())
+    /// Returns whether a put with this recorded reading may have converted keys. A value then also matches the key that it is read as.
+    pub fn may_have_converted(self) -> bool {
+        self != Self::WholeFloat
+    }
+
+    /// Returns whether such a put may have kept the text of unquoted keys. A key then also matches the value that it is read as.
+    pub fn may_have_kept_text(self) -> bool {
+        self != Self::ConvertedFloat
     }
 
     /// Returns the reading of `keys`, which are all those of a table, for a key property of `property_type`.
@@ -69,7 +76,7 @@ impl KeyReading {
         match self {
             Self::Boolean => parse_boolean(key).map(|value| value.to_string()),
             Self::Number => Amount::parse(key).filter(|_| !is_numeric_code(key)).map(|amount| amount.to_string()),
-            Self::WholeFloat => strip_zero_fraction(key).map(str::to_owned),
+            Self::WholeFloat | Self::ConvertedFloat => strip_zero_fraction(key).map(str::to_owned),
             Self::DayFirstDate => parse_plain_date(key)?.day_first.map(|date| date.to_string()),
             Self::MonthFirstDate => parse_plain_date(key)?.month_first.map(|date| date.to_string()),
             Self::UnorderedDate => match parse_plain_date(key).map(|date| (date.day_first, date.month_first))? {

@@ -238,6 +238,7 @@ fn a_key_matches_the_events_that_have_its_cell_whatever_their_other_rows_are() {
         ("7.0,a", "--float-labels integer", json!({"7": "a", "7.0": "a"})),
         ("120.0,a", "--float-labels text", json!({"120": null, "120.0": "a"})),
         ("\"120.0\",a", "", json!({"120": null, "120.0": "a"})),
+        ("120.0,a \"2.0\",b \"1.10\",c", "", json!({"120": "a", "120.0": "a", "2": null, "2.0": "b"})),
         ("120,a", "", json!({"120": "a", "120.0": null})),
         ("2.0,a 2.1.3,b", "", json!({"2": null, "2.0": "a"})),
         ("120.0,a 1.10,b 2,c", "", json!({"120": "a", "120.0": "a", "1.1": null, "2.0": null})),
@@ -315,10 +316,10 @@ fn two_spellings_of_a_date_are_one_key_only_in_a_column_of_dates() {
     let shell = Shell::start_cluster(1);
     let query = json!({"type": "count", "events": {"event": "buy"}, "breakdown": ["code", "codes.label"]});
     for (dataset, rows, labels) in [
-        ("texts", "13/03/2026,a\n13/3/2026,b\n2.0.1,c", json!(["b", null, null])),
-        ("dates", "13/03/2026,a\n13/3/2026,a", json!(["a", "a", null])),
+        ("texts", "13/03/2026,a\n13/3/2026,b\n14/03/2026,c\n14/3/2026,d\n2.0.1,e", json!(["b", null, null])),
+        ("dates", "13/03/2026,a\n13/3/2026,a\n14/3/2026,b", json!(["a", "b", null])),
     ] {
-        put_table_and_load(&shell, dataset, &format!("code,label\n{rows}\n"), &[&["13/3/2026", "TBD"], &["13/3/2026"]]);
+        put_table_and_load(&shell, dataset, &format!("code,label\n{rows}\n"), &[&["13/3/2026", "TBD"], &["14/3/2026"]]);
         let rows = shell.query_rows(dataset, query.clone());
         assert_eq!(Value::from_iter(rows.as_array().unwrap().iter().map(|row| row["group"][1].clone())), labels);
     }
