@@ -7,10 +7,10 @@ dataset has a property `eventId`, `Cost ($)` is an unknown column. A second rena
 
 **Cause.** `ColumnNames::new` decided on snake case from the names after renames.
 
-**Fix.** In a dataset with such a property, that one rename leaves the header restyled. Deciding before all renames would change the
-names that `--rename userId=user_id` gives to new properties. A property with a column's exact spelling still takes precedence.
+**Failed attempt.** 7a88d59a left the header restyled under that rename, in a dataset with such a property. An independent model test of that
+commit found that a command which has always had the rename then stored a new `Clicks %` in `clicks`. A silent merge is worse than the error, so it is undone.
 
-**Cost.** With that rename, new columns get snake-case names, as they do without it. In a dataset with `cost` and `cost ($)`, `Cost ($)` fills
-the former, also as without it.
+**No fix exists.** A command that has gained the rename and one that has always had it are the same request, and `Cost ($)` has the form of `Clicks %`.
 
-**Tests.** `the_rename_that_keeps_an_event_id_does_not_change_other_columns` in `crates/formats`, and `event_id_rename_loses_snake_case`.
+**Tests.** `event_id_rename_loses_snake_case` is expected to fail. `event_id_rename_restyles_other_columns` and
+`an_event_id_property_does_not_restyle_the_columns_beside_a_renamed_id` cover the merge.

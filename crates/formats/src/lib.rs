@@ -55,5 +55,6 @@ pub use parse::{StreamEvidence, format_instant_key, is_float_spelling, is_same_i
 pub use rejected::RejectedRows;
 pub use reload::{check_reload, list_reload_keys};
 pub use table_key::find_table_key_type;
+pub use text::list_restyled_rows;
 pub use unit::{Batches, Unit, Units};
 pub use write::{EventWriter, RowWriter, WriteOptions, encode_batches, encode_live_body};

@@ -96,8 +96,6 @@ impl ColumnNames {
         names.exact_columns = header.iter().filter_map(|name| Reserved::find_exact(names.rename(name))).collect();
         // This precedes the next step, so that the schema does not change the properties of the other columns.
         names.is_restyled = header.iter().any(|name| names.find_restyled(names.rename(name)).is_some());
-        // Nor does the rename that keeps a column such as `eventId` the id, once the dataset has such a property.
-        names.is_restyled |= options.requires_exact_event_id && header.iter().any(|name| names.keeps_event_id(name));
         names.has_event_id_property =
             options.requires_exact_event_id && !names.exact_columns.contains(&Reserved::EventId);
         names.exact_columns.extend(names.has_event_id_property.then_some(Reserved::EventId));
@@ -107,6 +105,16 @@ impl ColumnNames {
     /// Adapts the rules to an input whose rows need not have the columns of its header, such as `event_id`.
     pub(crate) fn allow_missing_columns(&mut self, options: &ReadOptions) {
         self.has_event_id_property = options.requires_exact_event_id && self.table_key.is_none();
+    }
+
+    /// Returns whether the header spells a reserved column like `User ID`.
+    pub(crate) fn is_restyled(&self) -> bool {
+        self.is_restyled
+    }
+
+    /// Returns whether the rules of an input depend on whether its header has `column`.
+    pub(crate) fn is_rule_column(&self, column: &str) -> bool {
+        Reserved::find_similar(self.rename(column)).is_some()
     }
 
     pub(crate) fn get_role(&self, column: &str) -> Role {
@@ -182,12 +190,6 @@ impl ColumnNames {
     pub(crate) fn find_partition_event_type<'a>(&self, options: &'a ReadOptions) -> Option<&'a str> {
         let mut values = options.partition_values.iter();
         values.find(|(name, _)| self.get_role(name) == Role::Reserved(Reserved::EventType))?.1.as_deref()
-    }
-
-    /// Returns whether `column` is another spelling of `event_id`, and is renamed to that.
-    fn keeps_event_id(&self, column: &str) -> bool {
-        let name = Reserved::EventId.name();
-        column != name && is_same_name(column, name) && self.rename(column) == name
     }
 
     fn find_restyled(&self, name: &str) -> Option<Reserved> {

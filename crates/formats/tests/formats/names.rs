@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow_array::StringArray;
 use userseq_formats::{
-    Format, Input, ReadOptions, add_new_properties, check_reload, infer_schema_with_notes, name_header_properties,
-    read_body,
+    Format, Input, ReadOptions, add_new_properties, check_reload, infer_schema_with_notes, list_restyled_rows,
+    name_header_properties, read_body,
 };
 use userseq_model::{EventBatch, Id, IdentityPrecision, PropertyType, Schema, Value};
 
@@ -56,6 +56,15 @@ fn a_row_that_is_stored_with_its_property_as_the_id_is_not_loaded_again() {
             check_reload(&batches, &other_batches, IdentityPrecision::Rounded).unwrap();
         }
     }
+}
+
+#[test]
+fn each_json_row_is_restyled_by_its_own_keys() {
+    let rows =
+        [r#"{"userId":1}"#, r#"{"user_id":1,"adGroup":1}"#, r#"{"user_id":1,"userId":1}"#, "[", r#"{"userId":2}"#];
+    let is_restyled =
+        list_restyled_rows(rows.iter().map(|row| row.as_bytes()), &ReadOptions::default(), &Schema::default());
+    assert_eq!(is_restyled, [true, false, false, false, true]);
 }
 
 #[test]
@@ -162,15 +171,20 @@ fn a_row_that_is_stored_with_its_column_in_a_property_of_another_type_is_not_loa
 }
 
 #[test]
-fn the_rename_that_keeps_an_event_id_does_not_change_other_columns() {
+fn an_event_id_property_does_not_restyle_the_columns_beside_a_renamed_id() {
     let content = "user_id,timestamp,event_type,eventId,Cost ($)\nu,1800000000,click,a,5\n";
     let options = ReadOptions { renames: vec![("eventId".into(), "event_id".into())], ..ReadOptions::default() };
     let input = open_bytes(content, &options);
-    for properties in [&["cost", "eventId"][..], &["Cost ($)", "cost", "eventId"]] {
-        let batch = input.read_batches(&create_string_schema(properties)).unwrap().next().unwrap().unwrap();
-        assert_eq!(batch.event_ids.get(0), Id::parse("a"));
-        assert_eq!(Vec::from_iter(batch.properties.iter().map(|(name, _)| name)), properties[..1]);
+    for properties in [&["cost"][..], &["cost", "eventId"]] {
+        assert_error(
+            input.read_batches(&create_string_schema(properties)).and_then(collect_events),
+            &["Cost ($)", "unknown column"],
+        );
     }
+    let batch =
+        input.read_batches(&create_string_schema(&["Cost ($)", "cost", "eventId"])).unwrap().next().unwrap().unwrap();
+    assert_eq!(batch.event_ids.get(0), Id::parse("a"));
+    assert_eq!(Vec::from_iter(batch.properties.iter().map(|(name, _)| name)), ["Cost ($)"]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rdkafka::Message;
 use rdkafka::message::OwnedMessage;
 use serde::de::IgnoredAny;
-use userseq_formats::{Error, ReadOptions, read_stream};
+use userseq_formats::{Error, ReadOptions, list_restyled_rows, read_stream};
 use userseq_model::{EventBatch, Schema};
 
 /// A message that is not an event of the dataset.
@@ -34,7 +34,8 @@ pub(super) fn decode_messages<'a>(
     let (mut batches, mut invalid_messages) = (Vec::new(), Vec::new());
     let mut schema = schema.clone();
     // Parsing many messages at once is far cheaper than one by one, so only a group that fails is halved.
-    let mut pending_groups = vec![messages];
+    let mut pending_groups = split_by_naming(messages, options, &schema);
+    pending_groups.reverse();
     while let Some(group) = pending_groups.pop() {
         let outcome = parse_messages(group, options, &schema).and_then(|events| {
             let mut widened_schema = schema.clone();
@@ -59,6 +60,17 @@ pub(super) fn decode_messages<'a>(
         }
     }
     Ok((batches, invalid_messages))
+}
+
+/// Splits `messages` wherever their naming rules change, since a stream has those of its first row.
+fn split_by_naming<'a, 'm>(
+    mut messages: &'a [&'m OwnedMessage],
+    options: &ReadOptions,
+    schema: &Schema,
+) -> Vec<&'a [&'m OwnedMessage]> {
+    let payloads = messages.iter().map(|message| message.payload().unwrap_or_default());
+    let is_restyled = list_restyled_rows(payloads, options, schema);
+    is_restyled.chunk_by(bool::eq).filter_map(|run| messages.split_off(..run.len())).collect()
 }
 
 /// Parses `messages` as a stream, in which no row settles an ambiguous date or number of another.
