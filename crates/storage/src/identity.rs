@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Id, IdentityPrecision, OwnedId, PrecisionMap, StoredDecimal};
+use userseq_model::{Amount, Id, IdentityPrecision, OwnedId, PrecisionMap, StoredDecimal};
 
 use crate::format::{ColumnDescriptor, Container, Dictionaries, RowColumns};
 use crate::{Result, Section, StoredId, StoredText, StoredValue, TextBuffer};
@@ -11,7 +11,8 @@ use crate::{Result, Section, StoredId, StoredText, StoredValue, TextBuffer};
 /// A non-null property value, as derived ids compare it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
 pub(crate) enum Scalar<T> {
-    /// The key of a decimal, so that an identity does not change when integers widen.
+    /// In trillionths, so that a key changes neither when integers widen, nor when a provisional precision becomes exact
+    /// between two pages of an export.
     Number(i128),
     Text(T),
 }
@@ -22,10 +23,14 @@ impl<T> Scalar<T> {
         precision: IdentityPrecision,
         convert_text: impl FnOnce(StoredText<'a>) -> T,
     ) -> Self {
+        let convert_number = |decimal: StoredDecimal| match precision {
+            IdentityPrecision::Rounded => Self::Number(Amount::from_millionths(decimal.to_millionths()).0),
+            IdentityPrecision::Exact => Self::Number(decimal.to_amount().0),
+        };
         match value {
             StoredValue::Text(text) => Self::Text(convert_text(text)),
-            StoredValue::Integer(integer) => Self::Number(precision.to_key(StoredDecimal::from_integer(integer))),
-            StoredValue::Decimal(decimal) => Self::Number(precision.to_key(decimal)),
+            StoredValue::Integer(integer) => convert_number(StoredDecimal::from_integer(integer)),
+            StoredValue::Decimal(decimal) => convert_number(decimal),
         }
     }
 }
@@ -118,4 +123,18 @@ fn iter_pairs(
         let (index, value) = pair?;
         Ok((section.get_property(index).name.as_str(), Scalar::from_value(value, precision, |text| text)))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_of_up_to_six_places_has_one_key_at_both_precisions() {
+        let decimal = StoredValue::Decimal(StoredDecimal::from_millionths(-12));
+        for value in [StoredValue::Integer(7), StoredValue::Integer(i64::MIN), decimal] {
+            let create_key = |precision| Scalar::from_value(value, precision, |_| ());
+            assert_eq!(create_key(IdentityPrecision::Rounded), create_key(IdentityPrecision::Exact));
+        }
+    }
 }
