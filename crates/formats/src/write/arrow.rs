@@ -35,9 +35,13 @@ fn get_parquet_properties() -> WriterProperties {
         .build()
 }
 
-/// Returns the Arrow schema of a file with `fields`. Its metadata has the event order, and marks the file as an export.
+/// Returns the Arrow schema of a file with `fields`. Its metadata has the event order, which marks the file as an export,
+/// and empty rounded ranges, which distinguish it from an export of a release before 0.4.0.
 pub(super) fn create_schema(fields: Vec<Field>, schema: &Schema) -> SchemaRef {
-    let metadata = [(EVENT_ORDER_KEY.to_owned(), serde_json::Value::from(schema.event_order.clone()).to_string())];
+    let metadata = [
+        (EVENT_ORDER_KEY.to_owned(), serde_json::Value::from(schema.event_order.clone()).to_string()),
+        (ROUNDED_RANGES_KEY.to_owned(), "{}".to_owned()),
+    ];
     Arc::new(arrow_schema::Schema::new_with_metadata(fields, std::collections::HashMap::from(metadata)))
 }
 
@@ -117,12 +121,10 @@ impl RecordBatchEncoder {
         Self { arrow_schema: create_schema(fields, schema), options }
     }
 
-    /// Adds `ranges` to the metadata, unless they are empty.
+    /// Adds `ranges` to the metadata.
     pub(super) fn record_rounded_ranges(&mut self, ranges: &RoundedRanges) {
-        if !ranges.is_empty() {
-            let json = serde_json::to_string(ranges).expect("the keys are integers");
-            Arc::make_mut(&mut self.arrow_schema).metadata.insert(ROUNDED_RANGES_KEY.to_owned(), json);
-        }
+        let json = serde_json::to_string(ranges).expect("the keys are integers");
+        Arc::make_mut(&mut self.arrow_schema).metadata.insert(ROUNDED_RANGES_KEY.to_owned(), json);
     }
 
     pub(super) fn arrow_schema(&self) -> SchemaRef {
