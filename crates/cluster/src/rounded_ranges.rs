@@ -1,11 +1,11 @@
 //! Gives a dataset of a release before 0.4.0 its final precision, from a scan of one replica of each partition.
 //!
-//! No commit after the scan depends on the provisional precision: writers wait for the final one before they begin a load,
-//! or number rows that [need the ranges](PrecisionMap::needs_ranges). A load that is uncommitted at that time is therefore
-//! of an earlier release. No snapshot has its rows, so the whole dataset stays rounded.
+//! No commit after the scan depends on the provisional precision: writers wait for the final one before they seal a load,
+//! or number rows that [need the ranges](PrecisionMap::needs_ranges). Other live batches do not wait.
 //!
-//! Other live batches do not wait. The first records where the commits of earlier releases end, and the catalog's leader
-//! scans that snapshot in the background. Any later snapshot is safe too, but its ranges cover those batches.
+//! The first write records where the commits of earlier releases end, and the catalog's leader scans that snapshot in the
+//! background. Any later snapshot is safe too, but its ranges cover those batches. A load that is uncommitted before that
+//! record is of an earlier release. No snapshot has its rows, so the whole dataset stays rounded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -140,7 +140,7 @@ impl Node {
                 self.finalize_precision(dataset_id, RoundedRanges::default()).await
             }
             _ => Err(Error::new(
-                ErrorCode::PartitionUnavailable,
+                ErrorCode::Overloaded,
                 "rows that have no event_id and over 6 decimal places must wait for the scan of the events of the \
                  earlier release, which needs every partition; retry the batch",
             )),
@@ -151,6 +151,10 @@ impl Node {
     pub async fn finalize_precision(&self, dataset_id: DatasetId, mut ranges: RoundedRanges) -> Result<PrecisionMap> {
         let catalog = &self.context.catalog;
         if catalog.get_state().get_identity_precision(dataset_id).is_provisional() {
+            // A retry then waits for the same sequence. The leader's scan would drop any `ranges`.
+            if ranges.is_empty() {
+                self.begin_range_scan(dataset_id).await?;
+            }
             let state = catalog.read_linearizable().await?;
             if state.get_identity_precision(dataset_id).is_provisional() {
                 ranges.merge(&self.scan_rounded_ranges(&state, dataset_id).await?);
@@ -165,7 +169,7 @@ impl Node {
     /// Returns ranges that cover the commits of earlier releases, which `state` must all have.
     async fn scan_rounded_ranges(&self, state: &CatalogState, dataset_id: DatasetId) -> Result<RoundedRanges> {
         let (context, mut ranges) = (&self.context, RoundedRanges::default());
-        if state.has_uncommitted_load(dataset_id) {
+        if state.has_legacy_load(dataset_id) {
             return Ok(RoundedRanges::create_unbounded());
         }
         let schema = &state.get_dataset_by_id(dataset_id)?.schema;
@@ -174,7 +178,7 @@ impl Node {
         }
         let last_sequence = state.range_scans.get(&dataset_id).map_or(state.last_sequence, |scan| scan.last_sequence);
         let publication = context.catalog.wait_until(|later| later.published.sequence >= last_sequence);
-        let published_state = tokio::time::timeout(context.settings().rpc_timeout, publication).await;
+        let published_state = tokio::time::timeout(context.settings().bulk_rpc_timeout, publication).await;
         let published_state = published_state.map_err(|_| ClusterError::ReplicaBehind(last_sequence))?;
         let sequences = list_scan_sequences(&published_state, last_sequence);
         // All requests are sent at once, so that each replica takes its snapshot before that expires.

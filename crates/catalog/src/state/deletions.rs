@@ -190,6 +190,7 @@ impl CatalogState {
         self.exact_datasets.remove(&dataset.id);
         self.rounded_ranges.remove(&dataset.id);
         self.range_scans.remove(&dataset.id);
+        self.last_provisional_sequences.remove(&dataset.id);
         self.source_columns.remove(&dataset.id);
         self.remove_latest_timestamps(dataset.id);
         let (id, name) = (dataset.id, dataset.name.clone());

@@ -228,6 +228,9 @@ pub struct CatalogState {
     /// What [`BeginRangeScan`] has recorded for each dataset whose precision is still provisional.
     #[serde(default)]
     pub range_scans: OrdMap<DatasetId, RangeScan>,
+    /// The last sequence when each scanned dataset got its final precision. Read it with [`Self::get_commit_precision`].
+    #[serde(default)]
+    last_provisional_sequences: OrdMap<DatasetId, Sequence>,
 }
 
 impl CatalogState {

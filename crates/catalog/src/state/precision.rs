@@ -24,18 +24,33 @@ impl CatalogState {
         }
     }
 
-    /// Returns whether a dataset has a load that is open or sealed.
-    pub fn has_uncommitted_load(&self, dataset_id: DatasetId) -> bool {
-        self.loads
-            .values()
-            .any(|load| load.dataset_id == dataset_id && !matches!(load.status, LoadStatus::Committed(_)))
+    /// Returns the precision with which a replica applies the commit `sequence`, however far it lags. The final ranges may
+    /// omit rows that were purged before the scan.
+    pub fn get_commit_precision(&self, dataset_id: DatasetId, sequence: Sequence) -> PrecisionMap {
+        match self.last_provisional_sequences.get(&dataset_id) {
+            Some(last_sequence) if sequence <= *last_sequence => IdentityPrecision::Rounded.into(),
+            _ => self.get_identity_precision(dataset_id),
+        }
+    }
+
+    /// Returns whether a dataset is provisional, and has no [`RangeScan`] yet.
+    fn needs_range_scan(&self, dataset_id: DatasetId) -> bool {
+        self.get_identity_precision(dataset_id).is_provisional() && !self.range_scans.contains_key(&dataset_id)
+    }
+
+    /// Returns whether a provisional dataset has an open or sealed load of a release before 0.4.0. Later loads begin only
+    /// after [`BeginRangeScan`].
+    pub fn has_legacy_load(&self, dataset_id: DatasetId) -> bool {
+        self.needs_range_scan(dataset_id)
+            && self
+                .loads
+                .values()
+                .any(|load| load.dataset_id == dataset_id && !matches!(load.status, LoadStatus::Committed(_)))
     }
 
     /// Returns whether [`BeginRangeScan`] would have an effect.
     pub fn can_begin_range_scan(&self, dataset_id: DatasetId) -> bool {
-        self.get_identity_precision(dataset_id).is_provisional()
-            && !self.range_scans.contains_key(&dataset_id)
-            && !self.has_uncommitted_load(dataset_id)
+        self.needs_range_scan(dataset_id) && !self.has_legacy_load(dataset_id)
     }
 
     /// Records that a dataset has a commit of events.
@@ -55,7 +70,7 @@ pub struct RangeScan {
     pub started_at: Duration,
 }
 
-/// Records a [`RangeScan`] for a provisional dataset. It precedes the dataset's first live batch of release 0.4.0.
+/// Records a [`RangeScan`] for a provisional dataset. It precedes the dataset's first write of release 0.4.0.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct BeginRangeScan {
     /// The dataset.
@@ -97,7 +112,7 @@ impl Proposal for RoundIdentities {
             state.loads.values().any(|load| load.dataset_id == self.dataset_id && load.status != LoadStatus::Open);
         let old_ranges = state.rounded_ranges.get(&self.dataset_id).cloned().unwrap_or_default();
         match (state.get_identity_precision(self.dataset_id).is_provisional(), self.is_scanned) {
-            (true, true) => {}
+            (true, true) => _ = state.last_provisional_sequences.insert(self.dataset_id, state.last_sequence),
             (false, _) if self.is_scanned || old_ranges.covers(&self.ranges) => return Ok(()),
             _ if state.exact_datasets.get(&self.dataset_id) == Some(&false) && !has_load => {}
             _ => {
@@ -167,6 +182,17 @@ mod tests {
     }
 
     #[test]
+    fn only_a_load_that_precedes_the_scan_is_of_an_earlier_release() {
+        let mut state = CatalogState::default();
+        let ids = ["scanned", "unscanned"].map(|name| state.apply(&create_definition(name)).unwrap().id);
+        state.apply(&BeginRangeScan { dataset_id: ids[0] }).unwrap();
+        for dataset_id in ids {
+            state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "load") }).unwrap();
+        }
+        assert_eq!(ids.map(|dataset_id| state.has_legacy_load(dataset_id)), [false, true]);
+    }
+
+    #[test]
     fn a_dataset_that_a_scan_makes_exact_still_has_keys_of_an_earlier_release() {
         let mut state = CatalogState::default();
         let dataset_id = state.apply(&create_definition("old")).unwrap().id;
@@ -177,6 +203,17 @@ mod tests {
         let key = IdempotencyKey::new(dataset_id, "drop");
         state.apply(&DropDataset { name: "old".into(), dataset_id: Some(dataset_id), key }).unwrap();
         assert_eq!(state.list_predecessor_ids("old"), [dataset_id]);
+    }
+
+    #[test]
+    fn commits_before_the_final_precision_keep_the_provisional_one() {
+        let mut state = CatalogState::default();
+        let dataset_id = state.apply(&create_definition("old")).unwrap().id;
+        let earlier_sequence = state.allocate_sequence();
+        state.apply(&RoundIdentities { dataset_id, ranges: Arc::default(), is_scanned: true }).unwrap();
+        let later_sequence = state.allocate_sequence();
+        assert!(state.get_commit_precision(dataset_id, earlier_sequence).is_provisional());
+        assert_eq!(state.get_commit_precision(dataset_id, later_sequence), IdentityPrecision::Exact.into());
     }
 
     #[test]

@@ -139,7 +139,7 @@ impl Follower {
                     store.apply_live_inputs(
                         sequence,
                         &dataset.schema,
-                        state.get_identity_precision(dataset.id),
+                        state.get_commit_precision(dataset.id, sequence),
                         &inputs,
                     )?;
                 }

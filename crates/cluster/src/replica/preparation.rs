@@ -140,7 +140,10 @@ impl LoadPreparer {
                 Ok(dataset) => dataset,
                 Err(error) => return Ok(Preparation::Failed(error.into())),
             };
-            let precision = self.context.catalog.get_state().get_identity_precision(dataset.id);
+            let precision = match (self.context.catalog.get_state(), load.status) {
+                (state, LoadStatus::Committed(sequence)) => state.get_commit_precision(dataset.id, sequence),
+                (state, _) => state.get_identity_precision(dataset.id),
+            };
             let scanned_ranges = predict_scanned_ranges(&self.context.catalog.get_state(), self.context.node_id());
             let job_count =
                 selection.estimate_bytes(store.hash_range()).div_ceil(self.context.config.get_load_job_bytes());
