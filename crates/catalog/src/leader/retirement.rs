@@ -46,8 +46,10 @@ impl Retirements {
 
 /// Returns the uncommitted loads that only one node can continue, if it was removed or replaced, or has been down for `delay`.
 pub(super) fn list_orphaned_loads(state: &CatalogState, delay: Duration) -> Vec<LoadId> {
-    let is_lost =
-        |member: &&Member| !member.is_present() || member.down_since.is_some_and(|time| state.clock >= time + delay);
+    let is_lost = |member: &&Member| {
+        !(member.is_present() || state.is_displaced(member.peer.id))
+            || member.down_since.is_some_and(|time| state.clock >= time + delay)
+    };
     let lost_ids = Vec::from_iter(state.members.values().filter(is_lost).map(|member| member.peer.id));
     let loads = state.loads.values().filter(|load| !matches!(load.status, LoadStatus::Committed(_)));
     loads.filter(|load| lost_ids.iter().any(|node_id| load.key.is_of_node(*node_id))).map(|load| load.id).collect()

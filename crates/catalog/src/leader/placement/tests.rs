@@ -113,6 +113,15 @@ impl Fixture {
         self.state.apply(&MarkDown { boots: vec![(node_id, BootId(1))] }).unwrap();
     }
 
+    /// Moves node 1 to the address of `node_id`, which goes down.
+    fn displace_member(&mut self, node_id: NodeId) {
+        let mut registration = create_registration(1, 1, 1);
+        registration.peer.address = self.state.members[&node_id].peer.address.clone();
+        self.mark_down(node_id);
+        self.state.apply(&crate::AdmitMember(registration)).unwrap();
+        assert!(self.state.is_displaced(node_id));
+    }
+
     fn list_moves(&self) -> Vec<(&Partition, NodeId)> {
         let partitions = self.state.placement.partitions.iter();
         partitions
@@ -517,15 +526,25 @@ fn target_that_becomes_unreachable_is_not_promoted() {
 #[test]
 fn a_draining_replica_stays_while_the_only_other_member_is_displaced() {
     let mut fixture = Fixture::with_zones(3);
-    let mut registration = create_registration(1, 1, 1);
-    registration.peer.address = fixture.state.members[&NodeId(2)].peer.address.clone();
-    fixture.mark_down(NodeId(2));
-    fixture.state.apply(&crate::AdmitMember(registration)).unwrap();
-    assert!(fixture.state.is_displaced(NodeId(2)));
+    fixture.displace_member(NodeId(2));
     fixture.settle(true);
     fixture.state.apply(&DrainMember { node_id: NodeId(0) }).unwrap();
     fixture.settle(true);
     for partition in &fixture.state.placement.partitions {
         assert!(partition.replicas.contains(&NodeId(0)) && partition.replicas.contains(&NodeId(1)), "{partition:?}");
     }
+}
+
+#[test]
+fn a_displaced_member_keeps_its_replicas_until_the_repair_delay_has_passed() {
+    let mut fixture = Fixture::with_zones(6);
+    fixture.config.repair_delay = CatalogConfig::default().repair_delay;
+    fixture.settle(true);
+    let placement = fixture.state.placement.clone();
+    fixture.displace_member(NodeId(2));
+    fixture.settle(true);
+    assert_eq!(fixture.state.placement, placement);
+    fixture.config.repair_delay = Duration::ZERO;
+    fixture.settle(true);
+    assert!(!fixture.state.placement.partitions.iter().any(|partition| partition.is_stored_on(NodeId(2))));
 }
