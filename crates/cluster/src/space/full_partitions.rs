@@ -1,6 +1,6 @@
 //! Tells every node which disks are nearly full.
 //!
-//! A partition is *full* if the replicas that are up and have no room for a segment leave no majority.
+//! A partition is *full* if the replicas that had no room for a segment at their last report leave no majority.
 //! Other nodes could still store the log, but nothing would be published once those replicas stop applying it. So every
 //! node refuses live batches meanwhile.
 
@@ -21,6 +21,7 @@ use crate::context::Context;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A lasting shortage is reported again at this interval. A node that has room sends nothing.
 const REPORT_INTERVAL: Duration = Duration::from_secs(4);
+/// Runs only while the node is up, since a restart frees no space.
 const REPORT_LIFETIME: Duration = Duration::from_secs(15);
 
 #[derive(Serialize, Deserialize)]
@@ -35,7 +36,7 @@ impl Request for ReportDiskSpace {
     type Response = ();
 }
 
-/// The last report of each node that lacks room, with its arrival time.
+/// The last report of each node that lacks room, with the start of its lifetime.
 #[derive(Default)]
 pub(super) struct Shortages(Mutex<BTreeMap<NodeId, (Instant, Error)>>);
 
@@ -47,18 +48,25 @@ impl Shortages {
         };
     }
 
+    fn remove_expired_reports(&self, state: &CatalogState) {
+        self.0.lock().retain(|node_id, (start_time, _)| {
+            if state.members.contains_key(node_id) && !state.is_up(*node_id) {
+                *start_time = Instant::now();
+            }
+            start_time.elapsed() < REPORT_LIFETIME
+        });
+    }
+
     /// Returns the shortage of a replica of the first full partition that passes `is_included`.
     fn find_full_partition(&self, state: &CatalogState, is_included: impl Fn(&Partition) -> bool) -> Option<Error> {
-        let mut reports = self.0.lock();
-        reports.retain(|_, (arrival_time, _)| arrival_time.elapsed() < REPORT_LIFETIME);
+        let reports = self.0.lock();
         if reports.is_empty() {
             return None;
         }
         state.placement.partitions.iter().filter(|partition| is_included(partition)).find_map(|partition| {
-            let up_replicas = partition.replicas.iter().filter(|node_id| state.is_up(**node_id));
-            let mut shortages = up_replicas.filter_map(|node_id| reports.get(node_id));
+            let mut shortages = partition.replicas.iter().filter_map(|node_id| reports.get(node_id));
             let (_, error) = shortages.next()?;
-            // A replica that is down counts as writable, since it returns or is replaced.
+            // A replica that had room when it went down counts as writable, since it returns or is replaced.
             let writable_count = partition.replicas.len() - 1 - shortages.count();
             (writable_count <= partition.replicas.len().min(REPLICA_COUNT) / 2).then(|| error.clone())
         })
@@ -87,6 +95,7 @@ impl Context {
         let mut last_shortage_time: Option<Instant> = None;
         loop {
             sleep(CHECK_INTERVAL).await;
+            self.space.shortages.remove_expired_reports(&self.catalog.get_state());
             let shortage = self.check_last_reading().err();
             let is_due = match last_shortage_time {
                 Some(time) => shortage.is_none() || time.elapsed() >= REPORT_INTERVAL,

@@ -199,6 +199,24 @@ async fn every_node_refuses_batches_while_one_group_is_full() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_full_replica_counts_as_full_while_it_is_down() {
+    let mut cluster = start_cluster_with_full_group().await;
+    let node_ids = cluster.get_state().placement.partitions[0].replicas.clone();
+    let (replicas, others): (Vec<_>, Vec<_>) =
+        (0..6).partition(|index| node_ids.contains(&cluster.node(*index).catalog().node_id()));
+    cluster.disks[replicas[0]].set_capacity(None);
+    sleep(Duration::from_secs(3)).await;
+    cluster.cut_power(replicas[1]).await;
+    sleep(Duration::from_secs(25)).await;
+    let error = cluster.node(others[0]).ingest(DATASET, vec![create_batch(0..10, 9)], None).await.unwrap_err();
+    assert!(error.code == ErrorCode::Overloaded && error.message.contains("free bytes"), "{error}");
+    cluster.disks[replicas[1]].set_capacity(None);
+    cluster.start_node(replicas[1]).await;
+    let sequence = cluster.ingest(others[0], 500..600).await;
+    wait_until("the batch is visible", async || cluster.get_state().published.sequence.0 >= sequence).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_group_applies_acknowledged_batches_and_a_later_deletion() {
     let mut cluster = start_cluster_with_full_group().await;
     for first_id in (500..1500).step_by(20) {
