@@ -19,5 +19,5 @@ queries fail instead of being answered at an old snapshot.
 **Second find.** The first fix counted only syncs, and an independent model test of it made `write` hang instead. Appends and changes of
 names now have counters of their own; a shared one would take a write to the page cache for progress.
 
-**Tests.** `a_disk_hangs_only_if_no_operation_of_a_kind_returns_while_the_cluster_commits`, `hung_disk_fills_other_disks` and
+**Tests.** `a_disk_hangs_only_if_an_operation_does_not_return_while_the_cluster_commits`, `hung_disk_fills_other_disks` and
 `hung_write_fills_other_disks`.

@@ -39,7 +39,13 @@ impl LocalDisk {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => rustix::fs::syncfs(File::open(&root)?)?,
             parent => parent?.sync_all()?,
         }
-        Ok(Self { root, readers: Readers::new(max_descriptor_count), counters: Arc::default(), uses_page_cache: true })
+        let counters = Arc::<DiskCounters>::default();
+        Ok(Self {
+            root,
+            readers: Readers::new(max_descriptor_count, counters.clone()),
+            counters,
+            uses_page_cache: true,
+        })
     }
 
     /// Evicts what is read or written from the kernel's page cache, so that the files take no memory of the machine.
@@ -47,7 +53,7 @@ impl LocalDisk {
         Self { uses_page_cache: false, ..self }
     }
 
-    /// Returns the counters of the operations that change the disk.
+    /// Returns the counters of the disk's operations.
     pub fn get_counters(&self) -> Arc<DiskCounters> {
         self.counters.clone()
     }
@@ -70,6 +76,7 @@ struct LocalFile {
     file: File,
     counters: Arc<DiskCounters>,
     byte_count: usize,
+    synced_byte_count: usize,
     uses_page_cache: bool,
 }
 
@@ -89,7 +96,7 @@ impl Drop for LocalFile {
 
 impl DiskFile for LocalFile {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.counters.appends.count_operation(|| self.file.write_all(bytes))?;
+        self.counters.count_transfer(bytes.len(), || self.file.write_all(bytes))?;
         let previous_end = self.get_eviction_end();
         self.byte_count += bytes.len();
         if self.get_eviction_end() > previous_end {
@@ -99,7 +106,8 @@ impl DiskFile for LocalFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.counters.syncs.count_operation(|| self.file.sync_data())?;
+        self.counters.count_transfer(self.byte_count - self.synced_byte_count, || self.file.sync_data())?;
+        self.synced_byte_count = self.byte_count;
         evict_pages(&self.file, 0..self.get_eviction_end());
         Ok(())
     }
@@ -107,7 +115,7 @@ impl DiskFile for LocalFile {
 
 impl Disk for LocalDisk {
     fn create_directory(&self, path: &str) -> io::Result<()> {
-        fs::create_dir_all(self.root.join(path))?;
+        self.counters.small_operations.count_operation(|| fs::create_dir_all(self.root.join(path)))?;
         let mut ancestor = path;
         while !ancestor.is_empty() {
             ancestor = split_path(ancestor).0;
@@ -118,50 +126,55 @@ impl Disk for LocalDisk {
 
     fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
         self.remove_file(path)?;
-        let file = self.counters.name_changes.count_operation(|| File::create_new(self.root.join(path)))?;
+        let file = self.counters.small_operations.count_operation(|| File::create_new(self.root.join(path)))?;
         Ok(Box::new(LocalFile {
             file,
             counters: self.counters.clone(),
             byte_count: 0,
+            synced_byte_count: 0,
             uses_page_cache: self.uses_page_cache,
         }))
     }
 
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>> {
-        Ok(Arc::new(self.readers.open(self.root.join(path), self.uses_page_cache)?))
+        let open_reader = || self.readers.open(self.root.join(path), self.uses_page_cache);
+        Ok(Arc::new(self.counters.small_operations.count_operation(open_reader)?))
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
-        let mut names: Vec<String> =
-            ignore_not_found(fs::read_dir(self.root.join(path)).and_then(|entries| {
-                entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
-            }))?;
+        let list_names = || {
+            let entries = fs::read_dir(self.root.join(path))?;
+            entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        };
+        let mut names: Vec<String> = ignore_not_found(self.counters.small_operations.count_operation(list_names))?;
         names.sort_unstable();
         Ok(names)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.counters.name_changes.count_operation(|| fs::rename(self.release_name(from)?, self.release_name(to)?))
+        self.counters.small_operations.count_operation(|| fs::rename(self.release_name(from)?, self.release_name(to)?))
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::hard_link(self.root.join(from), self.root.join(to))
+        self.counters.small_operations.count_operation(|| fs::hard_link(self.root.join(from), self.root.join(to)))
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        ignore_not_found(self.counters.name_changes.count_operation(|| fs::remove_file(self.release_name(path)?)))
+        ignore_not_found(self.counters.small_operations.count_operation(|| fs::remove_file(self.release_name(path)?)))
     }
 
     fn remove_directory(&self, path: &str) -> io::Result<()> {
-        ignore_not_found(fs::remove_dir_all(self.release_name(path)?))
+        ignore_not_found(
+            self.counters.large_operations.count_operation(|| fs::remove_dir_all(self.release_name(path)?)),
+        )
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        self.counters.syncs.count_operation(|| File::open(self.root.join(path))?.sync_all())
+        self.counters.small_operations.count_operation(|| File::open(self.root.join(path))?.sync_all())
     }
 
     fn available_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::statvfs(&self.root)?;
+        let statistics = self.counters.small_operations.count_operation(|| rustix::fs::statvfs(&self.root))?;
         Ok(statistics.f_bavail * statistics.f_frsize)
     }
 }

@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
-use crate::DiskReader;
+use crate::{DiskCounters, DiskReader};
 
 /// Linux cuts advice off at the device's largest request, which is at least this size.
 #[cfg(target_os = "linux")]
@@ -26,6 +26,7 @@ type Descriptor = Arc<OnceLock<File>>;
 #[derive(Debug)]
 pub(crate) struct Readers {
     max_descriptor_count: usize,
+    counters: Arc<DiskCounters>,
     descriptor_count: AtomicUsize,
     next_id: AtomicU64,
     /// The readers without a descriptor, by path and id.
@@ -33,9 +34,9 @@ pub(crate) struct Readers {
 }
 
 impl Readers {
-    pub fn new(max_descriptor_count: usize) -> Arc<Self> {
+    pub fn new(max_descriptor_count: usize, counters: Arc<DiskCounters>) -> Arc<Self> {
         let (descriptor_count, next_id, closed_readers) = Default::default();
-        Arc::new(Self { max_descriptor_count, descriptor_count, next_id, closed_readers })
+        Arc::new(Self { max_descriptor_count, counters, descriptor_count, next_id, closed_readers })
     }
 
     /// Opens `path`. Unless `uses_page_cache`, each read evicts its pages from the kernel's cache.
@@ -93,7 +94,7 @@ impl DiskReader for LocalReader {
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
         let read_file = |file: &File, buffer: &mut [u8]| {
-            file.read_exact_at(buffer, offset as u64)?;
+            self.readers.counters.count_transfer(buffer.len(), || file.read_exact_at(buffer, offset as u64))?;
             if !self.uses_page_cache {
                 evict_pages(file, offset..(offset + buffer.len()).next_multiple_of(rustix::param::page_size()));
             }
@@ -102,7 +103,8 @@ impl DiskReader for LocalReader {
         if let Some(file) = self.descriptor.get() {
             return read_file(file, buffer);
         }
-        let reopened_file = open_without_read_ahead(&self.key.0);
+        let reopened_file =
+            self.readers.counters.small_operations.count_operation(|| open_without_read_ahead(&self.key.0));
         // If the name has changed meanwhile, the descriptor was assigned before that.
         match self.descriptor.get() {
             Some(file) => read_file(file, buffer),

@@ -1,37 +1,51 @@
-//! Counts the operations of a disk, which shows when they no longer return.
+//! Counts the operations of a disk that are in progress, which shows when one no longer returns.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// A counter for each kind of operation that can hang while the others return.
+const MAX_SMALL_OPERATION_BYTES: usize = 32 << 20;
+
+/// The counters of a disk's operations, by the time that they may take.
 #[derive(Debug, Default)]
 pub struct DiskCounters {
-    /// The syncs of files and directories.
-    pub syncs: OperationCounter,
-    /// The appends to files.
-    pub appends: OperationCounter,
-    /// The creations, renames and removals of files.
-    pub name_changes: OperationCounter,
+    /// The operations on metadata, and the reads, appends and syncs of at most 32 MiB.
+    pub small_operations: OperationCounter,
+    /// The others.
+    pub large_operations: OperationCounter,
 }
 
-/// The number of operations that have begun and that have returned.
+impl DiskCounters {
+    /// Calls `operation`, which transfers `byte_count` bytes of a file, and counts it.
+    pub fn count_transfer<T>(&self, byte_count: usize, operation: impl FnOnce() -> T) -> T {
+        let is_small = byte_count <= MAX_SMALL_OPERATION_BYTES;
+        if is_small { &self.small_operations } else { &self.large_operations }.count_operation(operation)
+    }
+}
+
+/// The number of operations that are in progress.
 #[derive(Debug, Default)]
 pub struct OperationCounter {
-    started_count: AtomicU64,
-    finished_count: AtomicU64,
+    generation: AtomicUsize,
+    /// By the parity of the generation in which they began.
+    running_counts: [AtomicUsize; 2],
 }
 
 impl OperationCounter {
     /// Calls `operation`, and counts it.
     pub fn count_operation<T>(&self, operation: impl FnOnce() -> T) -> T {
-        self.started_count.fetch_add(1, Ordering::SeqCst);
+        let running_count = &self.running_counts[self.generation.load(Ordering::SeqCst) % 2];
+        running_count.fetch_add(1, Ordering::SeqCst);
         let outcome = operation();
-        self.finished_count.fetch_add(1, Ordering::SeqCst);
+        running_count.fetch_sub(1, Ordering::SeqCst);
         outcome
     }
 
-    /// Returns the number of operations that have returned, or `None` if none is in progress.
-    pub fn get_finished_count_if_busy(&self) -> Option<u64> {
-        let started_count = self.started_count.load(Ordering::SeqCst);
-        Some(self.finished_count.load(Ordering::SeqCst)).filter(|finished_count| *finished_count < started_count)
+    /// Begins a new generation if every operation of the previous one has returned, and returns whether it did.
+    pub fn try_advance_generation(&self) -> bool {
+        let next_generation = self.generation.load(Ordering::SeqCst) + 1;
+        let has_finished = self.running_counts[next_generation % 2].load(Ordering::SeqCst) == 0;
+        if has_finished {
+            self.generation.store(next_generation, Ordering::SeqCst);
+        }
+        has_finished
     }
 }
