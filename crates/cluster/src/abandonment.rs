@@ -73,11 +73,19 @@ impl Deficit {
         range: HashRange,
         unassigned_stores: &'a [UnassignedStore],
     ) -> impl Iterator<Item = &'a UnassignedStore> {
-        unassigned_stores.iter().filter(move |(id, store_range, _)| {
-            *id == dataset_id
-                && store_range.intersect(range).is_some()
-                && !self.losses.is_empty()
-                && self.find_source_sequence().is_none()
+        unassigned_stores
+            .iter()
+            .filter(move |store| store.intersects(dataset_id, range) && self.may_be_reduced_by(store))
+    }
+
+    fn may_be_reduced_by(&self, store: &UnassignedStore) -> bool {
+        let Some(sequence) = store.sequence else {
+            return !self.losses.is_empty() && self.find_source_sequence().is_none();
+        };
+        self.losses.iter().any(|commits| match commits {
+            LostCommits::Only(sequences) => sequences.first().is_some_and(|first| *first <= sequence),
+            LostCommits::Interval(interval) => interval.after < sequence.min(interval.through),
+            LostCommits::All => true,
         })
     }
 
@@ -89,9 +97,10 @@ impl Deficit {
         unassigned_stores: &[UnassignedStore],
     ) -> Result<()> {
         let obstacle = self.obstacle.clone().or_else(|| {
-            let (_, store_range, directory) = self.iter_better_stores(dataset_id, range, unassigned_stores).next()?;
-            let remedy = ". To keep them, move it into the `replicas` directory of one of these and restart that node";
-            let remedy = if store_range.covers(range) { remedy } else { "" };
+            let store = self.iter_better_stores(dataset_id, range, unassigned_stores).next()?;
+            let remedy = ". To keep them, wait until one of these has copied it, or move it into the `replicas` \
+                          directory of one and restart that node";
+            let (directory, remedy) = (&store.directory, if store.range.covers(range) { remedy } else { "" });
             Some(format!("{directory} has events of hash range {range} that its replicas lack{remedy}"))
         });
         obstacle.map_or(Ok(()), |obstacle| {
@@ -104,8 +113,24 @@ impl Deficit {
     }
 }
 
-/// A store of a lost history that belongs to none of its node's replicas, with its directory and node.
-type UnassignedStore = (DatasetId, HashRange, String);
+/// A store with events of a partition that is not assigned to its node, or of a lost history.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct UnassignedStore {
+    pub dataset_id: DatasetId,
+    pub range: HashRange,
+    /// Its directory and node.
+    pub directory: String,
+    /// Its applied sequence, if it has the catalog's history.
+    pub sequence: Option<Sequence>,
+    /// Why no replica must continue from it, if that is known.
+    pub obstacle: Option<String>,
+}
+
+impl UnassignedStore {
+    fn intersects(&self, dataset_id: DatasetId, range: HashRange) -> bool {
+        self.dataset_id == dataset_id && self.range.intersect(range).is_some()
+    }
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct DeficitReport {
@@ -256,10 +281,10 @@ struct Assessment {
 }
 
 impl Assessment {
-    /// Asks every node that is up. If an unassigned store has only a part of a partition, it splits that partition and
-    /// waits for the replicas of the part to copy the store. See [`ListDeficits::is_preview`].
+    /// Asks every node that is up, and waits for the replicas to copy the unassigned stores that have more. If one has
+    /// only a part of a partition, it first splits that partition. See [`ListDeficits::is_preview`].
     async fn collect(context: &Context, is_preview: bool) -> Result<Self> {
-        let mut copy_deadline = Instant::now();
+        let mut copy_deadline = None;
         loop {
             let state = context.catalog.get_state();
             let request = ListDeficits { placement_version: state.placement.version, is_preview };
@@ -267,11 +292,15 @@ impl Assessment {
             let reports = call_nodes(context, node_ids, request).await;
             // Read afterwards, so that no reported range is narrower than a partition.
             let assessment = Self::from_reports(context.catalog.read_linearizable().await?, reports, is_preview)?;
-            let ranges = assessment.list_better_store_ranges();
+            let ranges = Vec::from_iter(assessment.iter_better_stores().map(|store| store.range));
+            let next_deadline = Instant::now() + context.settings().bulk_rpc_timeout;
+            if !is_preview && assessment.iter_better_stores().any(|store| store.sequence.is_some()) {
+                copy_deadline.get_or_insert(next_deadline);
+            }
             if let Some(command) = ChangePlacement::split_partitions(&assessment.state, &ranges) {
                 context.catalog.propose(command).await?;
-                copy_deadline = Instant::now() + context.settings().bulk_rpc_timeout;
-            } else if ranges.is_empty() || Instant::now() >= copy_deadline {
+                copy_deadline = Some(next_deadline);
+            } else if ranges.is_empty() || copy_deadline.is_none_or(|deadline| Instant::now() >= deadline) {
                 return Ok(assessment);
             } else {
                 tokio::time::sleep(context.settings().rpc_timeout).await;
@@ -300,18 +329,26 @@ impl Assessment {
                     let reason = format!("a replica of hash range {} is starting", partition.range);
                     return Err(ClusterError::TooFewNodes(reason).into());
                 }
-                let smallest = by_node.into_values().min_by_key(Deficit::get_rank);
+                let mut smallest = by_node.into_values().min_by_key(Deficit::get_rank);
+                // The replicas copy such a store only once the lost nodes are removed.
+                let is_future_source = |store: &&UnassignedStore| {
+                    is_preview
+                        && store.sequence.is_some()
+                        && store.intersects(dataset.id, partition.range)
+                        && smallest.as_ref().is_none_or(|deficit| deficit.may_be_reduced_by(store))
+                };
+                if let Some(store) = unassigned_stores.iter().filter(is_future_source).max_by_key(|it| it.sequence) {
+                    smallest = Some(Deficit { losses: Vec::new(), obstacle: store.obstacle.clone() });
+                }
                 deficits.extend(smallest.map(|deficit| (dataset.id, partition.range, deficit)));
             }
         }
         Ok(Self { state, deficits, unassigned_stores })
     }
 
-    /// Returns the ranges of the unassigned stores that may have events which the replicas lack.
-    fn list_better_store_ranges(&self) -> Vec<HashRange> {
-        let deficits = self.deficits.iter();
-        let stores = deficits.flat_map(|(id, range, it)| it.iter_better_stores(*id, *range, &self.unassigned_stores));
-        stores.map(|(_, range, _)| *range).collect()
+    /// Returns the unassigned stores that may have events which the replicas lack.
+    fn iter_better_stores(&self) -> impl Iterator<Item = &UnassignedStore> {
+        self.deficits.iter().flat_map(|(id, range, it)| it.iter_better_stores(*id, *range, &self.unassigned_stores))
     }
 
     fn check_obstacles(&self) -> Result<()> {

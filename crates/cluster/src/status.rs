@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{CatalogState, Lifecycle, Member, Progress, REPLICA_COUNT, Sequence};
-use userseq_model::{Result, Timestamp, get_lag_seconds};
+use userseq_catalog::{CatalogState, Lifecycle, Member, Partition, Progress, REPLICA_COUNT, Sequence};
+use userseq_model::{HashRange, Result, Timestamp, get_lag_seconds};
 use userseq_runtime::{NodeId, Request};
 
 use crate::Node;
@@ -111,13 +111,21 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
     }
 }
 
-/// Returns whether each partition has a replica which confirms that it has applied the published snapshot.
-pub(crate) async fn are_partitions_available(context: &Context) -> bool {
+/// Returns the ranges of the `partitions` of which a replica confirms that it has applied the published snapshot, and
+/// that it could continue from the log after a crash.
+pub(crate) async fn list_available_ranges(context: &Context, partitions: &[&Partition]) -> BTreeSet<HashRange> {
     let state = context.catalog.get_state();
-    let node_ids = state.members.values().filter(|member| member.is_up()).map(|member| member.peer.id).collect();
-    let sequence = state.published.sequence;
-    let reports = collect_reports(context, node_ids, sequence).await;
-    list_current_replicas(&state, &reports, sequence, false).iter().all(|node_ids| !node_ids.is_empty())
+    let node_ids = partitions.iter().flat_map(|partition| &partition.replicas).copied();
+    let outcomes = call_nodes(context, node_ids.filter(|node_id| state.is_up(*node_id)).collect(), ReadProgress).await;
+    let is_available = |partition: &&&Partition| {
+        let reports = partition.replicas.iter().filter_map(|node_id| outcomes.get(node_id)?.as_ref().ok());
+        reports.filter_map(|report| report.find_range(partition.range)).any(|range| {
+            !range.is_recovering
+                && range.applied_sequence >= state.published.sequence
+                && range.durable_sequence >= state.log_floor
+        })
+    };
+    partitions.iter().filter(is_available).map(|partition| partition.range).collect()
 }
 
 type Reports = BTreeMap<NodeId, Progress>;

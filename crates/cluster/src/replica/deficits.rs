@@ -13,7 +13,7 @@ use super::Replicas;
 use super::directories::Directories;
 use super::stale::{can_rewind, find_common_sequence, find_required_schema, find_resume_point};
 use super::state::{OpenStore, Replica, ReplicaKey};
-use crate::abandonment::{Deficit, DeficitReport, ListDeficits, ListUnreadableSegments};
+use crate::abandonment::{Deficit, DeficitReport, ListDeficits, ListUnreadableSegments, UnassignedStore};
 use crate::context::{Context, wait_for};
 use crate::load::{FetchError, StagedLoads};
 use crate::log::get_dataset_id;
@@ -71,7 +71,22 @@ impl DeficitReporter {
             ));
         }
         for (path, key) in self.directories.list_unassigned_stores(&self.context, &state).await? {
-            report.unassigned_stores.push((key.dataset_id, key.range, self.describe_directory(&path)));
+            let (ReplicaKey { dataset_id, range }, directory) = (key, self.describe_directory(&path));
+            let store = UnassignedStore { dataset_id, range, directory, sequence: None, obstacle: None };
+            report.unassigned_stores.push(store);
+        }
+        for store in self.directories.list_released_stores() {
+            let Ok(dataset) = state.get_dataset_by_id(store.key().dataset_id) else { continue };
+            let replica = Replica::new(store.key(), dataset.created_sequence, Vec::new());
+            if store.applied_sequence() > replica.get_start_sequence(&state) {
+                report.unassigned_stores.push(UnassignedStore {
+                    dataset_id: dataset.id,
+                    range: replica.key.range,
+                    directory: self.describe_directory(store.path()),
+                    sequence: store.check_history(&state).is_ok().then(|| store.applied_sequence()),
+                    obstacle: self.find_stale_deficit(&state, &replica, &store, true).await?.obstacle,
+                });
+            }
         }
         self.context.check_in_service().map(|()| report)
     }

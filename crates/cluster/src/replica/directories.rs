@@ -3,16 +3,16 @@
 //!
 //! A new store never reuses a directory, so a crash during a split or a copy leaves the old store intact.
 //!
-//! Invariant: a directory is removed only if nothing uses it and either it is an incomplete copy, or every replica that
-//! the placement assigns to this node within its range has a healthy store elsewhere. One that predates an override
-//! also waits until every partition is durable in the new history, because the placement may have been lost too.
-//! A removed node waits until every partition is available, because `abandon-data` may have failed after removing it.
+//! Invariant: a directory is removed only if nothing uses it and either it is an incomplete copy, or each partition within
+//! its range has a healthy store elsewhere: on this node if the placement assigns it here, and otherwise on a replica
+//! that has just confirmed it. One that predates an override also waits until every partition is durable in the new
+//! history, because the placement may have been lost too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use userseq_catalog::{CatalogState, DatasetId, HistoryId, Member, Sequence};
+use userseq_catalog::{CatalogState, DatasetId, HistoryId, Partition, Sequence};
 use userseq_model::HashRange;
 use userseq_storage::{StorageError, Store, WithPath};
 
@@ -20,7 +20,7 @@ use super::idle::restore_idle_intervals;
 use super::state::{OpenStore, Replica, ReplicaKey};
 use super::{Replicas, Table};
 use crate::context::Context;
-use crate::status::are_partitions_available;
+use crate::status::list_available_ranges;
 
 const ROOT: &str = "replicas";
 
@@ -36,11 +36,13 @@ pub(super) struct Directories {
     in_use: Mutex<BTreeMap<String, Weak<Directory>>>,
     /// The directories that the file system cannot remove, because their own metadata is damaged.
     damaged_paths: Mutex<BTreeSet<String>>,
+    /// The frozen stores with events of partitions that have left this node, until those have a healthy store elsewhere.
+    released_stores: Mutex<Vec<Arc<OpenStore>>>,
     /// Held while unassigned stores are open, during which they would pass for assigned.
     unassigned_lock: tokio::sync::Mutex<()>,
 }
 
-/// Open, frozen stores that no replica uses.
+/// Open, frozen stores from which no replica answers.
 pub(super) struct UnassignedStores<'a> {
     pub stores: Vec<Arc<OpenStore>>,
     _guard: tokio::sync::MutexGuard<'a, ()>,
@@ -97,7 +99,27 @@ impl Directories {
         Ok(stores)
     }
 
-    /// Opens the [unassigned stores](Self::list_unassigned_stores) that have events of `key`.
+    /// Freezes `store` and offers it to the replicas of its range, until they have no need of it.
+    pub async fn release_store(&self, context: &Arc<Context>, store: &Arc<OpenStore>) -> Result<(), StorageError> {
+        if !is_kept_for_override(&context.catalog.get_state(), store.history_id()) {
+            let freeze_store = |store: &OpenStore| {
+                store.freeze();
+                store.preparations.lock().clear();
+                Ok(())
+            };
+            store.run_job(context, freeze_store).await?;
+            let mut stores = self.released_stores.lock();
+            stores.retain(|other| !Arc::ptr_eq(other, store));
+            stores.push(store.clone());
+        }
+        Ok(())
+    }
+
+    pub fn list_released_stores(&self) -> Vec<Arc<OpenStore>> {
+        self.released_stores.lock().clone()
+    }
+
+    /// Returns the released stores and the [unassigned ones](Self::list_unassigned_stores) that have events of `key`.
     pub async fn open_unassigned_stores(
         &self,
         context: &Arc<Context>,
@@ -105,10 +127,12 @@ impl Directories {
     ) -> Result<UnassignedStores<'_>, StorageError> {
         let _guard = self.unassigned_lock.lock().await;
         let mut directories = self.find_unassigned_directories(context, &context.catalog.get_state()).await?;
-        directories
-            .retain(|(_, other)| other.dataset_id == key.dataset_id && other.range.intersect(key.range).is_some());
-        let stores = self.open_directories(context, directories).await?;
+        let intersects_key =
+            |other: ReplicaKey| other.dataset_id == key.dataset_id && other.range.intersect(key.range).is_some();
+        directories.retain(|(_, other)| intersects_key(*other));
+        let mut stores = self.open_directories(context, directories).await?;
         stores.iter().for_each(|store| store.freeze());
+        stores.extend(self.list_released_stores().into_iter().filter(|store| intersects_key(store.key())));
         Ok(UnassignedStores { stores, _guard })
     }
 
@@ -145,17 +169,21 @@ impl Directories {
         for replica in table.replicas.values() {
             replica.retain_stale_stores(|store| !is_superseded(&table, &state, store.key(), store.history_id()));
         }
-        self.retain_unused(&mut directories);
         directories.retain(|(path, _)| !self.damaged_paths.lock().contains(path));
-        let is_member = state.members.get(&context.node_id()).is_some_and(Member::is_present);
-        if !is_member && !directories.is_empty() && !are_partitions_available(context).await {
-            return Ok(());
-        }
+        let partitions = directories.iter().flat_map(|(_, key)| list_remote_partitions(&table, &state, *key));
+        let available_ranges = list_available_ranges(context, &Vec::from_iter(partitions)).await;
+        let state = context.catalog.get_state();
+        let is_obsolete = |key, history_id| {
+            is_superseded(&table, &state, key, history_id)
+                && list_remote_partitions(&table, &state, key).iter().all(|it| available_ranges.contains(&it.range))
+        };
+        self.released_stores.lock().retain(|store| !is_obsolete(store.key(), store.history_id()));
+        self.retain_unused(&mut directories);
         for (path, key) in directories {
-            let (is_superseded, job_path) = (is_superseded(&table, &state, key, parse_history_id(&path)), path.clone());
+            let (is_obsolete, job_path) = (is_obsolete(key, parse_history_id(&path)), path.clone());
             let remove_directory = move |context: &Context| {
                 let (disk, path) = (&*context.disk, &job_path);
-                if is_superseded || Store::is_incomplete(disk, path)? { Store::destroy(disk, path) } else { Ok(()) }
+                if is_obsolete || Store::is_incomplete(disk, path)? { Store::destroy(disk, path) } else { Ok(()) }
             };
             match context.run_storage_job(remove_directory).await {
                 Err(error) if error.is_corruption() => {
@@ -169,7 +197,16 @@ impl Directories {
     }
 }
 
-/// Returns whether a store of `key` and `history_id` has nothing that the cluster still needs.
+/// Returns the partitions that need the events of `key` and have no replica on this node.
+fn list_remote_partitions<'a>(table: &'a Table, state: &CatalogState, key: ReplicaKey) -> Vec<&'a Partition> {
+    let is_remote = |partition: &&Partition| {
+        !table.replicas.contains_key(&ReplicaKey { range: partition.range, ..key })
+            && state.get_dataset_by_id(key.dataset_id).is_ok()
+    };
+    table.placement.find_partitions(key.range).iter().filter(is_remote).collect()
+}
+
+/// Returns whether a store of `key` and `history_id` has nothing that the replicas of this node still need.
 fn is_superseded(table: &Table, state: &CatalogState, key: ReplicaKey, history_id: HistoryId) -> bool {
     let is_healthy = |replica: &Arc<Replica>| {
         let store = replica.get_store().filter(|store| store.has_history(state));

@@ -94,6 +94,12 @@ impl Reconciler {
             }
         }
         let (sources, stale_stores) = (&sources, &stale_stores);
+        for store in sources.iter().chain(stale_stores) {
+            let partitions = state.placement.find_partitions(store.key().range);
+            if !partitions.iter().all(|partition| partition.is_stored_on(self.context.node_id())) {
+                self.directories.release_store(&self.context, store).await?;
+            }
+        }
         let creations = assigned_keys.iter().filter(|(key, _)| !replicas.contains_key(key));
         let creations = creations.map(|(&key, &created_sequence)| async move {
             let joined_stores = join_split_stores(&self.context, &self.directories, state, key, stale_stores).await?;

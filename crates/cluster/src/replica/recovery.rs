@@ -102,8 +102,11 @@ impl Recovery {
             }
             let state = self.context.catalog.get_state();
             let is_override_pending = state.get_last_override().is_some_and(|last| state.log_floor < last.sequence);
+            // A replica that is down may return with more than an unassigned store has.
+            let partition = &state.placement.find_partitions(replica.key.range)[0];
+            let are_replicas_up = state.count_live_replicas(partition) == partition.replicas.len();
             drop(state);
-            if is_override_pending
+            if (is_override_pending || are_replicas_up)
                 && attempt % ATTEMPTS_PER_SEARCH == 0
                 && let Err(error) = self.collect_unassigned_stores(replica).await
             {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use userseq_catalog::{AbandonNodes, Loss, LostCommits, LostInterval};
+use userseq_catalog::{AbandonNodes, ChangePlacement, Loss, LostCommits, LostInterval};
 use userseq_cluster::{CommitOptions, NodeConfig};
 use userseq_model::{ConflictPolicy, DeletionFilter, ErrorCode, Event, EventBatch, HashRange, Sequence};
 use userseq_storage::{Disk, MemoryDisk};
@@ -334,4 +334,83 @@ async fn an_abandoned_node_keeps_its_stores_until_the_loss_is_recorded() {
 
     retry(async || cluster.node(kept[0]).abandon_data(&[]).await).await;
     wait_until("the stores are removed", async || cluster.list_files(lost[0], "replicas/").is_empty()).await;
+}
+
+/// Stops a node until its partitions are rebuilt elsewhere, runs `commit`, destroys their replicas and starts the node.
+/// Returns the cluster, the index of that node and those of the destroyed ones.
+async fn start_former_replica(commit: impl AsyncFnOnce(&mut Cluster, usize)) -> (Cluster, usize, Vec<usize>) {
+    let (mut cluster, voters, others) = start_two_groups().await;
+    cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    let (index, node_id) = (others[0], cluster.node(others[0]).catalog().node_id());
+    cluster.cut_power(index).await;
+    wait_until("the partitions are rebuilt", async || !cluster.get_state().refers_to(node_id)).await;
+    commit(&mut cluster, voters[0]).await;
+    wait_until("the log is truncated", async || cluster.get_state().log_floor == cluster.get_state().last_sequence)
+        .await;
+    let lost = vec![others[1], others[2], (index + 3) % 6];
+    for &lost_index in &lost {
+        cluster.cut_power(lost_index).await;
+    }
+    wait_until("no replica is up", async || cluster.get_state().count_unavailable_partitions() > 0).await;
+    let paths = cluster.disks[index].list("replicas").unwrap();
+    cluster.start_node(index).await;
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(cluster.disks[index].list("replicas").unwrap(), paths);
+    (cluster, index, lost)
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_lost_while_a_former_replica_has_every_commit() {
+    let (mut cluster, index, lost) = start_former_replica(async |_, _| {}).await;
+    assert_eq!(abandon_and_check(&mut cluster, index, &lost).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_replica_loses_only_the_commits_that_it_lacks_and_is_purged_afterwards() {
+    let (mut cluster, index, lost) =
+        start_former_replica(async |cluster, index| _ = cluster.ingest(index, 400..500).await).await;
+    let losses = abandon_and_check(&mut cluster, index, &lost).await;
+    let [after, through] = [0, 1].map(|index| Sequence(cluster.commits[index].sequence));
+    let interval = LostInterval { after, through, source: Some((Default::default(), after)) };
+    assert_eq!((losses.len(), get_lost_percentage(&losses, &LostCommits::Interval(interval))), (1, 50), "{losses:?}");
+    let node = cluster.node(index);
+    let sequence = node.delete_events(DATASET, DeletionFilter::Users(["7".to_owned()].into()), None).await.unwrap();
+    wait_until("the purge is complete", async || node.list_unpurged_nodes(sequence).await.unwrap().is_empty()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_replica_that_lacks_an_erasure_is_kept_until_a_replica_returns() {
+    let erase_user = async |cluster: &mut Cluster, index| {
+        let filter = DeletionFilter::Users(["7".to_owned()].into());
+        cluster.node(index).delete_events(DATASET, filter, None).await.unwrap();
+    };
+    let (mut cluster, index, lost) = start_former_replica(erase_user).await;
+    let (node, address) = (cluster.node(index).clone(), Cluster::get_address(index));
+    let error = node.abandon_data(&Vec::from_iter(lost.iter().copied().map(Cluster::get_address))).await.unwrap_err();
+    assert!(error.code == ErrorCode::Conflict && error.message.contains(&address), "{error}");
+    let sequence = cluster.get_state().last_sequence;
+    let is_purged = async || node.list_unpurged_nodes(sequence).await.unwrap().iter().all(|it| it.address != address);
+    assert!(!is_purged().await);
+    for lost_index in lost {
+        cluster.start_node(lost_index).await;
+    }
+    wait_until("the former replica is purged", is_purged).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_replica_supplies_split_partitions_to_nodes_with_empty_disks() {
+    let split_partitions = async |cluster: &mut Cluster, index| {
+        let state = cluster.get_state();
+        let halves = Vec::from_iter(state.placement.partitions.iter().flat_map(|partition| partition.range.split(2)));
+        let command = ChangePlacement::split_partitions(&state, &halves).unwrap();
+        cluster.node(index).catalog().propose(command).await.unwrap();
+    };
+    let (mut cluster, index, lost) = start_former_replica(split_partitions).await;
+    for lost_index in lost {
+        cluster.disks[lost_index] = MemoryDisk::new();
+        cluster.start_node(lost_index).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(abandon_and_check(&mut cluster, index, &[]).await, []);
 }

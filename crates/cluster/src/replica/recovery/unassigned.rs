@@ -1,4 +1,5 @@
-//! Collects the stores that a lost history had moved to other nodes, for a replica that has no other source.
+//! Collects, for a replica that has no other source, the stores that former replicas have kept and those that a lost
+//! history had moved to other nodes.
 //!
 //! Invariant: a copy keeps the history of its original, so it is only ever a stale store.
 
@@ -55,7 +56,7 @@ impl Recovery {
         register_relay::<ListUnassignedStores>(&self.context);
     }
 
-    /// Gives `replica` a stale store for each lost history whose unassigned stores, on any nodes, tile its range.
+    /// Gives `replica` a stale store for each history whose unassigned stores, on any nodes, tile its range.
     pub(super) async fn collect_unassigned_stores(&self, replica: &Replica) -> Result<()> {
         let (context, key) = (&self.context, replica.key);
         let (state, ReplicaKey { dataset_id, range }) = (context.catalog.get_state(), key);
@@ -76,7 +77,8 @@ impl Recovery {
                 let request = BeginUnassignedCopy { dataset_id, range: part.range, path };
                 let pinned_store = context.call(source, &request, context.settings().bulk_rpc_timeout).await?;
                 let part_key = ReplicaKey { dataset_id, range: part.range };
-                self.download_store(part_key, history_id, source, pinned_store).await?;
+                let store = self.download_store(part_key, history_id, source, pinned_store).await?;
+                self.directories.release_store(context, &store).await?;
             }
             let unassigned = self.directories.open_unassigned_stores(context, key).await?;
             let mut stores = join_split_stores(context, &self.directories, &state, key, &unassigned.stores).await?;
