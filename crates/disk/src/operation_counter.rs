@@ -19,6 +19,12 @@ impl DiskCounters {
         let is_small = byte_count <= MAX_SMALL_OPERATION_BYTES;
         if is_small { &self.small_operations } else { &self.large_operations }.count_operation(operation)
     }
+
+    /// Returns whether no operation is in progress.
+    pub fn is_idle(&self) -> bool {
+        let mut counts = self.small_operations.running_counts.iter().chain(&self.large_operations.running_counts);
+        counts.all(|count| count.load(Ordering::SeqCst) == 0)
+    }
 }
 
 /// The number of operations that are in progress.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use userseq_cluster::Node;
-use userseq_storage::Disk;
+use userseq_storage::{Disk, DiskCounters};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TEST_PATH: &str = "write-test";
@@ -18,8 +18,13 @@ const TEST_BYTES: usize = 1 << 20;
 const MIN_AVAILABLE_BYTES: u64 = 16 << 20;
 
 /// Returns once `node` is out of service and `disk` accepts writes again, and either has gained space or `delay` has
-/// passed.
-pub(crate) async fn wait_until_restart_is_due(node: &Node, disk: &Arc<dyn Disk>, delay: Duration) {
+/// passed. No operation of `counters` may still hang: each restart would renew the node's hold on the log floor.
+pub(crate) async fn wait_until_restart_is_due(
+    node: &Node,
+    disk: &Arc<dyn Disk>,
+    counters: &DiskCounters,
+    delay: Duration,
+) {
     while node.catalog().get_out_of_service_reason().is_none() {
         sleep(POLL_INTERVAL).await;
     }
@@ -28,7 +33,8 @@ pub(crate) async fn wait_until_restart_is_due(node: &Node, disk: &Arc<dyn Disk>,
         let available_bytes = disk.available_bytes().unwrap_or(0);
         lowest_bytes = lowest_bytes.min(available_bytes);
         let has_gained_space = available_bytes - lowest_bytes >= MIN_AVAILABLE_BYTES;
-        if available_bytes >= MIN_AVAILABLE_BYTES && (has_gained_space || start_time.elapsed() >= delay) {
+        let is_due = has_gained_space || start_time.elapsed() >= delay;
+        if is_due && available_bytes >= MIN_AVAILABLE_BYTES && counters.is_idle() {
             let disk = disk.clone();
             if tokio::task::spawn_blocking(move || test_write(&*disk)).await.is_ok_and(|outcome| outcome.is_ok()) {
                 return tracing::warn!("the disk accepts writes again, so the node restarts");

@@ -15,7 +15,7 @@ use userseq_catalog::CatalogConfig;
 use userseq_cluster::Node;
 use userseq_runtime::grpc::GrpcTransport;
 use userseq_runtime::{Environment, Rpc};
-use userseq_storage::{Disk, LocalDisk};
+use userseq_storage::{Disk, DiskCounters, LocalDisk};
 
 use crate::NodeConfig;
 use crate::http::{Api, create_router};
@@ -93,10 +93,10 @@ pub async fn run_node(
     shutdown: impl Future<Output = ()>,
 ) -> Result<NodeExit, ServerError> {
     raise_open_file_limit();
-    let (server, node, disk) = Server::start_node(config).await?;
+    let (server, node, disk, counters) = Server::start_node(config).await?;
     let exit = tokio::select! {
         () = shutdown => NodeExit::Stopped,
-        () = wait_until_restart_is_due(&node, &disk, restart_delay) => NodeExit::RestartIsDue,
+        () = wait_until_restart_is_due(&node, &disk, &counters, restart_delay) => NodeExit::RestartIsDue,
     };
     let _ = tokio::time::timeout(STOP_TIMEOUT, server.stop()).await;
     Ok(exit)
@@ -122,7 +122,7 @@ impl Server {
         Ok(Self::start_node(config).await?.0)
     }
 
-    async fn start_node(config: NodeConfig) -> Result<(Self, Node, Arc<dyn Disk>), ServerError> {
+    async fn start_node(config: NodeConfig) -> Result<(Self, Node, Arc<dyn Disk>, Arc<DiskCounters>), ServerError> {
         let secret = config.secret_file.as_deref().map(ClusterSecret::read_file).transpose()?;
         if secret.is_none() {
             require_loopback(&config).await?;
@@ -148,16 +148,17 @@ impl Server {
             Arc::new(if config.memory_limit.is_some() { disk.without_page_cache() } else { disk });
         let node_config = create_node_config(&config);
         let node = Node::start(node_config.clone(), rpc.clone(), disk.clone()).await?;
-        let catalog = node.catalog().clone();
+        let (catalog, task_counters) = (node.catalog().clone(), counters.clone());
         environment.spawn(async move {
-            catalog.take_out_of_service(&wait_until_disk_hangs(&counters, || catalog.get_state().last_sequence).await);
+            let fault = wait_until_disk_hangs(&task_counters, || catalog.get_state().last_sequence).await;
+            catalog.take_out_of_service(&fault);
         });
         let api = Api::new(environment.clone(), node.clone(), &node_config, secret, host, objects);
         let revocations = Revocations::start(&environment, node.catalog().clone(), disk.clone()).await;
         let router = create_router(api, rpc).layer(axum::Extension(revocations));
         environment.spawn(accept_connections(environment.clone(), listener, acceptor, router));
         tracing::info!(listen = %listen_address, advertise = server.address, zone = config.zone, "the node started");
-        Ok((server, node, disk))
+        Ok((server, node, disk, counters))
     }
 
     /// The advertised `HOST:PORT`.
