@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use userseq_catalog::{
-    CatalogState, Commit, DELETION_RETENTION, DatasetId, DeletionKind, LostCommits, LostInterval, SegmentId, Sequence,
+    CatalogState, Commit, DELETION_RETENTION, DatasetId, DeletionKind, LostInterval, SegmentId, Sequence,
 };
 use userseq_model::Result;
 
@@ -16,7 +16,6 @@ use super::state::{OpenStore, Replica, ReplicaKey};
 use crate::abandonment::{Deficit, DeficitReport, ListDeficits, ListUnreadableSegments, UnassignedStore};
 use crate::context::{Context, wait_for};
 use crate::load::{FetchError, StagedLoads};
-use crate::log::get_dataset_id;
 use crate::multicast::register_relay;
 use crate::slices::{FileKey, SliceFiles};
 
@@ -129,20 +128,7 @@ impl DeficitReporter {
         replica: &Replica,
         is_preview: bool,
     ) -> Result<Deficit> {
-        let ReplicaKey { dataset_id, range } = replica.key;
         let sequences = self.list_unobtainable_commits(state, replica, state.log_floor, is_preview).await?;
-        let has_obtainable_events = |(sequence, commit): (Sequence, Commit)| match commit {
-            Commit::Segment(segment) => get_dataset_id(segment) == dataset_id && !segment.holders.is_empty(),
-            Commit::Load(load) => {
-                load.dataset_id == dataset_id
-                    && !sequences.contains(&sequence)
-                    && !state.is_commit_lost(dataset_id, range, sequence)
-            }
-            Commit::Deletion(_) | Commit::Gap(_) => false,
-        };
-        if !state.iter_commits(state.log_floor, state.last_sequence).any(has_obtainable_events) {
-            return Ok(Deficit { losses: vec![LostCommits::All], obstacle: None });
-        }
         let through = state.log_floor.max(replica.get_start_sequence(state));
         Ok(Deficit::new(Some(LostInterval { after: Sequence::ZERO, through, source: None }), sequences))
     }

@@ -66,6 +66,12 @@ fn get_lost_percentage(losses: &[Loss], commits: &LostCommits) -> u128 {
     100 * width / HashRange::FULL.width()
 }
 
+/// Returns the loss of every commit up to the first of `cluster`, without a source.
+fn describe_first_commit(cluster: &Cluster) -> LostCommits {
+    let through = Sequence(cluster.commits[0].sequence);
+    LostCommits::Interval(LostInterval { after: Sequence::ZERO, through, source: None })
+}
+
 fn block_links(cluster: &Cluster, sources: &[usize], destinations: &[usize]) {
     for (&source, &destination) in
         sources.iter().flat_map(|source| destinations.iter().map(move |other| (source, other)))
@@ -93,7 +99,7 @@ async fn a_lost_group_loses_its_users_only_and_its_nodes_do_not_return() {
     assert_eq!(node.query(DATASET, &old_query).await.unwrap_err().code, ErrorCode::PartitionUnavailable);
 
     let losses = abandon_and_check(&mut cluster, kept[0], &lost).await;
-    assert_eq!((losses.len(), get_lost_percentage(&losses, &LostCommits::All)), (1, 50));
+    assert_eq!((losses.len(), get_lost_percentage(&losses, &describe_first_commit(&cluster))), (1, 50));
     cluster.start_node(lost[0]).await;
     cluster.ingest(kept[0], 600..700).await;
     cluster.check_events().await;
@@ -129,7 +135,10 @@ async fn a_segment_that_one_replica_has_applied_is_copied_from_it() {
     sleep(Duration::from_millis(1_500)).await;
     destroy_nodes(&mut cluster, &lost).await;
     let losses = abandon_and_check(&mut cluster, kept[1], &lost).await;
-    assert_eq!((losses.len(), get_lost_percentage(&losses, &LostCommits::All)), (1, 50), "{losses:?}");
+    for commits in [describe_first_commit(&cluster), LostCommits::Only(vec![Sequence(cluster.commits[1].sequence)])] {
+        assert_eq!((losses.len(), get_lost_percentage(&losses, &commits)), (2, 50), "{losses:?}");
+    }
+    assert_eq!(losses[0].range, losses[1].range);
 }
 
 #[tokio::test(start_paused = true)]
@@ -166,7 +175,7 @@ async fn a_group_that_returns_with_empty_disks_needs_no_node_named() {
     }
     sleep(Duration::from_secs(10)).await;
     let losses = abandon_and_check(&mut cluster, kept[0], &[]).await;
-    assert_eq!(get_lost_percentage(&losses, &LostCommits::All), 50);
+    assert_eq!(get_lost_percentage(&losses, &describe_first_commit(&cluster)), 50);
     wait_until("the old members are forgotten", async || cluster.get_state().members.len() == 6).await;
 }
 
@@ -180,7 +189,7 @@ async fn a_single_node_continues_without_its_damaged_partition() {
     let is_unavailable = async || cluster.node(0).get_status().await.unwrap().unavailable_partitions == 1;
     wait_until("the scrub finds the damage", is_unavailable).await;
     let losses = abandon_and_check(&mut cluster, 0, &[]).await;
-    assert_eq!(get_lost_percentage(&losses, &LostCommits::All), 50);
+    assert_eq!(get_lost_percentage(&losses, &describe_first_commit(&cluster)), 50);
 }
 
 /// Restores one node of a lost group from a copy of its disk that precedes `commit`, and the log floor.
@@ -413,4 +422,44 @@ async fn a_former_replica_supplies_split_partitions_to_nodes_with_empty_disks() 
     }
     sleep(Duration::from_secs(10)).await;
     assert_eq!(abandon_and_check(&mut cluster, index, &[]).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_acknowledged_during_the_command_is_not_lost() {
+    for delay_millis in 0..30 {
+        let (mut cluster, kept, lost) = start_two_groups().await;
+        cluster.load(0, 0..400).await;
+        cluster.wait_until_log_is_truncated().await;
+        destroy_nodes(&mut cluster, &lost).await;
+        let (node, lost_nodes) =
+            (cluster.node(kept[0]).clone(), Vec::from_iter(lost.into_iter().map(Cluster::get_address)));
+        let ingest_batch = async {
+            sleep(Duration::from_millis(delay_millis)).await;
+            cluster.ingest(kept[1], 400..500).await
+        };
+        let (sequence, ()) = tokio::join!(ingest_batch, retry(async || node.abandon_data(&lost_nodes).await));
+        let state = cluster.get_state();
+        let dataset_id = state.datasets[DATASET].id;
+        for loss in state.get_losses(dataset_id) {
+            assert!(
+                !state.is_commit_lost(dataset_id, loss.range, Sequence(sequence)),
+                "commit {sequence} is in {loss:?}"
+            );
+        }
+        cluster.shut_down().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_replica_passes_a_replacement_whose_base_is_lost() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    cluster.load(0, 0..400).await;
+    let load_id = cluster.node(0).begin_load_of_input(DATASET, None, None, Some(0..i64::MAX)).await.unwrap().load_id;
+    cluster.ingest(0, 400..500).await;
+    cluster.wait_until_log_is_truncated().await;
+    let batches = vec![create_batch(0..400, 9)];
+    cluster.stage_part(0, load_id, 0, 7, &batches).await;
+    cluster.commit_load(0, (load_id, batches)).await;
+    destroy_nodes(&mut cluster, &lost).await;
+    assert!(!abandon_and_check(&mut cluster, kept[0], &lost).await.is_empty());
 }
