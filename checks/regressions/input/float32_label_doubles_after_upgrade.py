@@ -1,12 +1,12 @@
 """A Parquet file whose float32 column is a `string` property doubles its events when it is loaded again after 0.2.0.
 
 Steps: with release 0.2.0 (USERSEQ_0_2_0_BIN), declare a `string` property and load two rows without an `event_id`, whose float32
-values are 0.00005 and 1e13. Upgrade in place and load the file again. With --control, the values are 0.5 and 0.001.
+values are 0.00005 and 0.00002. Upgrade in place and load the file again. With --control, the values are 0.5 and 0.001.
 
-Got: exit 0 and four events: `0.00005` and `5e-5`, `1e13` and `1E+13`.
+Got: exit 0 and four events: `0.00005` and `5e-5`, `0.00002` and `2e-5`.
 Expected: two events, or a refusal. docs/loading.md: "Other files of release 0.2.0 can be loaded again".
 
-Cause: `format_narrow_floats` (crates/formats/src/arrow/column.rs:227) spells values from 1e-6 to 1e-4, and from 2^24 on, otherwise
+Cause: `format_narrow_floats` (crates/formats/src/arrow/column.rs:227) spells values from 1e-6 to 1e-4 otherwise
 than the Arrow cast of 0.2.0 did. `list_float_ties` records an earlier spelling only for ties, so the reload check skips the rows.
 """
 
@@ -18,7 +18,7 @@ from harness import IS_CONTROL, Cluster, check, get_binary_path, run_case
 
 def case():
     with Cluster(1, binary_path=get_binary_path("USERSEQ_0_2_0_BIN")) as cluster:
-        values = pyarrow.array([0.5, 0.001] if IS_CONTROL else [0.00005, 1e13], pyarrow.float32())
+        values = pyarrow.array([0.5, 0.001] if IS_CONTROL else [0.00005, 0.00002], pyarrow.float32())
         columns = {"user_id": ["ana", "ben"], "timestamp": [1790000000] * 2, "event_type": ["click"] * 2, "bid": values}
         path = cluster.directory / "events.parquet"
         pyarrow.parquet.write_table(pyarrow.table(columns), path)

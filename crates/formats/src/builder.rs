@@ -83,10 +83,10 @@ impl<'a> BatchBuilder<'a> {
         self.batch.len() * self.used_property_count
     }
 
-    /// Notes that an earlier release read `old_text` for the column at `column_index` of the last row.
-    pub(crate) fn add_respelling(&mut self, column_index: usize, old_text: &str) {
+    /// Notes that an earlier write may have read `old_value` for the column at `column_index` of the last row.
+    pub(crate) fn add_respelling(&mut self, column_index: usize, old_value: OldValue) {
         if let Ok(target @ (Target::Reserved(_) | Target::Property(_))) = self.targets[column_index] {
-            self.respellings.add(self.binding, target, self.batch.len() - 1, OldValue::Text(old_text.to_owned()));
+            self.respellings.add(self.binding, target, self.batch.len() - 1, old_value);
         }
     }
 
@@ -157,7 +157,7 @@ impl<'a> BatchBuilder<'a> {
     }
 
     pub(crate) fn finish(mut self) -> EventBatch {
-        self.batch.respellings = self.respellings.finish(self.batch.len());
+        self.batch.respellings = self.respellings.finish(&self.batch);
         self.batch.event_types.dictionary = self.event_types.into_entries();
         let builders = self.properties.into_iter().zip(&self.binding.schema.properties);
         for (PropertyBuilder { rows, strings, codes, numbers, .. }, property) in
@@ -267,6 +267,7 @@ impl<'a> BatchBuilder<'a> {
         let event_id = get_key(Reserved::EventId)?.to_id().map_err(describe(Reserved::EventId))?;
         let occurrence = get_cell(Reserved::Occurrence).to_occurrence().map_err(describe(Reserved::Occurrence))?;
 
+        self.respellings.add_timestamp(binding, self.batch.len(), get_cell(Reserved::Timestamp), timestamp);
         user_id.append_to(&mut self.batch.user_ids);
         self.batch.timestamps.push(timestamp);
         self.batch.event_types.codes.push(self.event_types.intern(&event_type));

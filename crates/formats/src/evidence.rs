@@ -57,7 +57,7 @@ impl Evidence {
             Cell::Number("Infinity" | "-Infinity") => Self::from_type(PropertyType::Decimal),
             Cell::Number(text) => Self::observe_reading(text, Self::from_type(PropertyType::Decimal)),
             Cell::Integer(value) => Self::observe_reading(itoa::Buffer::new().format(value), Self::default()),
-            Cell::Float(_) | Cell::Decimal(_) => Self::from_type(PropertyType::Decimal),
+            Cell::Float(_) | Cell::InexactNumber(_) | Cell::Decimal(_) => Self::from_type(PropertyType::Decimal),
             Cell::Boolean(_) => Self::BOOLEAN,
             Cell::Timestamp(_) | Cell::LocalTimestamp(_) | Cell::Date(_) | Cell::Nested(_) => Self::TEXT,
         }

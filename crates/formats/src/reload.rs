@@ -10,6 +10,7 @@ use userseq_model::{IdentityPrecision, PrecisionMap, format_timestamp, parse_fix
 
 use crate::names::Reserved;
 use crate::parse::{NumberReadings, format_instant_key, is_null_marker, is_same_instant};
+use crate::respellings::is_blank;
 
 /// The decimal places that count towards the identity of an event under [`IdentityPrecision::Rounded`].
 const IDENTITY_PLACE_COUNT: u32 = 6;
@@ -76,6 +77,9 @@ pub fn check_reload(
         let mut stored = StoredEvents {
             respelled_columns: list_columns(false),
             time_columns: list_columns(true),
+            has_other_blanks: group.iter().any(|(.., respelling)| {
+                matches!(respelling.old_value, OldValue::BlankForNull | OldValue::NullForBlank)
+            }),
             precision,
             ..StoredEvents::default()
         };
@@ -107,11 +111,14 @@ fn get_key(batch: &EventBatch, row: usize) -> EventKey {
     EventKey { user_hash: batch.user_ids.get(row).hash_user(), timestamp: batch.timestamps[row] }
 }
 
-/// Returns the key of `row` under the old value of `respelling`, if that is a user id.
+/// Returns the key of `row` under the old value of `respelling`, if that is a user id or a timestamp.
 fn find_old_key(batch: &EventBatch, row: usize, respelling: &Respelling) -> Option<EventKey> {
     match &respelling.old_value {
         OldValue::Text(text) if respelling.column == Reserved::UserId.name() => {
             Some(EventKey { user_hash: Id::parse(text).hash_user(), timestamp: batch.timestamps[row] })
+        }
+        OldValue::ShiftedTimestamp(shift) => {
+            Some(EventKey { timestamp: batch.timestamps[row] + shift, ..get_key(batch, row) })
         }
         _ => None,
     }
@@ -156,6 +163,8 @@ struct StoredEvents<'a> {
     respelled_columns: BTreeSet<&'a str>,
     /// The columns whose times may have another spelling. Their instants are stable.
     time_columns: BTreeSet<&'a str>,
+    /// Whether a row has [`OldValue::BlankForNull`] or [`OldValue::NullForBlank`], so that blank text has no stable value.
+    has_other_blanks: bool,
     /// The properties that a column may have filled before it filled another one, whose type can differ.
     former_properties: BTreeSet<&'a str>,
     /// A disjoint-set forest in which the readings of one value of a property share a root, which is the least of them.
@@ -171,7 +180,10 @@ impl<'a> StoredEvents<'a> {
         let column = respelling.column.as_str();
         let value = batch.find_property(column).map_or(Value::Null, |values| values.get(row));
         let old_text = match &respelling.old_value {
-            OldValue::SameInstant => return,
+            OldValue::SameInstant | OldValue::ShiftedTimestamp(_) | OldValue::BlankForNull | OldValue::NullForBlank => {
+                return;
+            }
+            OldValue::Instant(text) | OldValue::CsvText(text) => Some(text.clone()),
             OldValue::Null => None,
             OldValue::InProperty(other) => {
                 self.former_properties.insert(other);
@@ -199,6 +211,9 @@ impl<'a> StoredEvents<'a> {
 
     /// Returns what all readings of `text`, a value of the property `column`, have in common; `None` if one is null.
     fn find_stable_value(&self, column: &'a str, text: String) -> Option<String> {
+        if self.has_other_blanks && is_blank(&text) {
+            return None;
+        }
         let time_key = self.time_columns.contains(column).then(|| format_instant_key(&text)).flatten();
         let mut key = (column, time_key.unwrap_or(text));
         while let Some(parent) = self.parent_values.get(&key) {
@@ -240,20 +255,32 @@ impl<'a> StoredEvents<'a> {
         if find_events(key).is_some_and(|events| events.contains(&identity)) {
             return Ok(());
         }
+        let has_old_value = |old_value| respellings.iter().any(|respelling| respelling.old_value == old_value);
         let is_old_reading = |column: &str, stored_text: Option<&String>| {
+            let blank_reading =
+                if identity.contains_key(column) { OldValue::NullForBlank } else { OldValue::BlankForNull };
+            if stored_text.into_iter().chain(identity.get(column)).all(|text| is_blank(text))
+                && has_old_value(blank_reading)
+            {
+                return true;
+            }
             let is_number = batch.find_property(column).is_some_and(|values| values.get(row).to_amount().is_some());
             let mut respellings = respellings.iter().filter(|respelling| respelling.column == column);
             respellings.any(|respelling| {
                 is_old_value(&respelling.old_value, stored_text, identity.get(column), is_number, self.precision)
             })
         };
-        let find_copy = |stored: &Identity<'a>| {
+        let find_copy = |stored_key: EventKey, stored: &Identity<'a>| {
             let has_event_id = [stored, &identity].iter().any(|values| values.contains_key(Reserved::EventId.name()));
             let mut differences = stored.keys().chain(identity.keys()).filter(|column| {
                 stored.get(*column) != identity.get(*column)
                     && (!has_event_id || Reserved::find_exact(column).is_some())
             });
-            let column = *differences.clone().next()?;
+            let difference = match differences.clone().next() {
+                Some(column) => (*column, stored.get(column).cloned()),
+                None if stored_key.timestamp == key.timestamp => return None,
+                None => (Reserved::Timestamp.name(), Some(format_timestamp(stored_key.timestamp))),
+            };
             let is_moved = |column: &str| {
                 respellings.iter().any(|Respelling { column: property, old_value, .. }| {
                     let OldValue::InProperty(other) = old_value else { return false };
@@ -264,26 +291,28 @@ impl<'a> StoredEvents<'a> {
             };
             differences
                 .all(|column| is_old_reading(column, stored.get(column)) || is_moved(column))
-                .then(|| (column, stored.get(column).cloned()))
+                .then_some(difference)
         };
         let find_enclosing_value = |respelling: &&Respelling| {
             let (column, text) = self.multiline_values.get(&key)?.get_key_value(respelling.column.as_str())?;
             let is_enclosing = matches!(&respelling.old_value, OldValue::Text(start) if text.starts_with(start));
             is_enclosing.then(|| (*column, Some(text.clone())))
         };
-        let keys = respellings.iter().filter_map(|respelling| find_old_key(batch, row, respelling)).chain([key]);
-        let copy = keys.filter_map(find_events).flatten().find_map(find_copy);
+        let mut keys = respellings.iter().filter_map(|respelling| find_old_key(batch, row, respelling)).chain([key]);
+        let copy = keys.find_map(|key| find_events(key)?.iter().find_map(|stored| find_copy(key, stored)));
         let Some((column, stored_text)) = copy.or_else(|| respellings.iter().find_map(find_enclosing_value)) else {
             return Ok(());
         };
+        let timestamp = format_timestamp(key.timestamp);
+        let new_text = if column == Reserved::Timestamp.name() { Some(&timestamp) } else { identity.get(column) };
         Err(Error::invalid_request(format!(
             "the event of user {:?} at {} is stored with {column} {}, as release 0.2.0, a later one, another format or a \
              narrower type read it, and is now read as {}, so loading it again would duplicate it; replace the time range \
              with load --replace-from and --replace-to, or load the files into a new dataset",
             identity[Reserved::UserId.name()],
-            format_timestamp(key.timestamp),
+            timestamp,
             serde_json::json!(stored_text),
-            serde_json::json!(identity.get(column)),
+            serde_json::json!(new_text),
         )))
     }
 }
@@ -324,8 +353,14 @@ fn is_old_value(
 ) -> bool {
     match (old_value, stored_text) {
         (OldValue::Null, stored_text) => stored_text.is_none(),
-        (OldValue::InProperty(_), _) | (_, None) => false,
+        (
+            OldValue::InProperty(_) | OldValue::ShiftedTimestamp(_) | OldValue::BlankForNull | OldValue::NullForBlank,
+            _,
+        )
+        | (_, None) => false,
         (OldValue::Text(text), Some(_)) => format_old_text(text, is_number, precision).as_ref() == stored_text,
+        (OldValue::CsvText(text), Some(stored_text)) => text == stored_text,
+        (OldValue::Instant(text), Some(stored_text)) => is_same_instant(text, stored_text),
         (OldValue::SameInstant, Some(stored_text)) => new_text.is_some_and(|text| is_same_instant(text, stored_text)),
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use userseq_model::{EventBatch, Schema};
+use userseq_model::{EventBatch, OldValue, Schema};
 
 use crate::arrow::convert_record_batch;
 use crate::binding::{Binding, Target};
@@ -171,8 +171,9 @@ fn convert_chunk(shared: &Shared, syntax: &Syntax, chunk: &Chunk) -> Vec<Result<
         }
         match record.row.and_then(|row| builder.push_row(row.header, row.cells()).map(|()| row)) {
             Ok(row) => {
-                row.iter_respelled_fields()
-                    .for_each(|(column_index, old_text)| builder.add_respelling(column_index, old_text));
+                row.iter_respelled_fields().for_each(|(column_index, old_text)| {
+                    builder.add_respelling(column_index, OldValue::Text(old_text.to_owned()))
+                });
                 Ok(())
             }
             Err(problem) => shared.binding.reject_row(*problem, record.line, &String::from_utf8_lossy(record.bytes)),

@@ -65,8 +65,11 @@ async fn check_readings(
     client: &Client,
     dataset: &str,
     load_id: Option<u64>,
-    batches: Vec<EventBatch>,
+    mut batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>, LoadError> {
+    if load_id.is_none() {
+        batches.iter_mut().for_each(EventBatch::remove_csv_respellings);
+    }
     let (keys, batches) = tokio::task::spawn_blocking(move || (list_reload_keys(&batches), batches)).await?;
     let mut bodies = Vec::new();
     for keys in keys.chunks(MAX_LOOKUP_KEY_COUNT) {

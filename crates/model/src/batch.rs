@@ -36,7 +36,7 @@ pub struct EventBatch {
 pub struct Respelling {
     /// The rows in their batch.
     pub rows: Range<usize>,
-    /// The name of a reserved column or a property.
+    /// The name of a reserved column or a property; empty if `old_value` covers the whole row.
     pub column: String,
     /// What that write may have stored in each of the rows.
     pub old_value: OldValue,
@@ -53,9 +53,26 @@ pub enum OldValue {
     SameInstant,
     /// No value, and the same value in this other property.
     InProperty(String),
+    /// Any spelling of this date or time.
+    Instant(String),
+    /// The event's timestamp plus this many microseconds.
+    ShiftedTimestamp(i64),
+    /// *Blank* text, which is empty or only spaces, in place of any nulls of the row.
+    BlankForNull,
+    /// Null in place of any blank text of the row.
+    NullForBlank,
+    /// This text, which the exact value becomes in an unquoted CSV field.
+    CsvText(String),
 }
 
 impl EventBatch {
+    /// Removes the readings that the exact strings of a live batch have only in CSV. A feed can send `"shoes"` and then
+    /// `"shoes "` as distinct events of one second, and must not be refused for them.
+    pub fn remove_csv_respellings(&mut self) {
+        self.respellings
+            .retain(|respelling| !matches!(respelling.old_value, OldValue::NullForBlank | OldValue::CsvText(_)));
+    }
+
     /// Returns the distinct [`Self::source_columns`] of `batches`.
     pub fn list_source_columns(batches: &[Self]) -> BTreeSet<(String, String)> {
         BTreeSet::from_iter(batches.iter().flat_map(|batch| &batch.source_columns)).into_iter().cloned().collect()

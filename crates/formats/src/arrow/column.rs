@@ -10,10 +10,10 @@ use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
 use arrow_schema::{ArrowError, DataType, Field, TimeUnit};
-use userseq_model::{Amount, MICROS_PER_DAY, PropertyType, SparseColumn, StoredDecimal};
+use userseq_model::{Amount, MICROS_PER_DAY, OldValue, PropertyType, SparseColumn, StoredDecimal};
 
 use super::panic_guard::run_decoder;
-use crate::parse::{Cell, find_tie, format_float};
+use crate::parse::{Cell, find_nanosecond_shift, find_tie, format_float};
 
 /// An array, cast to one of a few representations. Each yields the [`Cell`] variant of the same name.
 pub(crate) enum ArrowColumn {
@@ -30,6 +30,8 @@ pub(crate) enum ArrowColumn {
     /// Strings whose dictionary has no nulls.
     Dictionary(DictionaryArray<Int32Type>),
     Number(StringArray),
+    /// The result of [`format_narrow_floats`], which yields [`Cell::InexactNumber`] or [`Cell::Number`].
+    NarrowFloat(StringArray),
     Nested(StringArray),
 }
 
@@ -61,7 +63,7 @@ impl ArrowColumn {
             DataType::Float64 => Self::Float(array.as_primitive().clone()),
             // A narrow float is read by its shortest spelling: widening would turn 19.99 into 19.989999771.
             DataType::Float16 | DataType::Float32 => {
-                Self::Number(format_narrow_floats(cast(DataType::Float32)?.as_primitive()))
+                Self::NarrowFloat(format_narrow_floats(cast(DataType::Float32)?.as_primitive(), array.data_type()))
             }
             data_type if data_type.is_decimal() => {
                 Self::convert_decimals(array).map_or_else(|| get_strings().map(Self::Number), Ok)?
@@ -144,6 +146,13 @@ impl ArrowColumn {
                 visit_values!(array.keys(), |key| Cell::String(values.value(key as usize)))
             }
             Self::Number(array) => visit_values!(array, Cell::Number),
+            Self::NarrowFloat(array) => {
+                visit_values!(array, |text: &'a str| if text.contains('+') {
+                    Cell::InexactNumber(text)
+                } else {
+                    Cell::Number(text)
+                })
+            }
             Self::Nested(array) => visit_values!(array, Cell::Nested),
         }
         Ok(())
@@ -161,7 +170,7 @@ impl ArrowColumn {
             Self::Boolean(array) => array.nulls(),
             Self::String(array) => array.nulls(),
             Self::Dictionary(array) => array.keys().nulls(),
-            Self::Number(array) | Self::Nested(array) => array.nulls(),
+            Self::Number(array) | Self::NarrowFloat(array) | Self::Nested(array) => array.nulls(),
         }?;
         let is_sparse = SparseColumn::is_worthwhile(validity.len() - validity.null_count(), validity.len());
         is_sparse.then(|| validity.valid_indices().map(|row| row as u32).collect())
@@ -211,20 +220,20 @@ fn convert_to_microseconds(values: Int64Array, unit: TimeUnit) -> Int64Array {
 }
 
 /// Returns each row of a float `array` that has two shortest spellings, with the one that is not read.
-fn list_float_ties(array: &ArrayRef) -> Vec<(usize, String)> {
+fn list_float_ties(array: &ArrayRef) -> Vec<(usize, OldValue)> {
     let find_odd_text = |row| {
         let tie = match array.as_primitive_opt::<Float32Type>() {
             Some(floats) => find_tie(floats.value(row)),
             None => find_tie(array.as_primitive::<Float64Type>().value(row)),
         };
-        Some((row, tie.filter(|_| array.is_valid(row))?.1))
+        Some((row, OldValue::Text(tie.filter(|_| array.is_valid(row))?.1)))
     };
     (0..array.len()).filter_map(find_odd_text).collect()
 }
 
 /// Returns each row of `array` whose float an earlier release spelled in another way, with that spelling. `is_label` is
 /// whether the column is stored as text.
-pub(crate) fn list_float_respellings(array: &ArrayRef, is_label: bool) -> Result<Vec<(usize, String)>, ArrowError> {
+pub(crate) fn list_float_respellings(array: &ArrayRef, is_label: bool) -> Result<Vec<(usize, OldValue)>, ArrowError> {
     let cast = |data_type| arrow_cast::cast(array, data_type);
     match array.data_type() {
         DataType::Dictionary(_, value_type) if value_type.is_floating() => {
@@ -239,10 +248,13 @@ pub(crate) fn list_float_respellings(array: &ArrayRef, is_label: bool) -> Result
             let mut respellings = list_float_ties(&floats);
             if is_label {
                 // Release 0.2.0 stored the result of Arrow's cast.
-                let (old_texts, texts) = (cast(&DataType::Utf8)?, format_narrow_floats(floats.as_primitive()));
+                let (old_texts, texts) =
+                    (cast(&DataType::Utf8)?, format_narrow_floats(floats.as_primitive(), array.data_type()));
                 let rows = old_texts.as_string::<i32>().iter().zip(&texts).enumerate();
                 let changed_rows = rows.filter(|(_, (old_text, text))| old_text != text);
-                respellings.extend(changed_rows.filter_map(|(row, (old_text, _))| Some((row, old_text?.to_owned()))));
+                respellings.extend(
+                    changed_rows.filter_map(|(row, (old_text, _))| Some((row, OldValue::Text(old_text?.to_owned())))),
+                );
             }
             Ok(respellings)
         }
@@ -250,9 +262,30 @@ pub(crate) fn list_float_respellings(array: &ArrayRef, is_label: bool) -> Result
     }
 }
 
-/// Those too large to be exact integers get a spreadsheet's exponent, which no id or timestamp may have.
-fn format_narrow_floats(array: &Float32Array) -> StringArray {
-    let format_value = |value: f32| match value.abs() < (1 << f32::MANTISSA_DIGITS) as f32 {
+/// Returns each row of the events' timestamps in `array` whose nanoseconds round up, which its [`Cell`] does not show.
+pub(crate) fn list_nanosecond_respellings(array: &ArrayRef) -> Result<Vec<(usize, OldValue)>, ArrowError> {
+    let cast = |data_type| arrow_cast::cast(array, data_type);
+    match array.data_type() {
+        DataType::Dictionary(_, value_type) if value_type.is_temporal() => {
+            list_nanosecond_respellings(&cast(value_type)?)
+        }
+        DataType::RunEndEncoded(_, values) if values.data_type().is_temporal() => {
+            list_nanosecond_respellings(&cast(values.data_type())?)
+        }
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => {
+            let integers = cast(&DataType::Int64)?;
+            let shifts = integers.as_primitive::<Int64Type>().iter().map(|value| find_nanosecond_shift(value?));
+            Ok(shifts.enumerate().filter_map(|(row, shift)| Some((row, OldValue::ShiftedTimestamp(shift?)))).collect())
+        }
+        _ => Ok(Vec::new()),
+    }
+}
+
+/// Those too large to be exact integers in `source_type` get a spreadsheet's exponent, which no timestamp may have.
+fn format_narrow_floats(array: &Float32Array, source_type: &DataType) -> StringArray {
+    const FLOAT16_MANTISSA_DIGITS: u32 = 11;
+    let bit_count = if *source_type == DataType::Float16 { FLOAT16_MANTISSA_DIGITS } else { f32::MANTISSA_DIGITS };
+    let format_value = |value: f32| match value.abs() < (1 << bit_count) as f32 {
         true => format_float(value),
         false => format!("{value:E}").replace('E', "E+"),
     };

@@ -7,15 +7,15 @@ use userseq_model::{
     DictionaryColumn, EventBatch, Id, IdColumn, OldValue, PropertyColumn, PropertyType, SparseColumn, Timestamp,
 };
 
-use super::column::list_float_respellings;
+use super::column::{list_float_respellings, list_nanosecond_respellings};
 use super::strings::{copy_dictionary, copy_distinct_strings, copy_text_ids};
 use super::{ArrowColumn, get_header};
 use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
 use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::names::Reserved;
-use crate::parse::{Cell, IdValue, Problem, check_timestamp, is_null_key, may_be_instant};
-use crate::respellings::RespellingLog;
+use crate::parse::{Cell, IdValue, Problem, check_timestamp, is_null_key};
+use crate::respellings::{RespellingLog, may_have_other_reading};
 use crate::{Error, Result};
 
 /// `targets` has one entry per column of `batch`, whose first row has the number `first_row`.
@@ -37,7 +37,7 @@ pub(crate) fn convert_record_batch(
         let column = if target == Target::Dropped { Ok(ArrowColumn::Null) } else { ArrowColumn::new(field, array) };
         columns.push(column.map_err(|cause| Error::from_input(&binding.input, cause))?);
     }
-    let mut float_ties = Vec::new();
+    let mut array_respellings = Vec::new();
     for (column_index, array) in
         batch.columns().iter().enumerate().filter(|(index, _)| targets[*index] != Target::Dropped)
     {
@@ -45,18 +45,21 @@ pub(crate) fn convert_record_batch(
             Target::Property(index) => binding.schema.properties[index].property_type == PropertyType::String,
             target => target == Target::Reserved(Reserved::EventType),
         };
-        let respellings =
-            list_float_respellings(array, is_label).map_err(|cause| Error::from_input(&binding.input, cause))?;
-        float_ties.extend(respellings.into_iter().map(|(row, text)| (row, column_index, text)));
+        let describe = |cause| Error::from_input(&binding.input, cause);
+        let mut respellings = list_float_respellings(array, is_label).map_err(describe)?;
+        if targets[column_index] == Target::Reserved(Reserved::Timestamp) {
+            respellings.extend(list_nanosecond_respellings(array).map_err(describe)?);
+        }
+        array_respellings.extend(respellings.into_iter().map(|(row, old_value)| (row, column_index, old_value)));
     }
-    float_ties.sort_unstable();
+    array_respellings.sort_by_key(|(row, ..)| *row);
     let converter = Converter {
         binding,
         targets,
         header: get_header(batch.schema_ref()),
         columns,
         row_count: batch.num_rows(),
-        float_ties,
+        array_respellings,
         respellings: RefCell::default(),
     };
     let has_former_id = converter.header.iter().any(|column| binding.names.was_event_id(column));
@@ -72,8 +75,8 @@ struct Converter<'a> {
     header: Vec<String>,
     columns: Vec<ArrowColumn>,
     row_count: usize,
-    /// The row, the column index and the other spelling of each float that has two, in row order.
-    float_ties: Vec<(usize, usize, String)>,
+    /// The row, the column index and the other reading of each value whose [`Cell`] does not show it, in row order.
+    array_respellings: Vec<(usize, usize, OldValue)>,
     respellings: RefCell<RespellingLog>,
 }
 
@@ -92,10 +95,10 @@ impl Converter<'_> {
             }
         }
         let mut respellings = self.respellings.take();
-        for (row, column_index, text) in &self.float_ties {
-            respellings.add(self.binding, self.targets[*column_index], *row, OldValue::Text(text.clone()));
+        for (row, column_index, old_value) in &self.array_respellings {
+            respellings.add(self.binding, self.targets[*column_index], *row, old_value.clone());
         }
-        batch.respellings = respellings.finish(self.row_count);
+        batch.respellings = respellings.finish(&batch);
         Ok(batch)
     }
 
@@ -117,13 +120,14 @@ impl Converter<'_> {
     }
 
     fn convert_by_row(&self, first_row: u64) -> Result<EventBatch> {
-        let (mut builder, mut float_ties) = (BatchBuilder::new(self.binding), self.float_ties.iter().peekable());
+        let (mut builder, mut array_respellings) =
+            (BatchBuilder::new(self.binding), self.array_respellings.iter().peekable());
         for row in 0..self.row_count {
             let cells = self.columns.iter().map(|column| column.get_cell(row)).enumerate();
             let cells = cells.filter(|(column_index, _)| self.targets[*column_index] != Target::Dropped);
             let outcome = builder.push_row(&self.header, cells.clone());
-            while let Some((_, column_index, text)) = float_ties.next_if(|tie| tie.0 == row) {
-                outcome.iter().for_each(|()| builder.add_respelling(*column_index, text));
+            while let Some((_, column_index, old_value)) = array_respellings.next_if(|entry| entry.0 == row) {
+                outcome.iter().for_each(|()| builder.add_respelling(*column_index, old_value.clone()));
             }
             if let Err(problem) = outcome {
                 let record: serde_json::Value =
@@ -195,11 +199,16 @@ impl Converter<'_> {
             array.values().iter().try_for_each(|&timestamp| check_timestamp(timestamp).map(drop))?;
             return Ok(array.values().to_vec());
         }
-        let mut timestamps = Vec::with_capacity(self.row_count);
+        let (mut timestamps, mut respellings) = (Vec::with_capacity(self.row_count), self.respellings.borrow_mut());
         column.visit_cells(
             0..self.row_count,
             #[inline(always)]
-            |cell| cell.to_timestamp(&self.binding.conventions).map(|timestamp| timestamps.push(timestamp)),
+            |cell| {
+                let timestamp = cell.to_timestamp(&self.binding.conventions)?;
+                respellings.add_timestamp(self.binding, timestamps.len(), cell, timestamp);
+                timestamps.push(timestamp);
+                Ok(())
+            },
         )?;
         Ok(timestamps)
     }
@@ -265,12 +274,14 @@ impl Converter<'_> {
         Ok(Some(numbers.finish(batch)))
     }
 
-    /// Records the dates and times among `strings`, which are the values of `rows` and were copied in bulk.
-    fn add_time_respellings(&self, target: Target, strings: &DictionaryColumn, rows: impl Iterator<Item = usize>) {
-        let is_time = Vec::from_iter(std::iter::once(false).chain(strings.dictionary.iter().map(may_be_instant)));
-        if matches!(target, Target::Property(_)) && is_time.contains(&true) {
-            for (row, _) in rows.zip(&strings.codes).filter(|(_, code)| is_time[**code as usize]) {
-                self.respellings.borrow_mut().add(self.binding, target, row, OldValue::SameInstant);
+    /// Records the other readings of `strings`, which are the values of `rows` and were copied in bulk.
+    fn add_string_respellings(&self, target: Target, strings: &DictionaryColumn, rows: impl Iterator<Item = usize>) {
+        let has_readings =
+            Vec::from_iter(std::iter::once(false).chain(strings.dictionary.iter().map(may_have_other_reading)));
+        if has_readings.contains(&true) {
+            for (row, code) in rows.zip(&strings.codes).filter(|(_, code)| has_readings[**code as usize]) {
+                let cell = Cell::String(strings.dictionary.get(*code as usize - 1));
+                self.respellings.borrow_mut().add_text(self.binding, target, row, cell, false);
             }
         }
     }
@@ -283,12 +294,12 @@ impl Converter<'_> {
     ) -> Result<DictionaryColumn, Problem> {
         if let ArrowColumn::Dictionary(array) = column {
             return copy_dictionary(array, rows.clone())
-                .inspect(|strings| self.add_time_respellings(target, strings, rows));
+                .inspect(|strings| self.add_string_respellings(target, strings, rows));
         } else if let ArrowColumn::String(array) = column
             && rows.len() == array.len()
             && let Some(strings) = copy_distinct_strings(array)
         {
-            self.add_time_respellings(target, &strings, rows);
+            self.add_string_respellings(target, &strings, rows);
             return Ok(strings);
         }
         let (mut strings, mut codes) = (StringBuilder::default(), Vec::with_capacity(rows.len()));

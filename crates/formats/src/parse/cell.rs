@@ -5,9 +5,11 @@ use std::borrow::Cow;
 use userseq_model::query::{is_numeric_code, parse_boolean};
 use userseq_model::{Id, MICROS_PER_DAY, PropertyType, StoredDecimal, Timestamp};
 
+use super::exponent::{is_rounded_by_spreadsheet, is_spreadsheet_exponent};
 use super::number::{Number, NumberReadings, parse_integer};
 use super::timestamp::{
-    check_timestamp, convert_date, convert_epoch, convert_local_time, parse_timestamp, to_datetime,
+    check_timestamp, convert_date, convert_epoch, convert_local_time, find_epoch_shift, find_text_shift,
+    parse_timestamp, to_datetime,
 };
 use super::{Conventions, Problem, format_float};
 use crate::limits::{MAX_KEY_BYTES, MAX_STRING_BYTES};
@@ -29,6 +31,8 @@ pub(crate) enum Cell<'a> {
     String(&'a str),
     /// A number in plain or exponent notation.
     Number(&'a str),
+    /// The exponent notation of a float32 or float16 that is too large for its type to tell adjacent integers apart.
+    InexactNumber(&'a str),
     Integer(i64),
     Float(f64),
     Decimal(StoredDecimal),
@@ -50,7 +54,11 @@ impl<'a> Cell<'a> {
         Some(match self {
             Self::Null => return None,
             Self::Bare(text) => text.trim_ascii().into(),
-            Self::Quoted(text) | Self::String(text) | Self::Number(text) | Self::Nested(text) => text.into(),
+            Self::Quoted(text)
+            | Self::String(text)
+            | Self::Number(text)
+            | Self::InexactNumber(text)
+            | Self::Nested(text) => text.into(),
             Self::Integer(value) => value.to_string().into(),
             Self::Float(value) => format_float(value).into(),
             Self::Decimal(decimal) => decimal.to_amount().to_string().into(),
@@ -78,7 +86,7 @@ impl<'a> Cell<'a> {
                 return Ok(Some(IdValue::Parsed(Id::parse(check_length(text, MAX_KEY_BYTES)?))));
             }
             Self::Decimal(decimal) => decimal.to_amount().to_integer().ok_or(Problem::InexactId)?,
-            Self::Float(_) => return Err(Problem::InexactId),
+            Self::Float(_) | Self::InexactNumber(_) => return Err(Problem::InexactId),
             Self::Nested(_) => return Err(Problem::Nested),
             Self::Boolean(_) | Self::Timestamp(_) | Self::LocalTimestamp(_) | Self::Date(_) => {
                 return Err(Problem::NotText);
@@ -98,6 +106,17 @@ impl<'a> Cell<'a> {
             _ => parse_timestamp(self.format_value().ok_or(Problem::Missing)?.trim_ascii(), conventions),
         };
         conventions.check_replaced_range(timestamp?)
+    }
+
+    /// Returns the microseconds from [`Self::to_timestamp`] to the reading of the same instant in another form, if
+    /// they differ: a fractional epoch number is rounded, and every other form is truncated.
+    #[inline(always)]
+    pub(crate) fn find_timestamp_shift(self, timestamp: Timestamp) -> Option<i64> {
+        match self {
+            Self::Timestamp(_) | Self::LocalTimestamp(_) | Self::Date(_) => None,
+            Self::Integer(number) => find_epoch_shift(number),
+            _ => find_text_shift(self.format_value()?.trim_ascii(), timestamp),
+        }
     }
 
     #[inline(always)]
@@ -185,7 +204,7 @@ impl<'a> Cell<'a> {
             _ if property_type == PropertyType::Boolean => {
                 return parse_boolean(text).map(|flag| Some(Number::from_integer(flag.into()))).ok_or(wrong_type);
             }
-            Self::Number(_) | Self::Float(_) | Self::Decimal(_) => Some(text.into()),
+            Self::Number(_) | Self::InexactNumber(_) | Self::Float(_) | Self::Decimal(_) => Some(text.into()),
             _ if is_numeric_code(text) && conventions.options.decimal_separator.is_none() => {
                 return Err(Problem::NumericCode);
             }
@@ -193,7 +212,12 @@ impl<'a> Cell<'a> {
         };
         let plain = plain.ok_or(wrong_type)?;
         let integer = (property_type == PropertyType::Integer).then(|| parse_integer(&plain)).flatten();
-        if integer.is_some_and(|value| (value as f64).abs() >= MAX_EXACT_FLOAT && plain.contains(['.', 'e', 'E'])) {
+        let is_inexact = |value: i64| {
+            matches!(self, Self::InexactNumber(_))
+                || is_rounded_by_spreadsheet(&plain)
+                || ((value as f64).abs() >= MAX_EXACT_FLOAT && plain.contains(['.', 'e', 'E']))
+        };
+        if integer.is_some_and(is_inexact) {
             return Err(Problem::InexactId);
         }
         integer
@@ -245,13 +269,6 @@ fn choose_reading<'a>(text: &'a str, column: &str, conventions: &Conventions) ->
         }
         _ => conventions.record_number(column, &readings).map(|()| readings.point.or(readings.comma)),
     }
-}
-
-/// Returns whether `text` looks like `1.23457E+18`, which is how a spreadsheet saves a long id.
-#[inline]
-pub(super) fn is_spreadsheet_exponent(text: &str) -> bool {
-    matches!(text.as_bytes(), [b'1'..=b'9', b'.' | b',' | b'E', ..] | [b'1'..=b'9', b'e', b'+', ..])
-        && matches!(text.as_bytes(), [.., b'E' | b'e', b'+', b'0'..=b'9', b'0'..=b'9'])
 }
 
 #[inline(always)]

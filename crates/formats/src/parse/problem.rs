@@ -31,7 +31,9 @@ pub(crate) enum Problem {
     Nested,
     #[error("expected text or an integer")]
     NotText,
-    #[error("an id or label written as a floating-point number may have lost digits; export the column as text")]
+    #[error(
+        "an id, label or integer written as a floating-point number may have lost digits; export the column as text"
+    )]
     InexactId,
     #[error("a value is required, and this one means null; if it is a name, write it in quotes")]
     NullKey,

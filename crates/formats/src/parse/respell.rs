@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use userseq_model::query::strip_zero_fraction;
 use userseq_model::{MICROS_PER_DAY, Timestamp};
 
-use super::cell::{MAX_EXACT_FLOAT, is_spreadsheet_exponent};
+use super::cell::MAX_EXACT_FLOAT;
+use super::exponent::{has_lost_digits, is_spreadsheet_exponent};
 use super::number::{is_plain_number, parse_integer};
-use super::timestamp::choose_date;
+use super::timestamp::{check_timestamp, choose_date, convert_local_time, to_datetime};
 use super::{Cell, Conventions, Problem, parse_plain_date};
 use crate::FloatLabels;
 use crate::names::Reserved;
@@ -170,6 +171,17 @@ impl<'a> Cell<'a> {
                 }
                 _ => Ok(None),
             },
+            // A midnight is a date in every zone.
+            Self::LocalTimestamp(time) if conventions.get_timezone().is_some() && time % MICROS_PER_DAY != 0 => {
+                match check_timestamp(time)
+                    .and_then(to_datetime)
+                    .and_then(|datetime| convert_local_time(datetime, conventions.get_timezone()))
+                {
+                    // A sentinel such as 9999-12-31 23:59:59 belongs to no zone.
+                    Err(Problem::TimestampOutOfRange) => Ok(None),
+                    timestamp => Ok(Some(Self::Timestamp(timestamp?))),
+                }
+            }
             _ => self.respell_typed_label(),
         }
     }
@@ -198,6 +210,7 @@ impl<'a> Cell<'a> {
         match self {
             Self::Float(value) if value.abs() >= MAX_EXACT_FLOAT => Err(Problem::InexactId),
             Self::Float(value) if value.fract() == 0.0 => Ok(Some(Self::Integer(value as i64))),
+            Self::InexactNumber(_) => Err(Problem::InexactId),
             Self::Number(text) if has_lost_digits(text) => Err(Problem::InexactId),
             Self::Number(text) if strip_zero_fraction(text).is_some() => parse_float_id(text).map(Some),
             _ => Ok(None),
@@ -257,14 +270,4 @@ pub(crate) fn is_text_id(text: &str) -> bool {
 fn parse_float_id(text: &str) -> Result<Cell<'static>, Problem> {
     let integer = parse_integer(strip_zero_fraction(text).unwrap_or(text));
     integer.filter(|value| (*value as f64).abs() < MAX_EXACT_FLOAT).map(Cell::Integer).ok_or(Problem::InexactId)
-}
-
-/// Returns whether `text` is a long integer in the exponent notation of a float or a spreadsheet.
-#[inline]
-fn has_lost_digits(text: &str) -> bool {
-    matches!(
-        text.as_bytes(),
-        [b'1'..=b'9', b'.' | b',', .., b'E' | b'e', b'+', b'1', b'1'..=b'9']
-            | [b'1'..=b'9', b'.', .., b'E' | b'e', b'1', b'6'..=b'9']
-    )
 }

@@ -1,9 +1,11 @@
 //! Timestamps: epoch numbers, RFC 3339, and the spellings of warehouses and spreadsheets.
 
+use std::collections::BTreeSet;
+
 use jiff::civil::{Date, DateTime, Time};
 use jiff::tz::{Offset, TimeZone};
 use userseq_model::query::date::{DateReadings, Scanner};
-use userseq_model::{MAX_TIMESTAMP, MIN_TIMESTAMP, Timestamp, parse_fixed_point};
+use userseq_model::{MAX_TIMESTAMP, MICROS_PER_DAY, MIN_TIMESTAMP, Timestamp, parse_fixed_point};
 
 use super::number::is_plain_number;
 use super::respell::starts_with_iso_date;
@@ -48,12 +50,25 @@ pub(crate) fn parse_timestamp(text: &str, conventions: &Conventions) -> Result<T
 /// Returns the instant of a property's `text` with the day first and with the month first, if it is a date or a time.
 /// Both are the same unless it is ambiguous. One without a zone is in UTC.
 fn parse_instants(text: &str) -> Option<[Timestamp; 2]> {
+    parse_instants_in_zone(text, None)
+}
+
+/// Returns the instants of a property's `text` in `timezone`, if it is a time that has no zone of its own.
+pub(crate) fn list_zoned_readings(text: &str, timezone: &TimeZone) -> BTreeSet<Timestamp> {
+    let readings = parse_instants(text)
+        .into_iter()
+        .flatten()
+        .zip(parse_instants_in_zone(text, Some(timezone)).into_iter().flatten());
+    readings.filter(|(local, zoned)| local != zoned && local % MICROS_PER_DAY != 0).map(|(_, zoned)| zoned).collect()
+}
+
+fn parse_instants_in_zone(text: &str, timezone: Option<&TimeZone>) -> Option<[Timestamp; 2]> {
     // `1.2.10` is a version.
     if is_plain_number(text) || (DateReadings::parse(text)?.has_short_year && !text.contains(['/', ':'])) {
         return None;
     }
     let [day_first, month_first] = [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| {
-        let options = ReadOptions { date_order: Some(order), ..ReadOptions::default() };
+        let options = ReadOptions { date_order: Some(order), timezone: timezone.cloned(), ..ReadOptions::default() };
         parse_timestamp(text, &Conventions { options, ..Conventions::default() }).ok()
     });
     Some([day_first.or(month_first)?, month_first.or(day_first)?])
@@ -121,6 +136,7 @@ fn get_epoch_places(number: i64) -> Option<u32> {
     }
 }
 
+/// Rounds to microseconds, as Python and databases convert a float, whose spelling can be just below its time.
 fn parse_fractional_epoch(text: &str) -> Result<Timestamp, Problem> {
     // A spreadsheet writes `E+`. Ten digits reach the seconds.
     if text.split_once("E+").is_some_and(|(mantissa, _)| mantissa.len() <= 10) {
@@ -130,6 +146,39 @@ fn parse_fractional_epoch(text: &str) -> Result<Timestamp, Problem> {
     let whole = parse(0).ok_or(Problem::EpochOutOfRange)?;
     let rounded = convert_epoch(whole)?;
     Ok(get_epoch_places(whole).and_then(parse).unwrap_or(rounded))
+}
+
+/// Returns 1 if rounding `nanoseconds` to microseconds gives a later time than truncating them.
+#[inline]
+pub(crate) fn find_nanosecond_shift(nanoseconds: i64) -> Option<i64> {
+    (nanoseconds.rem_euclid(1000) >= 500).then_some(1)
+}
+
+/// See [`Cell::find_timestamp_shift`](super::Cell::find_timestamp_shift).
+#[inline]
+pub(super) fn find_epoch_shift(number: i64) -> Option<i64> {
+    get_epoch_places(number).is_none().then(|| find_nanosecond_shift(number))?
+}
+
+/// Like [`find_epoch_shift`], for a `text` that was read as `timestamp`.
+#[inline]
+pub(super) fn find_text_shift(text: &str, timestamp: Timestamp) -> Option<i64> {
+    /// The places after the microseconds that an `i128` holds beside any epoch number.
+    const EXTRA_PLACE_COUNT: u32 = 20;
+    if text.len() < "315532800.0000005".len() {
+        return None;
+    } else if !is_plain_number(text) {
+        let fraction = &text.as_bytes()[memchr::memrchr2(b'.', b',', text.as_bytes())? + 1..];
+        let digits = fraction.first_chunk::<7>().filter(|digits| digits.iter().all(u8::is_ascii_digit))?;
+        return (digits[6] >= b'5').then_some(1);
+    }
+    let place_count = get_epoch_places(parse_fixed_point(text, 0)?.try_into().ok()?)
+        .map_or(EXTRA_PLACE_COUNT - 3, |place_count| EXTRA_PLACE_COUNT + place_count);
+    let microsecond = 10_i128.pow(EXTRA_PLACE_COUNT);
+    match parse_fixed_point(text, place_count)? - i128::from(timestamp) * microsecond {
+        ..0 => Some(-1),
+        remainder => (remainder >= microsecond / 2).then_some(1),
+    }
 }
 
 #[inline]

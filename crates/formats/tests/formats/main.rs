@@ -5,6 +5,7 @@ mod corruption;
 mod csv;
 mod inference;
 mod inputs;
+mod lost_digits;
 mod names;
 mod ndjson;
 mod readings;

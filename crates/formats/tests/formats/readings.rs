@@ -21,7 +21,8 @@ pub fn encode_arrow(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
     let repeat = |text| Arc::new(StringArray::from(vec![text; row_count])) as ArrayRef;
     let timestamps = Arc::new(Int64Array::from(vec![1_800_000_000; row_count]));
     let keys = [("user_id", repeat("u")), ("timestamp", timestamps), ("event_type", repeat("click"))];
-    let batch = RecordBatch::try_from_iter(keys.into_iter().chain(columns)).unwrap();
+    let keys = keys.into_iter().filter(|(key, _)| columns.iter().all(|(name, _)| name != key));
+    let batch = RecordBatch::try_from_iter(keys.chain(columns.clone())).unwrap();
     let mut writer = arrow_ipc::writer::StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
     writer.write(&batch).unwrap();
     writer.into_inner().unwrap()

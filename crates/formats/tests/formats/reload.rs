@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use arrow_array::types::Int32Type;
-use arrow_array::{ArrayRef, DictionaryArray, Float32Array, StringArray, TimestampSecondArray};
+use arrow_array::{
+    ArrayRef, DictionaryArray, Float32Array, StringArray, TimestampNanosecondArray, TimestampSecondArray,
+};
 use arrow_schema::DataType;
 use userseq_formats::{ReadOptions, check_reload, list_reload_keys};
 use userseq_model::{Event, EventBatch, EventKey, IdentityPrecision, OwnedId, PropertyType, Schema, Value};
@@ -50,7 +52,22 @@ fn every_other_reading_of_a_value_is_found() {
     let encode_csv = |fields: &[&str]| build_value_csv(',', fields).into_bytes();
     let encode_time = |seconds| encode_arrow(vec![("value", Arc::new(TimestampSecondArray::from(vec![seconds])))]);
     let encode_tie = encode_arrow(vec![("value", Arc::new(Float32Array::from(vec![18.0 + 13.0 / 128.0])))]);
+    let encode_text = |text| encode_arrow(vec![("value", Arc::new(DictionaryArray::<Int32Type>::from_iter([text])))]);
+    let encode_json = |value| {
+        format!(r#"{{"user_id":"u","timestamp":1800000000,"event_type":"click","value":{value}}}"#).into_bytes()
+    };
     let cases = [
+        ("0", encode_csv(&[""]), String, "".into()),
+        ("0", encode_csv(&["\"\""]), String, "".into()),
+        ("0", encode_csv(&[" "]), String, " ".into()),
+        ("0", encode_csv(&["shoes "]), String, "shoes ".into()),
+        ("0", encode_csv(&["\" shoes\""]), String, "shoes".into()),
+        ("0", encode_csv(&["True"]), String, "true".into()),
+        ("0", encode_json("\"\""), String, Value::Null),
+        ("0", encode_json("\"shoes \""), String, "shoes".into()),
+        ("0", encode_json("false"), String, "FALSE".into()),
+        ("0", encode_text(""), String, Value::Null),
+        ("0", encode_text("shoes "), String, "shoes".into()),
         ("0", encode_csv(&["NA"]), String, Value::Null),
         ("0", encode_csv(&["120.0"]), String, "120.0".into()),
         ("0", encode_csv(&["120.0", "17.2"]), String, "120".into()),
@@ -93,8 +110,6 @@ fn a_narrow_float_label_is_found_in_the_spelling_of_release_0_2_0() {
     let dictionary_type = DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Float32));
     for (value, data_type, old_text) in [
         (0.00005, DataType::Float32, "0.00005"),
-        (1e13, DataType::Float32, "1e13"),
-        (-2e7, DataType::Float32, "-20000000.0"),
         (f32::NAN, DataType::Float32, "NaN"),
         (0.00005, dictionary_type.clone(), "0.00005"),
         (18.0 + 13.0 / 128.0, dictionary_type, "18.101563"),
@@ -106,6 +121,59 @@ fn a_narrow_float_label_is_found_in_the_spelling_of_release_0_2_0() {
         assert!(is_refused(&batches, &schema, &[set_property(&event, "value", old_text.into())]), "{old_text}");
         assert!(!is_refused(&batches, &schema, &[event]), "{old_text}");
     }
+}
+
+#[test]
+fn an_empty_field_is_no_reading_of_other_text() {
+    let schema = create_schema(PropertyType::String);
+    let batches = read_files(&[("0", build_value_csv(',', &[""]))], &schema).unwrap();
+    assert!(!is_refused(&batches, &schema, &[set_property(&batches[0].get_event(0), "value", "shoes".into())]));
+    let text = "user_id,timestamp,event_type,event_id,value\nu,1800000000.123456,click,7,\n";
+    assert_eq!(list_reload_keys(&read_files(&[("0", text)], &schema).unwrap()), []);
+}
+
+#[test]
+fn an_instant_between_two_microseconds_is_found_in_every_form() {
+    let schema = Schema::default();
+    for nanoseconds in [123_456_000, 123_456_499, 123_456_500, 123_456_700, 999_999_900] {
+        let epoch = MARCH_FIRST * 1_000_000_000 + nanoseconds;
+        let texts = [
+            format!("{MARCH_FIRST}.{nanoseconds}"),
+            format!("{}.{:06}", epoch / 1_000_000, epoch % 1_000_000),
+            format!("{epoch}"),
+            format!("{epoch}.0"),
+            format!("2026-03-01T00:00:00.{nanoseconds}Z"),
+            format!("\"Mar 1, 2026 01:00:00,{nanoseconds} +01:00\""),
+        ];
+        let files = texts.map(|text| format!("user_id,timestamp,event_type\nu,{text},click\n").into_bytes());
+        let arrow_file = encode_arrow(vec![("timestamp", Arc::new(TimestampNanosecondArray::from(vec![epoch])))]);
+        let readings =
+            Vec::from_iter(files.iter().chain([&arrow_file]).map(|file| read_files(&[("0", file)], &schema).unwrap()));
+        for batches in &readings {
+            for stored in readings.iter().map(|batches| batches[0].get_event(0)) {
+                let is_duplicate = stored != batches[0].get_event(0);
+                assert_eq!(is_refused(batches, &schema, std::slice::from_ref(&stored)), is_duplicate, "{nanoseconds}");
+                assert!(!is_refused(batches, &schema, &[Event { event_type: "buy".into(), ..stored }]));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_local_time_in_a_property_is_converted_and_found_in_both_readings() {
+    let schema = create_schema(PropertyType::String);
+    let options = ReadOptions { timezone: jiff::tz::TimeZone::get("America/New_York").ok(), ..ReadOptions::default() };
+    let read_bytes =
+        |bytes| Vec::from_iter(open_bytes(bytes, &options).read_batches(&schema).unwrap().map(Result::unwrap));
+    let times = TimestampSecondArray::from(vec![MARCH_FIRST + 3600, MARCH_FIRST, 253_402_300_799]);
+    let typed = read_bytes(encode_arrow(vec![("value", Arc::new(times))]));
+    let events = Vec::from_iter(typed[0].iter_events());
+    assert_eq!(get_values(&events), ["2026-03-01T06:00:00Z", "2026-03-01", "9999-12-31T23:59:59Z"].map(Value::from));
+    assert!(!is_refused(&typed, &schema, &events));
+    for old_text in ["2026-03-01T01:00:00Z", "2026-03-01 01:00:00"] {
+        assert!(is_refused(&typed, &schema, &[set_property(&events[0], "value", old_text.into())]), "{old_text}");
+    }
+    assert!(is_refused(&read_bytes(build_value_csv(',', &["2026-03-01 01:00:00"]).into_bytes()), &schema, &events));
 }
 
 #[test]

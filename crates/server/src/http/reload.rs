@@ -71,8 +71,11 @@ pub(super) async fn check_readings(
     api: &Api,
     dataset: &Dataset,
     load_id: Option<u64>,
-    batches: Vec<EventBatch>,
+    mut batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>> {
+    if load_id.is_none() {
+        batches.iter_mut().for_each(EventBatch::remove_csv_respellings);
+    }
     if batches.iter().all(|batch| batch.respellings.is_empty()) {
         return Ok(batches);
     }
