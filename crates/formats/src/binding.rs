@@ -38,7 +38,7 @@ pub(crate) struct Binding {
     pub conventions: Conventions,
     /// The types that the values of the whole load imply. A stream has none.
     pub inferred_schema: Option<LazySchema>,
-    /// In a stream, the type that its first value gave each untyped property, by the property's index.
+    /// In a stream, the type that its first valid row gave each untyped property, by the property's index.
     pub stream_types: Mutex<BTreeMap<usize, PropertyType>>,
     /// See [`Units::has_provisional_column`](crate::Units::has_provisional_column).
     pub has_provisional_column: AtomicBool,
@@ -104,14 +104,10 @@ impl Binding {
         }
         // If the inference fails, so does the read of the same bytes, which reports the cause.
         let columns = self.inferred_schema.as_ref().and_then(|columns| columns.as_ref().as_ref().ok());
-        let property_type = columns
+        columns
             .and_then(|columns| columns.join_evidence(&self.schema, index))
             .unwrap_or_else(|| Evidence::observe(cell, false).resolve(self.conventions.options.decimal_separator))
-            .get_property_type();
-        if self.inferred_schema.is_some() || property_type == PropertyType::Unknown {
-            return property_type;
-        }
-        *self.stream_types.lock().entry(index).or_insert(property_type)
+            .get_property_type()
     }
 
     /// Returns the type of each property, with those that earlier rows of a stream have given.

@@ -45,6 +45,8 @@ pub(crate) struct BatchBuilder<'a> {
     properties: Vec<PropertyBuilder>,
     /// The current row's non-null properties: index, and dictionary code or number.
     pending_values: Vec<(usize, Number)>,
+    /// The indexes of the properties that the current row of a stream gave a type.
+    newly_typed_properties: Vec<usize>,
     attempt_count: u64,
     respellings: RespellingLog,
     /// The number of properties that have had a value.
@@ -61,6 +63,7 @@ impl<'a> BatchBuilder<'a> {
             event_types: DictionaryBuilder::default(),
             properties: binding.list_property_types().into_iter().map(PropertyBuilder::new).collect(),
             pending_values: Vec::new(),
+            newly_typed_properties: Vec::new(),
             attempt_count: 0,
             respellings: RespellingLog::default(),
             used_property_count: 0,
@@ -97,6 +100,24 @@ impl<'a> BatchBuilder<'a> {
         header: &'r [String],
         cells: impl Iterator<Item = (usize, Cell<'r>)>,
     ) -> Result<(), Box<RowProblem>> {
+        let outcome = self.convert_row(header, cells);
+        while let Some(index) = self.newly_typed_properties.pop() {
+            let builder = &mut self.properties[index];
+            if outcome.is_ok() {
+                self.binding.stream_types.lock().insert(index, builder.numbers.property_type);
+            } else {
+                builder.numbers.property_type = PropertyType::Unknown;
+            }
+        }
+        outcome
+    }
+
+    #[inline]
+    fn convert_row<'r>(
+        &mut self,
+        header: &'r [String],
+        cells: impl Iterator<Item = (usize, Cell<'r>)>,
+    ) -> Result<(), Box<RowProblem>> {
         for column in &header[self.targets.len()..] {
             self.former_id_columns.extend(self.binding.names.was_event_id(column).then_some(self.targets.len()));
             self.targets.push(self.binding.find_distinct_target(column, header.iter().zip(&self.targets)));
@@ -104,6 +125,7 @@ impl<'a> BatchBuilder<'a> {
         self.attempt_count += 1;
         self.pending_values.clear();
         let (mut reserved_cells, mut former_id) = (ReservedCells::default(), None);
+        let mut text_numbers = Vec::new();
         for (column_index, cell) in cells {
             let column = header[column_index].as_str();
             let result = match self.targets[column_index] {
@@ -117,7 +139,7 @@ impl<'a> BatchBuilder<'a> {
                     if self.former_id_columns.contains(&column_index) {
                         former_id = Some((index, column, cell));
                     }
-                    self.convert_property(index, column, cell)
+                    self.convert_property(index, column, cell, &mut text_numbers)
                 }
                 Ok(Target::Dropped) => Ok(()),
                 // In JSON, an object whose members are properties may itself be null.
@@ -126,7 +148,7 @@ impl<'a> BatchBuilder<'a> {
             };
             result.map_err(|problem| describe_cell(column, cell, problem))?;
         }
-        self.append_reserved_columns(header, &reserved_cells)?;
+        self.append_reserved_columns(header, &reserved_cells, &text_numbers)?;
         self.append_properties();
         let row = self.batch.len() - 1;
         if let Some((index, column, cell)) = former_id
@@ -174,8 +196,15 @@ impl<'a> BatchBuilder<'a> {
         self.batch
     }
 
+    /// In a stream, a text number with a separator is also added to `text_numbers`, with its `column`.
     #[inline]
-    fn convert_property(&mut self, index: usize, column: &str, cell: Cell<'_>) -> Result<(), Problem> {
+    fn convert_property<'r>(
+        &mut self,
+        index: usize,
+        column: &'r str,
+        cell: Cell<'r>,
+        text_numbers: &mut Vec<(&'r str, &'r str)>,
+    ) -> Result<(), Problem> {
         let builder = &mut self.properties[index];
         self.used_property_count += usize::from(builder.last_attempt == 0);
         if std::mem::replace(&mut builder.last_attempt, self.attempt_count) == self.attempt_count {
@@ -183,6 +212,9 @@ impl<'a> BatchBuilder<'a> {
         }
         if builder.numbers.property_type == PropertyType::Unknown {
             builder.numbers.property_type = self.binding.infer_type(index, cell);
+            if builder.numbers.property_type != PropertyType::Unknown && self.binding.inferred_schema.is_none() {
+                self.newly_typed_properties.push(index);
+            }
             let is_null_word = matches!(cell, Cell::Bare(text) if is_null_marker(text.trim_ascii()));
             let may_be_text = builder.numbers.property_type == PropertyType::Unknown
                 && !self.binding.conventions.has_quoted_header
@@ -200,6 +232,12 @@ impl<'a> BatchBuilder<'a> {
         } else {
             let number = cell.to_number(builder.numbers.property_type, column, &binding.conventions)?;
             number.inspect(|number| self.respellings.add_number(binding, target, row, cell, *number));
+            if binding.conventions.stream_evidence.is_some()
+                && let Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text) = cell
+                && text.contains(['.', ','])
+            {
+                text_numbers.push((column, text.trim_ascii()));
+            }
             number
         };
         self.pending_values.extend(value.map(|value| (index, value)));
@@ -207,7 +245,12 @@ impl<'a> BatchBuilder<'a> {
     }
 
     #[inline]
-    fn append_reserved_columns(&mut self, header: &[String], cells: &ReservedCells<'_>) -> Result<(), Box<RowProblem>> {
+    fn append_reserved_columns(
+        &mut self,
+        header: &[String],
+        cells: &ReservedCells<'_>,
+        text_numbers: &[(&str, &str)],
+    ) -> Result<(), Box<RowProblem>> {
         let binding = self.binding;
         let get_cell = |reserved: Reserved| match cells[reserved as usize] {
             Some((_, cell)) => cell,
@@ -231,14 +274,10 @@ impl<'a> BatchBuilder<'a> {
             format_table_key(get_cell(Reserved::UserId), get_column(Reserved::UserId), key_type, &binding.conventions)
         });
         let table_key = table_key.transpose().map_err(describe(Reserved::UserId))?;
+        // A writer that quotes timestamps may quote floats and nulls too.
+        let has_quoted_timestamp = matches!(get_cell(Reserved::Timestamp), Cell::Quoted(_));
         let mut get_key = |reserved: Reserved| {
             let (cell, column, target) = (get_cell(reserved), get_column(reserved), Target::Reserved(reserved));
-            // A writer that quotes timestamps may quote floats and nulls too.
-            let has_quoted_timestamp = matches!(get_cell(Reserved::Timestamp), Cell::Quoted(_));
-            if reserved != Reserved::EventType {
-                let id = if has_quoted_timestamp { cell.remove_quotes() } else { cell };
-                binding.conventions.record_id(column, id).map_err(describe(reserved))?;
-            }
             let respelled = match cell {
                 Cell::Quoted(text) if has_quoted_timestamp => {
                     match Cell::Bare(text).respell_key(reserved, column, &binding.conventions) {
@@ -266,6 +305,17 @@ impl<'a> BatchBuilder<'a> {
         let event_type = get_key(Reserved::EventType)?.to_event_type().map_err(describe(Reserved::EventType))?;
         let event_id = get_key(Reserved::EventId)?.to_id().map_err(describe(Reserved::EventId))?;
         let occurrence = get_cell(Reserved::Occurrence).to_occurrence().map_err(describe(Reserved::Occurrence))?;
+        // This is the last check, so that an invalid row is no evidence.
+        if let Some(evidence) = &binding.conventions.stream_evidence {
+            let ids = [Reserved::UserId, Reserved::EventId].into_iter().filter_map(|reserved| {
+                match cells[reserved as usize]? {
+                    (column, Cell::Bare(text)) => Some((column, text)),
+                    (column, Cell::Quoted(text)) if has_quoted_timestamp => Some((column, text)),
+                    _ => None,
+                }
+            });
+            evidence.add_row(text_numbers, ids, &binding.conventions.options)?;
+        }
 
         self.respellings.add_timestamp(binding, self.batch.len(), get_cell(Reserved::Timestamp), timestamp);
         user_id.append_to(&mut self.batch.user_ids);

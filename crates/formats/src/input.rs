@@ -161,7 +161,7 @@ fn find_format_by_extension(path: &Path) -> Option<Format> {
 /// Reads `reader` once, and returns a unit as soon as complete rows have arrived. Blocks until the header has.
 ///
 /// The rest of a stream cannot settle an ambiguous date or number, as the rest of a file can; only `options` do.
-/// See [`StreamEvidence`](crate::StreamEvidence) for the values that have a default reading.
+/// See `StreamEvidence` for the values that have a default reading.
 pub fn read_stream(name: &str, reader: Box<dyn Read + Send>, options: &ReadOptions, schema: &Schema) -> Result<Units> {
     let descriptor = Descriptor { name: name.to_owned(), format: None, options: options.clone(), min_chunk_bytes: 1 };
     Units::new(&descriptor, BlockReader::open(&descriptor, reader, None)?, None, schema)

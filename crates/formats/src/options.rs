@@ -7,8 +7,8 @@ use std::sync::Arc;
 use jiff::tz::TimeZone;
 use userseq_model::{PropertyType, Schema, Timestamp};
 
+use crate::RejectedRows;
 use crate::names::{Reserved, is_same_name};
-use crate::{RejectedRows, StreamEvidence};
 
 /// A file format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -186,8 +186,8 @@ pub struct ReadOptions {
     pub drops_properties: bool,
     /// Where invalid rows go. By default the first one is an error.
     pub rejected_rows: Option<Arc<RejectedRows>>,
-    /// The evidence that several streams share, if they are one feed. By default each stream has its own.
-    pub stream_evidence: Option<Arc<StreamEvidence>>,
+    /// Whether each row of a stream may have another writer, so that it proves nothing about the other rows.
+    pub has_independent_rows: bool,
 }
 
 impl ReadOptions {

@@ -55,7 +55,7 @@ impl Units {
             options,
             survey,
             file_survey: input.map(|input| input.survey.clone()),
-            stream_evidence: input.is_none().then(|| descriptor.options.stream_evidence.clone().unwrap_or_default()),
+            stream_evidence: (input.is_none() && !descriptor.options.has_independent_rows).then(Default::default),
             delimiter: reader.layout.get_delimiter(),
             has_quoted_header: reader.layout.has_quoted_header(),
             may_spell_null: matches!(reader.layout, Layout::Arrow(_)) && !reader.layout.is_export(),

@@ -85,7 +85,7 @@ impl InputArguments {
             table_key: None,
             table_key_type: None,
             drops_properties: false,
-            stream_evidence: None,
+            has_independent_rows: false,
             rejected_rows: self.rejected_rows.as_deref().map(RejectedRows::create).transpose()?.map(Arc::new),
         })
     }

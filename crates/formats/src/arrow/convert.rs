@@ -63,7 +63,11 @@ pub(crate) fn convert_record_batch(
         respellings: RefCell::default(),
     };
     let has_former_id = converter.header.iter().any(|column| binding.names.was_event_id(column));
-    if binding.is_table() || binding.conventions.options.user_id_columns.len() > 1 || has_former_id {
+    if binding.is_table()
+        || binding.conventions.options.user_id_columns.len() > 1
+        || has_former_id
+        || converter.has_stream_evidence()
+    {
         return converter.convert_by_row(first_row);
     }
     converter.convert_by_column().or_else(|_| converter.convert_by_row(first_row))
@@ -81,6 +85,24 @@ struct Converter<'a> {
 }
 
 impl Converter<'_> {
+    /// Returns whether the input is a stream whose values may give a property its type or prove a decimal separator.
+    /// Only valid rows may do so.
+    fn has_stream_evidence(&self) -> bool {
+        if self.binding.inferred_schema.is_some() {
+            return false;
+        }
+        self.targets.iter().zip(&self.columns).any(|(target, column)| {
+            let Target::Property(index) = *target else { return false };
+            match self.binding.schema.properties[index].property_type {
+                PropertyType::Unknown => !matches!(column, ArrowColumn::Null),
+                PropertyType::Integer | PropertyType::Decimal => {
+                    matches!(column, ArrowColumn::String(_) | ArrowColumn::Dictionary(_))
+                }
+                PropertyType::String | PropertyType::Boolean => false,
+            }
+        })
+    }
+
     fn convert_by_column(&self) -> Result<EventBatch, Problem> {
         let mut batch = EventBatch {
             user_ids: self.convert_ids(Reserved::UserId, |_| Err(Problem::Missing))?,

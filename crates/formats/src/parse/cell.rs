@@ -264,10 +264,9 @@ fn choose_reading<'a>(text: &'a str, column: &str, conventions: &Conventions) ->
         (Some(separator), ..) => Ok(readings.select(separator)),
         (None, Some(point), Some(comma)) if point != comma => {
             let separator = conventions.detect_decimal_separator(column, text).ok_or(Problem::AmbiguousNumber)?;
-            conventions.record_number(column, &readings)?;
             Ok(readings.select(separator))
         }
-        _ => conventions.record_number(column, &readings).map(|()| readings.point.or(readings.comma)),
+        _ => Ok(readings.point.or(readings.comma)),
     }
 }
 

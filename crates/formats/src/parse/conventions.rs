@@ -2,15 +2,15 @@
 //!
 //! A load that proves both conventions may have several writers. It settles a value only as the value's own file does.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use jiff::tz::TimeZone;
 use userseq_model::{Schema, Timestamp};
 
-use super::{Cell, LabelEvidence, NumberReadings, Problem, StreamEvidence};
+use super::{LabelEvidence, Problem, StreamEvidence};
 use crate::evidence::Evidence;
 use crate::survey::{LazyLoadSurvey, LazySurvey, Survey};
-use crate::{DateOrder, DecimalSeparator, FloatLabels, ReadOptions};
+use crate::{DateOrder, DecimalSeparator, ReadOptions};
 
 /// The date and number conventions of one input.
 #[derive(Default)]
@@ -20,8 +20,8 @@ pub(crate) struct Conventions {
     pub survey: Option<LazyLoadSurvey>,
     /// The survey of this input alone.
     pub file_survey: Option<LazySurvey>,
-    /// What the earlier rows prove, if the input is a stream.
-    pub stream_evidence: Option<Arc<StreamEvidence>>,
+    /// What the earlier rows prove, if the input is a stream of one writer.
+    pub stream_evidence: Option<StreamEvidence>,
     /// The delimiter, if the input is CSV.
     pub delimiter: Option<u8>,
     /// Whether the input is CSV whose writer quotes text, so that an unquoted `NA` alone in its column is null.
@@ -75,21 +75,6 @@ impl Conventions {
         survey
             .get_decimal_separator(column, evidence)
             .filter(|separator| !evidence.proves_both_separators() || detect_in_file() == Some(*separator))
-    }
-
-    /// See [`StreamEvidence::add_number`].
-    #[inline]
-    pub(super) fn record_number(&self, column: &str, readings: &NumberReadings<'_>) -> Result<(), Problem> {
-        self.stream_evidence.as_ref().map_or(Ok(()), |evidence| evidence.add_number(column, readings))
-    }
-
-    /// See [`StreamEvidence::add_id`].
-    #[inline]
-    pub(crate) fn record_id(&self, column: &str, cell: Cell<'_>) -> Result<(), Problem> {
-        match (&self.stream_evidence, cell, self.options.float_labels) {
-            (Some(evidence), Cell::Bare(text), None | Some(FloatLabels::Text)) => evidence.add_id(column, text),
-            _ => Ok(()),
-        }
     }
 
     /// Returns what the ids of `column` prove; in a stream, those so far.

@@ -16,7 +16,7 @@ pub(crate) enum Problem {
     #[error("the number is ambiguous; pass --decimal-separator point or --decimal-separator comma")]
     AmbiguousNumber,
     #[error(
-        "this number has a decimal comma or thousands points, and earlier ones of its column have a decimal point; use one --decimal-separator"
+        "this number has a decimal comma or thousands points, and earlier ones have a decimal point; use one --decimal-separator"
     )]
     MixedSeparators,
     #[error(

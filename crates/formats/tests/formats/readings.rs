@@ -254,8 +254,51 @@ fn the_first_value_of_a_stream_types_a_property_for_all_chunks() {
     assert_eq!(get_values(&events), fields.map(Value::from));
 }
 
+#[test]
+fn a_rejected_row_of_an_arrow_stream_proves_no_separator() {
+    let create_strings = |texts: [&str; 2]| Arc::new(StringArray::from(texts.to_vec())) as ArrayRef;
+    let bytes = encode_arrow(vec![("price", create_strings(["3,5", "1.250"])), ("tax", create_strings(["bad", "1"]))]);
+    let schema = Schema::with_properties(["price", "tax"].map(|name| (name, PropertyType::Decimal))).unwrap();
+    let options = ReadOptions { rejected_rows: Some(Arc::default()), ..ReadOptions::default() };
+    assert_eq!(read_as_stream(bytes, &options, &schema).unwrap().len(), 1);
+}
+
 proptest! {
     #![proptest_config(get_proptest_config(500))]
+
+    #[test]
+    fn a_rejected_row_changes_no_other_row_of_a_stream(
+        rows in prop::collection::vec(
+            (
+                prop::sample::select(&["ana", "7.0", "07"][..]),
+                prop::sample::select(&["1800000000", "bad"][..]),
+                prop::array::uniform2(prop::sample::select(&["", "0.75", "1.250", "\"3,5\"", "beta", "true"][..])),
+            ),
+            1..6,
+        ),
+        reading in prop::sample::select(&["", "text"][..]),
+    ) {
+        let schema = Schema::with_properties([("tax", PropertyType::Unknown), ("price", PropertyType::Decimal)]).unwrap();
+        let read = |lines: &str| {
+            let options = ReadOptions {
+                float_labels: reading.parse().ok(),
+                rejected_rows: Some(Arc::default()),
+                ..ReadOptions::default()
+            };
+            read_at_both_speeds(&format!("{HEADER},tax,price\n{KEYS},,\n{lines}"), &options, &schema).ok()
+        };
+        let (mut all_lines, mut valid_lines) = (String::new(), String::new());
+        for (id, timestamp, [tax, price]) in rows {
+            let line = format!("{id},{timestamp},click,{tax},{price}\n");
+            all_lines += &line;
+            let events = read(&all_lines);
+            assert_eq!(events, read(&format!("{valid_lines}{line}")));
+            if events != read(&valid_lines) {
+                assert_ne!(timestamp, "bad");
+                valid_lines += &line;
+            }
+        }
+    }
 
     #[test]
     fn a_stream_fails_or_has_the_events_of_its_file(

@@ -3,7 +3,6 @@
 use std::fmt;
 use std::io::Cursor;
 
-use anyhow::{Context, Result, bail, ensure};
 use rdkafka::Message;
 use rdkafka::message::OwnedMessage;
 use serde::de::IgnoredAny;
@@ -25,12 +24,12 @@ impl fmt::Display for InvalidMessage<'_> {
 }
 
 /// Returns the events of the valid `messages`, and the other messages, both in order. The first value of an untyped
-/// property decides its type for the messages after it. Fails if a message contradicts the reading of earlier ones.
+/// property decides its type for the messages after it.
 pub(super) fn decode_messages<'a>(
     messages: &[&'a OwnedMessage],
     options: &ReadOptions,
     schema: &Schema,
-) -> Result<(Vec<EventBatch>, Vec<InvalidMessage<'a>>)> {
+) -> (Vec<EventBatch>, Vec<InvalidMessage<'a>>) {
     let (mut batches, mut invalid_messages) = (Vec::new(), Vec::new());
     let mut schema = schema.clone();
     // Parsing many messages at once is far cheaper than one by one, so only a group that fails is halved.
@@ -40,26 +39,20 @@ pub(super) fn decode_messages<'a>(
         let outcome = parse_messages(group, options, &schema).and_then(|events| {
             let mut widened_schema = schema.clone();
             let properties = events.iter().flat_map(EventBatch::iter_properties);
-            widened_schema.widen(properties)?;
+            widened_schema.widen(properties).map_err(|error| error.to_string())?;
             schema = widened_schema;
             Ok(events)
         });
         match (outcome, group) {
             (Ok(events), _) => batches.extend(events),
-            (Err(error), [message]) => {
-                let invalid_message = InvalidMessage { message, reason: describe_error(&error) };
-                if let Some(Error::ContradictedReading(_)) = error.downcast_ref() {
-                    bail!("{invalid_message}");
-                }
-                invalid_messages.push(invalid_message);
-            }
+            (Err(reason), [message]) => invalid_messages.push(InvalidMessage { message, reason }),
             (Err(_), _) => {
                 let (first_half, second_half) = group.split_at(group.len() / 2);
                 pending_groups.extend([second_half, first_half]);
             }
         }
     }
-    Ok((batches, invalid_messages))
+    (batches, invalid_messages)
 }
 
 /// Splits `messages` wherever their naming rules change, since a stream has those of its first row.
@@ -74,32 +67,33 @@ fn split_by_naming<'a, 'm>(
 }
 
 /// Parses `messages` as a stream, in which no row settles an ambiguous date or number of another.
-fn parse_messages(messages: &[&OwnedMessage], options: &ReadOptions, schema: &Schema) -> Result<Vec<EventBatch>> {
+fn parse_messages(
+    messages: &[&OwnedMessage],
+    options: &ReadOptions,
+    schema: &Schema,
+) -> Result<Vec<EventBatch>, String> {
     let mut lines = Vec::new();
     for message in messages {
         append_line(&mut lines, message.payload().unwrap_or_default().trim_ascii())?;
     }
-    let units = read_stream("message", Box::new(Cursor::new(lines)), options, schema)?;
-    Ok(units.into_batches().collect::<Result<_, _>>()?)
-}
-
-/// Returns the text of `error` without a file name or row number.
-fn describe_error(error: &anyhow::Error) -> String {
-    match error.downcast_ref() {
-        Some(Error::Row(error) | Error::ContradictedReading(error)) => match (&error.column, &error.value) {
+    let units = read_stream("message", Box::new(Cursor::new(lines)), options, schema);
+    units.and_then(|units| units.into_batches().collect()).map_err(|error| match error {
+        Error::Row(error) => match (error.column, error.value) {
             (Some(column), Some(value)) => format!("column {column:?}, value {value:?}: {}", error.message),
             (Some(column), None) => format!("column {column:?}: {}", error.message),
-            (None, _) => error.message.clone(),
+            (None, _) => error.message,
         },
-        _ => format!("{error:#}"),
-    }
+        error => error.to_string(),
+    })
 }
 
-fn append_line(lines: &mut Vec<u8>, payload: &[u8]) -> Result<()> {
-    ensure!(payload.starts_with(b"{"), "the value is not a JSON object");
+fn append_line(lines: &mut Vec<u8>, payload: &[u8]) -> Result<(), String> {
+    if !payload.starts_with(b"{") {
+        return Err("the value is not a JSON object".to_owned());
+    }
     if payload.contains(&b'\n') || payload.contains(&b'\r') {
         // In valid JSON a line break is only white space.
-        serde_json::from_slice::<IgnoredAny>(payload).context("invalid JSON")?;
+        serde_json::from_slice::<IgnoredAny>(payload).map_err(|error| format!("invalid JSON: {error}"))?;
         lines.extend(payload.iter().filter(|byte| !b"\r\n".contains(byte)));
     } else {
         lines.extend_from_slice(payload);

@@ -163,7 +163,7 @@ impl Worker {
             };
             let pending_messages = Vec::from_iter(messages.iter().filter(is_pending));
             let (batches, invalid_messages) =
-                tokio::task::block_in_place(|| decode_messages(&pending_messages, &self.consumer.options, &schema))?;
+                tokio::task::block_in_place(|| decode_messages(&pending_messages, &self.consumer.options, &schema));
             if messages.len() > 1 && count_cells(&batches) > MAX_CELL_COUNT {
                 return Ok(false);
             }

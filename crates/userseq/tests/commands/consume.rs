@@ -249,16 +249,15 @@ fn invalid_messages_stop_the_consumer_or_go_to_the_dead_letter_topic() {
 }
 
 #[test]
-fn a_decimal_comma_after_an_assumed_fraction_stops_the_consumer() {
+fn the_decimal_separator_of_a_message_invalidates_no_other() {
     let (shell, broker) = (start_cluster(1), Broker::start());
     shell.write_file("first.csv", "user_id,timestamp,event_type,price\nben,2026-11-01,buy,0.5\n");
     shell.run("load ads first.csv --add-columns");
     let format_row =
         |price| json!({"user_id": "ana", "timestamp": "2026-11-01", "event_type": "buy", "price": price}).to_string();
-    broker.produce(["1.250", "12.750.000"].map(|price| (0, format_row(price))));
-    let command = broker.format_command("--until-end --dead-letter-topic invalid");
-    assert_contains(&shell.run_failing(&command), &["offset 1", "\"12.750.000\"", "--decimal-separator"]);
-    assert_eq!(shell.run_json(&format!("{command} --decimal-separator point"))["dead_letter_count"], 1);
+    broker.produce(["1.250", "3,5", "2.125"].map(|price| (0, format_row(price))));
+    let summary = shell.run_json(&broker.format_command("--until-end --dead-letter-topic invalid"));
+    assert_eq!((&summary["event_count"], &summary["dead_letter_count"]), (&json!(3), &json!(0)));
 }
 
 #[test]
