@@ -2,15 +2,29 @@
 //!
 //! Invariant: a slice is recorded before any node stores it, and its record stays until its part is finished, after which
 //! no other is recorded. So all copies of a slice have the same rows.
+//!
+//! Releases up to 0.3.0 recorded no slice, and the nodes that have one may be down. A load that they may have begun
+//! therefore stores further slices under an *alias* of their attempt. Such a slice supersedes any copy under the attempt
+//! itself once it is replicated, unless its part is finished by then.
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, PropertyType};
 
-use super::{CatalogState, Dataset, LoadId, PartAttempt, Proposal};
+use super::{CatalogState, Dataset, LoadId, LoadStatus, PartAttempt, Proposal};
 use crate::Rejection;
+
+/// Arbitrary, so that an alias is as unlikely to equal another attempt as a random number is.
+const ALIAS_MASK: u64 = 0xb7e1_5162_8aed_2a6b;
+
+impl PartAttempt {
+    /// Returns the alias of `attempt`.
+    pub fn compute_alias(attempt: u64) -> u64 {
+        attempt ^ ALIAS_MASK
+    }
+}
 
 /// The records of one load.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -19,10 +33,12 @@ pub(super) struct LoadInputs {
     slices: OrdMap<u32, OrdMap<(u64, u32), SliceRecord>>,
     /// The fingerprints of the load and its parts, by part number and their low 32 bits.
     fingerprints: OrdMap<(Option<u32>, u32), u64>,
+    /// The part number, attempt and index of each slice that is replicated under an alias. `None` if the load uses none.
+    aliased_slices: Option<OrdSet<(u32, u64, u32)>>,
 }
 
 /// Identifies the content of a slice.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct SliceRecord {
     /// The hash of the encoded slice.
     pub content_hash: u128,
@@ -66,6 +82,22 @@ impl CatalogState {
         Some(dataset)
     }
 
+    /// Returns the attempt under which the nodes store a slice of the finished `part`. It never changes.
+    pub fn get_stored_attempt(&self, part: PartAttempt, slice_index: u32) -> u64 {
+        let PartAttempt { load_id, part_number, attempt } = part;
+        let slices = self.load_inputs.get(&load_id).and_then(|inputs| inputs.aliased_slices.as_ref());
+        let is_aliased = slices.is_some_and(|slices| slices.contains(&(part_number, attempt, slice_index)));
+        if is_aliased { PartAttempt::compute_alias(attempt) } else { attempt }
+    }
+
+    /// Makes the open loads without a record use aliases. Call it before any node of this release stages a slice.
+    pub(super) fn enable_slice_aliases(&mut self) {
+        for load in self.loads.values().filter(|load| load.status == LoadStatus::Open) {
+            let inputs = LoadInputs { aliased_slices: Some(OrdSet::new()), ..LoadInputs::default() };
+            self.load_inputs.entry(load.id).or_insert(inputs);
+        }
+    }
+
     /// Removes the records of the slices of a finished part.
     pub(super) fn remove_slice_records(&mut self, load_id: LoadId, part_number: u32) {
         if let Some(inputs) = self.load_inputs.get_mut(&load_id) {
@@ -91,23 +123,31 @@ pub struct RecordSlice {
     pub slice_index: u32,
     /// Its content.
     pub record: SliceRecord,
+    /// Whether the slice is now replicated under the alias that an earlier command returned.
+    pub is_replicated: bool,
 }
 
 impl Proposal for RecordSlice {
-    /// Whether the slice may be stored, which it may not once its part is finished.
-    type Reply = bool;
+    /// The attempt or the alias under which to store the slice. It must not be stored once its part is finished.
+    type Reply = Option<u64>;
     const WAITS_FOR_LOCAL_STATE: bool = false;
     const IS_RELAYED: bool = true;
 
-    fn apply(&self, state: &mut CatalogState) -> Result<bool, Rejection> {
-        let &Self { part: PartAttempt { load_id, part_number, attempt }, slice_index, ref record } = self;
+    fn apply(&self, state: &mut CatalogState) -> Result<Option<u64>, Rejection> {
+        let &Self { part: PartAttempt { load_id, part_number, attempt }, slice_index, ref record, is_replicated } =
+            self;
         if state.get_load(load_id)?.parts.contains_key(&part_number) {
-            return Ok(false);
+            return Ok(None);
         }
         state.check_slice_content(self.part, slice_index, record.content_hash)?;
-        let slices = state.load_inputs.entry(load_id).or_default().slices.entry(part_number).or_default();
+        let inputs = state.load_inputs.entry(load_id).or_default();
+        let slices = inputs.slices.entry(part_number).or_default();
         slices.entry((attempt, slice_index)).or_insert_with(|| record.clone());
-        Ok(true)
+        let Some(aliased_slices) = &mut inputs.aliased_slices else { return Ok(Some(attempt)) };
+        if is_replicated {
+            aliased_slices.insert((part_number, attempt, slice_index));
+        }
+        Ok(Some(PartAttempt::compute_alias(attempt)))
     }
 }
 
@@ -147,25 +187,51 @@ mod tests {
     use super::super::{AbortLoad, BeginLoad, FinishPart, IdempotencyKey, LoadPart, PutDataset};
     use super::*;
 
+    fn begin_load(state: &mut CatalogState) -> LoadId {
+        let definition = PutDataset { name: "ads".into(), properties: Vec::new(), event_order: None };
+        let dataset_id = state.apply(&definition).unwrap().id;
+        state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "a") }).unwrap().id
+    }
+
+    #[test]
+    fn a_slice_supersedes_an_unrecorded_copy_only_if_it_is_replicated_before_its_part_is_finished() {
+        let mut state = CatalogState::default();
+        let load_id = begin_load(&mut state);
+        let (part, alias) = (PartAttempt { load_id, part_number: 0, attempt: 1 }, PartAttempt::compute_alias(1));
+        let create_command = |slice_index, is_replicated| RecordSlice {
+            part,
+            slice_index,
+            record: SliceRecord::default(),
+            is_replicated,
+        };
+        for (slice_index, is_replicated) in [(0, false), (0, true), (0, false), (1, false)] {
+            state.enable_slice_aliases();
+            assert_eq!(state.apply(&create_command(slice_index, is_replicated)).unwrap(), Some(alias));
+        }
+        let finished_part = LoadPart { attempt: 1, slice_count: 3, event_count: 3 };
+        state.apply(&FinishPart { load_id, part_number: 0, part: finished_part }).unwrap();
+        assert_eq!(state.apply(&create_command(1, true)).unwrap(), None);
+        assert_eq!([0, 1, 2].map(|slice_index| state.get_stored_attempt(part, slice_index)), [alias, 1, 1]);
+    }
+
     #[test]
     fn a_slice_has_one_content_even_after_its_record_is_removed() {
         let mut state = CatalogState::default();
-        let definition = PutDataset { name: "ads".into(), properties: Vec::new(), event_order: None };
-        let dataset_id = state.apply(&definition).unwrap().id;
-        let load_id = state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "a") }).unwrap().id;
+        let load_id = begin_load(&mut state);
         let create_command = |attempt, content_hash| RecordSlice {
             part: PartAttempt { load_id, part_number: 0, attempt },
             slice_index: 0,
-            record: SliceRecord { content_hash, property_types: None, dataset_property_count: 0 },
+            record: SliceRecord { content_hash, ..SliceRecord::default() },
+            is_replicated: false,
         };
         for (attempt, content_hash) in [(1, 7), (1, 7), (2, 8)] {
-            assert!(state.apply(&create_command(attempt, content_hash)).unwrap());
+            assert_eq!(state.apply(&create_command(attempt, content_hash)).unwrap(), Some(attempt));
         }
         let outcome = state.apply(&create_command(1, 8));
         assert!(matches!(outcome, Err(Rejection::Client(error)) if error.code == ErrorCode::Conflict));
         let part = LoadPart { attempt: 1, slice_count: 1, event_count: 1 };
         state.apply(&FinishPart { load_id, part_number: 0, part }).unwrap();
-        assert!(!state.apply(&create_command(1, 8)).unwrap());
+        assert_eq!(state.apply(&create_command(1, 8)).unwrap(), None);
         assert!(state.load_inputs[&load_id].slices.is_empty());
         state.apply(&AbortLoad { load_id }).unwrap();
         assert!(state.load_inputs.is_empty());

@@ -284,6 +284,8 @@ impl Proposal for AdmitMember {
             state.displaced_members.insert(member.peer.id, member);
         }
         self.0.apply(state)?;
+        // A node takes no request before it is admitted, and releases up to 0.3.0 lack this command.
+        state.enable_slice_aliases();
         if let Some(member) = state.displaced_members.remove(&peer.id).filter(Member::is_present) {
             state.members[&peer.id].lifecycle = member.lifecycle;
         }

@@ -185,6 +185,11 @@ impl CatalogState {
         }
     }
 
+    /// Returns the deletions that were read from a checkpoint of a release up to 0.3.0, and never applied by this one.
+    pub(super) fn iter_legacy_deletions(&self) -> impl Iterator<Item = (&Sequence, &Deletion)> {
+        self.deletions.iter().take_while(|(sequence, _)| self.find_purge_record(**sequence).is_none())
+    }
+
     fn find_purge_record(&self, sequence: Sequence) -> Option<&PurgeRecord> {
         self.purges.as_ref()?.records.get(&sequence)
     }

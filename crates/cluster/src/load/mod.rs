@@ -8,6 +8,7 @@ mod commit;
 mod staged;
 mod staging;
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -28,7 +29,7 @@ use crate::Node;
 const MAX_PART_COUNT: usize = 1_000_000;
 
 /// The position of a slice in a bulk load. The input order is by `part`, then `slice_index`, then row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SliceAddress {
     /// The number of the part.
     pub part: u32,
@@ -36,6 +37,19 @@ pub struct SliceAddress {
     pub attempt: u64,
     /// The index of the slice within the attempt, from 0. Other rows at the same address are a `conflict`.
     pub slice_index: u32,
+}
+
+/// Agrees with the input order, although the slices of one part may be stored under different attempts.
+impl Ord for SliceAddress {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.part, self.slice_index, self.attempt).cmp(&(other.part, other.slice_index, other.attempt))
+    }
+}
+
+impl PartialOrd for SliceAddress {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// The state of a bulk load.

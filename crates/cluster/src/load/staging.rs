@@ -84,15 +84,19 @@ pub(crate) async fn stage_slice(
         Ok((row_count, if is_part_finished { Vec::new() } else { plan_writes(&job_state, address, &slice)? }))
     };
     let result: Result<_, StorageError> = context.environment().run_blocking(cut_slice).await;
-    let (row_count, writes) = result.map_err(|error| describe(&error))?;
+    let (row_count, mut writes) = result.map_err(|error| describe(&error))?;
     // Only now, so that a slice that is refused or ignored changes no type.
     if !is_part_finished && !properties.is_empty() {
         context.catalog.propose(WidenLoad { load_id, properties }).await?;
     }
     let record = create_record(content_hash, parsed_schema, &state.get_dataset_by_id(dataset_id)?.schema);
-    let command = RecordSlice { part: part_attempt, slice_index: address.slice_index, record };
-    if !is_part_finished && context.catalog.propose(command).await? {
+    let command = RecordSlice { part: part_attempt, slice_index: address.slice_index, record, is_replicated: false };
+    if !is_part_finished && let Some(attempt) = context.catalog.propose(command.clone()).await? {
+        writes.iter_mut().for_each(|write| write.row_set.addresses.fill(SliceAddress { attempt, ..address }));
         replicate_rows(context, staged, &state, load_id, writes).await?;
+        if attempt != address.attempt {
+            context.catalog.propose(RecordSlice { is_replicated: true, ..command }).await?;
+        }
     }
     Ok(row_count)
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
-use userseq_catalog::{Load, LoadId, LoadPart};
+use userseq_catalog::{CatalogState, Load, LoadId, LoadPart, PartAttempt};
 use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::{MergeInput, Slice, StorageError};
@@ -54,10 +54,15 @@ pub(crate) enum FetchError {
     Failed(#[from] Error),
 }
 
-/// Returns the first `max_count` slices of the finished parts of `load`, in ascending order.
-fn list_addresses(load: &Load, max_count: usize) -> Vec<SliceAddress> {
+/// Returns the first `max_count` slices of the finished parts of `load`, in ascending order. `state` must have those parts.
+fn list_addresses(state: &CatalogState, load: &Load, max_count: usize) -> Vec<SliceAddress> {
     let list_part = |(&part, &LoadPart { attempt, slice_count, .. })| {
-        (0..slice_count).map(move |slice_index| SliceAddress { part, attempt, slice_index })
+        let part_attempt = PartAttempt { load_id: load.id, part_number: part, attempt };
+        (0..slice_count).map(move |slice_index| SliceAddress {
+            part,
+            attempt: state.get_stored_attempt(part_attempt, slice_index),
+            slice_index,
+        })
     };
     load.parts.iter().flat_map(list_part).take(max_count).collect()
 }
@@ -68,17 +73,20 @@ impl StagedLoads {
         let files = self.list_files(load.id);
         let stored_count: usize =
             files.iter().flat_map(|file| &file.row_sets).map(|set| set.index.addresses.len()).sum();
-        let addresses = list_addresses(load, stored_count + 1);
+        let addresses = list_addresses(&self.context.catalog.get_state(), load, stored_count + 1);
         addresses.is_empty() || self.select_rows(load.id, &addresses, range).missing_addresses.is_empty()
     }
 
     /// Selects the slices of the finished parts of `load` for `range`. Those that this node lacks are copied from peers
     /// first, so afterwards it is a durable copy of the range.
     pub async fn fetch_load(self: &Arc<Self>, load: &Load, range: HashRange) -> Result<Selection, FetchError> {
+        let state = self.context.catalog.get_state();
+        // The aliases of its slices are removed with the load.
+        state.get_load(load.id)?;
         // The client declares `slice_count`, so the list grows only as far as its slices exist.
         let mut max_address_count = INITIAL_ADDRESS_COUNT;
         loop {
-            let addresses = list_addresses(load, max_address_count);
+            let addresses = list_addresses(&state, load, max_address_count);
             let selection = self.fetch_slices(load.id, &addresses, range).await?;
             if addresses.len() < max_address_count {
                 return Ok(selection);

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use userseq_catalog::{CatalogState, Load, LoadId, LoadStatus};
+use userseq_catalog::{CatalogState, Load, LoadId, LoadStatus, PartAttempt};
 use userseq_model::{HashRange, Result};
 use userseq_runtime::JobPriority;
 use userseq_storage::{MAX_SLICE_ROWS, Slice, StorageError};
@@ -97,7 +97,8 @@ impl MergePlan {
 
     fn merge_sets(&self, range: HashRange, sets: &[&Arc<StoredRowSet>]) -> Result<RowSet, StorageError> {
         let is_needed = |address: &SliceAddress| {
-            self.load.parts.get(&address.part).is_none_or(|part| part.attempt == address.attempt)
+            let part = self.load.parts.get(&address.part);
+            part.is_none_or(|part| [part.attempt, PartAttempt::compute_alias(part.attempt)].contains(&address.attempt))
         };
         let addresses = sets.iter().flat_map(|set| &set.index.addresses).copied().filter(is_needed);
         let addresses = Vec::from_iter(BTreeSet::from_iter(addresses));
