@@ -1,10 +1,10 @@
 //! Request bodies: read whole, and therefore bounded in every dimension that compression can inflate.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 
 use bytes::Bytes;
-use userseq_model::{EventBatch, PropertyType, Schema, Value, fingerprint_events};
+use userseq_model::{EventBatch, PropertyType, Schema, fingerprint_events};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::arrow::{ParquetFile, count_decompressed_ipc_bytes};
@@ -12,7 +12,6 @@ use crate::binding::check_header;
 use crate::grouping::{count_batch_bytes, count_text_bytes};
 use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
 use crate::names::Reserved;
-use crate::parse::is_null_marker;
 use crate::reader::Block;
 use crate::source::{Content, Source};
 use crate::{
@@ -68,20 +67,6 @@ impl Body {
         }
         Ok(fingerprint)
     }
-
-    /// Returns the `string` properties whose only values are words such as `NULL`, which are null in an `unknown` one.
-    pub fn list_null_word_properties(&self) -> Vec<String> {
-        let mut has_only_null_words = BTreeMap::<&String, bool>::new();
-        for batch in &self.batches {
-            for (name, column) in &batch.properties {
-                *has_only_null_words.entry(name).or_insert(true) &= (0..batch.len()).all(|row| match column.get(row) {
-                    Value::String(text) => is_null_marker(&text),
-                    value => value == Value::Null,
-                });
-            }
-        }
-        has_only_null_words.into_iter().filter(|(_, is_listed)| *is_listed).map(|(name, _)| name.clone()).collect()
-    }
 }
 
 /// Like [`BodyBudget::read_body`], without a budget.
@@ -92,10 +77,20 @@ pub fn read_body(bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> 
 impl BodyBudget {
     /// Decompresses, decodes and validates a whole request body, within the body [`limits`](crate::limits).
     pub fn read_body(&self, bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> {
+        self.read_body_with_options(bytes, format, schema, ReadOptions::default())
+    }
+
+    /// Like [`Self::read_body`], with `options` instead of the default ones.
+    pub fn read_body_with_options(
+        &self,
+        bytes: Bytes,
+        format: Format,
+        schema: &Schema,
+        options: ReadOptions,
+    ) -> Result<Body> {
         let mut reservation = self.create_reservation();
         let bytes = decompress_body(bytes, &mut reservation)?;
-        let input =
-            open_body(bytes.clone(), Some(format), &ReadOptions::default().adapt_to_schema(schema), &mut reservation)?;
+        let input = open_body(bytes.clone(), Some(format), &options.adapt_to_schema(schema), &mut reservation)?;
         read_input(&input, bytes, schema, reservation)
     }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, PropertyType};
+use userseq_model::{Error, ErrorCode, PropertyType, Schema};
 
 use super::{CatalogState, Dataset, LoadId, LoadStatus, PartAttempt, Proposal};
 use crate::Rejection;
@@ -75,10 +75,7 @@ impl CatalogState {
         for property in self.list_load_properties(part.load_id) {
             dataset.schema.add_property(&property.name, PropertyType::Unknown).ok()?;
         }
-        dataset.schema.properties.truncate(property_types.len());
-        for (property, property_type) in dataset.schema.properties.iter_mut().zip(property_types.iter()) {
-            property.property_type = *property_type;
-        }
+        restore_property_types(&mut dataset.schema, property_types);
         Some(dataset)
     }
 
@@ -111,6 +108,14 @@ impl CatalogState {
         for load_id in Vec::from_iter(load_ids.copied()) {
             self.load_inputs.remove(&load_id);
         }
+    }
+}
+
+/// Gives the first properties of `schema` the `property_types` that they once had, and removes the later ones.
+pub(super) fn restore_property_types(schema: &mut Schema, property_types: &[PropertyType]) {
+    schema.properties.truncate(property_types.len());
+    for (property, property_type) in schema.properties.iter_mut().zip(property_types) {
+        property.property_type = *property_type;
     }
 }
 

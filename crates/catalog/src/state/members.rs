@@ -286,6 +286,7 @@ impl Proposal for AdmitMember {
         self.0.apply(state)?;
         // A node takes no request before it is admitted, and releases up to 0.3.0 lack this command.
         state.enable_slice_aliases();
+        state.record_legacy_schemas();
         if let Some(member) = state.displaced_members.remove(&peer.id).filter(Member::is_present) {
             state.members[&peer.id].lifecycle = member.lifecycle;
         }

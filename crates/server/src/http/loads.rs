@@ -16,12 +16,13 @@ use userseq_catalog::{
 };
 use userseq_cluster::{CommitOptions, LoadReceipt, SliceAddress};
 use userseq_formats::limits::MAX_COLUMN_COUNT;
-use userseq_formats::name_header_properties;
+use userseq_formats::{find_table_key_type, name_header_properties};
 use userseq_model::{
-    ConflictPolicy, Error, ErrorCode, EventBatch, LoadReport, MAX_TIMESTAMP, Result, RoundedRanges, describe_range,
-    parse_timestamp,
+    ConflictPolicy, Error, ErrorCode, EventBatch, LoadReport, MAX_TIMESTAMP, PropertyType, Result, RoundedRanges,
+    describe_range, parse_timestamp,
 };
-use userseq_storage::Slice;
+use userseq_runtime::JobPriority;
+use userseq_storage::{Slice, StorageError};
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
@@ -228,18 +229,54 @@ pub(super) async fn add_slice(
         stage(dataset, slice?, rounded_value_count).await
     };
     let error = match api.node.retry_if_load_schema_changed(load_id, parse_and_stage).await {
-        Err(error) if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict) => error,
+        Err(error) if is_refusal(&error) => error,
         outcome => return Ok(Json(outcome?)),
     };
     // A repeated body has the rows of its first copy only under the schema of that copy.
     let state = api.node.catalog().read_linearizable().await.map_err(Error::from)?;
     let part = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
     let Some(dataset) = state.find_slice_dataset(part, index).map(Arc::new) else { return Err(error.into()) };
-    let outcome = parse_with_schema(api, Arc::clone(&dataset), format, bytes.clone(), encode).await;
-    let (body, (slice, rounded_value_count)) =
-        outcome.map_err(|failure| if failure.code == ErrorCode::InvalidRequest { error } else { failure })?;
-    drop(body.batches);
-    Ok(Json(stage(dataset, slice.map_err(Error::from)?, rounded_value_count).await?))
+    let dataset = &dataset;
+    let stage_repeat = |parsed: Result<(userseq_formats::Body, EncodedBody)>| async move {
+        let (body, (slice, rounded_value_count)) = parsed?;
+        drop(body.batches);
+        stage(Arc::clone(dataset), slice?, rounded_value_count).await
+    };
+    let parsed = parse_with_schema(api, Arc::clone(dataset), format, bytes.clone(), encode).await;
+    let mut outcome = stage_repeat(parsed).await;
+    // The keys of a table follow a property of its owner, which may have been absent or narrower. The recorded hash of the
+    // slice shows which.
+    if let Some(table) = state.find_stored_table(dataset.id) {
+        let earlier_types: &[_] =
+            match find_table_key_type(&state.get_dataset_by_id(table.owner_id)?.schema, &table.key) {
+                None => &[],
+                Some(PropertyType::Decimal) => &[Some(PropertyType::Integer), Some(PropertyType::Unknown), None],
+                Some(_) => &[Some(PropertyType::Unknown), None],
+            };
+        for &key_type in earlier_types {
+            if !outcome.as_ref().is_err_and(is_refusal) {
+                break;
+            }
+            let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
+            let (budget, bytes) = (api.decoded_bodies.clone(), bytes.clone());
+            let (key, dataset) = (table.key.clone(), Arc::clone(dataset));
+            let parse = move || -> Result<_> {
+                let _slot = slot;
+                let (_, body) = budget.read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?;
+                let encoded = encode(&body);
+                Ok((body, encoded))
+            };
+            outcome = stage_repeat(api.environment.run_blocking_at(JobPriority::Feed, parse).await).await;
+        }
+    }
+    Ok(Json(outcome.map_err(|failure| if is_refusal(&failure) { error } else { failure })?))
+}
+
+/// The slice of a body, and the number of its rounded values.
+type EncodedBody = (std::result::Result<Slice, StorageError>, u64);
+
+fn is_refusal(error: &Error) -> bool {
+    matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict)
 }
 
 /// Records the 64-bit fingerprint of the input of a part, unless another one has the same low 32 bits.

@@ -125,6 +125,44 @@ async fn a_batch_can_be_repeated_after_its_column_has_become_another_property() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_batch_can_be_repeated_although_a_later_property_cannot_hold_its_column() {
+    let cluster = TestCluster::start_single_node().await;
+    put_properties(&cluster, "ad_group", "string").await;
+    for name in ["adGroup", "eventId"] {
+        let send_batch = async |value: &str| {
+            let body = format!("user_id,timestamp,event_type,{name}\n1,1790000000,click,{value}\n");
+            send_csv(&cluster, (Method::POST, EVENTS_PATH), name, body).await
+        };
+        let first_reply = send_batch("shoes").await.expect_json();
+        put_properties(&cluster, name, "integer").await;
+        assert_eq!(send_batch("shoes").await.expect_json(), first_reply);
+        send_batch("hats").await.expect_error(400, "invalid_request", "hats");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slice_of_a_table_can_be_repeated_after_the_property_of_its_key_has_got_a_type() {
+    let cluster = TestCluster::start_single_node().await;
+    put_properties(&cluster, "is_paid", "unknown").await;
+    let request = json!({"table": {"name": "labels", "key": "is_paid", "columns": {"label": "string"}}});
+    let load = cluster.send(Method::POST, LOADS_PATH, request.to_string()).await.expect_json();
+    let path = format!("{LOADS_PATH}/{}", load["load_id"]);
+    let slice_path = format!("{path}/parts/0/attempts/1/slices/0");
+    let stage_slice = async |key: &str| {
+        send_csv(&cluster, (Method::PUT, &slice_path), "key", format!("is_paid,label\n{key},paid\n")).await
+    };
+    let first_reply = stage_slice("yes").await.expect_json();
+    send_row(&cluster, (Method::POST, EVENTS_PATH), "key", "is_paid", "true").await.expect_json();
+    assert_eq!(stage_slice("yes").await.expect_json(), first_reply);
+    stage_slice("no").await.expect_error(409, "conflict", "was sent with other rows");
+    let part = r#"{"attempt": 1, "slice_count": 1, "event_count": 1}"#;
+    cluster.send(Method::PUT, &format!("{path}/parts/0"), part).await.expect_json();
+    let commit = cluster.send(Method::POST, &format!("{path}/commit"), "").await.expect_json();
+    let query = json!({"type": "count", "breakdown": ["labels.label"], "min_snapshot": commit["sequence"]});
+    assert_eq!(cluster.query(query).await["rows"][0]["group"], json!(["paid"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_node_encodes_the_body_of_a_slice_identically() {
     let cluster = TestCluster::start(3, false).await;
     let path = format!("{LOADS_PATH}/{}", cluster.send(Method::POST, LOADS_PATH, "").await.expect_json()["load_id"]);
