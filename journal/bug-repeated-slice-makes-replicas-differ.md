@@ -22,13 +22,15 @@ minimum of nodes that have each fetched and synced every slice.
 
 **Cost:** one catalog command per slice, whose time was not measured, and a second parse of a repeat after a change of the schema.
 
-**Open** (`legacy_slice_repeat_makes_replicas_differ`)**:** a slice that an earlier release staged has no record, and the nodes that
-have it may be down when its repeat arrives. Refusing every slice of such a load would stop loads that are in no danger. Nothing
-was built. The changelog says to send its part as a new attempt, as the command line and Python do when they are run again.
+**Slices of earlier releases** (`legacy_slice_repeat_makes_replicas_differ`) have no record, and the nodes that have one may be down
+when its repeat arrives. `AdmitMember`, which precedes a node's first request, therefore marks each open load without a record. Its
+further slices are stored under an alias of their attempt, so no address gets two contents. Once such a slice is replicated, a second
+`RecordSlice` makes every replica read the alias. With one command, a repeat that failed midway would hide the acknowledged copy.
+Addresses sort by slice index before attempt, which keeps the input order (`legacy_part_keeps_input_order`). Refusing every slice of
+such a load was rejected, since it would stop loads that are in no danger.
 
-**Limit:** the record lacks the type of a lookup table's key property. Of five keys and the four types that an `unknown` one can
-get, only `1` and `yes` in a `boolean` made the second copy differ. It gets 409, which asks for a new attempt. That is kept, since the keys
-of the first copy would miss their events.
+A marked load costs a second command and a catalog entry per slice, and the repeat's reading replaces that of the earlier release.
+A new load is marked too if a node registers between its begin and its first record.
 
 **Tests:** `a_repeated_slice_keeps_the_rows_of_its_first_copy` in `crates/server/tests/http/request_contents.rs`,
 `crates/catalog/src/state/load_inputs.rs`, and the script `repeated_slice_makes_replicas_differ`.

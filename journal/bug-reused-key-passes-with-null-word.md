@@ -20,7 +20,12 @@ a batch, which is parsed before it gets its sequence.
 **Cost:** for each such batch, up to 48 more bytes on the voters for an hour and, if it is CSV, a second parse, which keeps no rows.
 Its time was not measured. The `conflict_count` of a repeat is that of the current schema.
 
-**Open** (`legacy_null_word_batch_is_misidentified`)**:** a record of 0.3.0 has only a hash of the events, which is the same for an
-empty cell in a string and for `NULL` in an `unknown` property. For the hour that it lasts, the search remains, with both faults.
+**Keys of 0.3.0** (`legacy_null_word_batch_is_misidentified`) have only a hash of the events, so the search had remained for them.
+The first `AdmitMember` now records each dataset's property types, one byte each, and such a batch is read with those alone.
+
+**Open, and no fix exists** (`legacy_batch_typed_before_upgrade_is_refused`)**:** 0.3.0 stores the same key, event and schema for
+`NULL` in an `unknown` property that it then makes a `string`, and for an empty cell. A request with `NULL` must get the first reply
+after the former and a refusal after the latter. Both are refused, as by 0.3.0 itself, so that success means that the rows are stored.
+The search accepted both.
 
 **Tests:** `crates/server/tests/http/request_contents.rs`, and the script `reused_key_passes_with_null_word`.

@@ -17,7 +17,9 @@ SLICE_COUNT = 300
 
 def stage_slice(cluster, load_path, index):
     events = [(index, "second"), (index + 1, "first")]
-    rows = [f"user-{user},2026-11-01,click,{event_id},{copy}\n" for user in range(USER_COUNT) for event_id, copy in events]
+    rows = [
+        f"user-{user},2026-11-01,click,{event_id},{copy}\n" for user in range(USER_COUNT) for event_id, copy in events
+    ]
     body = "user_id,timestamp,event_type,event_id,copy\n" + "".join(rows)
     path = f"{load_path}/parts/0/attempts/1/slices/{index}"
     wait_until(lambda: cluster.request("PUT", path, body, {"Content-Type": "text/csv"})[0] == 200, 30, "the slice")
