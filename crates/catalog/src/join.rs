@@ -16,8 +16,8 @@ use userseq_runtime::{ClusterId, NodeId, Request};
 
 use crate::context::Context;
 use crate::{
-    AdmitMember, CatalogError, CatalogState, Lifecycle, MarkDown, REPLICA_COUNT, RegisterMember, Rejection, Voters,
-    client, invitation, raft,
+    AdmitLegacyMember, AdmitMember, CatalogError, CatalogState, Lifecycle, MarkDown, REPLICA_COUNT, RegisterMember,
+    Rejection, Voters, client, invitation, raft,
 };
 
 /// The number of seeds that a joining node asks per round.
@@ -223,7 +223,7 @@ async fn register_boot(context: &Context) {
 async fn register(context: &Context) -> Result<(), CatalogError> {
     let peer = context.get_peer();
     let host = peer.address.rsplit_once(':').map_or(peer.address.as_str(), |(host, _)| host);
-    let command = RegisterMember {
+    let registration = RegisterMember {
         machine: context.config.machine.clone().unwrap_or_else(|| host.to_owned()),
         peer,
         zone: context.config.zone.clone(),
@@ -231,7 +231,12 @@ async fn register(context: &Context) -> Result<(), CatalogError> {
         previous_boot_id: context.feed.get_state().members.get(&context.node_id).map(|member| member.boot_id),
         initial_node_count: context.identity.get().initial_node_count,
     };
-    client::propose(context, AdmitMember(command)).await
+    let is_former_address_unknown =
+        context.identity.get().address.is_none() && context.voter.had_data.get() == Some(&true);
+    match is_former_address_unknown {
+        true => client::propose(context, AdmitLegacyMember(AdmitMember(registration))).await,
+        false => client::propose(context, AdmitMember(registration)).await,
+    }
 }
 
 async fn wait_for_placement(context: &Context) {

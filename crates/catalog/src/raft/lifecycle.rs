@@ -46,7 +46,7 @@ pub(crate) struct VoterSlot {
     /// The members in the own log at the start of this boot. It is loaded only if an earlier release wrote the identity.
     pub(super) member_addresses: Mutex<Option<BTreeMap<NodeId, String>>>,
     /// Whether the node had data or a log at the start of this boot. It is set only if an earlier release wrote the identity.
-    pub(super) had_data: OnceLock<bool>,
+    pub(crate) had_data: OnceLock<bool>,
 }
 
 struct LocalVoter {

@@ -142,4 +142,5 @@ define_commands![
     CreateDataset,
     BeginRangeScan,
     CommitWithSchema,
+    AdmitLegacyMember,
 ];

@@ -260,6 +260,25 @@ impl Proposal for AdmitMember {
     const IS_RELAYED: bool = true;
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        self.admit_node(state, false)
+    }
+}
+
+/// Like [`AdmitMember`], for a data directory that a release up to 0.3.0 has used last, and left without its address.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AdmitLegacyMember(pub(crate) AdmitMember);
+
+impl Proposal for AdmitLegacyMember {
+    type Reply = ();
+    const IS_RELAYED: bool = true;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        self.0.admit_node(state, true)
+    }
+}
+
+impl AdmitMember {
+    fn admit_node(&self, state: &mut CatalogState, is_former_address_unknown: bool) -> Result<(), Rejection> {
         let peer = &self.0.peer;
         if state.get_peer(peer.id).is_some_and(|known_peer| known_peer.address.is_empty()) {
             let message = format!("node {} was removed from the cluster; empty its data directory to rejoin", peer.id);
@@ -272,7 +291,9 @@ impl Proposal for AdmitMember {
             state.update_member(node_id, |member| member.peer.address.clear());
         }
         // Only a new data directory, or one that is restored at its own address, can have replaced the disk of the member there.
-        let has_moved = state.get_peer(peer.id).is_some_and(|known_peer| known_peer != peer)
+        let is_forgotten = !state.members.contains_key(&peer.id) && !state.displaced_members.contains_key(&peer.id);
+        let has_moved = (is_forgotten && is_former_address_unknown)
+            || state.get_peer(peer.id).is_some_and(|known_peer| known_peer != peer)
             || state.displaced_members.get(&peer.id).is_some_and(|member| member.is_present() || member.peer != *peer);
         let is_predecessor =
             |member: &&Member| member.peer.address == peer.address && member.peer.id != peer.id && member.is_present();
@@ -393,8 +414,8 @@ impl Proposal for RetireMember {
 mod tests {
     use super::*;
 
-    fn admit_member(state: &mut CatalogState, id: u64, address: &str) {
-        let command = RegisterMember {
+    fn create_command(id: u64, address: &str) -> AdmitMember {
+        let registration = RegisterMember {
             peer: Peer { id: NodeId(id), address: address.to_owned() },
             zone: String::new(),
             machine: String::new(),
@@ -402,7 +423,11 @@ mod tests {
             previous_boot_id: None,
             initial_node_count: None,
         };
-        state.apply(&AdmitMember(command)).unwrap();
+        AdmitMember(registration)
+    }
+
+    fn admit_member(state: &mut CatalogState, id: u64, address: &str) {
+        state.apply(&create_command(id, address)).unwrap();
     }
 
     fn create_state() -> CatalogState {
@@ -455,6 +480,15 @@ mod tests {
             assert!(state.members[&NodeId(3)].accepts_data());
             assert_eq!(Vec::from_iter(state.iter_displaced_peers().map(|peer| peer.id)), expected_ids);
         }
+    }
+
+    #[test]
+    fn a_directory_that_an_earlier_release_has_forgotten_displaces_a_member() {
+        let state = &mut create_state();
+        for (id, address) in [(1, "a"), (4, "b")] {
+            state.apply(&AdmitLegacyMember(create_command(id, address))).unwrap();
+        }
+        assert_eq!(Vec::from_iter(state.iter_displaced_peers().map(|peer| peer.id)), [NodeId(2)]);
     }
 
     #[test]
