@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use userseq_api::{Commit, ReadReport};
-use userseq_catalog::{Dataset, Sequence};
+use userseq_catalog::{CommitKey, Dataset, Sequence};
 use userseq_formats::{Body, DecimalSeparator, FloatLabels, Format, ReadOptions, is_same_name};
 use userseq_model::{
     Error, ErrorCode, EventBatch, IdentityPrecision, OccurrenceCounter, PropertyType, Result, Schema, count_conflicts,
@@ -27,9 +27,9 @@ pub(super) fn hash_body(body: &Body, format: Format, dataset: &Dataset) -> [u128
 pub(super) async fn find_first_reply(api: &Api, name: &str, batch: &LiveBatch) -> Result<Option<ReadReport<Commit>>> {
     let Some(key) = &batch.key else { return Ok(None) };
     let dataset = api.node.get_dataset(name).await?;
-    match api.node.check_batch_key_is_unused(&dataset, key).await {
-        Err(error) if error.code == ErrorCode::Conflict => {}
-        outcome => return outcome.map(|()| None),
+    // A used key has a reply whatever the fingerprint is.
+    if api.node.catalog().find_repeated_reply(CommitKey::bind(&dataset, key, 0)).await?.is_none() {
+        return Ok(None);
     }
     if api.node.find_legacy_batch_sequence(&dataset, key, None).await?.is_some() {
         return find_legacy_reply(api, &dataset, key, batch).await;
