@@ -85,7 +85,7 @@ impl CatalogState {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{DropDataset, IdempotencyKey, PutDataset};
+    use super::super::{DropDataset, IdempotencyKey, PutDataset, WidenDataset};
     use super::*;
 
     #[test]
@@ -101,6 +101,8 @@ mod tests {
         };
         let legacy_dataset = state.apply(&create_definition(&["a"], PropertyType::Unknown)).unwrap();
         state.record_legacy_schemas();
+        let properties = create_definition(&["a"], PropertyType::String).properties;
+        state.apply(&WidenDataset { dataset_id: legacy_dataset.id, properties }).unwrap();
         let dataset = state.apply(&create_definition(&["a", "b"], PropertyType::String)).unwrap();
         state.record_legacy_schemas();
         assert_eq!(state.find_legacy_schema(&dataset).as_ref(), Some(&legacy_dataset.schema));
