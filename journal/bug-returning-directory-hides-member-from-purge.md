@@ -12,8 +12,10 @@ nodes replay different parts of an earlier release's log, and their states would
 
 **Cost.** The catalog keeps one member record for each replaced disk.
 
-**Limit.** A directory that a release before 0.4.0 replaced and forgot still passes for a new one. The expected failure
-`directory_replaced_before_upgrade_hides_member_from_purge` shows that.
+**A directory that a release before 0.4.0 replaced and forgot** has no such record
+(`directory_replaced_before_upgrade_hides_member_from_purge`). Its identity file has no address, so the node reports that its former
+address is unknown if it has data or a Raft log. If the catalog lacks its id, it then displaces the member at its address. That also
+happens at its own former address, where the operator must remove the displaced successor. Without data, it counts as an empty disk.
 
 **Tests.** `returning_directory_hides_member_from_purge`, and `a_forgotten_directory_displaces_a_member_unless_it_returns_at_its_own_address` in
 `crates/catalog/src/state/members.rs`.
