@@ -167,6 +167,8 @@ struct StoredEvents<'a> {
     has_other_blanks: bool,
     /// The properties that a column may have filled before it filled another one, whose type can differ.
     former_properties: BTreeSet<&'a str>,
+    /// Those of `former_properties` whose stored values are of the type `string`.
+    former_string_properties: BTreeSet<&'a str>,
     /// A disjoint-set forest in which the readings of one value of a property share a root, which is the least of them.
     parent_values: HashMap<(&'a str, String), Option<String>>,
     by_stable_values: HashMap<(EventKey, Identity<'a>), BTreeSet<Identity<'a>>>,
@@ -228,6 +230,8 @@ impl<'a> StoredEvents<'a> {
             for (column, text) in identity.iter().filter(|(_, text)| text.contains('\t') && text.contains('\n')) {
                 self.multiline_values.entry(key).or_default().insert(column, text.clone());
             }
+            self.former_string_properties
+                .extend(self.former_properties.iter().filter(|name| has_string(batch, row, name)));
             let stable_values = self.get_stable_values(&identity);
             self.by_stable_values.entry((key, stable_values)).or_default().insert(identity);
         }
@@ -284,9 +288,14 @@ impl<'a> StoredEvents<'a> {
             let is_moved = |column: &str| {
                 respellings.iter().any(|Respelling { column: property, old_value, .. }| {
                     let OldValue::InProperty(other) = old_value else { return false };
-                    (column == property || column == other)
-                        && !stored.contains_key(property.as_str())
-                        && may_be_same_cell(stored.get(other.as_str()), identity.get(property.as_str()), self.precision)
+                    let (stored_text, text) = (stored.get(other.as_str()), identity.get(property.as_str()));
+                    let is_same_cell = || {
+                        if self.former_string_properties.contains(other.as_str()) && has_string(batch, row, property) {
+                            return stored_text == text || is_old_reading(property, stored_text);
+                        }
+                        may_be_same_cell(stored_text, text, self.precision)
+                    };
+                    (column == property || column == other) && !stored.contains_key(property.as_str()) && is_same_cell()
                 })
             };
             differences
@@ -327,6 +336,10 @@ fn list_typed_readings(text: Option<&String>, precision: IdentityPrecision) -> V
         readings.extend(is_null_marker(text).then_some(None));
     }
     readings
+}
+
+fn has_string(batch: &EventBatch, row: usize, property: &str) -> bool {
+    batch.find_property(property).is_some_and(|values| matches!(values.get(row), Value::String(_)))
 }
 
 /// Returns whether properties of two types can read one cell as the values `left` and `right`.
