@@ -51,7 +51,7 @@ pub use input::{Input, read_stream};
 pub use names::is_same_name;
 pub use naming::name_header_properties;
 pub use options::{DateOrder, DecimalSeparator, FloatLabels, Format, Quoting, ReadOptions};
-pub use parse::{format_instant_key, is_float_spelling, is_same_instant, may_be_instant};
+pub use parse::{format_instant_key, is_float_spelling, is_same_loaded_instant, may_be_instant};
 pub use rejected::RejectedRows;
 pub use reload::{check_reload, list_reload_keys};
 pub use table_key::find_table_key_type;

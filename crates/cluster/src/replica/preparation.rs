@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Replacement, Sequence};
-use userseq_formats::{format_instant_key, is_same_instant, may_be_instant};
+use userseq_formats::{format_instant_key, is_same_loaded_instant, may_be_instant};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{PreparedLoad, SpellingRules, StorageError};
@@ -28,7 +28,7 @@ use crate::space::Reservation;
 /// Unlike the other readings of a row, the spellings of a time follow from its stored values.
 const TIME_SPELLINGS: SpellingRules = SpellingRules {
     format_key: |text| may_be_instant(text).then(|| format_instant_key(text))?,
-    is_same_value: is_same_instant,
+    is_same_value: is_same_loaded_instant,
 };
 
 /// Asks how far the recipient's replicas have come with a sealed load. It waits briefly for all of them to finish.

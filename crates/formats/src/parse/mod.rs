@@ -18,6 +18,6 @@ pub(crate) use problem::Problem;
 pub use respell::is_float_spelling;
 pub(crate) use respell::{LabelEvidence, MAX_NUMBER_LENGTH, is_null_key, is_text_id};
 pub(crate) use stream_evidence::StreamEvidence;
-pub(crate) use timestamp::{check_timestamp, find_nanosecond_shift, list_zoned_readings};
-pub use timestamp::{format_instant_key, is_same_instant, may_be_instant};
+pub(crate) use timestamp::{check_timestamp, find_nanosecond_shift, is_same_instant, list_zoned_readings};
+pub use timestamp::{format_instant_key, is_same_loaded_instant, may_be_instant};
 pub(crate) use userseq_model::query::date::{DateReadings, parse_plain_date};

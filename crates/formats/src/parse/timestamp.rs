@@ -85,10 +85,18 @@ pub fn may_be_instant(text: &str) -> bool {
 }
 
 /// Returns whether two texts of a property are the same date or time under one order of day and month.
-pub fn is_same_instant(left: &str, right: &str) -> bool {
+pub(crate) fn is_same_instant(left: &str, right: &str) -> bool {
     parse_instants(left)
         .zip(parse_instants(right))
         .is_some_and(|(left, right)| left[0] == right[0] || left[1] == right[1])
+}
+
+/// Like [`is_same_instant`], for a `loaded_text` whose cell is no longer known. ISO 8601 may be the conversion of a cell in either
+/// order of day and month, so it matches no `stored_text` that depends on the order.
+pub fn is_same_loaded_instant(stored_text: &str, loaded_text: &str) -> bool {
+    let is_unambiguous =
+        || parse_instants(stored_text).is_some_and(|[day_first, month_first]| day_first == month_first);
+    is_same_instant(stored_text, loaded_text) && (!starts_with_iso_date(loaded_text) || is_unambiguous())
 }
 
 /// Returns a key that the spellings of the date or time `text` share, whatever their order of day and month.

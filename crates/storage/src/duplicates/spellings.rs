@@ -20,7 +20,7 @@ type Values = Vec<(String, Scalar<String>)>;
 pub struct SpellingRules {
     /// Returns a key that all spellings of a text share, or `None` if it has no other.
     pub format_key: fn(&str) -> Option<String>,
-    /// Returns whether two texts are the same value.
+    /// Returns whether a stored text and a text of the load, in that order, are the same value.
     pub is_same_value: fn(&str, &str) -> bool,
 }
 
