@@ -2,8 +2,8 @@
 
 Steps: consume the prices 0.75 (a JSON number), "1.250", "3,5" and "2.125".
 Got: `consume` exits with 1 and commits nothing. dad39a8 stores all four.
-Expected: "3,5" is one invalid row, since "a number such as `0.75` has proven the fraction" (docs/loading.md, Streams).
-Cause: `parse_number` (crates/formats/src/parse/cell.rs) passes `Cell::Number` on without `record_number`.
+Expected: the consumer continues, since "no Kafka message contradicts another" (docs/loading.md, Streams).
+Cause: the messages of a consumer shared one `StreamEvidence`, in which a JSON number proves no separator.
 Control: the first price is the string "0.75".
 Needs: a build with `--features kafka`, and kafka_broker.py.
 """

@@ -201,9 +201,21 @@ fn read_at_both_speeds(text: &str, options: &ReadOptions, schema: &Schema) -> Re
     for line in text.split_inclusive('\n') {
         reader = Box::new(reader.chain(std::io::Cursor::new(line.to_owned())));
     }
-    let outcome = collect_events(read_stream("pipe", reader, options, schema)?.into_batches());
-    assert_eq!(format!("{outcome:?}"), format!("{:?}", read_as_stream(text, options, schema)));
+    let slow_outcome = collect_events(read_stream("pipe", reader, options, schema)?.into_batches());
+    let outcome = read_as_stream(text, options, schema);
+    assert_eq!(widen_integers(&slow_outcome), widen_integers(&outcome));
     outcome
+}
+
+/// Converts the integers of `outcome` to decimals, as a dataset does once a later batch has a fraction.
+fn widen_integers(outcome: &Result<Vec<Event>>) -> std::result::Result<Vec<Event>, String> {
+    let mut events = outcome.as_ref().map_err(|error| format!("{error:?}"))?.clone();
+    for value in events.iter_mut().flat_map(|event| event.properties.values_mut()) {
+        if let Value::Integer(integer) = *value {
+            *value = Value::from_millionths(integer * 1_000_000);
+        }
+    }
+    Ok(events)
 }
 
 #[test]
@@ -272,7 +284,7 @@ proptest! {
             (
                 prop::sample::select(&["ana", "7.0", "07"][..]),
                 prop::sample::select(&["1800000000", "bad"][..]),
-                prop::array::uniform2(prop::sample::select(&["", "0.75", "1.250", "\"3,5\"", "beta", "true"][..])),
+                prop::array::uniform2(prop::sample::select(&["", "4", "0.75", "1.250", "\"3,5\"", "beta", "true"][..])),
             ),
             1..6,
         ),
