@@ -34,7 +34,7 @@ was not built. Live batches neither set nor obey the mark: a feed beside files w
 **A dry run** accepted such a column, since only a write compared it. It now sends its columns with `dry_run`, which needs the role `read` and
 records nothing (`a_dry_run_compares_source_columns_and_records_none`).
 
-**Limits.** A live batch that fails after the check leaves its record. The refusal
+**Limits.** A batch of `ingest` or `consume` that fails after the check leaves its record. The refusal
 [exempts running feeds](bug-feed-is-refused-its-own-property.md).
 
 **Tests.** `columns_of_two_writes_never_share_a_property` in `crates/server`,

@@ -113,6 +113,31 @@ These are the commits from 30a9f4c to 8766ef7, and two older ones that had no ro
 four times the limit of a property's. Three new refusals are sound: a restore that would need `complete_until` to go back, live batches
 while a replica group is full, and the repeat of a keyed load of 0.2.0, which has no fingerprint to compare. That of a Python frame whose slices disagree is listed as an open bug.
 
+## The last changes for 0.4.0
+
+A model review of the commits from 8766ef7 to f0b816b. Only the cases marked "run" were run.
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| `a_rejected_row_changes_no_other_row_of_a_stream` lost the input `4` after it failed (998839e). | No; restored. | It hid no bug (run). `4` before `0.75` is an integer in a batch of its own and a decimal in a shared one, and the dataset widens it. The input is back, and only the comparison of the two speeds widens integers. |
+| The test and the script of the float32 labels of 0.2.0 lost their values from 2^24 (11bf7be). | No; restored in the script. | Such a file is now refused, which a new Rust test requires. The script again checks that it does not double after an upgrade (run). A file that a release loaded thus needs other digits or another type. |
+| The reference engine reads marker columns, and matches no date to two differing rows (86be902, a8e1c07, 5052acd). | The rule is justified, but not independent. | It follows a new definition in `docs/tables.md`, with the engine's own `KeyReading`. The exhaustive search lacks the rule and no random table has a marker, so only tests with literal results check it. |
+| A lookup table with `13/03/2026`, `13/3/2026` and other text no longer fails its queries (a8e1c07). | No; not restored. | Exact keys now match, as in 0.3.0, and a column of only such dates fails the put. But an event whose date was converted gets null instead of an error. |
+| `a_feed_that_may_predate_a_source_column_is_accepted` begins with an empty load (7a88d59). | Narrower; accepted. | Its former setup imitated an earlier release, and now gets 400 for `$os`, which no feed has sent there. After a real upgrade from 0.3.0, the same requests succeed (both run). |
+| `columns_of_two_writes_never_share_a_property` accepts `userId,cost` after `Cost ($)` (750bcd4). | No; accepted. | The refusal stopped running feeds. `user_id,cost` was always accepted, and the docs give the rule. |
+| `the_decimal_separator_of_a_message_invalidates_no_other` replaces its opposite (998839e). | No; not restored. | The fix was undone, since one message stopped a consumer on every start. `kafka_reads_thousands_as_fraction` keeps the case as an expected failure. |
+| Only text such as `0.75` proves a stream's fraction in `docs/loading.md` (998839e). | A weaker sentence; accepted. | No release had it. A file of the JSON values `0.75`, `"1.250"` and `"3,5"` stores 1250, so the stream is right to stop (both run). `json_number_proves_no_fraction` passes only because messages share no evidence. |
+| `test_slices_do_not_read_a_number_in_two_ways` disables the survey (33631ba). | Yes. | Its assertions remain for a client of 0.3.0, and a new test requires exact sums with the survey. |
+| Four tests of `abandon-data` expect an interval instead of `All` (6ca4d83). | Stricter. | They name the lost commits, with the same share of users, and still compare every event. |
+| The test of a hung disk no longer excuses an operation beside others that return (edccede). | Stricter for small operations. | The former assertion required the bug, and the limit is now checked from both sides. A transfer of over 32 MiB gets 360 s, beyond the former test's 300; the docs say so. |
+| A stalled HTTP/1.0 download is aborted only once another is refused; `docs/limits.md` says so. | Slightly weaker; accepted. | The unconditional abort cut slow readers. Another download can get 429 for up to 30 s. `stalled_http_1_0_download_blocks_others` is unchanged and passes (run). |
+| The test of a renamed `eventId` expects an unknown column (fb4813c). | Yes. | The fix merged columns and was undone. The bug has its expected failure again. |
+| The cache test bounds a new loop's total again; scripts share their setup; two planted bugs have new patterns; `RecordSlice` returns its attempt. | Yes, or stricter. | No size, duration or assertion was lost. |
+
+`docs/guarantees.md` is unchanged, and no existing script was excluded from CI. `docs/loading.md` now exempts live batches from the
+source column of a property that predates 0.4.0 or was restored, which is a weaker promise than before 750bcd4.
+[A damaged Kafka batch](bug-kafka-damaged-batch-is-unnoticed.md) has a known fix, which only the scripts' broker prevents.
+
 ## Arguments that no fix exists
 
 | argument | sound? | reason |
