@@ -105,6 +105,19 @@ impl Node {
         Ok(())
     }
 
+    /// Starts the scan of a provisional dataset. Call it before beginning a load, which would otherwise count as one of an
+    /// earlier release. It does not wait for the scan, since a replacement deletes what is committed until it begins.
+    pub async fn begin_range_scan_for_load(&self, dataset_name: &str) -> Result<()> {
+        self.catalog().check_ready()?;
+        let state = self.catalog().read_linearizable().await?;
+        let dataset_id = state.get_dataset(dataset_name)?.id;
+        if state.has_legacy_load(dataset_id) {
+            let ranges = RoundedRanges::create_unbounded().into();
+            self.catalog().propose(RoundIdentities { dataset_id, ranges, is_scanned: true }).await?;
+        }
+        self.begin_range_scan(dataset_id).await
+    }
+
     /// Completes each scan that is unfinished while this node leads the catalog.
     pub(crate) async fn run_range_scans(self) {
         self.catalog().wait_until_ready().await;

@@ -19,7 +19,8 @@ use userseq_catalog::{
     InheritReplacement, Load, LoadId, LoadPart, LoadStatus, RecordFingerprint, Sequence, TouchLoad,
 };
 use userseq_model::{
-    ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, RESTORE_KEY_PREFIX, Result, Schema, Timestamp,
+    ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, RESTORE_KEY_PREFIX, Result, RoundedRanges, Schema,
+    Timestamp,
 };
 
 pub(crate) use self::staged::{FetchError, Selection, StagedLoads};
@@ -179,9 +180,6 @@ impl Node {
         // `BeginLoad` would discard the open load of a table.
         state.find_load(key).map_or(Ok(()), |load| check_dataset(load))?;
         let (command, is_replacement) = (BeginLoad { dataset_id, key }, replaced_range.is_some());
-        if is_replacement {
-            self.record_latest_timestamp(state.get_dataset(dataset_name)?).await?;
-        }
         let load = match (replaced_range, base_load_id.map(LoadId)) {
             (Some(range), Some(base_load_id)) => {
                 let replacement = BeginReplacement { load: command, range };
@@ -291,6 +289,26 @@ impl Node {
         self.commit_validated_load(load_id, options, || std::future::ready(Ok(()))).await
     }
 
+    /// Records what earlier releases did not record about the dataset of the open load `load_id`: its final precision and,
+    /// for a replacement, its latest timestamp. Both wait for replicas, so they must not delay the base of a replacement.
+    async fn upgrade_dataset_for_commit(&self, load_id: LoadId) -> Result<()> {
+        let mut state = self.catalog().get_state();
+        if !state.loads.contains_key(&load_id) {
+            state = self.catalog().read_linearizable().await?;
+        }
+        let load = state.get_load(load_id)?;
+        if load.status != LoadStatus::Open {
+            return Ok(());
+        }
+        if state.range_scans.contains_key(&load.dataset_id) {
+            self.finalize_precision(load.dataset_id, RoundedRanges::default()).await?;
+        }
+        if state.find_replacement(load_id).is_some() {
+            self.record_latest_timestamp(state.get_dataset_by_id(load.dataset_id)?).await?;
+        }
+        Ok(())
+    }
+
     /// Like [`Self::commit_load_with`], if `validate` succeeds. That runs after the wait for the replicas, so that what it
     /// has checked is rarely out of date at the commit.
     pub async fn commit_validated_load<F: Future<Output = Result<()>>>(
@@ -301,6 +319,7 @@ impl Node {
     ) -> Result<LoadReceipt> {
         self.catalog().check_ready()?;
         let load_id = LoadId(load_id);
+        self.upgrade_dataset_for_commit(load_id).await?;
         // Checked before the seal, after which the replicas would build a section for each type.
         let find_excess = |state: Arc<CatalogState>| state.check_load_event_types(load_id).err();
         let mut excess = find_excess(self.catalog().get_state());

@@ -18,8 +18,8 @@ use userseq_cluster::{CommitOptions, LoadReceipt, SliceAddress};
 use userseq_formats::limits::MAX_COLUMN_COUNT;
 use userseq_formats::{find_table_key_type, name_header_properties};
 use userseq_model::{
-    ConflictPolicy, Error, ErrorCode, EventBatch, LoadReport, MAX_TIMESTAMP, PropertyType, Result, RoundedRanges,
-    describe_range, parse_timestamp,
+    ConflictPolicy, Error, ErrorCode, EventBatch, LoadReport, MAX_TIMESTAMP, PropertyType, Result, describe_range,
+    parse_timestamp,
 };
 use userseq_runtime::JobPriority;
 use userseq_storage::{Slice, StorageError};
@@ -148,8 +148,7 @@ pub(super) async fn begin_load(
                 create_or_check_dataset(&api, &definition).await?;
                 properties = definition.properties;
             }
-            let dataset_id = api.node.refresh_dataset(name).await?.id;
-            api.node.finalize_precision(dataset_id, RoundedRanges::default()).await?;
+            api.node.begin_range_scan_for_load(name).await?;
             let load =
                 api.node.begin_load_with_base(name, key.as_deref(), fingerprint, replaced_range, base_load_id).await?;
             if !properties.is_empty() {
