@@ -12,3 +12,6 @@ written. It still takes R's `1.2e+11` and Java's `1.2E11`, which omit only zeros
 that is the type which a new column with an exponent gets.
 
 **Tests.** `spreadsheet_exponent_merges_integers`; `lost_digits` in `crates/formats`.
+
+**Regression.** The first version refused every exponent up to 308 in a `string`, and so the search term `6.022e23`
+(`scientific_text_refuses_csv`). Above 19, only the `E+` of a spreadsheet is refused.

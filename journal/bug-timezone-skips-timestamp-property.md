@@ -7,7 +7,9 @@
 **Fix.** `Cell::respell_label` converts it. A midnight stays a date, and a sentinel outside the years 1 to 9000 stays as it is. The unconverted time, in any
 spelling, is its second reading: earlier releases stored that, and CSV still does. A time in text has the converted one as its second reading.
 
-**Cost.** Such a file without ids that an earlier release loaded needs `--replace-from` to be loaded again. A property in an hour that a clock change skips or
-repeats is an error, like an event's own time.
+**Cost.** Such a file without ids that an earlier release loaded needs `--replace-from` to be loaded again.
 
 **Tests.** `timezone_skips_timestamp_property`; `a_local_time_in_a_property_is_converted_and_found_in_both_readings` in `crates/formats`.
+
+**Regression.** The first version refused a time in a repeated or skipped hour, as for the timestamp of an event. One such sign-up time
+then failed the load of every night (`repeated_hour_in_property_refuses_parquet`). A property now takes the offset from before the change.

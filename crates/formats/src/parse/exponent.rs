@@ -4,6 +4,8 @@
 const MIN_SPREADSHEET_EXPONENT: usize = 11;
 /// Every number with this exponent is above 2^53.
 const MIN_INEXACT_FLOAT_EXPONENT: usize = 16;
+/// No 64-bit id has a higher exponent.
+const MAX_ID_EXPONENT: usize = 19;
 
 /// A number such as `1.23457E+11`, `-1,2E+020` or `1.0E17`.
 struct ScientificNumber {
@@ -47,7 +49,10 @@ pub(super) fn is_spreadsheet_exponent(text: &str) -> bool {
 pub(super) fn has_lost_digits(text: &str) -> bool {
     ScientificNumber::parse(text).is_some_and(|number| {
         let min_exponent = if number.has_plus_sign { MIN_SPREADSHEET_EXPONENT } else { MIN_INEXACT_FLOAT_EXPONENT };
-        (min_exponent..=f64::MAX_10_EXP as usize).contains(&number.exponent)
+        // Only a spreadsheet rounds longer ids. `6.022e23` is a quantity.
+        let max_exponent =
+            if number.is_uppercase && number.has_plus_sign { f64::MAX_10_EXP as usize } else { MAX_ID_EXPONENT };
+        (min_exponent..=max_exponent).contains(&number.exponent)
     })
 }
 

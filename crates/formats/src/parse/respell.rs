@@ -10,7 +10,7 @@ use userseq_model::{MICROS_PER_DAY, Timestamp};
 use super::cell::MAX_EXACT_FLOAT;
 use super::exponent::{has_lost_digits, is_spreadsheet_exponent};
 use super::number::{is_plain_number, parse_integer};
-use super::timestamp::{check_timestamp, choose_date, convert_local_time, to_datetime};
+use super::timestamp::{check_timestamp, choose_date, to_datetime};
 use super::{Cell, Conventions, Problem, parse_plain_date};
 use crate::FloatLabels;
 use crate::names::Reserved;
@@ -172,15 +172,19 @@ impl<'a> Cell<'a> {
                 _ => Ok(None),
             },
             // A midnight is a date in every zone.
-            Self::LocalTimestamp(time) if conventions.get_timezone().is_some() && time % MICROS_PER_DAY != 0 => {
-                match check_timestamp(time)
+            Self::LocalTimestamp(time)
+                if time % MICROS_PER_DAY != 0
+                    && let Some(timezone) = conventions.get_timezone() =>
+            {
+                // A column without a zone cannot tell the two instants of a repeated hour apart, so this takes the first.
+                let timestamp = check_timestamp(time)
                     .and_then(to_datetime)
-                    .and_then(|datetime| convert_local_time(datetime, conventions.get_timezone()))
-                {
-                    // A sentinel such as 9999-12-31 23:59:59 belongs to no zone.
-                    Err(Problem::TimestampOutOfRange) => Ok(None),
-                    timestamp => Ok(Some(Self::Timestamp(timestamp?))),
-                }
+                    .ok()
+                    .and_then(|datetime| timezone.to_timestamp(datetime).ok());
+                // A sentinel such as 9999-12-31 23:59:59 belongs to no zone.
+                Ok(timestamp
+                    .and_then(|timestamp| check_timestamp(timestamp.as_microsecond()).ok())
+                    .map(Self::Timestamp))
             }
             _ => self.respell_typed_label(),
         }

@@ -28,7 +28,7 @@ fn an_exact_exponent_and_a_code_are_read() {
         [120_000_000_000, 120_000_000_000, 123_456_789_012, 1200].map(Value::Integer)
     );
     assert_eq!(read_values(&["1.2E+11"], Decimal), [Value::parse_decimal("120000000000").unwrap()]);
-    let codes = ["1E17", "5e123456", "1e+05", "1.2E+3"];
+    let codes = ["1E17", "5e123456", "1e+05", "1.2E+3", "6.022e23", "1e+100", "3.4028235E38"];
     assert_eq!(read_values(&codes, String), codes.map(Value::from));
 }
 
