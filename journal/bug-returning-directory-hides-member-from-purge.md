@@ -17,5 +17,9 @@ nodes replay different parts of an earlier release's log, and their states would
 address is unknown if it has data or a Raft log. If the catalog lacks its id, it then displaces the member at its address. That also
 happens at its own former address, where the operator must remove the displaced successor. Without data, it counts as an empty disk.
 
+**Open.** The script's directory has no events, and a Raft log only if its node happened to get one, so it failed in 4 of 10 runs of a
+model review. In five of them the directory was listed: the three with a log passed, and one of the two without. With events in it,
+3 of 3 further runs passed.
+
 **Tests.** `returning_directory_hides_member_from_purge`, and `a_forgotten_directory_displaces_a_member_unless_it_returns_at_its_own_address` in
 `crates/catalog/src/state/members.rs`.

@@ -136,6 +136,8 @@ A model review of the commits from 8766ef7 to f0b816b. Only the cases marked "ru
 
 `docs/guarantees.md` is unchanged, and no existing script was excluded from CI. `docs/loading.md` now exempts live batches from the
 source column of a property that predates 0.4.0 or was restored, which is a weaker promise than before 750bcd4.
+Sixteen scripts that had lost their expected failure were run. `directory_replaced_before_upgrade_hides_member_from_purge`
+[still fails at times](bug-returning-directory-hides-member-from-purge.md), and is listed again.
 [A damaged Kafka batch](bug-kafka-damaged-batch-is-unnoticed.md) has a known fix, which only the scripts' broker prevents.
 
 ## Arguments that no fix exists
