@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use userseq_model::ErrorCode;
-use userseq_simulation::{Crash, Fault, inject_fault};
+use userseq_simulation::{Crash, Fault, Interference, Simulation, inject_fault};
 
 use crate::support::*;
 
@@ -101,6 +101,95 @@ fn a_process_restarts_beside_a_dead_voter_after_it_missed_the_restart_of_the_thi
         })
         .await
     });
+}
+
+#[test]
+fn a_voter_that_lost_power_as_a_learner_confirms_a_restart_beside_a_dead_voter() {
+    check_script(async |simulation| {
+        let (_, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        let [dead, restarted, learner] = order_by_leadership(cluster)?;
+        let old_ids = cluster.get_state().voters.list_node_ids();
+        inject_fault(cluster, &[learner], &Fault::EmptyDisk, async {}).await;
+        // The leader commits the promotion before the learner knows of that commit.
+        let leader = cluster.get_node(dead)?;
+        leader.catalog().wait_until(|state| !state.voters.list_node_ids().is_subset(&old_ids)).await;
+        inject_fault(cluster, &[learner], &POWER_LOSS, async {}).await;
+        simulation.wait_until_converged().await?;
+        sleep_seconds(5).await;
+        inject_fault(cluster, &[dead], &POWER_LOSS, async {
+            cluster.restart(restarted);
+            simulation.check_service(&[restarted, learner]).await
+        })
+        .await
+    });
+}
+
+/// Kills a leader that has no checkpoint, and whose uncommitted entries reach past the checkpoints that the other two
+/// voters then write. Returns that machine, then the other two.
+async fn kill_leader_with_conflicting_log(simulation: &Simulation) -> anyhow::Result<[usize; 3]> {
+    let cluster = &simulation.cluster;
+    let set_checkpoint_entry_count = |count| cluster.configure(|config| config.catalog.checkpoint_entry_count = count);
+    set_checkpoint_entry_count(20_000);
+    let client = simulation.start(3).await?;
+    let machines @ [leader, followers @ ..] = order_by_leadership(cluster)?;
+    set_checkpoint_entry_count(20);
+    for index in followers {
+        cluster.restart(index);
+        simulation.wait_until_converged().await?;
+    }
+    set_checkpoint_entry_count(20_000);
+    client.ingest(10).await;
+    simulation.wait_until_converged().await?;
+    ensure!(find_leader(cluster)? == leader, "the leader has changed");
+    inject_fault(cluster, &[leader], &create_isolation(cluster), async {
+        for id in 0..500 {
+            let cluster = cluster.clone();
+            let put_dataset = move |node: userseq_cluster::Node| async move {
+                node.put_dataset(&format!("uncommitted_{id}"), Vec::new(), None).await
+            };
+            simulation.spawn(async move { cluster.call(leader, put_dataset).await });
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        cluster.crash(leader, Crash::Kill);
+        sleep_seconds(60).await;
+    })
+    .await;
+    Ok(machines)
+}
+
+#[test]
+fn a_restarted_voter_installs_a_checkpoint_that_conflicts_with_its_log() {
+    check_script(async |simulation| {
+        let [former_leader, ..] = kill_leader_with_conflicting_log(&simulation).await?;
+        simulation.cluster.restart(former_leader);
+        sleep_seconds(10).await;
+        ensure!(simulation.cluster.network.get_call_counts().contains_key("install_checkpoint"), "none was sent");
+        simulation.check_service(&[0, 1, 2]).await
+    });
+}
+
+#[test]
+fn a_crash_during_the_installation_of_a_checkpoint_keeps_the_committed_entries() {
+    for operation_count in 0..12 {
+        check_seeds(operation_count..operation_count + 1, async |simulation| {
+            let cluster = &simulation.cluster;
+            let [survivor, others @ ..] = kill_leader_with_conflicting_log(&simulation).await?;
+            cluster.network.interfere("install_checkpoint", Interference::HoldRequests);
+            cluster.restart(survivor);
+            sleep_seconds(20).await;
+            cluster.crash_after(survivor, operation_count, Crash::Kill);
+            cluster.network.heal();
+            sleep_seconds(5).await;
+            inject_fault(cluster, &others, &Fault::EmptyDisk, async {
+                cluster.restart(survivor);
+                sleep_seconds(5).await;
+                cluster.get_node(survivor)?.catalog().override_quorum().await?;
+                ensure!(cluster.get_state().datasets.contains_key("events"), "the survivor lost a committed entry");
+                Ok(())
+            })
+            .await
+        });
+    }
 }
 
 #[test]

@@ -248,7 +248,7 @@ pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) 
         environment.run_blocking(read).await?.filter(|position| Some(*position) >= since);
     log.track_voters(id, machine.get_membership());
     // A crash may come between the installation of a checkpoint and the purge of the entries that it replaces.
-    let outdated_log = machine.get_last_applied().filter(|applied| log.get_last_log_id() < Some(*applied));
+    let outdated_log = machine.get_last_applied().filter(|applied| is_log_outdated(log.get_last_log_id(), *applied));
     if let Some(applied) = outdated_log {
         log.write(vec![Operation::Truncate(0), Operation::Purge(applied)]).await?;
     }
@@ -262,6 +262,11 @@ pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) 
         context.take_out_of_service(&format!("the Raft voter stopped: {error}"));
     });
     Ok(())
+}
+
+/// Returns whether the checkpoint at `applied` replaces the whole log, whose uncommitted entries may have a higher term.
+pub(super) fn is_log_outdated(last_log_id: Option<LogId>, applied: LogId) -> bool {
+    last_log_id.is_none_or(|last| last < applied || last.index < applied.index)
 }
 
 async fn run_voter(

@@ -115,6 +115,12 @@ impl Message for InstallCheckpoint {
     async fn deliver(self, voter: &RunningVoter) -> Result<Self::Reply, String> {
         let content = voter.environment.run_blocking(move || Content::decode(&self.bytes)).await;
         let content = content.map_err(|error| format!("the leader's checkpoint is unreadable: {error}"))?;
+        // If the log conflicts with the checkpoint's last entry, openraft deletes every entry after its commit index before
+        // the checkpoint is durable. That index is not saved, so after a restart those include committed entries. An empty
+        // append deletes only the entries from the conflict on. The installation repeats its check of `vote`.
+        let prev_log_id = content.meta.last_log_id;
+        let request = AppendEntriesRequest { vote: self.vote, prev_log_id, entries: Vec::new(), leader_commit: None };
+        let _ = voter.raft.append_entries(request).await.map_err(|error| error.to_string())?;
         let checkpoint = Checkpoint { meta: content.meta.clone(), snapshot: content };
         voter.raft.install_full_snapshot(self.vote, checkpoint).await.map_err(|error| error.to_string())
     }

@@ -9,6 +9,7 @@ use userseq_disk::{Disk, MemoryDisk};
 use userseq_runtime::Environment;
 
 use super::checkpoint_file::Content;
+use super::lifecycle::is_log_outdated;
 use super::log_file::{self, Operation};
 use super::log_store::LogStore;
 use super::machine::StateMachine;
@@ -147,4 +148,16 @@ fn a_checkpoint_writes_each_sealed_key_once_and_needs_all_of_them() {
     }
     disk.remove_file(&format!("{DIRECTORY}/{}", key_names[0])).unwrap();
     assert_eq!(Content::read(&disk).err().map(|error| error.kind()), Some(ErrorKind::NotFound));
+}
+
+#[test]
+fn a_checkpoint_replaces_a_shorter_log_of_any_term() {
+    let applied = create_log_id(5);
+    let create_later_term_id = |index| LogId { leader_id: LeaderId { term: 2, node_id: 1 }, index };
+    for last_log_id in [None, Some(create_log_id(4)), Some(create_later_term_id(4))] {
+        assert!(is_log_outdated(last_log_id, applied), "{last_log_id:?}");
+    }
+    for last_log_id in [applied, create_log_id(6), create_later_term_id(6)] {
+        assert!(!is_log_outdated(Some(last_log_id), applied), "{last_log_id:?}");
+    }
 }
