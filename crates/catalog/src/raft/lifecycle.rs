@@ -295,7 +295,12 @@ async fn run_voter(
         if log.is_sole_voter() {
             sole_voter::wait_for_leader_contact(context).await;
         }
+        // A learner discards the lineages in these statuses.
+        let was_learner = !context.get_known_voters().contains(context.node_id);
         let statuses = collect_all_statuses(context, id).await;
+        if was_learner {
+            environment.spawn(exchange_lineages(context.clone()));
+        }
         if statuses.is_sole_voter(context) {
             sole_voter::save_unverified_position(context, log.get_voters_position()).await?;
         }
@@ -331,7 +336,7 @@ async fn resume_lineage(context: &Context, id: VoterId, log: &LogStore) -> io::R
     log.start_recording(record, lineage).await.map(|()| true)
 }
 
-/// Lets a new or resumed voter and the others learn each other's lineages, once it is no longer a learner.
+/// Lets this voter and the others learn each other's lineages, once it is no longer a learner.
 async fn exchange_lineages(context: Arc<Context>) {
     context.identity.wait_until(|identity| identity.voters.contains(context.node_id)).await;
     loop {
