@@ -8,8 +8,7 @@ Got: the commit has only the two rows of attempt 2, but `price` is a `string` fo
 Expected: an `integer` with the sum 12. docs/http-api.md: "The first attempt to finish a part counts". docs/checking.md:
 unfinished attempts never appear. docs/loading.md: loads "widen a type as their values need".
 
-Cause: `stage_slice` (crates/cluster/src/load/staging.rs:88) proposes `WidenLoad` without the attempt, and `FinishPart`
-(crates/catalog/src/state/loads.rs) keeps the types of the other attempts in `load_types`.
+Cause: `WidenLoad` (crates/catalog/src/state/load_types.rs) recorded types for the load, and not for the attempt.
 """
 
 from harness import IS_CONTROL, Cluster, check, run_case

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use userseq_catalog::{Dataset, LoadId};
+use userseq_catalog::{Dataset, PartAttempt};
 use userseq_model::{Error, ErrorCode, Result};
 
 use crate::Node;
@@ -24,25 +24,23 @@ impl Node {
         self.retry_with_current_schema(dataset, None, operation).await
     }
 
-    /// Like [`Self::retry_if_schema_changed`], with the schema of the load `load_id`, which the local state must have.
+    /// Like [`Self::retry_if_schema_changed`], with the schema of `part`, whose load the local state must have.
     pub async fn retry_if_load_schema_changed<T, F>(
         &self,
-        load_id: u64,
+        part: PartAttempt,
         operation: impl Fn(Arc<Dataset>) -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let state = self.catalog().get_state();
-        let dataset = state.get_load_dataset(state.get_load(LoadId(load_id))?)?;
-        drop(state);
-        self.retry_with_current_schema(dataset, Some(load_id), operation).await
+        let dataset = self.catalog().get_state().get_attempt_dataset(part)?;
+        self.retry_with_current_schema(dataset, Some(part), operation).await
     }
 
     async fn retry_with_current_schema<T, F>(
         &self,
         mut dataset: Arc<Dataset>,
-        load_id: Option<u64>,
+        part: Option<PartAttempt>,
         operation: impl Fn(Arc<Dataset>) -> F,
     ) -> Result<T>
     where
@@ -54,8 +52,8 @@ impl Node {
                 Err(error) if matches!(error.code, InvalidRequest | NotFound | Conflict | TooLarge) => error,
                 outcome => return outcome,
             };
-            let current = match load_id {
-                Some(load_id) => self.read_load_dataset(load_id).await,
+            let current = match part {
+                Some(part) => self.read_load_dataset(part).await,
                 None => self.refresh_dataset(&dataset.name).await,
             };
             let current =
@@ -68,11 +66,11 @@ impl Node {
     }
 
     /// Fails with `conflict` if a change of the schema of `dataset` has been acknowledged, so that
-    /// [`Self::retry_if_schema_changed`] repeats its operation. With `load_id`, the schema is that of the load. Like a
+    /// [`Self::retry_if_schema_changed`] repeats its operation. With `part`, the schema is that of the attempt. Like a
     /// commit, it waits for an election.
-    pub async fn confirm_schema(&self, dataset: &Dataset, load_id: Option<u64>) -> Result<()> {
-        let current = match load_id {
-            Some(load_id) => self.read_load_dataset(load_id).await?,
+    pub async fn confirm_schema(&self, dataset: &Dataset, part: Option<PartAttempt>) -> Result<()> {
+        let current = match part {
+            Some(part) => self.read_load_dataset(part).await?,
             None => self.catalog().read_linearizable().await?.get_dataset(&dataset.name)?.clone(),
         };
         if has_same_schema(&current, dataset) {
@@ -81,9 +79,8 @@ impl Node {
         Err(Error::new(ErrorCode::Conflict, format!("the schema of dataset {:?} has changed", dataset.name)))
     }
 
-    async fn read_load_dataset(&self, load_id: u64) -> Result<Arc<Dataset>> {
-        let state = self.catalog().read_linearizable().await?;
-        state.get_load_dataset(state.get_load(LoadId(load_id))?)
+    async fn read_load_dataset(&self, part: PartAttempt) -> Result<Arc<Dataset>> {
+        self.catalog().read_linearizable().await?.get_attempt_dataset(part)
     }
 }
 

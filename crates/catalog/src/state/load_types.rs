@@ -2,13 +2,16 @@
 //!
 //! Other writes do not see them, and may meanwhile choose a type or a spelling that fails the commit. They may also append
 //! properties, which changes the indexes of the load's new ones.
+//!
+//! The types of an attempt's slices become the load's only if that attempt finishes its part.
 
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, Property};
+use userseq_model::{Error, ErrorCode, Property, Schema};
 
-use super::{CatalogState, Dataset, DatasetId, ExtendDataset, Load, LoadId, LoadStatus, Proposal};
+use super::{CatalogState, Dataset, DatasetId, ExtendDataset, Load, LoadId, LoadStatus, PartAttempt, Proposal};
 use crate::Rejection;
 
 /// What one load changes in the schema of its dataset.
@@ -18,6 +21,8 @@ pub(super) struct LoadTypes {
     properties: Vec<Property>,
     /// The number of the dataset's properties with whose names those of `properties` were compared.
     compared_count: usize,
+    /// The wider types that the attempts of unfinished parts need, by part number and attempt.
+    attempts: OrdMap<u32, OrdMap<u64, Vec<Property>>>,
 }
 
 impl CatalogState {
@@ -30,11 +35,36 @@ impl CatalogState {
     /// write has made that impossible.
     pub fn get_load_dataset(&self, load: &Load) -> Result<Arc<Dataset>, Error> {
         let mut dataset = self.get_dataset_by_id(load.dataset_id)?.clone();
-        for Property { name, property_type } in self.list_load_properties(load.id) {
-            let outcome = Arc::make_mut(&mut dataset).schema.add_property(name, *property_type);
-            outcome.map_err(|error| create_schema_conflict(load.id, &error.message))?;
+        for property in self.list_load_properties(load.id) {
+            add_load_property(&mut Arc::make_mut(&mut dataset).schema, load.id, property)?;
         }
         Ok(dataset)
+    }
+
+    /// Like [`Self::get_load_dataset`], with the schema that the next slice of `part` is read with. That has the types of its
+    /// earlier slices and, where those allow it, of the other unfinished parts.
+    pub fn get_attempt_dataset(&self, part: PartAttempt) -> Result<Arc<Dataset>, Error> {
+        let PartAttempt { load_id, part_number, attempt } = part;
+        let mut dataset = self.get_load_dataset(self.get_load(load_id)?)?;
+        let Some(LoadTypes { attempts, .. }) = self.load_types.get(&load_id) else { return Ok(dataset) };
+        let schema = &mut Arc::make_mut(&mut dataset).schema;
+        for property in attempts.get(&part_number).and_then(|types| types.get(&attempt)).into_iter().flatten() {
+            add_load_property(schema, load_id, property)?;
+        }
+        let other_parts = attempts.iter().filter(|(number, _)| **number != part_number);
+        for property in other_parts.flat_map(|(_, types)| types.values().flatten()) {
+            // Of two attempts with incompatible types, at most one finishes.
+            let _ = add_load_property(schema, load_id, property);
+        }
+        Ok(dataset)
+    }
+
+    /// Gives a load the types of the attempt that has finished `part`, and discards those of the part's other attempts.
+    pub(super) fn finish_attempt_types(&mut self, part: PartAttempt) -> Result<(), Error> {
+        let attempts =
+            self.load_types.get_mut(&part.load_id).and_then(|types| types.attempts.remove(&part.part_number));
+        let Some(properties) = attempts.and_then(|mut attempts| attempts.remove(&part.attempt)) else { return Ok(()) };
+        self.add_load_properties(&self.get_load(part.load_id)?.clone(), &properties)
     }
 
     /// Returns whether the dataset `dataset_id`, or one of its uncommitted loads, has the property `name`.
@@ -57,6 +87,7 @@ impl CatalogState {
     pub(super) fn commit_load_types(&mut self, load_id: LoadId) -> Result<(), Error> {
         self.commit_source_columns(load_id)?;
         if self.list_load_properties(load_id).is_empty() {
+            self.load_types.remove(&load_id);
             return Ok(());
         }
         if self.has_uncompared_properties(load_id) {
@@ -85,9 +116,7 @@ impl CatalogState {
                 continue;
             }
             let index = schema.add_property(name, *property_type)?;
-            if load.status != LoadStatus::Open {
-                return Err(Error::invalid_request(format!("the commit of load {} has begun", load.id)));
-            }
+            check_open(load)?;
             let recorded = &mut self.load_types.entry(load.id).or_default().properties;
             match recorded.iter_mut().find(|property| property.name == *name) {
                 Some(property) => property.property_type = schema.properties[index].property_type,
@@ -98,17 +127,30 @@ impl CatalogState {
     }
 }
 
+fn check_open(load: &Load) -> Result<(), Error> {
+    match load.status {
+        LoadStatus::Open => Ok(()),
+        _ => Err(Error::invalid_request(format!("the commit of load {} has begun", load.id))),
+    }
+}
+
+fn add_load_property(schema: &mut Schema, load_id: LoadId, property: &Property) -> Result<usize, Error> {
+    schema
+        .add_property(&property.name, property.property_type)
+        .map_err(|error| create_schema_conflict(load_id, &error.message))
+}
+
 /// Returns the error for the load `load_id`, whose schema another write has made impossible for `reason`.
 pub fn create_schema_conflict(load_id: LoadId, reason: &str) -> Error {
     let message = format!("another write has changed the schema: {reason}; abort load {load_id} and send it again");
     Error::new(ErrorCode::Conflict, message)
 }
 
-/// Records types that the slices of an open load need.
+/// Records types that a slice needs, unless its part is finished.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct WidenLoad {
-    /// The load.
-    pub load_id: LoadId,
+    /// The attempt that the slice belongs to.
+    pub part: PartAttempt,
     /// Properties of the load's schema, with types that they must hold.
     pub properties: Vec<Property>,
 }
@@ -117,9 +159,21 @@ impl Proposal for WidenLoad {
     type Reply = ();
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        let load = state.get_load(self.load_id)?.clone();
-        let properties = state.get_load_dataset(&load)?.schema.clone().widen(self.properties.clone())?;
-        Ok(state.add_load_properties(&load, &properties)?)
+        let PartAttempt { load_id, part_number, attempt } = self.part;
+        let load = state.get_load(load_id)?;
+        if load.parts.contains_key(&part_number) {
+            return Ok(());
+        }
+        check_open(load)?;
+        state.get_attempt_dataset(self.part)?.schema.clone().widen(self.properties.clone())?;
+        let attempts = state.load_types.entry(load_id).or_default().attempts.entry(part_number).or_default();
+        let recorded = attempts.entry(attempt).or_default();
+        for property in &self.properties {
+            if !recorded.contains(property) {
+                recorded.push(property.clone());
+            }
+        }
+        Ok(())
     }
 }
 

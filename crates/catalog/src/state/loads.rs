@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, LoadReport, Timestamp};
 
-use super::{CatalogState, Dataset, DatasetId, IdempotencyKey, LogRecord, Proposal, Sequence, define_id};
+use super::{CatalogState, Dataset, DatasetId, IdempotencyKey, LogRecord, PartAttempt, Proposal, Sequence, define_id};
 use crate::Rejection;
 
 /// How long a committed load answers retries with its idempotency key.
@@ -186,6 +186,7 @@ impl Proposal for FinishPart {
             return Err(Error::invalid_request(message).into());
         }
         let first_part = *load.parts.entry(part_number).or_insert(part);
+        state.finish_attempt_types(PartAttempt { load_id, part_number, attempt: first_part.attempt })?;
         state.remove_slice_records(load_id, part_number);
         Ok(first_part)
     }

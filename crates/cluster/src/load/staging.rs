@@ -87,7 +87,7 @@ pub(crate) async fn stage_slice(
     let (row_count, mut writes) = result.map_err(|error| describe(&error))?;
     // Only now, so that a slice that is refused or ignored changes no type.
     if !is_part_finished && !properties.is_empty() {
-        context.catalog.propose(WidenLoad { load_id, properties }).await?;
+        context.catalog.propose(WidenLoad { part: part_attempt, properties }).await?;
     }
     let record = create_record(content_hash, parsed_schema, &state.get_dataset_by_id(dataset_id)?.schema);
     let command = RecordSlice { part: part_attempt, slice_index: address.slice_index, record, is_replicated: false };

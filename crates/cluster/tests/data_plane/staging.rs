@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use userseq_catalog::LoadPart;
 use userseq_cluster::{NodeConfig, SliceAddress};
-use userseq_model::EventBatch;
+use userseq_model::{EventBatch, PropertyType, Schema};
 
-use crate::harness::{Cluster, DATASET, create_batch, create_config, encode_slice, retry};
+use crate::harness::{Cluster, DATASET, create_batch, create_config, create_schema, encode_slice, retry};
 
 const PART_COUNT: u32 = 3;
 const SLICES_PER_PART: u32 = 40;
@@ -76,4 +76,25 @@ async fn damaged_and_missed_rows_are_copied_from_the_merged_files_of_a_peer() {
     cluster.commit_load(0, load).await;
     cluster.wait_until_healthy().await;
     cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_type_of_a_discarded_attempt_reaches_neither_merged_slices_nor_the_dataset() {
+    let mut cluster = Cluster::start(3, create_merging_config()).await;
+    let node = cluster.node(0);
+    let load_id = node.begin_load(DATASET, None).await.unwrap().load_id;
+    let wider_schema = Schema::with_properties([("version", PropertyType::Decimal)]).unwrap();
+    let batches = Vec::from_iter((0..SLICES_PER_PART.into()).map(|index| create_batch(index..index + 1, 1)));
+    for (batch, slice_index) in batches.iter().zip(0..) {
+        let wider_batch = EventBatch::from_events(&wider_schema, &Vec::from_iter(batch.iter_events()));
+        for (attempt, batch) in [(2, &wider_batch), (1, batch)] {
+            let address = SliceAddress { part: 0, attempt, slice_index };
+            retry(async || node.add_load_slice(load_id, address, encode_slice(batch)).await).await;
+        }
+    }
+    let part = LoadPart { attempt: 1, slice_count: SLICES_PER_PART, event_count: SLICES_PER_PART.into() };
+    node.finish_load_part(load_id, 0, part).await.unwrap();
+    cluster.commit_load(0, (load_id, batches)).await;
+    cluster.check_events().await;
+    assert_eq!(cluster.node(0).get_dataset(DATASET).await.unwrap().schema, create_schema());
 }

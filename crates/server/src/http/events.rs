@@ -14,7 +14,7 @@ use axum::http::header::CONTENT_TYPE;
 use bytes::Bytes;
 use serde::Deserialize;
 use userseq_api::{Commit, ReadReport};
-use userseq_catalog::{CatalogError, CatalogState, Dataset, ExtendDataset, PutDataset, Rejection};
+use userseq_catalog::{CatalogError, CatalogState, Dataset, ExtendDataset, PartAttempt, PutDataset, Rejection};
 use userseq_cluster::{BatchKey, CommitReceipt};
 use userseq_formats::{BodyReservation, Format, add_new_properties, find_table_key_type};
 use userseq_model::{
@@ -178,30 +178,34 @@ pub(super) fn parse_format(content_type: &str) -> Result<Format> {
 }
 
 /// Like [`parse_with_schema`], but fails if `dataset` is out of date in a way that matters to the result, so call it
-/// within `Node::retry_if_schema_changed`. `load_id` is the load of the events, if they are not live. Hold the reservation
+/// within `Node::retry_if_schema_changed`. `part` is the attempt of the events, if they are not live. Hold the reservation
 /// until they are stored.
 pub(super) async fn parse_events<T: Send + 'static>(
     api: &Api,
     dataset: Arc<Dataset>,
-    load_id: Option<u64>,
+    part: Option<PartAttempt>,
     format: Format,
     bytes: Bytes,
     inspect: impl FnOnce(&userseq_formats::Body) -> T + Send + 'static,
 ) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
     let (body, findings) = parse_with_schema(api, Arc::clone(&dataset), format, bytes, inspect).await?;
-    let (batches, reservation) = check_body(api, &dataset, load_id, body).await?;
-    Ok((super::reload::check_reload(api, &dataset, load_id, batches).await?, findings, reservation))
+    let (batches, reservation) = check_body(api, &dataset, part, body).await?;
+    Ok((
+        super::reload::check_reload(api, &dataset, part.map(|part| part.load_id.0), batches).await?,
+        findings,
+        reservation,
+    ))
 }
 
 /// Returns the events of `body`, unless `dataset` is out of date in a way that matters to them.
 async fn check_body(
     api: &Api,
     dataset: &Dataset,
-    load_id: Option<u64>,
+    part: Option<PartAttempt>,
     body: userseq_formats::Body,
 ) -> Result<(Vec<EventBatch>, BodyReservation)> {
     if body.has_provisional_column {
-        api.node.confirm_schema(dataset, load_id).await?;
+        api.node.confirm_schema(dataset, part).await?;
     }
     Ok((body.batches, body.reservation))
 }

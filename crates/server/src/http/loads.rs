@@ -220,20 +220,20 @@ pub(super) async fn add_slice(
             api.node.add_parsed_slice(load_id, address, slice.as_bytes().clone(), &dataset.schema).await?;
         Ok(ReadReport { outcome: StagedSlice { event_count }, rounded_value_count })
     };
+    let part = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
     let parse_and_stage = |dataset| async move {
         let (batches, (slice, rounded_value_count), _reservation) =
-            parse_events(api, Arc::clone(&dataset), Some(load_id), format, bytes.clone(), encode).await?;
+            parse_events(api, Arc::clone(&dataset), Some(part), format, bytes.clone(), encode).await?;
         drop(batches);
         record_slice_readings(api, Arc::clone(&dataset), load_id, format, bytes.clone()).await?;
         stage(dataset, slice?, rounded_value_count).await
     };
-    let error = match api.node.retry_if_load_schema_changed(load_id, parse_and_stage).await {
+    let error = match api.node.retry_if_load_schema_changed(part, parse_and_stage).await {
         Err(error) if is_refusal(&error) => error,
         outcome => return Ok(Json(outcome?)),
     };
     // A repeated body has the rows of its first copy only under the schema of that copy.
     let state = api.node.catalog().read_linearizable().await.map_err(Error::from)?;
-    let part = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
     let Some(dataset) = state.find_slice_dataset(part, index).map(Arc::new) else { return Err(error.into()) };
     let dataset = &dataset;
     let stage_repeat = |parsed: Result<(userseq_formats::Body, EncodedBody)>| async move {

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use jiff::tz::TimeZone;
 use serde::Deserialize;
 use userseq_api::{DatasetDefinition, FinishedPart, ObjectInput, ObjectList, ObjectLocation, ReadReport, ReadSettings};
-use userseq_catalog::{Dataset, LoadPart};
+use userseq_catalog::{Dataset, LoadId, LoadPart, PartAttempt};
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
 use userseq_model::{Error, ErrorCode, EventBatch, Result, Schema};
@@ -118,8 +118,10 @@ pub(super) async fn load_object(
     let _slot = api.object_slots.acquire().await;
     // An object is not read again if its reading depends on the schema, so that must be current.
     api.node.refresh_dataset(access.authorize(Role::Write)?).await?;
-    let stage = |dataset| stage_object(&api, dataset, (load_id, part), request.clone());
-    Ok(Json(api.node.retry_if_load_schema_changed(load_id, stage).await?))
+    // Each call of `stage` is a new attempt, so its schema is that of an attempt without slices.
+    let part = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt: api.environment.generate_random() };
+    let stage = |dataset| stage_object(&api, dataset, (load_id, part.part_number), request.clone());
+    Ok(Json(api.node.retry_if_load_schema_changed(part, stage).await?))
 }
 
 /// Stages and finishes an object as a new attempt of `part`.

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use userseq_catalog::{CatalogState, Load, LoadId, LoadStatus, PartAttempt};
-use userseq_model::{HashRange, Result};
+use userseq_catalog::{CatalogState, Dataset, Load, LoadId, LoadStatus, PartAttempt};
+use userseq_model::{HashRange, PropertyType, Result, Schema};
 use userseq_runtime::JobPriority;
 use userseq_storage::{MAX_SLICE_ROWS, Slice, StorageError};
 
@@ -76,10 +76,27 @@ fn choose_inputs(files: &[Arc<StagedFile>], config: &NodeConfig) -> Option<Vec<A
     (inputs.len() > 1 || inputs.iter().any(|file| !file.is_merged())).then_some(inputs)
 }
 
+/// Returns the types of `set` that `schema` does not hold. Their attempt may never finish, so a merge must not give them to
+/// other rows.
+fn list_wider_types(set: &StoredRowSet, schema: &Schema) -> Result<BTreeMap<String, PropertyType>, StorageError> {
+    // All parts of a set have the same properties.
+    let Some(part) = set.index.parts.first() else { return Ok(BTreeMap::new()) };
+    let properties = set.read_part(part)?.list_properties().into_iter();
+    let mut types = BTreeMap::from_iter(properties.map(|property| (property.name, property.property_type)));
+    for property in &schema.properties {
+        if types.get(&property.name).is_some_and(|stored_type| property.property_type.holds(*stored_type)) {
+            types.remove(&property.name);
+        }
+    }
+    Ok(types)
+}
+
 /// What one merge needs to know.
 struct MergePlan {
     inputs: Vec<Arc<StagedFile>>,
     load: Arc<Load>,
+    /// With the types of the finished parts.
+    dataset: Arc<Dataset>,
     partition_ranges: Vec<HashRange>,
     /// The size of all files of the load, in units of the input of one job that prepares it.
     job_count: f64,
@@ -88,11 +105,11 @@ struct MergePlan {
 
 impl MergePlan {
     fn merge_files(&self) -> Result<Vec<RowSet>, StorageError> {
-        let mut sets_by_range: BTreeMap<HashRange, Vec<&Arc<StoredRowSet>>> = BTreeMap::new();
+        let mut groups: BTreeMap<_, Vec<&Arc<StoredRowSet>>> = BTreeMap::new();
         for set in self.inputs.iter().flat_map(|file| &file.row_sets).filter(|set| !set.is_damaged()) {
-            sets_by_range.entry(set.index.range).or_default().push(set);
+            groups.entry((set.index.range, list_wider_types(set, &self.dataset.schema)?)).or_default().push(set);
         }
-        sets_by_range.into_iter().map(|(range, sets)| self.merge_sets(range, &sets)).collect()
+        groups.into_iter().map(|((range, _), sets)| self.merge_sets(range, &sets)).collect()
     }
 
     fn merge_sets(&self, range: HashRange, sets: &[&Arc<StoredRowSet>]) -> Result<RowSet, StorageError> {
@@ -154,6 +171,7 @@ impl StagedLoads {
         let load_bytes: u64 = files.iter().map(|file| file.byte_count as u64).sum();
         Some(MergePlan {
             inputs: choose_inputs(&files, config)?,
+            dataset: state.get_load_dataset(&load).ok()?,
             load,
             partition_ranges: state.placement.partitions.iter().map(|partition| partition.range).collect(),
             job_count: (EXPECTED_GROWTH * load_bytes) as f64 / config.get_load_job_bytes() as f64,
