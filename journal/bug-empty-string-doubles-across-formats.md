@@ -6,15 +6,14 @@
 
 **Rejected.** Reading `""` as null, or trimming, in every format: that merges distinct values and changes what earlier files give.
 
-**Fix.** Those are second readings. One flag per row covers its empty fields, since one respelling per cell would take many times the memory of a sparse file.
+**First failed attempt.** Those became second readings of every write. `ingest` then refused an NDJSON file whose users had both `shoes` and
+`shoes ` at one timestamp, after 50,959 of its 360,000 events.
 
-**Failed attempt.** The first version also looked up the exact strings of live batches. `ingest` then refused an NDJSON file whose users had both `shoes` and
-`shoes ` at one timestamp, after 50,959 of its 360,000 events. Now only a load looks those up; its own rows never refuse each other.
+**Second failed attempt.** Only loads looked up exact strings, and every CSV row with an empty `string` field was looked up. That
+[refused a valid nightly file](bug-similar-strings-refuse-nightly-json.md), and let
+[a batch of one row exhaust a node](bug-empty-csv-field-exceeds-memory-limit.md). Both are worse than this bug, so the readings were removed.
 
-**Still open.** A live JSON event that arrives after its CSV row counts twice (`live_empty_string_doubles_csv_row`). The stored row and the
-batch are the same as when a feed sends two distinct events, so no check of them can accept one case and refuse the other.
+**Still open,** in either order of the writes. The dataset does not record a row's format. So the stored row and the write are the same as when
+a feed has two distinct events, and no check of them can accept one case and refuse the other. An `event_id` avoids it, as does a nightly load with `--replace-from`.
 
-**Cost.** CSV rows without ids that have an empty `string` field are looked up. A nightly CSV file beside such a feed needs `--replace-from`.
-A load is also refused if a distinct row of an earlier commit differs from one of its own only in this way.
-
-**Tests.** `empty_string_doubles_across_formats`, `feed_of_similar_strings_is_refused`; `every_other_reading_of_a_value_is_found` in `crates/formats`.
+**Tests.** `empty_string_doubles_across_formats` and `live_empty_string_doubles_csv_row` are expected failures. `feed_of_similar_strings_is_refused` passes.

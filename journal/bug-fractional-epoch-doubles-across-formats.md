@@ -10,10 +10,13 @@ So truncating floats would double a feed whose nightly file has rounded microsec
 second reading. Rounding nanoseconds would do the same beside a file that has truncated them.
 
 **Fix.** Both readings stay, so no earlier file or feed changes. A time whose rounding and truncation differ has the other microsecond
-as its second reading (`OldValue::ShiftedTimestamp`), in text, epoch numbers and Arrow nanoseconds. The reload check refuses the duplicate.
+as its second reading (`OldValue::ShiftedTimestamp`), in text, epoch numbers and Arrow nanoseconds. The reload check refuses the duplicate
+if it is a row of a load and has an `event_id`.
 
-**Cost.** Half of the rows with real nanoseconds are looked up, even with ids, so their live batches fail while a partition of their users is
-unavailable. A file in the other form than its feed needs `--replace-from`. Of two equal rows without ids in adjacent microseconds and different
-commits, the second can be refused.
+**Failed attempt.** The first version looked up every such row. It [slowed feeds and refused distinct events](bug-adjacent-microsecond-event-is-dead-letter.md).
+
+**Still open.** A row without an id, or a live one, still counts twice (`fractional_epoch_doubles_unchecked_rows`).
+
+**Cost.** A load with ids and real nanoseconds looks up half of its rows. A file in the other form than its feed needs `--replace-from`.
 
 **Tests.** `fractional_epoch_doubles_across_formats`; `an_instant_between_two_microseconds_is_found_in_every_form` in `crates/formats`.

@@ -199,7 +199,7 @@ impl<'a> BatchBuilder<'a> {
     }
 
     pub(crate) fn finish(mut self) -> EventBatch {
-        self.batch.respellings = self.respellings.finish(&self.batch);
+        self.batch.respellings = self.respellings.finish(self.batch.len());
         self.batch.event_types.dictionary = self.event_types.into_entries();
         let builders = self.properties.into_iter().zip(&self.binding.schema.properties);
         for (PropertyBuilder { rows, strings, codes, numbers, .. }, property) in

@@ -3,6 +3,7 @@
 //! A writer fetches the stored events that have the keys of [`list_reload_keys`], and passes them to [`check_reload`].
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use userseq_model::query::parse_boolean;
 use userseq_model::{Amount, Error, EventBatch, EventKey, Id, OldValue, Respelling, Result, StoredDecimal, Value};
@@ -10,7 +11,6 @@ use userseq_model::{IdentityPrecision, PrecisionMap, format_timestamp, parse_fix
 
 use crate::names::Reserved;
 use crate::parse::{NumberReadings, format_instant_key, is_null_marker, is_same_instant};
-use crate::respellings::is_blank;
 
 /// The decimal places that count towards the identity of an event under [`IdentityPrecision::Rounded`].
 const IDENTITY_PLACE_COUNT: u32 = 6;
@@ -58,7 +58,6 @@ pub fn check_reload(
     let find_stored_rows = |key: EventKey| {
         stored_rows[stored_rows.partition_point(|row| row.0 < key)..].iter().take_while(move |row| row.0 == key)
     };
-    // Identities take far more memory than batches, so only those of one key exist at a time.
     for group in respelled_rows.chunk_by(|left, right| left.0 == right.0) {
         let old_keys =
             group.iter().filter_map(|(_, (index, row), respelling)| find_old_key(&batches[*index], *row, respelling));
@@ -77,9 +76,6 @@ pub fn check_reload(
         let mut stored = StoredEvents {
             respelled_columns: list_columns(false),
             time_columns: list_columns(true),
-            has_other_blanks: group.iter().any(|(.., respelling)| {
-                matches!(respelling.old_value, OldValue::BlankForNull | OldValue::NullForBlank)
-            }),
             precision,
             ..StoredEvents::default()
         };
@@ -101,9 +97,12 @@ pub fn check_reload(
 fn iter_respelled_rows(batch: &EventBatch) -> impl Iterator<Item = (usize, &Respelling)> {
     batch.respellings.iter().flat_map(move |respelling| {
         let is_reserved = Reserved::find_exact(&respelling.column).is_some();
+        let needs_event_id = matches!(respelling.old_value, OldValue::ShiftedTimestamp(_));
         let rows = respelling.rows.clone();
-        rows.filter(move |&row| is_reserved || matches!(batch.event_ids.get(row), Id::Derived(_)))
-            .map(move |row| (row, respelling))
+        rows.filter(
+            move |&row| if let Id::Derived(_) = batch.event_ids.get(row) { !needs_event_id } else { is_reserved },
+        )
+        .map(move |row| (row, respelling))
     })
 }
 
@@ -152,6 +151,10 @@ fn format_value(value: Value, precision: IdentityPrecision) -> Option<String> {
     }
 }
 
+fn compute_hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
 fn format_millionths(millionths: i128) -> String {
     Amount(millionths.saturating_mul(10_i128.pow(Amount::PLACE_COUNT - IDENTITY_PLACE_COUNT))).to_string()
 }
@@ -163,15 +166,15 @@ struct StoredEvents<'a> {
     respelled_columns: BTreeSet<&'a str>,
     /// The columns whose times may have another spelling. Their instants are stable.
     time_columns: BTreeSet<&'a str>,
-    /// Whether a row has [`OldValue::BlankForNull`] or [`OldValue::NullForBlank`], so that blank text has no stable value.
-    has_other_blanks: bool,
     /// The properties that a column may have filled before it filled another one, whose type can differ.
     former_properties: BTreeSet<&'a str>,
     /// Those of `former_properties` whose stored values are of the type `string`.
     former_string_properties: BTreeSet<&'a str>,
     /// A disjoint-set forest in which the readings of one value of a property share a root, which is the least of them.
     parent_values: HashMap<(&'a str, String), Option<String>>,
-    by_stable_values: HashMap<(EventKey, Identity<'a>), BTreeSet<Identity<'a>>>,
+    /// Each distinct row, by the hash of its key and stable values and then by the hash of its identity. The identities
+    /// themselves take a kilobyte each, and one key can have millions of rows.
+    rows_by_hashes: BTreeMap<(u64, u64), (&'a EventBatch, usize)>,
     /// The values that span lines, each with its column. An opening quote may have enclosed the rest of their row.
     multiline_values: HashMap<EventKey, Identity<'a>>,
 }
@@ -182,10 +185,8 @@ impl<'a> StoredEvents<'a> {
         let column = respelling.column.as_str();
         let value = batch.find_property(column).map_or(Value::Null, |values| values.get(row));
         let old_text = match &respelling.old_value {
-            OldValue::SameInstant | OldValue::ShiftedTimestamp(_) | OldValue::BlankForNull | OldValue::NullForBlank => {
-                return;
-            }
-            OldValue::Instant(text) | OldValue::CsvText(text) => Some(text.clone()),
+            OldValue::SameInstant | OldValue::ShiftedTimestamp(_) => return,
+            OldValue::Instant(text) => Some(text.clone()),
             OldValue::Null => None,
             OldValue::InProperty(other) => {
                 self.former_properties.insert(other);
@@ -213,9 +214,6 @@ impl<'a> StoredEvents<'a> {
 
     /// Returns what all readings of `text`, a value of the property `column`, have in common; `None` if one is null.
     fn find_stable_value(&self, column: &'a str, text: String) -> Option<String> {
-        if self.has_other_blanks && is_blank(&text) {
-            return None;
-        }
         let time_key = self.time_columns.contains(column).then(|| format_instant_key(&text)).flatten();
         let mut key = (column, time_key.unwrap_or(text));
         while let Some(parent) = self.parent_values.get(&key) {
@@ -232,8 +230,8 @@ impl<'a> StoredEvents<'a> {
             }
             self.former_string_properties
                 .extend(self.former_properties.iter().filter(|name| has_string(batch, row, name)));
-            let stable_values = self.get_stable_values(&identity);
-            self.by_stable_values.entry((key, stable_values)).or_default().insert(identity);
+            let stable_hash = compute_hash((key, &self.get_stable_values(&identity)));
+            self.rows_by_hashes.insert((stable_hash, compute_hash(&identity)), (batch, row));
         }
     }
 
@@ -255,19 +253,12 @@ impl<'a> StoredEvents<'a> {
     /// `respellings` are those of `row`.
     fn check_row(&self, batch: &'a EventBatch, row: usize, respellings: &[&Respelling]) -> Result<()> {
         let (key, identity) = (get_key(batch, row), get_identity(batch, row, self.precision));
-        let find_events = |key| self.by_stable_values.get(&(key, self.get_stable_values(&identity)));
-        if find_events(key).is_some_and(|events| events.contains(&identity)) {
+        let stable_values = self.get_stable_values(&identity);
+        let get_stable_hash = |key: EventKey| compute_hash((key, &stable_values));
+        if self.rows_by_hashes.contains_key(&(get_stable_hash(key), compute_hash(&identity))) {
             return Ok(());
         }
-        let has_old_value = |old_value| respellings.iter().any(|respelling| respelling.old_value == old_value);
         let is_old_reading = |column: &str, stored_text: Option<&String>| {
-            let blank_reading =
-                if identity.contains_key(column) { OldValue::NullForBlank } else { OldValue::BlankForNull };
-            if stored_text.into_iter().chain(identity.get(column)).all(|text| is_blank(text))
-                && has_old_value(blank_reading)
-            {
-                return true;
-            }
             let is_number = batch.find_property(column).is_some_and(|values| values.get(row).to_amount().is_some());
             let mut respellings = respellings.iter().filter(|respelling| respelling.column == column);
             respellings.any(|respelling| {
@@ -308,7 +299,11 @@ impl<'a> StoredEvents<'a> {
             is_enclosing.then(|| (*column, Some(text.clone())))
         };
         let mut keys = respellings.iter().filter_map(|respelling| find_old_key(batch, row, respelling)).chain([key]);
-        let copy = keys.find_map(|key| find_events(key)?.iter().find_map(|stored| find_copy(key, stored)));
+        let copy = keys.find_map(|key| {
+            let stable_hash = get_stable_hash(key);
+            let mut rows = self.rows_by_hashes.range((stable_hash, 0)..=(stable_hash, u64::MAX));
+            rows.find_map(|(_, &(batch, row))| find_copy(key, &get_identity(batch, row, self.precision)))
+        });
         let Some((column, stored_text)) = copy.or_else(|| respellings.iter().find_map(find_enclosing_value)) else {
             return Ok(());
         };
@@ -366,13 +361,8 @@ fn is_old_value(
 ) -> bool {
     match (old_value, stored_text) {
         (OldValue::Null, stored_text) => stored_text.is_none(),
-        (
-            OldValue::InProperty(_) | OldValue::ShiftedTimestamp(_) | OldValue::BlankForNull | OldValue::NullForBlank,
-            _,
-        )
-        | (_, None) => false,
+        (OldValue::InProperty(_) | OldValue::ShiftedTimestamp(_), _) | (_, None) => false,
         (OldValue::Text(text), Some(_)) => format_old_text(text, is_number, precision).as_ref() == stored_text,
-        (OldValue::CsvText(text), Some(stored_text)) => text == stored_text,
         (OldValue::Instant(text), Some(stored_text)) => is_same_instant(text, stored_text),
         (OldValue::SameInstant, Some(stored_text)) => new_text.is_some_and(|text| is_same_instant(text, stored_text)),
     }

@@ -1,15 +1,12 @@
 //! Records every value that an earlier write of the same row may have stored in another way: under an earlier release,
 //! from another format, beside other rows, or before its property had a type. See [`crate::reload`].
 
-use userseq_model::{EventBatch, Id, OldValue, Respelling, Timestamp, format_timestamp};
+use userseq_model::{OldValue, Respelling, Timestamp, format_timestamp};
 
 use crate::binding::{Binding, Target};
 use crate::formula::unescape_formula;
 use crate::names::Reserved;
 use crate::parse::{Cell, IdValue, Number, is_null_marker, list_zoned_readings, may_be_instant};
-
-/// How JSON, Python and spreadsheets write each boolean.
-const BOOLEAN_SPELLINGS: [[&str; 3]; 2] = [["true", "True", "TRUE"], ["false", "False", "FALSE"]];
 
 /// Collects the respellings of one batch.
 #[derive(Default)]
@@ -17,10 +14,6 @@ pub(crate) struct RespellingLog {
     respellings: Vec<Respelling>,
     /// The index of the last respelling of each target.
     last_indexes: Vec<(Target, usize)>,
-    /// Whether each row has [`OldValue::BlankForNull`]. One flag covers a row, since most cells of a wide file are empty.
-    has_empty_field: Vec<bool>,
-    /// Whether each row has [`OldValue::NullForBlank`].
-    has_blank_text: Vec<bool>,
 }
 
 impl RespellingLog {
@@ -57,21 +50,7 @@ impl RespellingLog {
         is_respelled: bool,
     ) {
         let is_property = matches!(target, Target::Property(_));
-        let is_blank = match cell {
-            Cell::Null => binding.conventions.delimiter.is_some(),
-            Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text) => is_blank(text),
-            _ => false,
-        };
-        if is_property && is_blank && !binding.is_table() {
-            let flags = if matches!(cell, Cell::Null) { &mut self.has_empty_field } else { &mut self.has_blank_text };
-            flags.resize(flags.len().max(row + 1), false);
-            flags[row] = true;
-        }
         let mut add = |old_value| self.add(binding, target, row, old_value);
-        if !is_blank && (is_property || target == Target::Reserved(Reserved::EventType)) {
-            let create_value = if matches!(cell, Cell::Bare(_)) { OldValue::Text } else { OldValue::CsvText };
-            visit_csv_spellings(cell, |text| add(create_value(text.to_owned())));
-        }
         match cell {
             // Text keeps the local time, as earlier releases did.
             Cell::LocalTimestamp(_) if is_respelled => {
@@ -146,53 +125,10 @@ impl RespellingLog {
         }
     }
 
-    /// Returns the respellings of `batch`. A rejected row has left its own to the next one.
-    pub(crate) fn finish(mut self, batch: &EventBatch) -> Vec<Respelling> {
-        let row_count = batch.len();
-        for (flags, old_value) in
-            [(self.has_empty_field, OldValue::BlankForNull), (self.has_blank_text, OldValue::NullForBlank)]
-        {
-            let rows = (0..row_count.min(flags.len()))
-                .filter(|&row| flags[row] && matches!(batch.event_ids.get(row), Id::Derived(_)));
-            for run in Vec::from_iter(rows).chunk_by(|left, right| left + 1 == *right) {
-                let rows = run[0]..run[0] + run.len();
-                self.respellings.push(Respelling { rows, column: String::new(), old_value: old_value.clone() });
-            }
-        }
+    /// Returns the respellings of a batch of `row_count` rows. A rejected row has left its own to the next one.
+    pub(crate) fn finish(mut self, row_count: usize) -> Vec<Respelling> {
         self.respellings.iter_mut().for_each(|respelling| respelling.rows.end = respelling.rows.end.min(row_count));
         self.respellings.retain(|respelling| !respelling.rows.is_empty());
         self.respellings
-    }
-}
-
-/// Returns whether `text` is empty or only spaces, which an unquoted CSV field cannot tell from null.
-#[inline]
-pub(crate) fn is_blank(text: &str) -> bool {
-    text.trim_ascii_start().is_empty()
-}
-
-/// Returns `true` for each `text` for whose [`Cell::String`] [`RespellingLog::add_text`] adds a reading.
-#[inline]
-pub(crate) fn may_have_other_reading(text: &str) -> bool {
-    let mut has_csv_spelling = false;
-    visit_csv_spellings(Cell::String(text), |_| has_csv_spelling = true);
-    has_csv_spelling || is_blank(text) || may_be_instant(text)
-}
-
-/// Calls `visit` with each other text that the label `cell` has before or after it passes through an unquoted CSV field.
-#[inline(always)]
-fn visit_csv_spellings(cell: Cell<'_>, mut visit: impl FnMut(&str)) {
-    let (text, other_text) = match cell {
-        Cell::Bare(text) => (text.trim_ascii(), text),
-        Cell::Quoted(text) | Cell::String(text) => (text, text.trim_ascii()),
-        Cell::Boolean(true) => ("true", "true"),
-        Cell::Boolean(false) => ("false", "false"),
-        _ => return,
-    };
-    if other_text.len() != text.len() {
-        visit(other_text);
-    }
-    for spellings in BOOLEAN_SPELLINGS.into_iter().filter(|spellings| spellings.contains(&text)) {
-        spellings.into_iter().filter(|spelling| *spelling != text).for_each(&mut visit);
     }
 }

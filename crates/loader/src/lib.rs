@@ -68,7 +68,7 @@ async fn check_readings(
     mut batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>, LoadError> {
     if load_id.is_none() {
-        batches.iter_mut().for_each(EventBatch::remove_csv_respellings);
+        batches.iter_mut().for_each(EventBatch::remove_shifted_timestamps);
     }
     let (keys, batches) = tokio::task::spawn_blocking(move || (list_reload_keys(&batches), batches)).await?;
     let mut bodies = Vec::new();

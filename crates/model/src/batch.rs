@@ -36,7 +36,7 @@ pub struct EventBatch {
 pub struct Respelling {
     /// The rows in their batch.
     pub rows: Range<usize>,
-    /// The name of a reserved column or a property; empty if `old_value` covers the whole row.
+    /// The name of a reserved column or a property.
     pub column: String,
     /// What that write may have stored in each of the rows.
     pub old_value: OldValue,
@@ -55,22 +55,16 @@ pub enum OldValue {
     InProperty(String),
     /// Any spelling of this date or time.
     Instant(String),
-    /// The event's timestamp plus this many microseconds.
+    /// The event's timestamp plus this many microseconds. It applies only to a row with an `event_id`, since equal rows
+    /// without one can be distinct events of adjacent microseconds.
     ShiftedTimestamp(i64),
-    /// *Blank* text, which is empty or only spaces, in place of any nulls of the row.
-    BlankForNull,
-    /// Null in place of any blank text of the row.
-    NullForBlank,
-    /// This text, which the exact value becomes in an unquoted CSV field.
-    CsvText(String),
 }
 
 impl EventBatch {
-    /// Removes the readings that the exact strings of a live batch have only in CSV. A feed can send `"shoes"` and then
-    /// `"shoes "` as distinct events of one second, and must not be refused for them.
-    pub fn remove_csv_respellings(&mut self) {
-        self.respellings
-            .retain(|respelling| !matches!(respelling.old_value, OldValue::NullForBlank | OldValue::CsvText(_)));
+    /// Removes each [`OldValue::ShiftedTimestamp`] from a live batch. A feed with nanoseconds has one in half its rows,
+    /// and cannot afford their lookups.
+    pub fn remove_shifted_timestamps(&mut self) {
+        self.respellings.retain(|respelling| !matches!(respelling.old_value, OldValue::ShiftedTimestamp(_)));
     }
 
     /// Returns the distinct [`Self::source_columns`] of `batches`.

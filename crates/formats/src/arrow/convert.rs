@@ -14,8 +14,8 @@ use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
 use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::names::Reserved;
-use crate::parse::{Cell, IdValue, Problem, check_timestamp, is_null_key};
-use crate::respellings::{RespellingLog, may_have_other_reading};
+use crate::parse::{Cell, IdValue, Problem, check_timestamp, is_null_key, may_be_instant};
+use crate::respellings::RespellingLog;
 use crate::{Error, Result};
 
 /// `targets` has one entry per column of `batch`, whose first row has the number `first_row`.
@@ -120,7 +120,7 @@ impl Converter<'_> {
         for (row, column_index, old_value) in &self.array_respellings {
             respellings.add(self.binding, self.targets[*column_index], *row, old_value.clone());
         }
-        batch.respellings = respellings.finish(&batch);
+        batch.respellings = respellings.finish(batch.len());
         Ok(batch)
     }
 
@@ -298,8 +298,7 @@ impl Converter<'_> {
 
     /// Records the other readings of `strings`, which are the values of `rows` and were copied in bulk.
     fn add_string_respellings(&self, target: Target, strings: &DictionaryColumn, rows: impl Iterator<Item = usize>) {
-        let has_readings =
-            Vec::from_iter(std::iter::once(false).chain(strings.dictionary.iter().map(may_have_other_reading)));
+        let has_readings = Vec::from_iter(std::iter::once(false).chain(strings.dictionary.iter().map(may_be_instant)));
         if has_readings.contains(&true) {
             for (row, code) in rows.zip(&strings.codes).filter(|(_, code)| has_readings[**code as usize]) {
                 let cell = Cell::String(strings.dictionary.get(*code as usize - 1));

@@ -52,22 +52,7 @@ fn every_other_reading_of_a_value_is_found() {
     let encode_csv = |fields: &[&str]| build_value_csv(',', fields).into_bytes();
     let encode_time = |seconds| encode_arrow(vec![("value", Arc::new(TimestampSecondArray::from(vec![seconds])))]);
     let encode_tie = encode_arrow(vec![("value", Arc::new(Float32Array::from(vec![18.0 + 13.0 / 128.0])))]);
-    let encode_text = |text| encode_arrow(vec![("value", Arc::new(DictionaryArray::<Int32Type>::from_iter([text])))]);
-    let encode_json = |value| {
-        format!(r#"{{"user_id":"u","timestamp":1800000000,"event_type":"click","value":{value}}}"#).into_bytes()
-    };
     let cases = [
-        ("0", encode_csv(&[""]), String, "".into()),
-        ("0", encode_csv(&["\"\""]), String, "".into()),
-        ("0", encode_csv(&[" "]), String, " ".into()),
-        ("0", encode_csv(&["shoes "]), String, "shoes ".into()),
-        ("0", encode_csv(&["\" shoes\""]), String, "shoes".into()),
-        ("0", encode_csv(&["True"]), String, "true".into()),
-        ("0", encode_json("\"\""), String, Value::Null),
-        ("0", encode_json("\"shoes \""), String, "shoes".into()),
-        ("0", encode_json("false"), String, "FALSE".into()),
-        ("0", encode_text(""), String, Value::Null),
-        ("0", encode_text("shoes "), String, "shoes".into()),
         ("0", encode_csv(&["NA"]), String, Value::Null),
         ("0", encode_csv(&["120.0"]), String, "120.0".into()),
         ("0", encode_csv(&["120.0", "17.2"]), String, "120".into()),
@@ -124,12 +109,15 @@ fn a_narrow_float_label_is_found_in_the_spelling_of_release_0_2_0() {
 }
 
 #[test]
-fn an_empty_field_is_no_reading_of_other_text() {
+fn ordinary_rows_need_no_lookup() {
     let schema = create_schema(PropertyType::String);
-    let batches = read_files(&[("0", build_value_csv(',', &[""]))], &schema).unwrap();
-    assert!(!is_refused(&batches, &schema, &[set_property(&batches[0].get_event(0), "value", "shoes".into())]));
-    let text = "user_id,timestamp,event_type,event_id,value\nu,1800000000.123456,click,7,\n";
-    assert_eq!(list_reload_keys(&read_files(&[("0", text)], &schema).unwrap()), []);
+    for text in [
+        build_value_csv(',', &["", "\"\"", " ", "shoes ", "\" shoes\"", "True"]),
+        "user_id,timestamp,event_type,event_id\nu,1800000000.123456,click,7\n".to_owned(),
+        "user_id,timestamp,event_type\nu,1800000000.1234567,click\n".to_owned(),
+    ] {
+        assert_eq!(list_reload_keys(&read_files(&[("0", &text)], &schema).unwrap()), [], "{text}");
+    }
 }
 
 #[test]
@@ -145,8 +133,12 @@ fn an_instant_between_two_microseconds_is_found_in_every_form() {
             format!("2026-03-01T00:00:00.{nanoseconds}Z"),
             format!("\"Mar 1, 2026 01:00:00,{nanoseconds} +01:00\""),
         ];
-        let files = texts.map(|text| format!("user_id,timestamp,event_type\nu,{text},click\n").into_bytes());
-        let arrow_file = encode_arrow(vec![("timestamp", Arc::new(TimestampNanosecondArray::from(vec![epoch])))]);
+        let files =
+            texts.map(|text| format!("user_id,timestamp,event_type,event_id\nu,{text},click,e7\n").into_bytes());
+        let arrow_file = encode_arrow(vec![
+            ("timestamp", Arc::new(TimestampNanosecondArray::from(vec![epoch]))),
+            ("event_id", Arc::new(StringArray::from(vec!["e7"]))),
+        ]);
         let readings =
             Vec::from_iter(files.iter().chain([&arrow_file]).map(|file| read_files(&[("0", file)], &schema).unwrap()));
         for batches in &readings {

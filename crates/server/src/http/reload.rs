@@ -74,7 +74,7 @@ pub(super) async fn check_readings(
     mut batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>> {
     if load_id.is_none() {
-        batches.iter_mut().for_each(EventBatch::remove_csv_respellings);
+        batches.iter_mut().for_each(EventBatch::remove_shifted_timestamps);
     }
     if batches.iter().all(|batch| batch.respellings.is_empty()) {
         return Ok(batches);
