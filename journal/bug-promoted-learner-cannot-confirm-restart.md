@@ -13,3 +13,4 @@ lineage are unchanged. It costs one more round of status requests.
 
 **Test.** `a_voter_that_lost_power_as_a_learner_confirms_a_restart_beside_a_dead_voter` in the simulation fails on five of its six seeds
 without the fix. The random seed passes with only this fix applied to the build in which it failed, but its schedule then differs.
+In an experiment where learners keep every lineage, the seed has its original schedule up to that restart, and passes.

@@ -124,6 +124,23 @@ fn a_voter_that_lost_power_as_a_learner_confirms_a_restart_beside_a_dead_voter()
     });
 }
 
+#[test]
+fn a_process_restarts_while_the_replacement_of_a_dead_voter_is_uncommitted() {
+    check_script(async |simulation| {
+        let (_, cluster) = (simulation.start(4).await?, &simulation.cluster);
+        let (leader, learner) = (find_leader(cluster)?, find_non_voter(cluster)?);
+        let followers = Vec::from_iter((0..4).filter(|index| ![leader, learner].contains(index)));
+        let (dead, restarted) = (followers[0], followers[1]);
+        sleep_seconds(5).await;
+        inject_fault(cluster, &[dead], &POWER_LOSS, async {
+            cluster.get_node(leader)?.catalog().wait_until(|state| state.voters.nodes.len() == 4).await;
+            inject_fault(cluster, &[restarted], &Fault::Crash(Crash::Kill), sleep_seconds(2)).await;
+            simulation.check_service(&[leader, restarted, learner]).await
+        })
+        .await
+    });
+}
+
 /// Kills a leader that has no checkpoint, and whose uncommitted entries reach past the checkpoints that the other two
 /// voters then write. Returns that machine, then the other two.
 async fn kill_leader_with_conflicting_log(simulation: &Simulation) -> anyhow::Result<[usize; 3]> {

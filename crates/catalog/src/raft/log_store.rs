@@ -109,13 +109,11 @@ impl LogStore {
         (state.voter_id, state.membership) = (Some(id), memberships.max_by_key(|(log_id, _)| *log_id));
     }
 
-    /// Returns the learners that the last membership of this log promotes, if it is joint.
-    pub fn list_promoted_voters(&self) -> BTreeSet<VoterId> {
+    /// Returns the voters of the last membership of this log: the old and the new ones if it is joint, otherwise one set.
+    pub fn list_voter_sets(&self) -> Vec<BTreeSet<VoterId>> {
         let state = self.state.lock();
-        match state.membership.as_ref().map(|(_, membership)| membership.get_joint_config().as_slice()) {
-            Some([old_ids, new_ids]) => new_ids.difference(old_ids).copied().map(VoterId).collect(),
-            _ => BTreeSet::new(),
-        }
+        let voter_sets = state.membership.iter().flat_map(|(_, membership)| membership.get_joint_config());
+        voter_sets.map(|ids| ids.iter().copied().map(VoterId).collect()).collect()
     }
 
     /// Returns whether the last membership of this log has no other voter. It may have learners.

@@ -50,8 +50,8 @@ pub(super) struct VoterStatus {
     registration: RegistrationRecord,
     /// The newest membership that the node knows, committed or not.
     pub voters: Arc<Voters>,
-    /// The learners that `voters` promotes, if it is joint and the node's log has it.
-    promoted_ids: BTreeSet<VoterId>,
+    /// The voter sets of `voters`, if the node's log has it. A joint membership has two, the old one first.
+    voter_sets: Vec<BTreeSet<VoterId>>,
     /// `None` if the node holds no log, which counts like an empty one.
     pub log: Option<LogStatus>,
     /// The quorum override for which the node is fenced.
@@ -139,21 +139,14 @@ fn get_local_status(context: &Context) -> VoterStatus {
         Some(_) => RegistrationRecord::OtherAddress,
         None => RegistrationRecord::Unknown { has_data: context.voter.had_data.get() != Some(&false) },
     };
-    let mut status = VoterStatus {
-        responder,
-        registration,
-        voters,
-        promoted_ids: BTreeSet::new(),
-        log: None,
-        override_id,
-        lineages,
-    };
+    let mut status =
+        VoterStatus { responder, registration, voters, voter_sets: Vec::new(), log: None, override_id, lineages };
     if let Some((voter_id, log)) = context.voter.get_log() {
         if let Some(voters) = log.find_last_voters().filter(|voters| voters.position > status.voters.position) {
             status.voters = Arc::new(voters);
         }
         if log.get_voters_position() == status.voters.position {
-            status.promoted_ids = log.list_promoted_voters();
+            status.voter_sets = log.list_voter_sets();
         }
         status.log = Some(LogStatus { voter_id, vote: log.get_vote(), last_log_id: log.get_last_log_id() });
     }
@@ -260,15 +253,20 @@ impl VoterStatuses {
         })
     }
 
-    /// Returns whether `voter_id`, and other voters who know of no later `lineage` of it, are a majority.
+    /// Returns whether `voter_id`, and other voters who know of no later `lineage` of it, are a majority. In a joint
+    /// membership, a majority of both the old and the new voters also suffices.
     pub fn is_lineage_confirmed(&self, voter_id: VoterId, lineage: Lineage) -> bool {
         let has_vote = |id: &VoterId| self.voters.nodes.get(id).is_some_and(|voter| !voter.is_learner);
         let statuses = || self.responses.values().flatten().filter(|status| status.lineages.contains_key(&voter_id));
         let confirming_ids = statuses().filter_map(|status| Some(status.log?.voter_id)).filter(has_vote);
         let confirming_ids: BTreeSet<VoterId> = confirming_ids.chain([voter_id]).collect();
+        let is_majority = |ids: &BTreeSet<VoterId>| 2 * ids.intersection(&confirming_ids).count() > ids.len();
+        let is_quorum = is_majority(&self.voters.nodes.keys().copied().filter(has_vote).collect())
+            || self.find_joint_sets().is_some_and(|voter_sets| voter_sets.iter().all(is_majority));
         has_vote(&voter_id)
             && statuses().all(|status| status.lineages[&voter_id] == lineage)
-            && confirming_ids.len() > (self.voters.nodes.keys().filter(|id| has_vote(id)).count() / 2).max(1)
+            && confirming_ids.len() > 1
+            && is_quorum
     }
 
     pub fn is_sole_voter(&self, context: &Context) -> bool {
@@ -322,8 +320,14 @@ impl VoterStatuses {
     }
 
     fn is_promoted(&self, id: &VoterId) -> bool {
-        let mut statuses = self.responses.values().flatten();
-        statuses.any(|status| status.voters.position == self.voters.position && status.promoted_ids.contains(id))
+        self.find_joint_sets().is_some_and(|[old_ids, new_ids]| new_ids.contains(id) && !old_ids.contains(id))
+    }
+
+    /// Returns the old and the new voters, if the membership is joint and a responder's log has it.
+    fn find_joint_sets(&self) -> Option<&[BTreeSet<VoterId>; 2]> {
+        let mut statuses =
+            self.responses.values().flatten().filter(|status| status.voters.position == self.voters.position);
+        statuses.find_map(|status| status.voter_sets.as_slice().try_into().ok())
     }
 
     /// Returns whether `peer` votes only in an unfinished change, whose membership has it at the address of `predecessor`.
