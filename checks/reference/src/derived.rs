@@ -82,7 +82,7 @@ impl<'a> DerivedFields<'a> {
                 let entries =
                     entries.filter(|(value, _)| key.property_type != PropertyType::String || !is_ambiguous(value));
                 keys_by_value.insert(table.name.as_str(), entries.collect());
-                let readings = KeyReading::iter_recorded(&table.columns);
+                let readings = KeyReading::iter_recorded(&visible_table.content.table.columns);
                 let readings = readings.map(|reading| RecordedReading::new(reading, visible_table.content));
                 recorded_readings.insert(table.name.as_str(), readings.collect());
             }
