@@ -11,7 +11,7 @@ their original file doubled them. A backup was right, since it takes the ranges 
 its own file compares to all places, since that could merge numbered rows. An export therefore also keeps its ranges beside other files, and
 in a dataset that was declared and has had no write.
 
-**Cost:** `load` opens each file once more. Beside an export with ranges, a file that lacks some of them is read twice. A declared dataset
-keeps the ranges even if the load then fails.
+**Cost:** `load` opens each file once more. Beside an export with ranges, a file that lacks some of them is read twice. A failed load
+[left the ranges](bug-aborted-export-load-leaves-rounded-ranges.md) in a declared dataset.
 
 **Tests:** `export_across_first_write_loses_rounded_ranges`, and `the_backup_of_an_earlier_release_still_recognises_its_rounded_rows`.

@@ -47,6 +47,7 @@ pub async fn restore_backup(
     };
     let find_table_sequence = |name: &str| tables.as_ref()?.sequences.get(name).copied();
     let mut stored_reports = Vec::new();
+    let mut ranges = None;
     if !has_events {
         // It never decreases, so periods that the backup lacks would count as complete.
         if complete_until > manifest.plan.complete_until {
@@ -66,7 +67,7 @@ pub async fn restore_backup(
         client
             .put_dataset(dataset, &DatasetDefinition { event_order, ..DatasetDefinition::from_schema(&schema) })
             .await?;
-        restore_identity_precision(client, dataset, (location, manifest), concurrency).await?;
+        ranges = restore_identity_precision(client, dataset, (location, manifest), concurrency).await?;
         // Before the events, so that a consumer that starts meanwhile does not read the topic from its beginning.
         if let Some(offsets) = &manifest.plan.offsets {
             restore_offsets(client, dataset, offsets).await?;
@@ -87,6 +88,10 @@ pub async fn restore_backup(
             return Err(BackupError::Refused(format!("dataset {dataset:?} has events; restore into a new dataset")));
         }
         None => {}
+    }
+    if let Some(ranges) = ranges {
+        // Until `load` began, the abort of another load could remove them.
+        client.round_identities(dataset, &ranges).await?;
     }
     for table in iter_restored_tables(manifest) {
         let load = begin_table_load(client, dataset, manifest, table).await?;
@@ -156,20 +161,20 @@ fn create_content_error(dataset: &str, name: &str, difference: &str) -> BackupEr
     ))
 }
 
-/// Makes `dataset` recognise the same duplicates as the one that was backed up.
+/// Makes `dataset` recognise the same duplicates as the one that was backed up. Returns its ranges, if any.
 async fn restore_identity_precision(
     client: &Client,
     dataset: &str,
     (location, manifest): (&Location, &Manifest),
     concurrency: usize,
-) -> Result<()> {
+) -> Result<Option<RoundedRanges>> {
     if manifest.plan.dataset.has_rounded_identities {
         let ranges = match &manifest.plan.dataset.rounded_ranges {
             Some(ranges) if !ranges.covers(&RoundedRanges::create_unbounded()) => RoundedRanges::clone(ranges),
             _ => find_rounded_ranges(location, manifest, concurrency).await?,
         };
         client.round_identities(dataset, &ranges).await?;
-        return Ok(());
+        return Ok(Some(ranges));
     }
     if client.get_dataset(dataset).await?.has_rounded_identities {
         return Err(BackupError::Refused(format!(
@@ -177,7 +182,7 @@ async fn restore_identity_precision(
              new one"
         )));
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Reads the events of a backup that lacks its ranges. The result depends only on the backup.

@@ -314,6 +314,7 @@ impl Proposal for AbortLoad {
         state.prune_load_types();
         state.prune_load_inputs();
         state.remove_load_report(&load);
+        state.remove_unused_ranges(load.dataset_id);
         let dataset = state.get_dataset_by_id(load.dataset_id)?;
         if dataset.is_provisional && state.loads.values().all(|other| other.dataset_id != dataset.id) {
             state.drop_dataset(Dataset::clone(dataset), None);
@@ -336,6 +337,7 @@ impl Proposal for ExpireLoads {
         for load in Vec::from_iter(loads.cloned()) {
             state.loads.remove(&load.id);
             state.remove_load_report(&load);
+            state.remove_unused_ranges(load.dataset_id);
         }
         state.prune_staged_event_types();
         state.prune_load_readings();

@@ -53,6 +53,15 @@ impl CatalogState {
         self.needs_range_scan(dataset_id) && !self.has_legacy_load(dataset_id)
     }
 
+    /// Removes the rounded ranges of a dataset that has no load and has had no commit of events.
+    pub(super) fn remove_unused_ranges(&mut self, dataset_id: DatasetId) {
+        if self.exact_datasets.get(&dataset_id) == Some(&false)
+            && self.loads.values().all(|load| load.dataset_id != dataset_id)
+        {
+            self.rounded_ranges.remove(&dataset_id);
+        }
+    }
+
     /// Records that a dataset has a commit of events.
     pub(super) fn freeze_identity_precision(&mut self, dataset_id: DatasetId) {
         if self.exact_datasets.get(&dataset_id) == Some(&false) {
@@ -214,6 +223,27 @@ mod tests {
         let later_sequence = state.allocate_sequence();
         assert!(state.get_commit_precision(dataset_id, earlier_sequence).is_provisional());
         assert_eq!(state.get_commit_precision(dataset_id, later_sequence), IdentityPrecision::Exact.into());
+    }
+
+    #[test]
+    fn the_abort_of_the_last_load_removes_the_ranges_of_a_dataset_without_a_commit() {
+        let mut state = CatalogState::default();
+        for (name, has_commit) in [("unused", false), ("written", true)] {
+            let dataset_id = extend_dataset(&mut state, name);
+            state.apply(&create_definition(name)).unwrap();
+            let load_ids = ["first", "second"].map(|key| {
+                state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, key) }).unwrap().id
+            });
+            state.apply(&RoundIdentities { dataset_id, ranges: create_ranges(5), is_scanned: false }).unwrap();
+            if has_commit {
+                state.freeze_identity_precision(dataset_id);
+            }
+            let has_ranges = load_ids.map(|load_id| {
+                state.apply(&AbortLoad { load_id }).unwrap();
+                state.get_identity_precision(dataset_id) != IdentityPrecision::Exact.into()
+            });
+            assert_eq!(has_ranges, [true, has_commit]);
+        }
     }
 
     #[test]
