@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use userseq_catalog::{CatalogState, Dataset, DatasetId, SchemaChange};
+use userseq_catalog::{CatalogState, Dataset, SchemaChange};
 use userseq_model::{EventBatch, Property, Result, Schema};
 use userseq_runtime::JobPriority;
 
@@ -20,22 +20,26 @@ pub struct NewColumns {
     pub check: ColumnCheck,
 }
 
-/// The part of a [`SchemaChange`] that does not depend on the state at the commit.
+/// A [`SchemaChange`], and the check that completes it for the state at the commit.
 #[derive(Clone)]
 pub(crate) struct SchemaPlan {
-    dataset_id: DatasetId,
-    properties: Vec<Property>,
+    change: SchemaChange,
     check: Option<ColumnCheck>,
+}
+
+impl From<SchemaChange> for SchemaPlan {
+    fn from(change: SchemaChange) -> Self {
+        Self { change, check: None }
+    }
 }
 
 impl SchemaPlan {
     /// Returns the change for the local catalog state.
     pub async fn build_change(&self, context: &Context) -> Result<SchemaChange> {
-        let Self { dataset_id, properties, check } = self.clone();
-        let mut change = SchemaChange { dataset_id, properties, known_names: None, source_columns: Vec::new() };
+        let Self { mut change, check } = self.clone();
         if let Some(check) = check {
             let state = context.catalog.get_state();
-            let properties = &state.get_dataset_by_id(dataset_id)?.schema.properties;
+            let properties = &state.get_dataset_by_id(change.dataset_id)?.schema.properties;
             change.known_names = Some(properties.iter().map(|property| property.name.clone()).collect());
             change.source_columns =
                 context.environment().run_blocking_at(JobPriority::Feed, move || check(&state)).await?;
@@ -59,7 +63,8 @@ pub(crate) async fn plan_schema_change(
         .partition(|property| additions.find_property(&property.name).is_some());
     additions.widen(added)?;
     let properties = [additions.properties, list_wider_properties(context, dataset, existing).await?].concat();
-    Ok((!properties.is_empty() || check.is_some()).then_some(SchemaPlan { dataset_id: dataset.id, properties, check }))
+    let change = SchemaChange { dataset_id: dataset.id, properties, known_names: None, source_columns: Vec::new() };
+    Ok((!change.properties.is_empty() || check.is_some()).then_some(SchemaPlan { change, check }))
 }
 
 /// Returns those of `properties` whose types `dataset` does not hold; it must have all of them. If there are any, the local

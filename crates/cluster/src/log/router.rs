@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use userseq_catalog::{CommitKey, Dataset, DatasetId, KEY_CONFLICT, OFFSET_CONFLICT, Sequence};
+use userseq_catalog::{CommitKey, Dataset, DatasetId, KEY_CONFLICT, OFFSET_CONFLICT, SchemaChange, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Result};
 use userseq_runtime::{NodeId, Request};
 
@@ -20,7 +20,7 @@ use super::plan::WritePlan;
 use super::writer::Writer;
 use crate::context::Context;
 use crate::slices::SliceFiles;
-use crate::widening::{NewColumns, plan_schema_change};
+use crate::widening::{NewColumns, SchemaPlan, plan_schema_change};
 
 /// An entry node sends its batches to this many writers in turn. More would even out the load, and cost connections.
 const WRITERS_PER_ENTRY: usize = 4;
@@ -50,6 +50,18 @@ impl AppendBatch {
     }
 }
 
+/// Commits `batch` with `change`, for an entry node that cannot open a lease. It fails if `change` is stale.
+#[derive(Serialize, Deserialize)]
+struct AppendBatchWithSchema {
+    batch: AppendBatch,
+    change: SchemaChange,
+}
+
+impl Request for AppendBatchWithSchema {
+    const SERVICE: &'static str = "log.append_batch_with_schema";
+    type Response = Result<Sequence>;
+}
+
 /// The entry point of the log on one node.
 pub(crate) struct Log {
     context: Arc<Context>,
@@ -67,14 +79,18 @@ impl Log {
         let writer = Writer::start(context, files, plan.clone());
         let (forward_count, refusals) = Default::default();
         let log = Arc::new(Self { context: context.clone(), admission, writer, plan, forward_count, refusals });
-        context.register(&log, |log, batch: AppendBatch| async move {
-            log.context.catalog.check_ready()?;
-            let permit = log.admission.admit(batch.count_events())?;
-            log.writer.append(batch, None, permit).await
-        });
+        context.register(&log, |log, batch| log.serve_batch(batch, None));
+        context
+            .register(&log, |log, AppendBatchWithSchema { batch, change }| log.serve_batch(batch, Some(change.into())));
         register_probe(context);
         context.environment().spawn(log.clone().update_plan());
         log
+    }
+
+    async fn serve_batch(self: Arc<Self>, batch: AppendBatch, schema_plan: Option<SchemaPlan>) -> Result<Sequence> {
+        self.context.catalog.check_ready()?;
+        let permit = self.admission.admit(batch.count_events())?;
+        self.writer.append(batch, schema_plan, permit).await
     }
 
     /// Fails with `overloaded` if the next batch should be refused before it is parsed.
@@ -96,8 +112,7 @@ impl Log {
         let removal = self.context.add_event_types(batch.dataset_id, None, &event_types).await?;
         let outcome = match plan_schema_change(&self.context, dataset, &batch.inputs, new_columns).await {
             Ok(None) => self.route_batch(batch, permit).await,
-            // A plan cannot be sent to another node.
-            Ok(schema_plan) => self.writer.append(batch, schema_plan, permit).await,
+            Ok(Some(schema_plan)) => self.route_batch_with_schema(batch, schema_plan, permit).await,
             Err(error) => Err(error),
         };
         let is_refused = match &outcome {
@@ -119,6 +134,28 @@ impl Log {
         }
     }
 
+    /// Prefers this node's writer, which alone can rebuild a stale change. A node that is not up, such as a removed one,
+    /// makes one attempt through a remote writer.
+    async fn route_batch_with_schema(
+        &self,
+        mut batch: AppendBatch,
+        plan: SchemaPlan,
+        permit: Permit,
+    ) -> Result<Sequence> {
+        let is_up = self.context.catalog.get_state().is_up(self.context.node_id());
+        let writer_id = if is_up { None } else { self.list_remote_writers()?.first().copied() };
+        let Some(node_id) = writer_id else { return self.writer.append(batch, Some(plan), permit).await };
+        self.ensure_key(&mut batch);
+        let request = AppendBatchWithSchema { batch, change: plan.build_change(&self.context).await? };
+        self.forward(node_id, &request).await.inspect(|_| permit.record_commit())
+    }
+
+    fn ensure_key(&self, batch: &mut AppendBatch) {
+        if batch.key == CommitKey::None {
+            batch.key = CommitKey::Plain(self.context.generate_idempotency_key(batch.dataset_id));
+        }
+    }
+
     /// Commits `batch` through a remote writer, or else through this node's.
     async fn route_batch(&self, mut batch: AppendBatch, permit: Permit) -> Result<Sequence> {
         let (start_time, event_count) = (Instant::now(), batch.count_events());
@@ -135,9 +172,7 @@ impl Log {
             let writer_ids = self.list_remote_writers().map_err(|error| choose_error(first_error.clone(), error))?;
             let turn = self.forward_count.fetch_add(1, Ordering::Relaxed);
             let Some(node_id) = turn.checked_rem(writer_ids.len()).map(|index| writer_ids[index]) else { break };
-            if batch.key == CommitKey::None {
-                batch.key = CommitKey::Plain(self.context.generate_idempotency_key(batch.dataset_id));
-            }
+            self.ensure_key(&mut batch);
             let error = match self.forward(node_id, &batch).await {
                 Ok(sequence) => {
                     permit.record_commit();
@@ -161,7 +196,7 @@ impl Log {
 
     /// Waits for `node_id` for as long as it answers probes. If a slow commit counted as a failure, an election or an
     /// overload would make every node a writer.
-    async fn forward(&self, node_id: NodeId, batch: &AppendBatch) -> Result<Sequence> {
+    async fn forward(&self, node_id: NodeId, batch: &impl Request<Response = Result<Sequence>>) -> Result<Sequence> {
         tokio::select! {
             biased;
             result = self.context.call(node_id, batch, self.context.config.catalog.proposal_timeout) => result,
