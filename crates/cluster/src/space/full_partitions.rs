@@ -48,9 +48,16 @@ impl Shortages {
         };
     }
 
+    /// Returns the reports of the members that are down, which a node that has started since lacks.
+    fn list_reports_of_down_nodes(&self, state: &CatalogState) -> Vec<ReportDiskSpace> {
+        let reports = self.0.lock();
+        let reports = reports.iter().filter(|(node_id, _)| is_down(state, **node_id));
+        reports.map(|(&node_id, (_, error))| ReportDiskSpace { node_id, shortage: Some(error.clone()) }).collect()
+    }
+
     fn remove_expired_reports(&self, state: &CatalogState) {
         self.0.lock().retain(|node_id, (start_time, _)| {
-            if state.members.contains_key(node_id) && !state.is_up(*node_id) {
+            if is_down(state, *node_id) {
                 *start_time = Instant::now();
             }
             start_time.elapsed() < REPORT_LIFETIME
@@ -71,6 +78,10 @@ impl Shortages {
             (writable_count <= partition.replicas.len().min(REPLICA_COUNT) / 2).then(|| error.clone())
         })
     }
+}
+
+fn is_down(state: &CatalogState, node_id: NodeId) -> bool {
+    state.members.contains_key(&node_id) && !state.is_up(node_id)
 }
 
 impl Context {
@@ -106,8 +117,15 @@ impl Context {
                 let report = ReportDiskSpace { node_id: self.node_id(), shortage };
                 self.space.shortages.record_report(&report);
                 let state = self.catalog.get_state();
-                let peers = state.members.values().map(|member| &member.peer).filter(|peer| peer.id != report.node_id);
-                join_all(peers.map(|peer| self.rpc.call(peer, &report, CHECK_INTERVAL))).await;
+                let peers = state.members.values().map(|member| &member.peer).filter(|peer| peer.id != self.node_id());
+                let mut reports = self.space.shortages.list_reports_of_down_nodes(&state);
+                reports.retain(|other| other.node_id != report.node_id);
+                reports.push(report);
+                let mut calls = Vec::new();
+                for peer in peers {
+                    calls.extend(reports.iter().map(|report| self.rpc.call(peer, report, CHECK_INTERVAL)));
+                }
+                join_all(calls).await;
             }
         }
     }
