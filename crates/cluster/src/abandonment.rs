@@ -337,7 +337,9 @@ impl Assessment {
                         && store.intersects(dataset.id, partition.range)
                         && smallest.as_ref().is_none_or(|deficit| deficit.may_be_reduced_by(store))
                 };
-                if let Some(store) = unassigned_stores.iter().filter(is_future_source).max_by_key(|it| it.sequence) {
+                // The replicas may select any of equal stores.
+                let get_rank = |store: &&UnassignedStore| (store.sequence, store.obstacle.is_some());
+                if let Some(store) = unassigned_stores.iter().filter(is_future_source).max_by_key(get_rank) {
                     smallest = Some(Deficit { losses: Vec::new(), obstacle: store.obstacle.clone() });
                 }
                 deficits.extend(smallest.map(|deficit| (dataset.id, partition.range, deficit)));

@@ -2,8 +2,10 @@
 //!
 //! Invariant: a report stays true. The replica is durable up to it and applies no segment without a holder afterwards.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use userseq_catalog::{
     CatalogState, Commit, DELETION_RETENTION, DatasetId, DeletionKind, LostInterval, SegmentId, Sequence,
 };
@@ -26,6 +28,8 @@ pub(super) struct DeficitReporter {
     directories: Arc<Directories>,
     files: Arc<SliceFiles>,
     staged: Arc<StagedLoads>,
+    /// The released stores that passed a scrub. A request that is repeated after a timeout skips them.
+    verified_paths: Mutex<BTreeSet<String>>,
 }
 
 impl DeficitReporter {
@@ -34,14 +38,28 @@ impl DeficitReporter {
         directories: Arc<Directories>,
         files: Arc<SliceFiles>,
         staged: Arc<StagedLoads>,
-    ) {
+    ) -> Arc<Self> {
         let context = &replicas.context;
-        let reporter =
-            Arc::new(Self { context: context.clone(), replicas: replicas.clone(), directories, files, staged });
+        let reporter = Arc::new(Self {
+            context: context.clone(),
+            replicas: replicas.clone(),
+            directories,
+            files,
+            staged,
+            verified_paths: Mutex::default(),
+        });
         context.register(&reporter, Self::serve_deficits);
         context.register(&reporter, Self::serve_unreadable_segments);
         register_relay::<ListDeficits>(context);
         register_relay::<ListUnreadableSegments>(context);
+        reporter
+    }
+
+    /// Returns why no replica must continue from the released `store`.
+    pub async fn find_obstacle(&self, state: &CatalogState, store: &OpenStore) -> Result<Option<String>> {
+        let dataset = state.get_dataset_by_id(store.key().dataset_id)?;
+        let replica = Replica::new(store.key(), dataset.created_sequence, Vec::new());
+        Ok(self.find_stale_deficit(state, &replica, store, true).await?.obstacle)
     }
 
     async fn serve_unreadable_segments(self: Arc<Self>, request: ListUnreadableSegments) -> Result<Vec<SegmentId>> {
@@ -78,16 +96,37 @@ impl DeficitReporter {
             let Ok(dataset) = state.get_dataset_by_id(store.key().dataset_id) else { continue };
             let replica = Replica::new(store.key(), dataset.created_sequence, Vec::new());
             if store.applied_sequence() > replica.get_start_sequence(&state) {
+                let obstacle = match self.find_obstacle(&state, &store).await? {
+                    None if request.is_preview => self.find_damage(&store).await?,
+                    obstacle => obstacle,
+                };
                 report.unassigned_stores.push(UnassignedStore {
                     dataset_id: dataset.id,
                     range: replica.key.range,
                     directory: self.describe_directory(store.path()),
                     sequence: store.check_history(&state).is_ok().then(|| store.applied_sequence()),
-                    obstacle: self.find_stale_deficit(&state, &replica, &store, true).await?.obstacle,
+                    obstacle,
                 });
             }
         }
         self.context.check_in_service().map(|()| report)
+    }
+
+    /// Verifies the checksums of the released `store`, and returns a mismatch as an obstacle.
+    async fn find_damage(&self, store: &Arc<OpenStore>) -> Result<Option<String>> {
+        if !self.verified_paths.lock().contains(store.path()) {
+            match store.run_job(&self.context, |store| store.scrub()).await {
+                Err(error) if error.is_corruption() => {
+                    let (directory, key) = (self.describe_directory(store.path()), store.key());
+                    return Ok(Some(format!(
+                        "{directory} is the best remaining copy of {key}, but it is damaged: {error}"
+                    )));
+                }
+                outcome => outcome?,
+            }
+            self.verified_paths.lock().insert(store.path().to_owned());
+        }
+        Ok(None)
     }
 
     /// Compares the replica's store, or an empty one, with each of its stale stores.

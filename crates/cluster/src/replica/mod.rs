@@ -136,14 +136,14 @@ impl Replicas {
         register_relay::<FindEventTypes>(context);
         let directories = Arc::new(Directories::default());
         let (preparer, maintenance) = (LoadPreparer::start(&replicas, staged.clone()), Maintenance::start(&replicas));
+        let reporter = DeficitReporter::register(&replicas, directories.clone(), files, staged);
         let supervisor = Supervisor {
             replicas: replicas.clone(),
-            recovery: Recovery::start(&replicas, directories.clone(), file_server, throttle),
+            recovery: Recovery::start(&replicas, directories.clone(), reporter, file_server, throttle),
             follower: Follower::new(&replicas, replicas.log_reader.clone(), maintenance.clone()),
             preparer,
             maintenance,
         };
-        DeficitReporter::register(&replicas, directories.clone(), files, staged);
         context.environment().spawn(Reconciler::new(&replicas, directories, supervisor).follow_placement());
         context.environment().spawn(idle::dispatch_changes(replicas.clone()));
         context.environment().spawn(idle::record_idle_intervals(replicas.clone()));

@@ -21,6 +21,7 @@ use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::Installer;
 
 use super::Replicas;
+use super::deficits::DeficitReporter;
 use super::directories::{Directories, open_store};
 use super::stale::{ResumePoint, find_resume_point, restore_schema};
 use super::state::{OpenStore, Preparation, Replica, ReplicaKey};
@@ -61,6 +62,7 @@ pub(super) struct Recovery {
     context: Arc<Context>,
     replicas: Arc<Replicas>,
     directories: Arc<Directories>,
+    reporter: Arc<DeficitReporter>,
     file_server: Arc<FileServer>,
     throttle: Arc<Throttle>,
     copies: CopyQueue,
@@ -70,6 +72,7 @@ impl Recovery {
     pub fn start(
         replicas: &Arc<Replicas>,
         directories: Arc<Directories>,
+        reporter: Arc<DeficitReporter>,
         file_server: Arc<FileServer>,
         throttle: Arc<Throttle>,
     ) -> Arc<Self> {
@@ -78,6 +81,7 @@ impl Recovery {
             context: context.clone(),
             replicas: replicas.clone(),
             directories,
+            reporter,
             file_server,
             throttle,
             copies: CopyQueue::default(),

@@ -390,10 +390,6 @@ async fn a_former_replica_loses_only_the_commits_that_it_lacks_and_is_purged_aft
 
 #[tokio::test(start_paused = true)]
 async fn a_former_replica_that_lacks_an_erasure_is_kept_until_a_replica_returns() {
-    let erase_user = async |cluster: &mut Cluster, index| {
-        let filter = DeletionFilter::Users(["7".to_owned()].into());
-        cluster.node(index).delete_events(DATASET, filter, None).await.unwrap();
-    };
     let (mut cluster, index, lost) = start_former_replica(erase_user).await;
     let (node, address) = (cluster.node(index).clone(), Cluster::get_address(index));
     let error = node.abandon_data(&Vec::from_iter(lost.iter().copied().map(Cluster::get_address))).await.unwrap_err();
@@ -462,4 +458,32 @@ async fn an_empty_replica_passes_a_replacement_whose_base_is_lost() {
     cluster.commit_load(0, (load_id, batches)).await;
     destroy_nodes(&mut cluster, &lost).await;
     assert!(!abandon_and_check(&mut cluster, kept[0], &lost).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_replica_that_lacks_an_erasure_is_not_copied() {
+    let (mut cluster, index, lost) = start_former_replica(erase_user).await;
+    for lost_index in lost {
+        cluster.disks[lost_index] = MemoryDisk::new();
+        cluster.start_node(lost_index).await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    let error = cluster.node(index).abandon_data(&[]).await.unwrap_err();
+    assert!(error.code == ErrorCode::Conflict && error.message.contains(&Cluster::get_address(index)), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_store_of_a_former_replica_is_refused() {
+    let (cluster, index, lost) = start_former_replica(async |_, _| {}).await;
+    for path in cluster.list_files(index, "replicas/").iter().filter(|path| path.ends_with(".run")) {
+        cluster.disks[index].corrupt_byte(path, 0).unwrap();
+    }
+    let addresses = Vec::from_iter(lost.into_iter().map(Cluster::get_address));
+    let error = cluster.node(index).abandon_data(&addresses).await.unwrap_err();
+    assert!(error.code == ErrorCode::Conflict && error.message.contains("it is damaged"), "{error}");
+}
+
+async fn erase_user(cluster: &mut Cluster, index: usize) {
+    let filter = DeletionFilter::Users(["7".to_owned()].into());
+    cluster.node(index).delete_events(DATASET, filter, None).await.unwrap();
 }

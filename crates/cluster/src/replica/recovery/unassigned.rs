@@ -92,7 +92,17 @@ impl Recovery {
         let ListUnassignedStores { dataset_id, range } = request;
         let key = ReplicaKey { dataset_id, range };
         let unassigned = self.directories.open_unassigned_stores(&self.context, key).await?;
-        let stores = unassigned.stores.iter().filter_map(|store| {
+        let (state, mut stores) = (self.context.catalog.get_state(), Vec::from_iter(&unassigned.stores));
+        // `abandon-data` asks for the removal of a store with an obstacle, and its copies would restore each other.
+        for store in self.directories.list_released_stores() {
+            if let Some(index) = stores.iter().position(|other| Arc::ptr_eq(other, &store))
+                && store.check_history(&state).is_ok()
+                && self.reporter.find_obstacle(&state, &store).await?.is_some()
+            {
+                stores.remove(index);
+            }
+        }
+        let stores = stores.into_iter().filter_map(|store| {
             let part = StorePart { range: store.key().range.intersect(range)?, ..StorePart::from_store(store) };
             Some((store.path().to_owned(), part))
         });
