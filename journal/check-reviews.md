@@ -132,7 +132,7 @@ A model review of the commits from 8766ef7 to 6a24bde. Only the cases marked "ru
 | The test of a hung disk no longer excuses an operation beside others that return (edccede). | Stricter for small operations. | The former assertion required the bug, and the limit is now checked from both sides. A transfer of over 32 MiB gets 360 s, beyond the former test's 300; the docs say so. |
 | A stalled HTTP/1.0 download is aborted only once another is refused; `docs/limits.md` says so. | Slightly weaker; accepted. | The unconditional abort cut slow readers. Another download can get 429 for up to 30 s. `stalled_http_1_0_download_blocks_others` is unchanged and passes (run). |
 | The test of a renamed `eventId` expects an unknown column (fb4813c). | Yes. | The fix merged columns and was undone. The bug has its expected failure again. |
-| The reload tests lose eleven readings of empty, padded and boolean text, and rounded timestamps without an id (6a24bde). | No; not restored. | Those fixes refused or slowed ordinary writes, and were undone. The released promise that a reload adds nothing "in whatever format" is narrowed in `docs/loading.md`. That is no fix, so both bugs keep expected failures and README rows. |
+| The reload tests lose eleven readings of empty, padded and boolean text, and rounded timestamps without an id (6a24bde). | No; not restored. | Those fixes refused or slowed ordinary writes, and were undone. The released promise that a reload adds nothing "in whatever format" was narrowed in `docs/loading.md`. That is no fix, so it is restored, and both bugs keep expected failures and README rows. |
 | The cache test bounds a new loop's total again; scripts share their setup; two planted bugs have new patterns; `RecordSlice` returns its attempt. | Yes, or stricter. | No size, duration or assertion was lost. |
 
 `docs/guarantees.md` is unchanged, and no existing script was excluded from CI. `docs/loading.md` now exempts live batches from the
