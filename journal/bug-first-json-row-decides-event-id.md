@@ -1,14 +1,16 @@
 # The first NDJSON row decided whether `eventId` was the id of other rows
 
-**Found by** an independent model test of input.
+Open. **Found by** an independent model test of input.
 
 **How it showed.** After a first row with `event_id`, a load made `eventId` of other rows a property, and redelivered events counted twice from then on.
 
 **Cause.** `ColumnNames` took the keys of the first row for a header, in which a similar name beside the exact one is a property.
 
-**Fix.** In NDJSON such a name is the id unless the dataset has the property. If one row has both names, the survey runs again, and
-infers the property. A null `eventId` beside `event_id` is still ignored. A dataset that 0.3.0 gave the property keeps it, so a reload adds nothing.
+**Failed attempt** (2b6570c, undone). Such a name was the id unless the dataset had the property, or one row had both names. An independent
+model test of that rule found three regressions. An NDJSON export omits nulls, so no row need have both: its property `eventId` became the id,
+and distinct events merged (`ndjson_export_turns_property_into_id`). One rejected or null row decided the file (`stray_row_removes_event_ids`),
+and S3 objects were surveyed under different rules (`s3_load_mistypes_event_id_property`).
 
-**Cost.** A file with both names in one row is surveyed twice.
+The first of these has the same bytes as a file of two producers, and must read back with the property. So no reading serves both.
 
-**Tests.** `first_json_row_decides_event_id` and `the_first_json_row_does_not_decide_the_event_id_of_others`.
+**Test.** `first_json_row_decides_event_id` is expected to fail.

@@ -13,3 +13,4 @@ spelling, is its second reading: earlier releases stored that, and CSV still doe
 
 **Regression.** The first version refused a time in a repeated or skipped hour, as for the timestamp of an event. One such sign-up time
 then failed the load of every night (`repeated_hour_in_property_refuses_parquet`). A property now takes the offset from before the change.
+Text in such an hour then lacked that reading, and doubled its row (`repeated_hour_doubles_across_formats`). Both use `convert_property_time`.

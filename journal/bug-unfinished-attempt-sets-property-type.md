@@ -22,3 +22,6 @@ bodies of slices, and parse them again. It was not built.
 
 **Tests.** `unfinished_attempt_sets_property_type` and `the_type_of_a_discarded_attempt_reaches_neither_merged_slices_nor_the_dataset`.
 `other_part_keeps_type_of_unfinished_attempt` is expected to fail.
+
+**Regression.** `load-add` parsed without the types of unfinished parts, and its slices were checked with them (`unfinished_part_refuses_load_add`).
+The reply to a load's begin has those types again. It names no part, so a repeated `load-add` also inherits the types of its own dead attempt.

@@ -131,15 +131,9 @@ impl<'a> BatchBuilder<'a> {
             let result = match self.targets[column_index] {
                 Ok(Target::Reserved(reserved)) => match reserved_cells[reserved as usize].replace((column, cell)) {
                     None => Ok(()),
-                    Some(other) => {
-                        let cells = [other, (column, cell)];
-                        let chosen = if reserved == Reserved::EventId {
-                            self.choose_event_id(cells)
-                        } else {
-                            self.choose_user_id(cells)
-                        };
-                        chosen.map(|chosen| reserved_cells[reserved as usize] = Some(chosen))
-                    }
+                    Some(other) => self
+                        .choose_user_id([other, (column, cell)])
+                        .map(|chosen| reserved_cells[reserved as usize] = Some(chosen)),
                 },
                 Ok(Target::Property(index)) => {
                     if self.former_id_columns.contains(&column_index) {
@@ -163,20 +157,6 @@ impl<'a> BatchBuilder<'a> {
             self.respellings.add_former_id(self.binding, Target::Property(index), row, column, cell);
         }
         Ok(())
-    }
-
-    /// Returns the one of `cells` that is `event_id`, if the other has a name such as `eventId` and is null.
-    #[cold]
-    fn choose_event_id<'r>(&self, cells: [(&'r str, Cell<'r>); 2]) -> Result<(&'r str, Cell<'r>), Problem> {
-        let [exact, (column, cell)] = match cells.map(|(column, _)| self.binding.names.is_restyled_event_id(column)) {
-            [false, true] => cells,
-            [true, false] => [cells[1], cells[0]],
-            _ => return Err(Problem::RepeatedColumn),
-        };
-        matches!(cell, Cell::Null).then_some(exact).ok_or_else(|| {
-            let advice = "add it to the dataset with --add-columns, or map or drop it with --rename";
-            Problem::Column(format!("{column:?} is an unknown column beside event_id; {advice}").into())
-        })
     }
 
     /// Returns which of two `cells` of one reserved column counts, each with the name of its column.

@@ -105,10 +105,6 @@ impl ColumnNames {
     /// Adapts the rules to an input whose rows need not have the columns of its header, such as `event_id`.
     pub(crate) fn allow_missing_columns(&mut self, options: &ReadOptions) {
         self.has_event_id_property = options.requires_exact_event_id && self.table_key.is_none();
-        // A name such as `eventId` is the id of its row, even if the first row has `event_id`.
-        if !self.has_event_id_property && !self.drops_properties {
-            self.exact_columns.retain(|reserved| *reserved != Reserved::EventId);
-        }
     }
 
     /// Returns whether the header spells a reserved column like `User ID`.
@@ -152,10 +148,7 @@ impl ColumnNames {
 
     /// Returns whether `column` is a name such as `eventId`, which a later schema can make a property.
     pub(crate) fn is_restyled_event_id(&self, column: &str) -> bool {
-        let name = self.rename(column);
-        self.table_key.is_none()
-            && name != Reserved::EventId.name()
-            && self.find_restyled(name) == Some(Reserved::EventId)
+        self.table_key.is_none() && self.find_restyled(self.rename(column)) == Some(Reserved::EventId)
     }
 
     /// Returns the index of `column` among the columns that `user_id` is taken from.

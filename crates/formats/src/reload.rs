@@ -170,7 +170,7 @@ struct StoredEvents<'a> {
     former_properties: BTreeSet<&'a str>,
     /// Those of `former_properties` whose stored values are of the type `string`.
     former_string_properties: BTreeSet<&'a str>,
-    /// A disjoint-set forest in which the readings of one value of a property share a root, which is the least of them.
+    /// A disjoint-set forest in which the readings of one value of a column share a root, which is the least of them.
     parent_values: HashMap<(&'a str, String), Option<String>>,
     /// Each distinct row, by the hash of its key and stable values and then by the hash of its identity. The identities
     /// themselves take a kilobyte each, and one key can have millions of rows.
@@ -183,7 +183,10 @@ impl<'a> StoredEvents<'a> {
     /// Gives the value of `row` and its old value under `respelling` one stable value. Call it before [`Self::add_rows`].
     fn link_readings(&mut self, batch: &EventBatch, row: usize, respelling: &'a Respelling) {
         let column = respelling.column.as_str();
-        let value = batch.find_property(column).map_or(Value::Null, |values| values.get(row));
+        let value = match Reserved::find_exact(column) {
+            Some(_) => get_identity(batch, row, self.precision).remove(column).map_or(Value::Null, Value::String),
+            None => batch.find_property(column).map_or(Value::Null, |values| values.get(row)),
+        };
         let old_text = match &respelling.old_value {
             OldValue::SameInstant | OldValue::ShiftedTimestamp(_) => return,
             OldValue::Instant(text) => Some(text.clone()),
@@ -201,7 +204,7 @@ impl<'a> StoredEvents<'a> {
         self.link_values(column, [old_text, format_value(value, self.precision)]);
     }
 
-    /// Gives two `texts` of the property `column` one stable value.
+    /// Gives two `texts` of `column` one stable value.
     fn link_values(&mut self, column: &'a str, texts: [Option<String>; 2]) {
         let mut roots = texts.map(|text| self.find_stable_value(column, text?));
         roots.sort();
@@ -212,7 +215,7 @@ impl<'a> StoredEvents<'a> {
         }
     }
 
-    /// Returns what all readings of `text`, a value of the property `column`, have in common; `None` if one is null.
+    /// Returns what all readings of `text`, a value of `column`, have in common; `None` if one is null.
     fn find_stable_value(&self, column: &'a str, text: String) -> Option<String> {
         let time_key = self.time_columns.contains(column).then(|| format_instant_key(&text)).flatten();
         let mut key = (column, time_key.unwrap_or(text));
@@ -243,7 +246,8 @@ impl<'a> StoredEvents<'a> {
             readings.any(|reading| reading.and_then(|text| self.find_stable_value(column, text)).is_none())
         };
         let find_value = |column, text: &String| match Reserved::find_exact(column) {
-            Some(_) => (!self.respelled_columns.contains(column)).then(|| text.clone()),
+            Some(_) if self.respelled_columns.contains(column) => self.find_stable_value(column, text.clone()),
+            Some(_) => Some(text.clone()),
             None if self.former_properties.contains(column) && may_have_moved(column, text) => None,
             None => has_stable_properties.then(|| self.find_stable_value(column, text.clone()))?,
         };

@@ -130,32 +130,15 @@ pub(crate) struct Survey {
     pub delimiter: Option<u8>,
     /// Whether the column of `user_id` is the key of a lookup table, and so has the values of a property.
     has_property_key: bool,
-    /// Whether a row has a name such as `eventId` beside `event_id`.
-    #[serde(skip)]
-    has_repeated_event_id: bool,
 }
 
 impl Survey {
     /// Malformed rows are skipped; reading reports them.
     pub(crate) fn run(descriptor: &Descriptor, source: &Source) -> Result<Self> {
-        let survey = Self::survey_rows(descriptor, source)?;
-        if !survey.has_repeated_event_id {
-            return Ok(survey);
-        }
-        // One row with both names makes `eventId` a property.
-        let mut descriptor = descriptor.clone();
-        descriptor.options.requires_exact_event_id = true;
-        Self::survey_rows(&descriptor, source)
-    }
-
-    fn survey_rows(descriptor: &Descriptor, source: &Source) -> Result<Self> {
         let reader = BlockReader::open_source(descriptor, source)?;
         let (header, delimiter) = (reader.layout.get_header(), reader.layout.get_delimiter());
         let has_property_key = descriptor.options.table_key_type.is_some();
-        let mut names = ColumnNames::new(&header, &descriptor.options);
-        if !reader.layout.is_fixed() {
-            names.allow_missing_columns(&descriptor.options);
-        }
+        let names = ColumnNames::new(&header, &descriptor.options);
         let new_survey = || Self { delimiter, has_property_key, ..Self::default() };
         let parts = map_in_parallel(stop_after_error(reader.blocks), |block| {
             let mut part = new_survey();
@@ -239,10 +222,7 @@ impl Survey {
                     let is_timestamp = |index: usize| self.columns[index].role == Role::Reserved(Reserved::Timestamp);
                     let timestamp = row.cells().find(|(column_index, _)| is_timestamp(*column_index));
                     let has_quoted_timestamp = matches!(timestamp, Some((_, Cell::Quoted(_))));
-                    let mut event_id_count = 0;
                     for (column_index, cell) in row.cells() {
-                        event_id_count +=
-                            usize::from(matches!(self.columns[column_index].role, Role::Reserved(Reserved::EventId)));
                         // In such a row, `BatchBuilder` reads a quoted id like an unquoted one.
                         let is_unquoted = has_quoted_timestamp
                             && matches!(
@@ -250,11 +230,6 @@ impl Survey {
                                 Role::Reserved(Reserved::UserId | Reserved::EventId)
                             );
                         self.add_cell(column_index, if is_unquoted { cell.remove_quotes() } else { cell }, record.line);
-                    }
-                    if event_id_count > 1 && !self.has_repeated_event_id {
-                        let restyled_ids =
-                            row.cells().filter(|(index, _)| names.is_restyled_event_id(&row.header[*index]));
-                        self.has_repeated_event_id = restyled_ids.count() == event_id_count - 1;
                     }
                 }
                 Ok(())
@@ -361,7 +336,6 @@ impl Survey {
 
     /// Adds the survey of later rows.
     fn merge(&mut self, later: Self) {
-        self.has_repeated_event_id |= later.has_repeated_event_id;
         for later_column in later.columns {
             match self.columns.iter_mut().find(|column| column.name == later_column.name) {
                 Some(column) => {

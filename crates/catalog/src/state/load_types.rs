@@ -31,6 +31,16 @@ impl CatalogState {
         self.load_types.get(&load_id).map_or(&[], |types| &types.properties)
     }
 
+    /// Like [`Self::list_load_properties`], with the compatible types of unfinished parts, which a new part must read with.
+    pub fn list_pending_load_properties(&self, load_id: LoadId) -> Vec<Property> {
+        let Some(types) = self.load_types.get(&load_id) else { return Vec::new() };
+        let mut schema = Schema { properties: types.properties.clone(), ..Schema::default() };
+        for property in types.attempts.values().flat_map(|attempts| attempts.values().flatten()) {
+            let _ = add_load_property(&mut schema, load_id, property);
+        }
+        schema.properties
+    }
+
     /// Returns the dataset of `load`, with the schema that a commit now would give it. Fails with `conflict` if another
     /// write has made that impossible.
     pub fn get_load_dataset(&self, load: &Load) -> Result<Arc<Dataset>, Error> {

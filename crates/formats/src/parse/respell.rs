@@ -10,7 +10,7 @@ use userseq_model::{MICROS_PER_DAY, Timestamp};
 use super::cell::MAX_EXACT_FLOAT;
 use super::exponent::{has_lost_digits, is_spreadsheet_exponent};
 use super::number::{is_plain_number, parse_integer};
-use super::timestamp::{check_timestamp, choose_date, to_datetime};
+use super::timestamp::{choose_date, convert_property_time};
 use super::{Cell, Conventions, Problem, parse_plain_date};
 use crate::FloatLabels;
 use crate::names::Reserved;
@@ -176,15 +176,7 @@ impl<'a> Cell<'a> {
                 if time % MICROS_PER_DAY != 0
                     && let Some(timezone) = conventions.get_timezone() =>
             {
-                // A column without a zone cannot tell the two instants of a repeated hour apart, so this takes the first.
-                let timestamp = check_timestamp(time)
-                    .and_then(to_datetime)
-                    .ok()
-                    .and_then(|datetime| timezone.to_timestamp(datetime).ok());
-                // A sentinel such as 9999-12-31 23:59:59 belongs to no zone.
-                Ok(timestamp
-                    .and_then(|timestamp| check_timestamp(timestamp.as_microsecond()).ok())
-                    .map(Self::Timestamp))
+                Ok(convert_property_time(time, timezone).map(Self::Timestamp))
             }
             _ => self.respell_typed_label(),
         }

@@ -55,11 +55,18 @@ fn parse_instants(text: &str) -> Option<[Timestamp; 2]> {
 
 /// Returns the instants of a property's `text` in `timezone`, if it is a time that has no zone of its own.
 pub(crate) fn list_zoned_readings(text: &str, timezone: &TimeZone) -> BTreeSet<Timestamp> {
-    let readings = parse_instants(text)
-        .into_iter()
-        .flatten()
-        .zip(parse_instants_in_zone(text, Some(timezone)).into_iter().flatten());
+    let Some(local_times) = parse_instants(text) else { return BTreeSet::new() };
+    let convert_ambiguous_times = || local_times.map(|time| convert_property_time(time, timezone).unwrap_or(time));
+    let zoned_times = parse_instants_in_zone(text, Some(timezone)).unwrap_or_else(convert_ambiguous_times);
+    let readings = local_times.into_iter().zip(zoned_times);
     readings.filter(|(local, zoned)| local != zoned && local % MICROS_PER_DAY != 0).map(|(_, zoned)| zoned).collect()
+}
+
+/// Returns the instant of a property's `local_time`, unless it is a sentinel such as 9999-12-31 23:59:59. A repeated or
+/// skipped hour has the offset from before the change, since a column without a zone cannot give another.
+pub(super) fn convert_property_time(local_time: Timestamp, timezone: &TimeZone) -> Option<Timestamp> {
+    let datetime = check_timestamp(local_time).and_then(to_datetime).ok()?;
+    check_timestamp(timezone.to_timestamp(datetime).ok()?.as_microsecond()).ok()
 }
 
 fn parse_instants_in_zone(text: &str, timezone: Option<&TimeZone>) -> Option<[Timestamp; 2]> {

@@ -59,30 +59,6 @@ fn a_row_that_is_stored_with_its_property_as_the_id_is_not_loaded_again() {
 }
 
 #[test]
-fn the_first_json_row_does_not_decide_the_event_id_of_others() {
-    let format_row =
-        |fields: &&str| format!(r#"{{"user_id":"u","timestamp":1800000000,"event_type":"click",{fields}}}"#) + "\n";
-    let format_rows = |rows: &[&str]| String::from_iter(rows.iter().map(format_row));
-    let (exact, restyled, both) = (r#""event_id":1"#, r#""eventId":2"#, r#""event_id":3,"eventId":4"#);
-    for (rows, property_count, ids) in [
-        (&[exact, restyled][..], 0, vec![Id::Integer(1), Id::Integer(2)]),
-        (&[restyled, exact], 0, vec![Id::Integer(2), Id::Integer(1)]),
-        (&[restyled, both], 1, vec![Id::Derived(0), Id::Integer(3)]),
-        (&[exact, restyled, both], 1, vec![Id::Integer(1), Id::Derived(0), Id::Integer(3)]),
-    ] {
-        let (schema, events) = load(format_rows(rows)).unwrap();
-        assert_eq!(schema.properties.len(), property_count, "{rows:?}");
-        assert_eq!(Vec::from_iter(events.iter().map(|event| event.event_id.as_id())), ids, "{rows:?}");
-    }
-    let read_rows = |rows: &[&str]| {
-        read_body(format_rows(rows).into(), Format::Ndjson, &Schema::default()).map(|body| body.batches)
-    };
-    let batches = read_rows(&[r#""event_id":1,"eventId":null"#, restyled, r#""eventId":null,"event_id":3"#]).unwrap();
-    assert_eq!([0, 1, 2].map(|row| batches[0].event_ids.get(row)), [1, 2, 3].map(Id::Integer));
-    assert_error(read_rows(&[both]), &["eventId", "--add-columns"]);
-}
-
-#[test]
 fn each_json_row_is_restyled_by_its_own_keys() {
     let rows =
         [r#"{"userId":1}"#, r#"{"user_id":1,"adGroup":1}"#, r#"{"user_id":1,"userId":1}"#, "[", r#"{"userId":2}"#];

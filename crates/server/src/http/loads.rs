@@ -159,7 +159,7 @@ pub(super) async fn begin_load(
     };
     let committed = load.committed.map(convert_receipt);
     let state = api.node.catalog().get_state();
-    let properties = state.list_load_properties(LoadId(load.load_id)).iter();
+    let properties = state.list_pending_load_properties(LoadId(load.load_id)).into_iter();
     Ok(Json(Load {
         load_id: load.load_id,
         finished_parts: load.finished_parts,
