@@ -16,3 +16,6 @@ use this request.
 **Tests:** `first_replacement_after_upgrade_deletes_late_events` and `only_a_load_that_precedes_the_scan_is_of_an_earlier_release`. The script's
 first version had rows with ids, which the [faster scan](bug-rounded-range-scan-stalls-writes.md) skips, so it passed without this fix. With rows
 that have none, it lost 4 events. No script shows the second wait.
+
+**Regression.** The slices of Python and HTTP loads then met the 5 s limit of live batches, and a scan of over 35 s failed the load
+(`python_load_fails_during_range_scan`). A slice that the node parses now waits for the scan, and holds its upload's memory meanwhile.
