@@ -18,7 +18,7 @@ use userseq_catalog::{CatalogError, CatalogState, Dataset, ExtendDataset, PartAt
 use userseq_cluster::{BatchKey, CommitReceipt};
 use userseq_formats::{BodyReservation, Format, add_new_properties, find_table_key_type};
 use userseq_model::{
-    Error, ErrorCode, EventBatch, OccurrenceCounter, OffsetUpdate, PrecisionMap, Result, RoundedRanges, count_conflicts,
+    Error, ErrorCode, EventBatch, OccurrenceCounter, OffsetUpdate, PrecisionMap, Result, count_conflicts,
 };
 use userseq_runtime::JobPriority;
 use utoipa::IntoParams;
@@ -188,10 +188,6 @@ pub(super) async fn parse_events<T: Send + 'static>(
     bytes: Bytes,
     inspect: impl FnOnce(&userseq_formats::Body) -> T + Send + 'static,
 ) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
-    // Unlike a live batch, a slice waits for the whole scan, as its commit would have to.
-    if part.is_some() && api.node.catalog().get_state().range_scans.contains_key(&dataset.id) {
-        api.node.finalize_precision(dataset.id, RoundedRanges::default()).await?;
-    }
     let (body, findings) = parse_with_schema(api, Arc::clone(&dataset), format, bytes, inspect).await?;
     let (batches, reservation) = check_body(api, &dataset, part, body).await?;
     Ok((
