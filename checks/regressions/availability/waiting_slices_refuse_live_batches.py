@@ -34,7 +34,9 @@ ssize_t pread64(int descriptor, void *buffer, size_t byte_count, off_t offset) {
 
 
 def case() -> None:
-    with ManualCluster(1, node_options=["--memory-limit", "1GiB"], binary_path=get_binary_path("USERSEQ_RELEASED_BIN")) as cluster:
+    with ManualCluster(
+        1, node_options=["--memory-limit", "1GiB"], binary_path=get_binary_path("USERSEQ_RELEASED_BIN")
+    ) as cluster:
         cluster.start_node(0, join_indexes=[])
         cluster.initialize(1)
         cluster.wait_until_healthy([0])
