@@ -1,8 +1,8 @@
 """Slices that wait for the scan for rounded ranges hold the upload budget, so the live feed of every dataset gets 429.
 
 Steps: 0.3.0 loads a million events without ids, half with a decimal. After the upgrade, each read of the disk takes 150 ms, so that
-the scan lasts as long as that of a larger dataset. Twelve HTTP loaders each send one slice of 8 MB, with ids and no decimal, to
-a node with a memory limit of 1 GiB. Ten seconds later, send three one-row batches to another, new dataset.
+the scan lasts as long as that of a larger dataset. 40 HTTP loaders each send one slice of 4 MB, with ids and no decimal, to
+a node with a memory limit of 1 GiB. Ten seconds later, send three batches of 4 MB to another, new dataset.
 Got: each gets 429 "this node has too many uploads in progress", until the scan ends.
 Expected: 200, as before 6ee8f1a6. "Bulk loads ... do not delay live events" (W11).
 Cause: `add_slice` (crates/server/src/http/loads.rs:208) holds its `UploadBudget` reservation, and the overdraft, while
@@ -62,13 +62,14 @@ def case() -> None:
         assert cluster.request("PUT", "/v1/datasets/live", {"properties": {}})[0] == 200
         status, load = cluster.request("POST", "/v1/datasets/ads/loads", timeout=200)
         assert status == 200, load
-        for part in range(12):
-            body = header + "".join(f"{index},2026-11-30,click,p{part}-{index:060}\n" for index in range(90_000))
+        for part in range(40):
+            body = header + "".join(f"{index},2026-11-30,click,p{part}-{index:060}\n" for index in range(45_000))
             path = f"/v1/datasets/ads/loads/{load['load_id']}/parts/{part}/attempts/1/slices/0"
             arguments = ("PUT", path, body, headers)
             threading.Thread(target=cluster.request, args=arguments, kwargs={"timeout": 200}, daemon=True).start()
+            time.sleep(0.1)
         time.sleep(10)
-        body = header + "ana,2026-11-30,click,1\n"
+        body = header + "".join(f"{index},2026-11-30,click,live-{index:060}\n" for index in range(46_000))
         replies = [cluster.request("POST", "/v1/datasets/live/events", body, headers, timeout=60) for _ in range(3)]
         check(any(status == 200 for status, _ in replies), f"the batches of another dataset got {replies}")
 
