@@ -8,5 +8,7 @@
 
 **Test.** `reload_check_is_quadratic_for_float_event_ids`, which now takes 3 s with a development build. It has a timeout, so CI skips it.
 
-**Open.** With the id `NULL`, the index still leaves out every property (`reload_check_is_quadratic_for_null_event_ids`). Such a row could be looked up
-twice, with its properties and without them. That was not built.
+**The id `NULL`.** A respelled `event_id` also removed every property from the index, because a row with an id is compared without them. So the
+stored rows without an id still shared one entry (`reload_check_is_quadratic_for_null_event_ids`, over 20 s and now 3 s). They are now indexed and
+looked up twice: with their properties, and without them, where one row represents all with the same reserved columns.
+`a_row_with_a_null_event_id_is_found_with_that_id_and_without_one` checks that both lookups still find their copies.

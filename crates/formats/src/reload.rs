@@ -173,7 +173,8 @@ struct StoredEvents<'a> {
     /// A disjoint-set forest in which the readings of one value of a column share a root, which is the least of them.
     parent_values: HashMap<(&'a str, String), Option<String>>,
     /// Each distinct row, by the hash of its key and stable values and then by the hash of its identity. The identities
-    /// themselves take a kilobyte each, and one key can have millions of rows.
+    /// themselves take a kilobyte each, and one key can have millions of rows. If `event_id` is respelled, the rows without
+    /// one also share an entry for each distinct value of their reserved columns, which alone a row with an id is compared by.
     rows_by_hashes: BTreeMap<(u64, u64), (&'a EventBatch, usize)>,
     /// The values that span lines, each with its column. An opening quote may have enclosed the rest of their row.
     multiline_values: HashMap<EventKey, Identity<'a>>,
@@ -235,12 +236,22 @@ impl<'a> StoredEvents<'a> {
                 .extend(self.former_properties.iter().filter(|name| has_string(batch, row, name)));
             let stable_hash = compute_hash((key, &self.get_stable_values(&identity)));
             self.rows_by_hashes.insert((stable_hash, compute_hash(&identity)), (batch, row));
+            if let Some(reserved_values) = self.find_reserved_values(&identity) {
+                let stable_hash = compute_hash((key, &self.get_stable_values(&reserved_values)));
+                // The tag distinguishes this entry from that of a row without properties.
+                self.rows_by_hashes.insert((stable_hash, compute_hash(("reserved", &reserved_values))), (batch, row));
+            }
         }
     }
 
+    /// Returns `identity` without its properties, if it has some and another reading of `event_id` may exclude them.
+    fn find_reserved_values(&self, identity: &Identity<'a>) -> Option<Identity<'a>> {
+        let mut values = self.respelled_columns.contains(Reserved::EventId.name()).then(|| identity.clone())?;
+        values.retain(|column, _| Reserved::find_exact(column).is_some());
+        (values.len() < identity.len()).then_some(values)
+    }
+
     fn get_stable_values(&self, identity: &Identity<'a>) -> Identity<'a> {
-        // Under another reading of `event_id`, the properties may not be part of the identity.
-        let has_stable_properties = !self.respelled_columns.contains(Reserved::EventId.name());
         let may_have_moved = |column, text: &String| {
             let mut readings = list_typed_readings(Some(text), self.precision).into_iter();
             readings.any(|reading| reading.and_then(|text| self.find_stable_value(column, text)).is_none())
@@ -249,7 +260,7 @@ impl<'a> StoredEvents<'a> {
             Some(_) if self.respelled_columns.contains(column) => self.find_stable_value(column, text.clone()),
             Some(_) => Some(text.clone()),
             None if self.former_properties.contains(column) && may_have_moved(column, text) => None,
-            None => has_stable_properties.then(|| self.find_stable_value(column, text.clone()))?,
+            None => self.find_stable_value(column, text.clone()),
         };
         identity.iter().filter_map(|(column, text)| Some((*column, find_value(*column, text)?))).collect()
     }
@@ -258,8 +269,7 @@ impl<'a> StoredEvents<'a> {
     fn check_row(&self, batch: &'a EventBatch, row: usize, respellings: &[&Respelling]) -> Result<()> {
         let (key, identity) = (get_key(batch, row), get_identity(batch, row, self.precision));
         let stable_values = self.get_stable_values(&identity);
-        let get_stable_hash = |key: EventKey| compute_hash((key, &stable_values));
-        if self.rows_by_hashes.contains_key(&(get_stable_hash(key), compute_hash(&identity))) {
+        if self.rows_by_hashes.contains_key(&(compute_hash((key, &stable_values)), compute_hash(&identity))) {
             return Ok(());
         }
         let is_old_reading = |column: &str, stored_text: Option<&String>| {
@@ -303,9 +313,10 @@ impl<'a> StoredEvents<'a> {
             is_enclosing.then(|| (*column, Some(text.clone())))
         };
         let mut keys = respellings.iter().filter_map(|respelling| find_old_key(batch, row, respelling)).chain([key]);
+        let reserved_values = self.find_reserved_values(&stable_values);
         let copy = keys.find_map(|key| {
-            let stable_hash = get_stable_hash(key);
-            let mut rows = self.rows_by_hashes.range((stable_hash, 0)..=(stable_hash, u64::MAX));
+            let hashes = [&stable_values].into_iter().chain(&reserved_values).map(|values| compute_hash((key, values)));
+            let mut rows = hashes.flat_map(|hash| self.rows_by_hashes.range((hash, 0)..=(hash, u64::MAX)));
             rows.find_map(|(_, &(batch, row))| find_copy(key, &get_identity(batch, row, self.precision)))
         });
         let Some((column, stored_text)) = copy.or_else(|| respellings.iter().find_map(find_enclosing_value)) else {

@@ -264,3 +264,20 @@ fn dates_with_exchanged_day_and_month_are_distinct() {
         assert!(!is_refused(&batches, &schema, &[set_property(&batches[0].get_event(0), "value", stored_text.into())]));
     }
 }
+
+#[test]
+fn a_row_with_a_null_event_id_is_found_with_that_id_and_without_one() {
+    let schema = create_schema(PropertyType::String);
+    for (value, old_value) in [("NA", Value::Null), ("120.0", "120.0".into())] {
+        let text = format!("user_id,timestamp,event_type,event_id,value\nu,1800000000,click,NULL,{value}\n");
+        let batches = read_files(&[("0", text)], &schema).unwrap();
+        let event = batches[0].get_event(0);
+        let other_event = set_property(&event, "value", "shoes".into());
+        let event_with_id = Event { event_id: OwnedId::parse("NULL"), ..other_event.clone() };
+        for old_event in [event_with_id, set_property(&event, "value", old_value)] {
+            assert!(is_refused(&batches, &schema, &[old_event.clone(), other_event.clone()]), "{old_event:?}");
+            assert!(!is_refused(&batches, &schema, &[old_event, event.clone()]), "{value}");
+        }
+        assert!(!is_refused(&batches, &schema, &[other_event]), "{value}");
+    }
+}
