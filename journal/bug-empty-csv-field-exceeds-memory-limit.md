@@ -9,8 +9,6 @@ maps and a set for each, outside any budget. Every other second reading, such as
 **Fix.** An empty field has no second reading, which reopens [the duplicate across formats](bug-empty-string-doubles-across-formats.md).
 `add_rows` keeps two 64-bit hashes and a reference for each row, and the check rebuilds the identities of the candidates.
 
-**Still open.** A row with a second reading still fetches every event of its user and timestamp. A response above 256 MiB gives 413, but no memory is
-reserved for it, so 32 such batches at once exceed the limit (`concurrent_reload_checks_exceed_memory_limit`). dad39a8 did not look up dates.
-No fix has been tried; the replica could return only the candidates.
+A row with a second reading still fetches every event of its user and timestamp, [within a limit](bug-concurrent-reload-checks-exceed-memory-limit.md).
 
 **Tests.** `empty_csv_field_exceeds_memory_limit`; `ordinary_rows_need_no_lookup` in `crates/formats`.

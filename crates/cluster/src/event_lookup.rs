@@ -1,11 +1,15 @@
 //! Fetches the events that have given keys, from one replica of each partition and from the log above the published
 //! snapshot, without the queue of queries.
+//!
+//! A lookup first runs within limits that are proportional to its keys, whose request the caller has reserved memory for. If
+//! it exceeds them, it is *large*, and starts again with a permit of the requesting node and of each replica that answers.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use userseq_catalog::{CatalogState, DatasetId, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, EventKey, HashRange, Result};
 use userseq_runtime::{NodeId, Request, frame};
@@ -23,6 +27,24 @@ const MAX_REQUEST_KEY_COUNT: usize = 16 << 10;
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Limits the memory for keys that very many events share.
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
+/// The limits of a lookup that is not large, for each of its keys and for `EXTRA_KEY_COUNT` more.
+const ROWS_PER_KEY: usize = 4;
+const BYTES_PER_KEY: usize = 2 << 10;
+const EXTRA_KEY_COUNT: usize = 256;
+
+/// The result of [`Node::find_events`].
+#[derive(Debug, Default)]
+pub struct FoundEvents {
+    batches: Vec<EventBatch>,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl FoundEvents {
+    /// Returns the events.
+    pub fn batches(&self) -> &[EventBatch] {
+        &self.batches
+    }
+}
 
 /// Encodes the events that have one of `keys`, one file per batch. The keys are sorted, and lie in `range`.
 #[derive(Serialize, Deserialize)]
@@ -31,6 +53,7 @@ struct FindEvents {
     sequence: Sequence,
     range: HashRange,
     keys: Vec<EventKey>,
+    is_large: bool,
 }
 
 impl Request for FindEvents {
@@ -38,58 +61,119 @@ impl Request for FindEvents {
     type Response = Result<Option<PinnedFileSet>>;
 }
 
+/// One file of a response.
+struct EncodedBatch {
+    bytes: Vec<u8>,
+    /// Its channel closes once all files of the response are dropped.
+    _sender: mpsc::Sender<()>,
+}
+
+impl AsRef<[u8]> for EncodedBatch {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 /// The side of a lookup that runs on the replicas.
 pub(crate) struct EventLookupService {
-    pub context: Arc<Context>,
-    pub replicas: Arc<Replicas>,
-    pub file_server: Arc<FileServer>,
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    file_server: Arc<FileServer>,
+    large_lookup_permits: Arc<Semaphore>,
 }
 
 impl EventLookupService {
-    pub fn register(self) {
-        crate::rounded_ranges::register_service(&self.context, &self.replicas);
-        let service = Arc::new(self);
-        service.context.register(&service, Self::find_events);
+    pub fn register(context: &Arc<Context>, replicas: Arc<Replicas>, file_server: Arc<FileServer>) {
+        crate::rounded_ranges::register_service(context, &replicas);
+        let large_lookup_permits = Arc::new(Semaphore::new(context.config.get_large_lookup_limit()));
+        let service = Arc::new(Self { context: context.clone(), replicas, file_server, large_lookup_permits });
+        context.register(&service, Self::find_events);
     }
 
     async fn find_events(self: Arc<Self>, request: FindEvents) -> Result<Option<PinnedFileSet>> {
-        let FindEvents { dataset_id, sequence, range, keys } = request;
+        let FindEvents { dataset_id, sequence, range, keys, is_large } = request;
         let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, self.context.settings().rpc_timeout);
         let snapshots = snapshots.await.map_err(|refusal| {
             let message = format!("{} cannot read snapshot {sequence}: {refusal}", self.context.rpc.address());
             Error::new(ErrorCode::PartitionUnavailable, message)
         })?;
-        let encode_events = move || -> Result<Vec<Bytes>> {
+        let permit = if is_large { self.large_lookup_permits.clone().acquire_owned().await.ok() } else { None };
+        let max_byte_count = get_lookup_limit(&keys, is_large, BYTES_PER_KEY).min(MAX_RESPONSE_BYTES);
+        let (sender, mut receiver) = mpsc::channel(1);
+        let encode_events = move || -> Result<_> {
             let (mut files, mut byte_count) = (Vec::new(), 0);
             for (snapshot, range) in snapshots {
-                let selection = snapshot.select_keys(&keys)?;
-                for batch in selection.read_batches(range).take_while(|_| !selection.runs().is_empty()) {
-                    files.push(Bytes::from(frame::encode(&batch?)));
-                    byte_count += files[files.len() - 1].len();
-                    if byte_count > MAX_RESPONSE_BYTES {
-                        let message = format!(
-                            "the stored events with the same user_id and timestamp exceed {MAX_RESPONSE_BYTES} bytes, \
-                             so they cannot be checked for duplicates; give each event an event_id"
-                        );
-                        return Err(Error::new(ErrorCode::TooLarge, message));
+                for batch in read_events(&snapshot, range, &keys, is_large)? {
+                    let bytes = frame::encode(&batch?);
+                    byte_count += bytes.len();
+                    if byte_count > max_byte_count {
+                        return Err(create_size_error(max_byte_count, "bytes"));
                     }
+                    files.push(Bytes::from_owner(EncodedBatch { bytes, _sender: sender.clone() }));
                 }
             }
-            Ok(files)
+            Ok((files, permit))
         };
-        let files = self.context.environment().run_blocking(encode_events).await?;
+        let (files, permit) = self.context.environment().run_blocking(encode_events).await?;
+        if let Some(permit) = permit {
+            let timeout = self.context.settings().rpc_timeout;
+            self.context.environment().spawn(async move {
+                // A requester that has crashed releases no files, and must not block other lookups until they expire.
+                let _ = tokio::time::timeout(timeout, receiver.recv()).await;
+                drop(permit);
+            });
+        }
         let files = Vec::from_iter(files.into_iter().map(|file| Arc::new(file) as _));
         Ok((!files.is_empty()).then(|| self.file_server.pin_files(files)))
     }
 }
 
+fn get_lookup_limit(keys: &[EventKey], is_large: bool, limit_per_key: usize) -> usize {
+    if is_large { usize::MAX } else { (keys.len() + EXTRA_KEY_COUNT) * limit_per_key }
+}
+
+fn create_size_error(limit: usize, unit: &str) -> Error {
+    let message = format!(
+        "the stored events with the same user_id and timestamp exceed {limit} {unit}, so they cannot be checked for \
+         duplicates; give each event an event_id"
+    );
+    Error::new(ErrorCode::TooLarge, message)
+}
+
+/// Reads the events of `snapshot` in `range` that have one of `keys`. Blocks.
+fn read_events(
+    snapshot: &Snapshot,
+    range: HashRange,
+    keys: &[EventKey],
+    is_large: bool,
+) -> Result<impl Iterator<Item = Result<EventBatch>> + use<>> {
+    let max_row_count = get_lookup_limit(keys, is_large, ROWS_PER_KEY);
+    let selection =
+        snapshot.select_keys(keys, max_row_count)?.ok_or_else(|| create_size_error(max_row_count, "rows"))?;
+    Ok(selection.read_batches(range).take_while(move |_| !selection.runs().is_empty()).map(|batch| Ok(batch?)))
+}
+
 impl Node {
     /// Returns the events that have one of `keys`, which must be sorted and distinct, of all commits that were
-    /// acknowledged before the call. An event that was sent twice may be returned twice.
-    pub async fn find_events(&self, dataset_id: DatasetId, keys: &[EventKey]) -> Result<Vec<EventBatch>> {
+    /// acknowledged before the call. An event that was sent twice may be returned twice. Other large lookups may wait until
+    /// the result is dropped.
+    pub async fn find_events(&self, dataset_id: DatasetId, keys: &[EventKey]) -> Result<FoundEvents> {
         if keys.is_empty() {
-            return Ok(Vec::new());
+            return Ok(FoundEvents::default());
         }
+        match self.fetch_events(dataset_id, keys, false).await {
+            Err(error) if error.code == ErrorCode::TooLarge => {}
+            outcome => return Ok(FoundEvents { batches: outcome?, _permit: None }),
+        }
+        let timeout = self.context.settings().bulk_rpc_timeout / 4;
+        let Ok(permit) = tokio::time::timeout(timeout, self.large_lookup_permits.clone().acquire_owned()).await else {
+            let message = format!("other writes have used this node's memory for duplicate checks for {timeout:?}");
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        };
+        Ok(FoundEvents { batches: self.fetch_events(dataset_id, keys, true).await?, _permit: permit.ok() })
+    }
+
+    async fn fetch_events(&self, dataset_id: DatasetId, keys: &[EventKey], is_large: bool) -> Result<Vec<EventBatch>> {
         let (catalog, mut step) = (&self.context.catalog, None);
         let last_sequence = catalog.read_linearizable().await?.last_sequence;
         let publication = catalog.wait_until(|state| {
@@ -99,8 +183,8 @@ impl Node {
         let state = tokio::time::timeout(self.context.settings().rpc_timeout, publication).await.ok();
         let (state, step) = state.zip(step).ok_or(ClusterError::ReplicaBehind(last_sequence))?;
         let (mut batches, unpublished_batches) = futures::try_join!(
-            self.find_published_events(&state, dataset_id, keys),
-            self.find_unpublished_events(&state, dataset_id, &step, keys)
+            self.find_published_events(&state, dataset_id, keys, is_large),
+            self.find_unpublished_events(&state, dataset_id, &step, keys, is_large)
         )?;
         batches.extend(unpublished_batches);
         Ok(batches)
@@ -112,6 +196,7 @@ impl Node {
         dataset_id: DatasetId,
         step: &LiveStep,
         keys: &[EventKey],
+        is_large: bool,
     ) -> Result<Vec<EventBatch>> {
         if step.segments.is_empty() {
             return Ok(Vec::new());
@@ -120,10 +205,9 @@ impl Node {
         let inputs = self.replicas.log_reader.read_step_once(step, range).await?;
         let (dataset, keys) = (state.get_dataset_by_id(dataset_id)?.clone(), keys.to_vec());
         let select_events = move || {
-            let selection = Snapshot::from_live_inputs(&dataset.schema, &inputs)?.select_keys(&keys)?;
-            selection.read_batches(range).take_while(|_| !selection.runs().is_empty()).collect::<Result<_, _>>()
+            read_events(&Snapshot::from_live_inputs(&dataset.schema, &inputs)?, range, &keys, is_large)?.collect()
         };
-        Ok(self.context.environment().run_blocking(select_events).await?)
+        self.context.environment().run_blocking(select_events).await
     }
 
     async fn find_published_events(
@@ -131,6 +215,7 @@ impl Node {
         state: &CatalogState,
         dataset_id: DatasetId,
         keys: &[EventKey],
+        is_large: bool,
     ) -> Result<Vec<EventBatch>> {
         let sequence = state.published.sequence;
         if !state.get_dataset_by_id(dataset_id).is_ok_and(|dataset| dataset.created_sequence <= sequence) {
@@ -140,7 +225,7 @@ impl Node {
         for partition in state.placement.find_partitions(HashRange::FULL) {
             for keys in EventKey::find_range(keys, partition.range).chunks(MAX_REQUEST_KEY_COUNT) {
                 let range = HashRange::new(keys[0].user_hash, keys[keys.len() - 1].user_hash);
-                let request = FindEvents { dataset_id, sequence, range, keys: keys.to_vec() };
+                let request = FindEvents { dataset_id, sequence, range, keys: keys.to_vec(), is_large };
                 lookups.push(request_events(&self.context, state, partition.replicas.to_vec(), request));
             }
         }

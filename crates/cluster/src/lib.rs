@@ -41,6 +41,7 @@ mod widening;
 pub use abandonment::describe_losses;
 pub use config::{NodeConfig, Settings};
 pub use deletion::UnpurgedNode;
+pub use event_lookup::FoundEvents;
 pub use export::Export;
 pub use load::{CommitOptions, LoadHandle, LoadReceipt, SliceAddress};
 pub use log::IngestTicket;

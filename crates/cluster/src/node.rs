@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
 use userseq_catalog::{
     Catalog, CatalogState, CommitKey, Dataset, DrainMember, ExtendDataset, IdempotencyKey, KEY_CONFLICT, Lifecycle,
     LoadStatus, OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, Sequence,
@@ -70,6 +71,7 @@ pub struct Node {
     pub(crate) replicas: Arc<Replicas>,
     log: Arc<Log>,
     pub(crate) coordinator: Arc<Coordinator>,
+    pub(crate) large_lookup_permits: Arc<Semaphore>,
 }
 
 impl Node {
@@ -83,14 +85,14 @@ impl Node {
         let file_server = FileServer::start(&context);
         let throttle = Arc::new(Throttle::new(context.settings().repair_bytes_per_second));
         let replicas = Replicas::start(&context, files.clone(), staged.clone(), file_server.clone(), throttle.clone());
-        EventLookupService { context: context.clone(), replicas: replicas.clone(), file_server: file_server.clone() }
-            .register();
+        EventLookupService::register(&context, replicas.clone(), file_server.clone());
         ExportService { context: context.clone(), replicas: replicas.clone(), file_server }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
         crate::pins::register_services(&context, &replicas);
         let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
-        let node = Self { context, files, staged, replicas, log, coordinator };
+        let large_lookup_permits = Arc::new(Semaphore::new(context.config.get_large_lookup_limit()));
+        let node = Self { context, files, staged, replicas, log, coordinator, large_lookup_permits };
         node.register_purge_check();
         node.context.environment().spawn(node.clone().abort_orphaned_loads());
         node.context.environment().spawn(node.clone().run_range_scans());

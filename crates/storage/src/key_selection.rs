@@ -11,20 +11,22 @@ use crate::{PackedColumn, Result, RunView, Snapshot};
 type SelectedRows = Vec<(usize, u32, usize)>;
 
 impl Snapshot {
-    /// Returns the snapshot with only the events that have one of `keys`, which are sorted.
-    pub fn select_keys(&self, keys: &[EventKey]) -> Result<Self> {
-        let views = self.runs.iter().filter_map(|view| view.select_keys(keys).transpose());
-        Ok(Self { runs: views.collect::<Result<_>>()?, ..self.clone() })
+    /// Returns the snapshot with only the events that have one of `keys`, which are sorted. Returns `None` if over
+    /// `max_row_count` rows, hidden or not, have one.
+    pub fn select_keys(&self, keys: &[EventKey], mut max_row_count: usize) -> Result<Option<Self>> {
+        let mut views = Vec::new();
+        for view in self.runs.iter() {
+            let Some((rows, hash_range)) = view.find_key_rows(keys, max_row_count)? else { return Ok(None) };
+            max_row_count -= rows.len();
+            views.extend(hash_range.map(|hash_range| view.select_key_rows(rows, hash_range)).transpose()?);
+        }
+        Ok(Some(Self { runs: views.into(), ..self.clone() }))
     }
 }
 
 impl RunView {
-    /// Returns `None` if no row has one of `keys`.
-    fn select_keys(&self, keys: &[EventKey]) -> Result<Option<Self>> {
-        let (first_time, last_time) = self.run.time_range();
-        let keys = EventKey::find_range(keys, self.hash_range).iter().copied();
-        let keys = Vec::from_iter(keys.filter(|key| (first_time..=last_time).contains(&key.timestamp)));
-        let (mut selected_rows, Some(hash_range)) = self.find_key_rows(&keys)? else { return Ok(None) };
+    /// Returns the view with only `selected_rows`, whose users lie in `hash_range`.
+    fn select_key_rows(&self, mut selected_rows: SelectedRows, hash_range: HashRange) -> Result<Self> {
         let mut mask = self.mask.as_deref().cloned().unwrap_or_default();
         selected_rows.sort_unstable();
         for block_index in self.run.find_block_indexes(hash_range) {
@@ -39,11 +41,19 @@ impl RunView {
                 mask.hide_rows(block_index, section, rows.filter(is_hidden));
             }
         }
-        Ok(Some(Self { hash_range, mask: Some(Arc::new(mask)), ..self.clone() }))
+        Ok(Self { hash_range, mask: Some(Arc::new(mask)), ..self.clone() })
     }
 
-    /// Returns the rows, hidden or not, that have one of `keys`, and the range of their user hashes.
-    fn find_key_rows(&self, keys: &[EventKey]) -> Result<(SelectedRows, Option<HashRange>)> {
+    /// Returns the rows, hidden or not, that have one of `keys`, and the range of their user hashes. Returns `None` if
+    /// they exceed `max_row_count`.
+    fn find_key_rows(
+        &self,
+        keys: &[EventKey],
+        max_row_count: usize,
+    ) -> Result<Option<(SelectedRows, Option<HashRange>)>> {
+        let (first_time, last_time) = self.run.time_range();
+        let keys = EventKey::find_range(keys, self.hash_range).iter().copied();
+        let keys = &Vec::from_iter(keys.filter(|key| (first_time..=last_time).contains(&key.timestamp)));
         let (mut selected_rows, mut hashes) = (SelectedRows::new(), Vec::new());
         for block_index in self.run.find_block_indexes(self.hash_range) {
             let info = &self.run.blocks()[block_index];
@@ -62,6 +72,9 @@ impl RunView {
                     let rows = section.user_offsets()?.get_offset_range(section.find_entries(user..user + 1)?);
                     for key in user_keys.iter().take_while(|_| !rows.is_empty()) {
                         let matches = find_rows_at(section.timestamps()?, rows.clone(), key.timestamp);
+                        if selected_rows.len() + matches.len() > max_row_count {
+                            return Ok(None);
+                        }
                         hashes.extend((!matches.is_empty()).then_some(hash));
                         selected_rows.extend(matches.map(|row| (block_index, section.type_code(), row)));
                     }
@@ -69,7 +82,7 @@ impl RunView {
             }
         }
         let bounds = hashes.iter().min().zip(hashes.iter().max());
-        Ok((selected_rows, bounds.map(|(first, last)| HashRange::new(*first, *last))))
+        Ok(Some((selected_rows, bounds.map(|(first, last)| HashRange::new(*first, *last)))))
     }
 }
 

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 use userseq_cluster::{Answer, NodeConfig, TableDefinition};
-use userseq_model::{ErrorCode, EventKey, Query, Result, compare_results};
+use userseq_model::{ErrorCode, Event, EventBatch, EventKey, OwnedId, Query, Result, compare_results};
 use userseq_reference::Dataset;
 
 use crate::harness::{Cluster, DATASET, create_batch, create_config, create_schema, wait_until};
@@ -215,8 +215,8 @@ async fn an_event_lookup_fails_over_from_silent_replicas() {
             block_link(&cluster, coordinator, *index);
         }
         let lookup = timeout(Duration::from_millis(1500), cluster.node(coordinator).find_events(dataset_id, &keys));
-        let batches = lookup.await.expect("the lookup waited for a silent replica").unwrap();
-        assert_eq!(batches.iter().flat_map(|batch| batch.iter_events()).count(), events.len());
+        let found_events = lookup.await.expect("the lookup waited for a silent replica").unwrap();
+        assert_eq!(found_events.batches().iter().flat_map(|batch| batch.iter_events()).count(), events.len());
         cluster.network.unblock_links();
     }
     cluster.shut_down().await;
@@ -231,8 +231,29 @@ async fn an_event_lookup_finds_every_acknowledged_commit() {
         let event = create_batch(event_ids.clone(), index as i64).get_event(3);
         let keys = [EventKey { user_hash: event.user_id.as_id().hash_user(), timestamp: event.timestamp }];
         cluster.ingest(0, event_ids).await;
-        let batches = cluster.node(index % 6).find_events(dataset_id, &keys).await.unwrap();
-        assert_eq!(Vec::from_iter(batches.iter().flat_map(|batch| batch.iter_events())), [event]);
+        let found_events = cluster.node(index % 6).find_events(dataset_id, &keys).await.unwrap();
+        assert_eq!(Vec::from_iter(found_events.batches().iter().flat_map(|batch| batch.iter_events())), [event]);
+    }
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_event_lookup_waits_for_memory_and_a_small_one_does_not() {
+    let cluster = start_cluster_with(3, NodeConfig { memory_limit: Some(1 << 30), ..create_config() }).await;
+    let (node, dataset_id) = (cluster.node(0), cluster.get_state().get_dataset(DATASET).unwrap().id);
+    let events = [0, 1].map(|row| create_batch(0..2, 0).get_event(row));
+    let copies = (1000..3000).map(|id| Event { event_id: OwnedId::parse(&id.to_string()), ..events[0].clone() });
+    node.ingest(DATASET, vec![EventBatch::from_events(&create_schema(), &Vec::from_iter(copies))], None).await.unwrap();
+    let [large_keys, small_keys] =
+        events.map(|event| [EventKey { user_hash: event.user_id.as_id().hash_user(), timestamp: event.timestamp }]);
+    let find_events = |keys| timeout(Duration::from_secs(2), node.find_events(dataset_id, keys));
+
+    // The copies are in the log at first, and then in the published snapshot.
+    for _ in 0..3 {
+        let found_events = find_events(&large_keys).await.unwrap().unwrap();
+        assert_eq!(found_events.batches().iter().map(EventBatch::len).sum::<usize>(), 2001);
+        assert!(find_events(&large_keys).await.is_err());
+        assert_eq!(find_events(&small_keys).await.unwrap().unwrap().batches()[0].len(), 1);
     }
     cluster.shut_down().await;
 }

@@ -4,6 +4,7 @@ use axum::body::Body;
 use axum::extract::State;
 use serde::Deserialize;
 use userseq_catalog::{Dataset, LoadId};
+use userseq_cluster::FoundEvents;
 use userseq_formats::{encode_live_body, list_reload_keys};
 use userseq_model::{Error, EventBatch, EventKey, Result};
 use userseq_runtime::JobPriority;
@@ -47,11 +48,11 @@ pub(super) async fn find_events(
     let (bytes, _reservation) = api.uploads.read_body(body).await?;
     let keys = EventKey::decode_list(&bytes)
         .ok_or_else(|| Error::invalid_request("expected sorted, distinct pairs of a user hash and a timestamp"))?;
-    let batches = find_stored_events(&api, &dataset, load_id, keys).await?;
-    if batches.is_empty() {
+    let events = find_stored_events(&api, &dataset, load_id, keys).await?;
+    if events.batches().is_empty() {
         return Ok(Vec::new());
     }
-    Ok(api.environment.run_blocking(move || encode_live_body(&batches)).await.map_err(Error::from)?)
+    Ok(api.environment.run_blocking(move || encode_live_body(events.batches())).await.map_err(Error::from)?)
 }
 
 /// Returns `batches`, unless they would duplicate events of `dataset` or merge two columns in one property.
@@ -81,9 +82,9 @@ pub(super) async fn check_readings(
     }
     let list_keys = move || (list_reload_keys(&batches), batches);
     let (keys, batches) = api.environment.run_blocking_at(JobPriority::Feed, list_keys).await;
-    let stored_batches = find_stored_events(api, dataset, load_id, keys).await?;
+    let stored_events = find_stored_events(api, dataset, load_id, keys).await?;
     let precision = api.node.catalog().get_state().get_identity_precision(dataset.id);
-    let check = move || userseq_formats::check_reload(&batches, &stored_batches, precision).map(|()| batches);
+    let check = move || userseq_formats::check_reload(&batches, stored_events.batches(), precision).map(|()| batches);
     api.environment.run_blocking_at(JobPriority::Feed, check).await
 }
 
@@ -92,7 +93,7 @@ async fn find_stored_events(
     dataset: &Dataset,
     load_id: Option<u64>,
     mut keys: Vec<EventKey>,
-) -> Result<Vec<EventBatch>> {
+) -> Result<FoundEvents> {
     let state = api.node.catalog().get_state();
     if let Some(replacement) = load_id.and_then(|load_id| state.find_replacement(LoadId(load_id))) {
         keys.retain(|key| !replacement.range.contains(&key.timestamp));

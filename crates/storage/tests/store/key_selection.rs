@@ -21,9 +21,10 @@ fn exactly_the_events_with_the_keys_are_selected() {
     for step in [7, 9_001, 70_000] {
         let mut keys = Vec::from_iter((0..140_000).rev().step_by(step).map(|index| get_key(&create_event(index))));
         keys.sort();
-        let batches = snapshot.select_keys(&keys).unwrap().read_batches(HashRange::FULL);
+        let batches = snapshot.select_keys(&keys, usize::MAX).unwrap().unwrap().read_batches(HashRange::FULL);
         let selected = Vec::from_iter(batches.flat_map(|batch| Vec::from_iter(batch.unwrap().iter_events())));
         let expected: HashSet<_> = events.iter().filter(|event| keys.binary_search(&get_key(event)).is_ok()).collect();
+        assert!(selected.is_empty() || snapshot.select_keys(&keys, selected.len() - 1).unwrap().is_none());
         assert_eq!((selected.len(), HashSet::from_iter(&selected)), (expected.len(), expected));
     }
 }
