@@ -10,7 +10,4 @@ that a replica refuses because it blocks a purge leaves the catalog.
 **Cost.** One catalog command for each creation, renewal and release. Without a quorum, each waits for the RPC timeout and then
 succeeds as before.
 
-**Remains.** A backup still fails if a table is replaced or dropped before it is saved, because `drop_unused_tables` ignores pins.
-`pin_does_not_keep_replaced_table` is expected to fail.
-
 **Test.** `a_pin_survives_a_rolling_restart_and_the_moves_of_its_partitions` in `crates/cluster/tests/data_plane/purges/pins.rs`.

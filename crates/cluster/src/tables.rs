@@ -228,7 +228,7 @@ impl Node {
     }
 
     /// Returns all tables of a dataset in the snapshot `sequence`, and that sequence. By default it is the first snapshot
-    /// that has every acknowledged commit. Fails if it has expired, since a pin does not keep a replaced or dropped table.
+    /// that has every acknowledged commit. Fails if it has expired, since a replaced or dropped table may be gone by then.
     pub async fn list_tables(
         &self,
         dataset_name: &str,

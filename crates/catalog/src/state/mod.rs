@@ -231,6 +231,9 @@ pub struct CatalogState {
     /// The last sequence when each scanned dataset got its final precision. Read it with [`Self::get_commit_precision`].
     #[serde(default)]
     last_provisional_sequences: OrdMap<DatasetId, Sequence>,
+    /// The contents of tables that only pinned snapshots have, each with the `clock` at which it is dropped regardless.
+    #[serde(default)]
+    pinned_table_deadlines: OrdMap<DatasetId, Duration>,
 }
 
 impl CatalogState {

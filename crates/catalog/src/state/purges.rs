@@ -325,6 +325,27 @@ mod tests {
     }
 
     #[test]
+    fn a_pin_keeps_a_dropped_table_for_twelve_hours() {
+        let state = &mut CatalogState::default();
+        let dataset_id = create_dataset(state, "ads");
+        let storage_ids = ["user_id", "event_type"].map(|key| {
+            let load_id = begin_table_load(state, dataset_id, key);
+            let (storage_id, sequence) = (state.loads[&load_id].dataset_id, state.commit_gap());
+            state.publish_table(storage_id, sequence).unwrap();
+            state.apply(&RecordPin { dataset_id, pin_id: 1, sequence, duration: 24 * HOUR }).unwrap();
+            storage_id
+        });
+        let [sequence, _] = storage_ids.map(|storage_id| state.apply(&DropTable { storage_id }).unwrap());
+        for elapsed in [HOUR, HOUR, HOUR, 10 * HOUR] {
+            truncate_log(state, elapsed);
+        }
+        assert_eq!(storage_ids.map(|id| state.find_stored_table(id).is_some()), [true, false]);
+        assert!(state.find_purge_blocker(sequence).unwrap().contains("by_user_id"));
+        truncate_log(state, 3 * HOUR);
+        assert_eq!((state.find_stored_table(storage_ids[0]), state.iter_pins(dataset_id).count()), (None, 1));
+    }
+
+    #[test]
     fn a_deletion_by_time_limits_pins_and_replacements() {
         let state = &mut CatalogState::default();
         let dataset_id = create_dataset(state, "ads");

@@ -17,13 +17,14 @@ use userseq_model::{
 };
 
 use super::{
-    BeginLoad, CatalogState, Dataset, DatasetId, DeletionKind, ExpiryPolicy, Load, LoadStatus, Proposal, Sequence,
+    BeginLoad, CatalogState, Dataset, DatasetId, DeletionKind, ExpiryPolicy, Load, LoadStatus, MAX_PURGE_BLOCKING_TIME,
+    Proposal, Sequence,
 };
 use crate::Rejection;
 
 /// The name of every storage dataset starts with this, and that of no other dataset.
 pub const TABLE_STORAGE_PREFIX: &str = ".table-";
-/// It counts the contents that are being loaded, and those that only older snapshots have.
+/// It counts the contents that are being loaded, and those that only older snapshots have, unless those have expired.
 const MAX_TABLES_PER_DATASET: usize = 200;
 
 /// One content of a table.
@@ -126,11 +127,22 @@ impl CatalogState {
         }
     }
 
-    /// Drops the contents that no readable snapshot has, and those whose load has expired.
+    /// Drops the contents that no readable snapshot has, and those whose load has expired. Pins delay that by at most
+    /// [`MAX_PURGE_BLOCKING_TIME`].
     pub(super) fn drop_unused_tables(&mut self) {
+        let deadlines = std::mem::take(&mut self.pinned_table_deadlines);
         for (&storage_id, table) in &self.tables.clone() {
             let is_unused = match &table.sequences {
-                Some(sequences) => sequences.end <= self.get_snapshot_floor(),
+                Some(sequences) if sequences.end > self.get_snapshot_floor() => false,
+                Some(sequences) => {
+                    let deadline = deadlines.get(&storage_id).copied().unwrap_or(self.clock + MAX_PURGE_BLOCKING_TIME);
+                    let is_pinned = self.clock <= deadline
+                        && self.iter_pins(table.owner_id).any(|(_, sequence)| sequences.contains(&sequence));
+                    if is_pinned {
+                        self.pinned_table_deadlines.insert(storage_id, deadline);
+                    }
+                    !is_pinned
+                }
                 None => self.loads.values().all(|load| load.dataset_id != storage_id),
             };
             if is_unused {
@@ -198,7 +210,8 @@ impl Proposal for BeginTableLoad {
 impl BeginTableLoad {
     fn build_schema(&self, state: &CatalogState, owner: &Dataset) -> Result<Schema, Error> {
         validate_table_name(&self.name)?;
-        if state.iter_tables(owner.id).count() >= MAX_TABLES_PER_DATASET {
+        let tables = state.iter_tables(owner.id).filter(|(id, _)| !state.pinned_table_deadlines.contains_key(id));
+        if tables.count() >= MAX_TABLES_PER_DATASET {
             let message = format!("dataset {:?} has the limit of {MAX_TABLES_PER_DATASET} tables", owner.name);
             return Err(Error::new(ErrorCode::TooLarge, message));
         }
