@@ -12,8 +12,7 @@ ends the body.
 exports, table exports and flat results. A reset in place of an orderly close would not cover a killed node, and refusing the
 protocol would break every download behind a default nginx.
 
-**Cost.** Such a download starts only once it is complete, and gets 413 beyond 1/16 of the memory limit (at least 32 MiB).
-The expected failure `large_http_1_0_download_is_refused` shows that.
+**Cost.** Such a download starts only once it is complete, and a large one [takes disk space](bug-large-http-1-0-download-is-refused.md).
 
 **Regression.** An independent model test of the fix showed that a client which stopped reading kept that budget
 (`stalled_http_1_0_download_blocks_others`). Its download is now aborted after 30 s.

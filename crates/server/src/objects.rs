@@ -28,7 +28,7 @@ const CONCURRENT_RANGE_COUNT: usize = 4;
 /// The allowed locations, each with a client of its bucket.
 pub(crate) struct ObjectReader {
     locations: Vec<(S3Url, AmazonS3)>,
-    download_directory: PathBuf,
+    pub download_directory: PathBuf,
     disk_budget: DiskBudget,
 }
 

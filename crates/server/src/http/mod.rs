@@ -25,6 +25,7 @@ mod queries;
 mod readings;
 mod reload;
 mod reports;
+mod response_file;
 mod response_length;
 mod revocations;
 mod source_columns;
@@ -101,7 +102,7 @@ impl Api {
                 config.memory_limit.map_or(u64::MAX, |limit| (limit / 2).max(MIN_DECODED_BODY_BYTES)),
             ),
             exports: ExportBudget::new(config),
-            buffered_responses: ResponseBudget::new(body_budget_bytes),
+            buffered_responses: ResponseBudget::new(body_budget_bytes, objects.download_directory.clone()),
             // A live batch need not wait for the slices of a bulk load, even on one core.
             parser_slots: Arc::new(Semaphore::new(config.thread_count + 2)),
             objects,
@@ -109,6 +110,10 @@ impl Api {
             running_queries: RunningQueries::default(),
             metrics: Metrics::new(),
         })
+    }
+
+    async fn read_available_bytes(&self) -> userseq_model::Result<u64> {
+        Ok(self.node.read_progress().await?.available_bytes)
     }
 }
 

@@ -173,8 +173,7 @@ fn create_survey_conflict(subject: &str) -> Error {
 async fn open_object(api: &Api, request: ObjectInput, schema: &Schema, first_byte: u64) -> Result<Input> {
     let ObjectInput { object, settings, load_survey, .. } = request;
     let options = parse_settings(settings).map_err(Error::invalid_request)?.adapt_to_schema(schema);
-    let read_available_bytes = || async { Ok(api.node.read_progress().await?.available_bytes) };
-    let bytes = api.objects.download_object(&object, first_byte, read_available_bytes).await?;
+    let bytes = api.objects.download_object(&object, first_byte, || api.read_available_bytes()).await?;
     let mut input = Input::from_named_bytes(&object.url, bytes, &options)?;
     load_survey.map_or(Ok(()), |survey| input.set_load_survey(survey))?;
     Ok(input)

@@ -1,0 +1,62 @@
+//! Holds the part of a buffered response that exceeds its memory budget, in a file without a name.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::{Bytes, BytesMut};
+use tokio::fs::File;
+use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
+use userseq_model::{Error, ErrorCode, Result};
+
+const CHUNK_BYTES: usize = 256 << 10;
+
+pub(super) struct ResponseFile {
+    file: File,
+    byte_count: u64,
+    /// The sum of `byte_count` over all files of this node.
+    total_bytes: Arc<AtomicU64>,
+}
+
+impl ResponseFile {
+    pub fn create(directory: &Path, total_bytes: Arc<AtomicU64>) -> Result<Self> {
+        let file = File::from_std(tempfile::tempfile_in(directory).map_err(convert_error)?);
+        Ok(Self { file, byte_count: 0, total_bytes })
+    }
+
+    /// Fails if all files would take over a quarter of the space that is free without them: with `too_large` if the
+    /// `excess_bytes` of the response over the whole memory budget would, and otherwise with `overloaded`.
+    pub async fn append_chunk(&mut self, chunk: &[u8], excess_bytes: u64, available_bytes: u64) -> Result<()> {
+        let previous_total = self.total_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+        self.byte_count += chunk.len() as u64;
+        let limit = available_bytes.saturating_add(previous_total) / 4;
+        if previous_total + chunk.len() as u64 > limit {
+            let code = if excess_bytes > limit { ErrorCode::TooLarge } else { ErrorCode::Overloaded };
+            return Err(Error::new(code, format!("this node's disk buffers at most {limit} bytes of responses")));
+        }
+        self.file.write_all(chunk).await.map_err(convert_error)
+    }
+
+    /// Reports any error of the last write, and moves to the start of the file.
+    pub async fn finish_writing(&mut self) -> Result<()> {
+        self.file.flush().await.map_err(convert_error)?;
+        self.file.rewind().await.map(drop).map_err(convert_error)
+    }
+
+    /// Returns `None` at the end of the file, and after an error, which leaves the response short of its length.
+    pub async fn read_chunk(&mut self) -> Option<Bytes> {
+        let mut chunk = BytesMut::with_capacity(CHUNK_BYTES);
+        (self.file.read_buf(&mut chunk).await.ok()? > 0).then(|| chunk.freeze())
+    }
+}
+
+impl Drop for ResponseFile {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+    }
+}
+
+fn convert_error(error: io::Error) -> Error {
+    Error::new(ErrorCode::Internal, format!("cannot buffer the response in a file: {error}"))
+}
