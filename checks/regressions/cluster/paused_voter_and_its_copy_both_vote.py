@@ -6,6 +6,7 @@ Steps, on three nodes with leader L and followers V and D:
      to connect to C. Commit 100 `left` events on L, which needs C.
   3. Partition the network into {L, C} and {D, V}, and resume V. Send 100 `right` events to D.
   4. Kill V, end the partition, and count on L, D and C.
+Then repeat with C on the machine of V, where it finds the restart record of V.
 With --control, the process of V is restarted instead of resumed.
 
 Got: `left` and `right` are acknowledged with the same sequence, and no node counts both. Usually the cluster then reports
@@ -21,6 +22,7 @@ it knows the later lineage of C. The cut of step 2 keeps the former address of V
 Needs: root, `unshare`, `setpriv`, `ip` and `nft`.
 """
 
+import shutil
 import signal
 import tempfile
 import time
@@ -65,7 +67,7 @@ def cut_links(cluster, left_nodes, right_nodes, other_rules=()):
     cluster.set_rules(rules + cluster.build_cut_rules(right_nodes, left_nodes, VERDICT))
 
 
-def case():
+def check_paused_voter(is_same_machine):
     with tempfile.TemporaryDirectory() as directory, NamespaceCluster(directory, 3, thread_count=1) as cluster:
         wait_until(lambda: len(cluster.find_nodes("voter")) == 3, 60, "three voters")
         [leader] = cluster.find_nodes("leader")
@@ -78,6 +80,10 @@ def case():
         copy = Node(cluster, 3)
         copy.zone, copy.directory = original.zone, cluster.copy_disk(original)
         cluster.signal_node(original, signal.SIGSTOP)
+        if is_same_machine:
+            # Only a copy from after the pause matches the restart record.
+            copy.directory = shutil.copytree(original.directory, cluster.data_directory / "paused-copy")
+            copy.volatile_directory = original.volatile_directory
         wait_until(lambda: has_down_node(leader), 30, "the paused voter to be down")
         cut_links(cluster, [leader], [follower], cluster.build_cut_rules([follower], [copy], VERDICT))
         original.is_member = False
@@ -99,7 +105,12 @@ def case():
         is_healthy = cluster.wait_until_healthy(20)
         expected = {event_type: EVENT_COUNT for event_type, sequence in sequences.items() if sequence}
         counts = [count_events(node, max(filter(None, sequences.values()))) for node in (leader, follower, copy)]
-        check(counts == [expected] * 3, f"{sequences=}, {is_healthy=}: L, D and C count {counts}")
+        check(counts == [expected] * 3, f"{is_same_machine=}, {sequences=}, {is_healthy=}: L, D and C count {counts}")
+
+
+def case():
+    for is_same_machine in (False, True):
+        check_paused_voter(is_same_machine)
 
 
 enter_namespaces()

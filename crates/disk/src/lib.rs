@@ -109,6 +109,12 @@ pub trait Disk: Debug + Send + Sync {
     /// Returns the number of bytes that can still be written.
     fn available_bytes(&self) -> io::Result<u64>;
 
+    /// Creates the file `path` if it is missing, and locks it until the result is dropped. Fails if another process holds
+    /// the lock. The default is for a disk that no other process can open.
+    fn lock_file(&self, _path: &str) -> io::Result<Box<dyn Send>> {
+        Ok(Box::new(()))
+    }
+
     /// Durably replaces the content of `path`: after a crash it has either the old or the new content.
     ///
     /// A crash may leave `<path>.tmp` behind. Concurrent calls must use different paths.

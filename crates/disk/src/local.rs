@@ -136,6 +136,12 @@ impl Disk for LocalDisk {
         }))
     }
 
+    fn lock_file(&self, path: &str) -> io::Result<Box<dyn Send>> {
+        let file = File::options().create(true).append(true).open(self.root.join(path))?;
+        file.try_lock()?;
+        Ok(Box::new(file))
+    }
+
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>> {
         let open_reader = || self.readers.open(self.root.join(path), self.uses_page_cache);
         Ok(Arc::new(self.counters.small_operations.count_operation(open_reader)?))

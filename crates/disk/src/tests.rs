@@ -60,3 +60,13 @@ fn full_disk_rejects_appends() {
     disk.set_capacity(Some(4));
     assert_eq!(disk.write_atomic("file", b"12345").unwrap_err().kind(), ErrorKind::StorageFull);
 }
+
+#[test]
+fn lock_is_exclusive_until_it_is_dropped() -> io::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (disk, other_disk) = (LocalDisk::open(directory.path())?, LocalDisk::open(directory.path())?);
+    let lock = disk.lock_file("lock")?;
+    assert_eq!(other_disk.lock_file("lock").err().map(|error| error.kind()), Some(ErrorKind::WouldBlock));
+    drop(lock);
+    other_disk.lock_file("lock").map(drop)
+}

@@ -17,11 +17,12 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use userseq_runtime::{ClusterId, Environment, NodeId};
 
+use super::generations::{Generation, GenerationFile, create_generation, load_generations};
 use super::log_file::{self, Operation};
 use super::log_store::LogStore;
 use super::machine::StateMachine;
 use super::recovery::{self, VoterStatuses};
-use super::restart_record::{KnownLineages, Lineage, RestartRecord};
+use super::restart_record::{KnownLineages, Lineage, RestartRecord, lock_records};
 use super::{DIRECTORY, Entry, LogId, Membership, RaftNode, RunningVoter, Vote, network, quorum_override, sole_voter};
 use crate::context::Context;
 use crate::identity::VoterRole;
@@ -37,6 +38,9 @@ pub(crate) struct VoterSlot {
     pub(super) override_id: Mutex<Option<u64>>,
     /// It includes that of the own log, once that is new or confirmed.
     pub(super) lineages: KnownLineages,
+    pub(super) generations: GenerationFile,
+    /// Whether this process may use the node's restart records. It is set when the first log is opened.
+    pub(super) has_record_lock: OnceLock<bool>,
     /// The first membership in which this voter restarted alone since it last had another voter; see `sole_voter`.
     pub(super) unverified_position: Mutex<Option<Position>>,
     /// Whether `sole_voter` has detected a diverged history and is ending this boot.
@@ -107,6 +111,7 @@ pub(crate) async fn start(context: &Arc<Context>) -> Result<(), CatalogError> {
         context.voter.had_data.get_or_init(|| had_data);
     }
     if let Some(role) = identity.voter {
+        load_generations(context).await?;
         let has_other_voters = identity.voters.iter_peers().any(|peer| peer.id != context.node_id);
         match launch(context, role.id, Origin::EarlierBoot).await {
             Err(error)
@@ -232,6 +237,7 @@ pub(super) async fn remove_record(context: &Context, id: VoterId) -> io::Result<
 /// Opens the files of voter `id` and runs it in the background.
 pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) -> io::Result<()> {
     sole_voter::check_divergence_file(context).await?;
+    context.voter.has_record_lock.get_or_init(|| lock_records(context));
     let environment = context.environment().create_child();
     let machine = StateMachine::open(environment.clone(), context.disk.clone(), context.feed.clone()).await?;
     let log = LogStore::open(&environment, context.disk.clone()).await?;
@@ -282,22 +288,22 @@ async fn run_voter(
     if origin == Origin::EarlierBoot && context.identity.get().address.is_none() {
         recovery::load_member_addresses(context, log.clone(), machine.clone()).await?;
     }
-    let is_resumed = origin == Origin::EarlierBoot && resume_lineage(context, id, &log).await?;
+    let resumed_lineage = if origin == Origin::EarlierBoot { resume_lineage(context, id, &log).await? } else { None };
+    let mut generation = context.voter.generations.get(id).filter(|newest| Some(newest.lineage) == resumed_lineage);
     let (mut new_lineage, mut min_log_id) = (None, None);
-    if !is_resumed {
+    if resumed_lineage.is_none() {
         remove_record(context, id).await?;
         let lineage = *new_lineage.insert(Lineage(environment.generate_random()));
         context.voter.lineages.insert((id, lineage));
     }
-    if origin == Origin::ThisBoot || is_resumed {
-        environment.spawn(exchange_lineages(context.clone()));
-    } else {
+    if let Some(lineage) = new_lineage.filter(|_| origin != Origin::ThisBoot) {
         if log.is_sole_voter() {
             sole_voter::wait_for_leader_contact(context).await;
         }
         // A learner discards the lineages in these statuses.
         let was_learner = !context.get_known_voters().contains(context.node_id);
-        let statuses = collect_all_statuses(context, id).await;
+        let (new_generation, statuses) = announce_generation(context, id, lineage).await?;
+        generation = Some(new_generation);
         if was_learner {
             environment.spawn(exchange_lineages(context.clone()));
         }
@@ -306,34 +312,62 @@ async fn run_voter(
         }
         log.write(statuses.get_highest_vote().map(Operation::SaveVote).into_iter().collect()).await?;
         min_log_id = statuses.get_highest_log_id();
+    } else {
+        environment.spawn(exchange_lineages(context.clone()));
     }
-    let voter = Arc::new(RunningVoter::start(context, environment, id, (log.clone(), machine), min_log_id).await?);
+    let voter = Arc::new(
+        RunningVoter::start(context, environment, (id, generation), (log.clone(), machine), min_log_id).await?,
+    );
     context.voter.update(|local| local.running = Some(voter.clone()));
     environment.spawn(enable_elections(context.clone(), voter.clone(), log, new_lineage));
     environment.spawn(super::redaction::purge_redacted_entries(context.clone(), voter.clone()));
-    Err(leader::lead_when_elected(context, &voter).await)
+    tokio::select! {
+        biased;
+        () = context.voter.generations.wait_until_superseded(id, generation) => Err(io::Error::other(
+            "another process has started with a copy of this data directory; if it still runs, stop one of the two",
+        )),
+        error = leader::lead_when_elected(context, &voter) => Err(error),
+    }
 }
 
-/// Returns whether the restart record and a majority show that `log` lacks nothing that it acknowledged. Returns `false`
-/// without a usable record, or once every voter has answered.
+/// Returns a generation for `lineage` that is the highest on every voter, and their statuses from after they saved it.
+async fn announce_generation(
+    context: &Context,
+    id: VoterId,
+    lineage: Lineage,
+) -> io::Result<(Generation, VoterStatuses)> {
+    loop {
+        let generation = create_generation(context, id, lineage).await?;
+        let statuses = collect_all_statuses(context, id).await;
+        statuses.save_generations(context).await?;
+        if !context.voter.generations.is_superseded(id, Some(generation)) {
+            return Ok((generation, statuses));
+        }
+    }
+}
+
+/// Returns the lineage of the restart record, if that and a majority show that `log` lacks nothing that it acknowledged.
+/// Returns `None` without a usable record, or once every voter has answered.
 ///
 /// No other voter can confirm that a copy of a sole voter's disk has not run elsewhere, so it also awaits its learners and
 /// seeds, and its history stays unverified.
-async fn resume_lineage(context: &Context, id: VoterId, log: &LogStore) -> io::Result<bool> {
-    let Some(record) = RestartRecord::new(context, id) else { return Ok(false) };
+async fn resume_lineage(context: &Context, id: VoterId, log: &LogStore) -> io::Result<Option<Lineage>> {
+    let Some(record) = RestartRecord::new(context, id) else { return Ok(None) };
     let (job_record, position) = (record.clone(), log.get_position());
     let Some(lineage) = context.environment().run_blocking(move || job_record.find_lineage(position)).await else {
-        return Ok(false);
+        return Ok(None);
     };
-    let is_confirmed = |statuses: &VoterStatuses| statuses.is_lineage_confirmed(id, lineage);
+    let is_newest = || context.voter.generations.get(id).is_none_or(|generation| generation.lineage == lineage);
+    let is_confirmed = |statuses: &VoterStatuses| is_newest() && statuses.is_lineage_confirmed(id, lineage);
     let statuses = collect_statuses(context, id, is_confirmed).await;
-    if statuses.is_sole_voter(context) {
+    statuses.save_generations(context).await?;
+    if statuses.is_sole_voter(context) && is_newest() {
         sole_voter::save_unverified_position(context, log.get_voters_position()).await?;
     } else if !is_confirmed(&statuses) {
-        return Ok(false);
+        return Ok(None);
     }
     context.voter.lineages.insert((id, lineage));
-    log.start_recording(record, lineage).await.map(|()| true)
+    log.start_recording(record, lineage).await.map(|()| Some(lineage))
 }
 
 /// Lets this voter and the others learn each other's lineages, once it is no longer a learner.

@@ -1,6 +1,7 @@
 //! Raft's messages over [`userseq_runtime::Rpc`]. Every response also carries the responder's wall clock.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use userseq_model::Timestamp;
 use userseq_runtime::{Peer, Request};
 
 use super::checkpoint_file::Content;
+use super::generations::{Generation, Generations, save_generations};
 use super::machine::Checkpoint;
 use super::{RaftNode, RunningVoter, Types, Vote, sole_voter};
 use crate::context::Context;
@@ -45,6 +47,8 @@ enum Refusal {
     LogMissing,
     #[error("{0}")]
     Unavailable(String),
+    #[error("another process has taken over the sender's voter id")]
+    Superseded(Generations),
 }
 
 trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -56,15 +60,26 @@ trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
 
 #[derive(Serialize, Deserialize)]
 struct Envelope<M> {
+    sender: VoterId,
+    sender_generation: Option<Generation>,
     recipient: VoterId,
     /// The newest committed membership that the sender knows.
     voters: Arc<Voters>,
+    generations: Generations,
     message: M,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Response<R> {
+    reply: R,
+    /// That of the responder.
+    generation: Option<Generation>,
+    wall_time: Timestamp,
 }
 
 impl<M: Message> Request for Envelope<M> {
     const SERVICE: &'static str = M::SERVICE;
-    type Response = Result<(M::Reply, Timestamp), Refusal>;
+    type Response = Result<Response<M::Reply>, Refusal>;
 }
 
 impl Message for AppendEntriesRequest<Types> {
@@ -143,7 +158,7 @@ pub(super) fn register_services(context: &Arc<Context>) {
     context.serve(receive::<TransferLeaderRequest<Types>>);
 }
 
-async fn receive<M: Message>(context: Arc<Context>, envelope: Envelope<M>) -> Result<(M::Reply, Timestamp), Refusal> {
+async fn receive<M: Message>(context: Arc<Context>, envelope: Envelope<M>) -> Result<Response<M::Reply>, Refusal> {
     sole_voter::learn_voters(&context, &envelope.voters).await;
     if context.identity.get().voter.map(|role| role.id) != Some(envelope.recipient) {
         return Err(Refusal::LogMissing);
@@ -152,13 +167,24 @@ async fn receive<M: Message>(context: Arc<Context>, envelope: Envelope<M>) -> Re
     if voter.id != envelope.recipient {
         return Err(Refusal::Unavailable("the node is replacing its Raft log".to_owned()));
     }
+    save_generations(&context, &envelope.generations).await.map_err(|error| Refusal::Unavailable(error.to_string()))?;
+    let generations = &context.voter.generations;
+    let check_sender = || match generations.is_superseded(envelope.sender, envelope.sender_generation) {
+        true => Err(Refusal::Superseded(generations.get_all())),
+        false => Ok(()),
+    };
+    check_sender()?;
     let reply = envelope.message.deliver(&voter).await.map_err(Refusal::Unavailable)?;
-    Ok((reply, context.environment().get_wall_time()))
+    // A later generation may have read this voter's status before the message took effect.
+    check_sender()?;
+    Ok(Response { reply, generation: voter.generation, wall_time: context.environment().get_wall_time() })
 }
 
 #[derive(Clone)]
 pub(super) struct Network {
     pub context: Arc<Context>,
+    pub voter_id: VoterId,
+    pub generation: Option<Generation>,
     pub observations: Observations,
     pub timeout: Duration,
 }
@@ -180,19 +206,31 @@ pub(super) struct Connection {
 impl Connection {
     async fn send<M: Message>(&self, message: M, timeout: Duration) -> Result<M::Reply, Unreachable<Types>> {
         let context = &self.network.context;
-        let envelope = Envelope { recipient: self.recipient, voters: context.get_known_voters(), message };
+        let envelope = Envelope {
+            sender: self.network.voter_id,
+            sender_generation: self.network.generation,
+            recipient: self.recipient,
+            voters: context.get_known_voters(),
+            generations: context.voter.generations.get_all(),
+            message,
+        };
         let peer = context.addresses.resolve(&self.peer);
         let response = context.rpc.call(&peer, &envelope, timeout).await;
         context.addresses.record_outcome(&peer, response.is_ok());
         let observe = |observation| self.network.observations.lock().insert(self.recipient, observation);
         match response.map_err(|error| Unreachable::new(&error))? {
-            Ok((reply, wall_time)) => {
+            Ok(response) if context.voter.generations.is_superseded(self.recipient, response.generation) => {
+                Err(Unreachable::new(&io::Error::other("another process has taken over the responder's voter id")))
+            }
+            Ok(Response { reply, wall_time, .. }) => {
                 observe(Observation::Clock { wall_time, received_at: Instant::now() });
                 Ok(reply)
             }
             Err(refusal) => {
-                if matches!(refusal, Refusal::LogMissing) {
-                    observe(Observation::LogMissing);
+                match &refusal {
+                    Refusal::LogMissing => _ = observe(Observation::LogMissing),
+                    Refusal::Superseded(generations) => _ = save_generations(context, generations).await,
+                    Refusal::Unavailable(_) => {}
                 }
                 Err(Unreachable::new(&refusal))
             }

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use userseq_runtime::frame::FrameError;
 use userseq_runtime::{NodeId, Peer, Request, RpcError};
 
+use super::generations::{Generations, save_generations};
 use super::log_store::LogStore;
 use super::machine::StateMachine;
 use super::restart_record::Lineage;
@@ -37,6 +38,7 @@ struct GetVoterStatus {
     voters: Arc<Voters>,
     /// That of the sender, unless it is inherited and not confirmed yet.
     lineage: Option<(VoterId, Lineage)>,
+    generations: Generations,
 }
 
 impl Request for GetVoterStatus {
@@ -58,6 +60,8 @@ pub(super) struct VoterStatus {
     pub override_id: Option<u64>,
     /// The lineage that each voter last named to the responder during its current boot, and the responder's own.
     lineages: BTreeMap<VoterId, Lineage>,
+    /// Those that the responder had saved before it read `log`.
+    generations: Generations,
 }
 
 /// Where a data directory joined or last registered.
@@ -86,10 +90,12 @@ pub(super) struct VoterStatuses {
 }
 
 pub(super) fn register_services(context: &Arc<Context>) {
-    context.serve(|context, GetVoterStatus { sender, voters, lineage }| async move {
+    context.serve(|context, GetVoterStatus { sender, voters, lineage, generations }| async move {
         sole_voter::learn_voters(&context, &voters).await;
         learn_lineage(&context, lineage);
         context.addresses.insert(sender);
+        // The status shows a failure. A quorum override needs it even then.
+        let _ = save_generations(&context, &generations).await;
         get_local_status(&context)
     });
 }
@@ -139,8 +145,17 @@ fn get_local_status(context: &Context) -> VoterStatus {
         Some(_) => RegistrationRecord::OtherAddress,
         None => RegistrationRecord::Unknown { has_data: context.voter.had_data.get() != Some(&false) },
     };
-    let mut status =
-        VoterStatus { responder, registration, voters, voter_sets: Vec::new(), log: None, override_id, lineages };
+    let generations = context.voter.generations.get_all();
+    let mut status = VoterStatus {
+        responder,
+        registration,
+        voters,
+        voter_sets: Vec::new(),
+        log: None,
+        override_id,
+        lineages,
+        generations,
+    };
     if let Some((voter_id, log)) = context.voter.get_log() {
         if let Some(voters) = log.find_last_voters().filter(|voters| voters.position > status.voters.position) {
             status.voters = Arc::new(voters);
@@ -187,6 +202,7 @@ impl VoterStatuses {
             sender: context.get_peer(),
             voters: context.get_known_voters(),
             lineage: status.get_own_lineage(),
+            generations: status.generations.clone(),
         };
         let mut statuses = Self { voters: status.voters.clone(), responses: BTreeMap::new() };
         statuses.responses.insert(context.rpc.address().to_owned(), Ok(status));
@@ -234,6 +250,14 @@ impl VoterStatuses {
             }
         }
         addresses.into_iter().collect()
+    }
+
+    /// Saves the generations that the responders know.
+    pub async fn save_generations(&self, context: &Context) -> io::Result<()> {
+        for status in self.responses.values().flatten() {
+            save_generations(context, &status.generations).await?;
+        }
+        Ok(())
     }
 
     /// Tells the operator how to end the wait for `addresses`, unless there are none.
@@ -345,6 +369,16 @@ impl VoterStatuses {
                 && status.is_at_registered_address(context)
                 && (!self.is_established_voter(status.responder.id) || self.is_successor(peer, &status.responder))
         };
-        self.responses.values().flatten().any(|status| status.responder.id == peer.id || is_replacement(status))
+        let mut statuses =
+            self.responses.values().flatten().filter(|status| self.has_saved_generation(context, status));
+        statuses.any(|status| status.responder.id == peer.id || is_replacement(status))
+    }
+
+    /// Returns whether the responder of `status` has saved the generation of this voter that it was sent, or holds no log.
+    fn has_saved_generation(&self, context: &Context, status: &VoterStatus) -> bool {
+        let Ok(VoterStatus { log: Some(own_log), generations, .. }) = &self.responses[context.rpc.address()] else {
+            return true;
+        };
+        status.log.is_none() || status.generations.get(&own_log.voter_id) >= generations.get(&own_log.voter_id)
     }
 }

@@ -6,6 +6,7 @@
 //! - If a record exists, the voter has acknowledged nothing beyond it within the record's [`Lineage`].
 //! - A voter starts a new lineage only after every other voter has heard of it. Those who still know the old one
 //!   therefore confirm that no copy of the disk has run elsewhere since.
+//! - Only one process at a time uses the records of a node, so two never have the same lineage.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,7 +22,7 @@ use crate::VoterId;
 use crate::context::Context;
 
 /// Identifies consecutive boots of a voter, each of which found the record of the previous one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Lineage(pub u64);
 
 /// The lineages that each voter has named during this boot, oldest first.
@@ -54,6 +55,19 @@ pub(super) struct LogPosition {
     pub last_log_id: Option<LogId>,
 }
 
+/// Locks this node's records until its boot ends. Returns `false` if it has no volatile disk, or another process has the lock.
+pub(super) fn lock_records(context: &Context) -> bool {
+    let Some(disk) = &context.config.volatile_disk else { return false };
+    let hold_lock = |lock| async move {
+        let _lock = lock;
+        std::future::pending::<()>().await;
+    };
+    disk.lock_file(&format!("node-{}", context.node_id))
+        .map(|lock| drop(context.environment().spawn(hold_lock(lock))))
+        .inspect_err(|error| tracing::warn!(%error, "the restart record cannot be locked, so this voter keeps none"))
+        .is_ok()
+}
+
 /// The record of one voter. Its methods block.
 #[derive(Clone)]
 pub(super) struct RestartRecord {
@@ -62,9 +76,11 @@ pub(super) struct RestartRecord {
 }
 
 impl RestartRecord {
-    /// Returns `None` if the node has no volatile disk.
+    /// Returns `None` unless [`lock_records`] has succeeded.
     pub fn new(context: &Context, voter_id: VoterId) -> Option<Self> {
-        Some(Self { disk: context.config.volatile_disk.clone()?, path: format!("voter-{voter_id}") })
+        let disk =
+            context.config.volatile_disk.clone().filter(|_| context.voter.has_record_lock.get() == Some(&true))?;
+        Some(Self { disk, path: format!("voter-{voter_id}") })
     }
 
     /// Returns the recorded lineage if a log at `position` holds all that it acknowledged.

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use userseq_model::Timestamp;
 use userseq_runtime::{Environment, Peer};
 
+use super::generations::Generation;
 use super::log_store::LogStore;
 use super::machine::StateMachine;
 use super::network::{Network, Observation, Observations};
@@ -29,6 +30,7 @@ pub(crate) struct NotLeader {
 pub(crate) struct RunningVoter {
     pub id: VoterId,
     pub raft: Raft,
+    pub(super) generation: Option<Generation>,
     pub(super) environment: Environment,
     /// The oldest last entry that a candidate may have. It stands in for entries that this disk may have lost.
     min_candidate_log_id: Mutex<Option<LogId>>,
@@ -41,13 +43,15 @@ impl RunningVoter {
     pub(super) async fn start(
         context: &Arc<Context>,
         environment: &Environment,
-        id: VoterId,
+        (id, generation): (VoterId, Option<Generation>),
         (log, machine): (LogStore, StateMachine),
         min_candidate_log_id: Option<LogId>,
     ) -> io::Result<Self> {
         let observations = Observations::default();
         let network = Network {
             context: context.clone(),
+            voter_id: id,
+            generation,
             observations: observations.clone(),
             timeout: context.config.failure_timeout,
         };
@@ -57,7 +61,15 @@ impl RunningVoter {
             .map_err(io::Error::other)?;
         let min_candidate_log_id = Mutex::new(min_candidate_log_id);
         let environment = environment.clone();
-        Ok(Self { id, raft, environment, min_candidate_log_id, observations, last_leader_contact: Mutex::default() })
+        Ok(Self {
+            id,
+            raft,
+            generation,
+            environment,
+            min_candidate_log_id,
+            observations,
+            last_leader_contact: Mutex::default(),
+        })
     }
 
     pub async fn write(&self, command: Command) -> Result<Outcome, NotLeader> {

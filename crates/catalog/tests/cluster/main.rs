@@ -3,6 +3,7 @@
 
 mod branches;
 mod commits;
+mod copies;
 mod faults;
 mod format;
 mod harness;
