@@ -6,8 +6,8 @@ export of 39 MB got 413 from a node with 512 MiB.
 **Cause.** The response was buffered in memory to learn its length.
 
 **Fix.** What exceeds the memory budget continues in a file without a name, like the copy of an S3 object. All such files take at
-most a quarter of the free space. Running the export twice, first to count its bytes, would need no space, but its pages and so its
-Parquet row groups depend on the replica that answers.
+most a quarter of the free space. Running the export twice, first to count its bytes, would need no space, but nothing guarantees
+that two runs encode the same bytes.
 
 **Cost.** The disk space until the download ends. A client that reads nothing for 30 minutes loses it.
 
