@@ -9,7 +9,8 @@ stream that lacks its end is fetched again without a message. Bytes that are no 
 **Cause.** librdkafka verifies the CRC-32C of a batch only with `check.crcs=true`.
 
 **Tried.** With that property in `--kafka-config`, both cases end with an error that names the checksum. It belongs in
-`DEFAULT_PROPERTIES`. It is not there because the broker of the reproduction scripts writes 0 as every checksum, so every Kafka script
-would fail, also in copies outside this repository. That broker must compute checksums first; the new script has the function.
+`DEFAULT_PROPERTIES`. A build with it failed 9 of the 11 original Kafka reproduction scripts, whose broker writes 0 as every checksum.
+The fault is that broker's, but those scripts are kept outside this repository and must pass, so the default was not changed.
+That broker must compute checksums first; the new script has the function.
 
 **Test.** `kafka_damaged_batch_is_unnoticed` is expected to fail.
