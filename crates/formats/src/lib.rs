@@ -32,6 +32,7 @@ mod reader;
 mod rejected;
 mod reload;
 mod respellings;
+mod row_validator;
 mod source;
 mod splitting;
 mod survey;
