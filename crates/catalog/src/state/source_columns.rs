@@ -31,6 +31,11 @@ impl SourceColumn {
     pub fn covers_write(&self, load_id: Option<LoadId>) -> bool {
         self.load_ids.is_empty() || load_id.is_some_and(|load_id| self.load_ids.contains(&load_id))
     }
+
+    /// Returns whether the load `load_id` has the column, and no write has committed it.
+    pub fn is_pending_for_load(&self, load_id: LoadId) -> bool {
+        self.load_ids.contains(&load_id)
+    }
 }
 
 impl CatalogState {
@@ -48,6 +53,12 @@ impl CatalogState {
     /// Returns whether the first column of `property` was a plain one of a committed load.
     pub fn has_plain_column(&self, dataset_id: DatasetId, property: &str) -> bool {
         self.find_source_entry(dataset_id, property).is_some_and(|column| column.has_plain_column)
+    }
+
+    /// Returns whether the first column of `property` is a plain one of the uncommitted load `load_id`.
+    pub fn has_pending_plain_column(&self, dataset_id: DatasetId, property: &str, load_id: LoadId) -> bool {
+        self.find_source_entry(dataset_id, property)
+            .is_some_and(|column| column.name.is_empty() && column.is_pending_for_load(load_id))
     }
 
     /// Returns whether a plain column of the load `load_id` may be the first column of `property`, and is not recorded.
@@ -148,7 +159,10 @@ impl Proposal for RecordSourceColumns {
         let is_unused = state.is_dataset_unused(dataset.id);
         for (property, name) in &self.columns {
             let is_new_plain_column = |load_id| state.lacks_plain_column(dataset.id, property, load_id);
+            // The proposer must still find a plain column of its load, to compare it with `name`.
+            let has_plain_column = |load_id| state.has_pending_plain_column(dataset.id, property, load_id);
             if !state.is_property_defined(dataset.id, property)
+                || (name != property && self.load_id.is_some_and(has_plain_column))
                 || (name.is_empty() && !self.load_id.is_some_and(is_new_plain_column))
             {
                 continue;

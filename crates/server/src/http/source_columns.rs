@@ -97,6 +97,7 @@ pub(super) async fn compare_source_columns(
 
 /// Returns a column for each property of `columns` that has no entry for this write in `state`. Fails if a property would
 /// have two, unless the column has the property's own name, or may be that of a feed that filled it before the entry.
+/// The load that first fills a property cannot have its own name beside another column either.
 pub(super) fn list_new_columns(
     state: &CatalogState,
     dataset: &Dataset,
@@ -105,13 +106,12 @@ pub(super) fn list_new_columns(
 ) -> Result<Vec<(String, String)>> {
     let (mut new_columns, mut previous) = (Vec::new(), None::<(&String, &String)>);
     for (property, column) in columns {
-        if column.is_empty() {
-            let is_new = load_id.is_some_and(|load_id| state.lacks_plain_column(dataset.id, property, load_id));
-            new_columns.extend(is_new.then(|| (property.clone(), String::new())));
-            continue;
-        }
-        let check_name = |other: &str| {
-            if is_same_name(other, column) {
+        let is_same_column = |left: &str, right: &str| {
+            is_same_name(left, right)
+                || (load_id.is_none() && is_same_name(strip_sdk_prefix(left), strip_sdk_prefix(right)))
+        };
+        let check_names = |other: &str, column: &str| {
+            if is_same_column(other, column) {
                 return Ok(());
             }
             Err(Error::invalid_request(format!(
@@ -119,14 +119,36 @@ pub(super) fn list_new_columns(
                  that property or to a new one with --rename, or declare a property of its name"
             )))
         };
+        let check_name = |other: &str| check_names(other, column);
+        let source = state.find_source_column(dataset.id, property);
+        if let Some((source, load_id)) = source.zip(load_id)
+            && (column.is_empty() || column == property)
+            && source.is_first_writer
+            && source.is_pending_for_load(load_id)
+        {
+            check_names(property, &source.name)?;
+        }
+        if column.is_empty() {
+            let is_new = load_id.is_some_and(|load_id| state.lacks_plain_column(dataset.id, property, load_id));
+            new_columns.extend(is_new.then(|| (property.clone(), String::new())));
+            continue;
+        }
         // A live batch can have the messages of several producers. Their order, which `columns` lacks, decides the first column.
         if let Some((_, other)) = previous.replace((property, column)).filter(|previous| previous.0 == property)
             && (load_id.is_some() || state.awaits_first_column(dataset.id, property))
         {
             check_name(other)?;
         }
-        match state.find_source_column(dataset.id, property) {
-            Some(source) if is_same_name(&source.name, column) => {
+        let has_plain_column_in_load = |load_id| {
+            new_columns.last().is_some_and(|(name, column)| name == property && column.is_empty())
+                || state.has_pending_plain_column(dataset.id, property, load_id)
+        };
+        match source {
+            None if load_id.is_some_and(has_plain_column_in_load) => {
+                check_name(property)?;
+                new_columns.push((property.clone(), property.clone()));
+            }
+            Some(source) if is_same_column(&source.name, column) => {
                 new_columns.extend((!source.covers_write(load_id)).then(|| (property.clone(), source.name.clone())));
             }
             Some(source) if column != property && (load_id.is_some() || source.is_first_writer) => {
@@ -150,6 +172,11 @@ pub(super) fn list_new_columns(
         }
     }
     Ok(new_columns)
+}
+
+/// Removes the `$` with which analytics SDKs mark their own keys, such as `$os`. Unlike that of `$ Spent`, it is no unit.
+fn strip_sdk_prefix(column: &str) -> &str {
+    column.strip_prefix('$').filter(|name| name.starts_with(|first: char| first.is_ascii_lowercase())).unwrap_or(column)
 }
 
 /// Fails if one of `new_properties` is named like the source column of a property of `dataset`. That column would fill

@@ -225,6 +225,40 @@ async fn a_source_column_of_a_load_stays_only_if_the_load_commits() {
     record_column(load_ids[3], "Revenue (€)").await.unwrap_err();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn batches_with_and_without_an_sdk_prefix_are_accepted_in_either_order() {
+    let cluster = TestCluster::start_single_node().await;
+    for columns in ["userId,os,$browser,spent", "userId,$os,Browser", "userId,OS,$browser"] {
+        send_columns(&cluster, columns).await.expect_json();
+    }
+    for columns in ["userId,$ spent", "userId,os,$os"] {
+        send_columns(&cluster, columns).await.expect_error(400, "invalid_request", "--rename");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_and_a_punctuated_column_of_one_load_conflict_in_any_order() {
+    let cluster = TestCluster::start_single_node().await;
+    let path = format!("/v1/datasets/{DATASET}/loads");
+    let cases: [(&[&str], &[&str], bool); 6] = [
+        (&[""], &["Revenue %"], false),
+        (&["Revenue %"], &[""], false),
+        (&["Revenue %"], &["revenue"], false),
+        (&[], &["", "Revenue %"], false),
+        (&[""], &["Revenue"], true),
+        (&["Revenue"], &["", "revenue"], true),
+    ];
+    for (first_columns, second_columns, is_accepted) in cases {
+        let load_id = cluster.send(Method::POST, &path, "").await.expect_json()["load_id"].as_u64().unwrap();
+        for (columns, is_accepted) in [(first_columns, true), (second_columns, is_accepted)] {
+            let columns = columns.iter().map(|&column| ("revenue".to_owned(), column.to_owned())).collect();
+            let outcome = cluster.client.record_source_columns(DATASET, &columns, Some(load_id)).await;
+            assert_eq!(outcome.is_ok(), is_accepted, "{columns:?} after {first_columns:?}: {outcome:?}");
+        }
+        cluster.send(Method::DELETE, &format!("{path}/{load_id}"), "").await.expect_json();
+    }
+}
+
 /// Sends `body` to `path` once the node has begun to handle the request and `change` is done. Returns the response.
 async fn send_after_change(cluster: &TestCluster, method_and_path: &str, body: &str, change: impl Future) -> Value {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
