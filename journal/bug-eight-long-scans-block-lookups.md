@@ -12,8 +12,7 @@ scan with little service so far runs on an extra thread.
 
 **Rejected.** Running a waiting task inside the long one: if that task is long too, the outer one cannot be cancelled.
 
-**Cost.** A node can briefly run more scan threads than `--threads`, one for each admitted scan. Sixteen long queries still fill
-the admission queue, and further ones get its 429 (`sixteen_long_queries_refuse_lookup`).
+**Cost.** A node can briefly run more scan threads than `--threads`, one for each admitted scan.
 
 **Test.** `checks/regressions/availability/eight_long_scans_block_lookups.py`; `a_scan_does_not_wait_for_long_scans`;
 `a_short_job_runs_while_a_long_task_occupies_every_thread`.

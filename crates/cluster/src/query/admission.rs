@@ -78,6 +78,8 @@ pub(super) struct Admission {
     context: Arc<Context>,
     health: Arc<HealthMonitor>,
     queue: Mutex<AdmissionQueue>,
+    /// Admits the lookups of one user, so that they do not wait for scans.
+    lookup_queue: Mutex<AdmissionQueue>,
     pub balancer: Balancer,
 }
 
@@ -93,8 +95,8 @@ pub(super) struct Permit {
 
 impl Admission {
     pub fn start(context: Arc<Context>, health: Arc<HealthMonitor>) -> Arc<Self> {
-        let admission =
-            Arc::new(Self { context, health, queue: Mutex::new(AdmissionQueue::new()), balancer: Balancer::default() });
+        let [queue, lookup_queue] = [(); 2].map(|()| Mutex::new(AdmissionQueue::new()));
+        let admission = Arc::new(Self { context, health, queue, lookup_queue, balancer: Balancer::default() });
         admission
             .context
             .register(&admission, |admission, request| async move { admission.enqueue_ticket(request).await });
@@ -103,10 +105,10 @@ impl Admission {
     }
 
     /// Returns a permit that is not in any queue yet.
-    pub fn create_permit(self: &Arc<Self>, query_hash: Option<u64>, needs_shares: bool) -> Permit {
+    pub fn create_permit(self: &Arc<Self>, query_hash: Option<u64>, is_lookup: bool, needs_shares: bool) -> Permit {
         let (id, zone_hash) =
             (self.context.environment().generate_random(), xxh3_64(self.context.config.catalog.zone.as_bytes()));
-        let ticket = Ticket { id, coordinator: self.context.node_id(), zone_hash, query_hash };
+        let ticket = Ticket { id, coordinator: self.context.node_id(), zone_hash, query_hash, is_lookup };
         Permit {
             admission: Arc::clone(self),
             ticket,
@@ -131,9 +133,13 @@ impl Admission {
         peers.filter(|peer| self.health.get_rank(peer) < Rank::Down).take(MAX_REMOTE_QUEUE_COUNT).cloned().collect()
     }
 
+    fn get_queue(&self, ticket: Ticket) -> &Mutex<AdmissionQueue> {
+        if ticket.is_lookup { &self.lookup_queue } else { &self.queue }
+    }
+
     async fn enqueue_ticket(&self, Enqueue { ticket, max_wait, needs_shares }: Enqueue) -> Result<Status> {
         let start_signal = {
-            let mut queue = self.queue.lock();
+            let mut queue = self.get_queue(ticket).lock();
             queue.set_node_count(self.context.catalog.get_state().members.len());
             if let Some(coordinator) = queue.find_duplicate(ticket).filter(|_| max_wait.is_none()) {
                 return Ok(Status::Duplicate(coordinator));
@@ -152,8 +158,8 @@ impl Admission {
 
     fn apply_update(&self, update: Update) {
         match update {
-            Update::Renew(ticket) => self.queue.lock().renew_ticket(ticket),
-            Update::Release(ticket) => self.queue.lock().release_ticket(ticket),
+            Update::Renew(ticket) => self.get_queue(ticket).lock().renew_ticket(ticket),
+            Update::Release(ticket) => self.get_queue(ticket).lock().release_ticket(ticket),
             Update::AddSample(sample) => self.balancer.add_sample(&sample),
         }
     }

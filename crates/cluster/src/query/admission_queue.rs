@@ -45,6 +45,8 @@ pub(super) struct Ticket {
     pub zone_hash: u64,
     /// The hash of the dataset and the query text, if the execution may be shared.
     pub query_hash: Option<u64>,
+    /// Whether the query reads one user.
+    pub is_lookup: bool,
 }
 
 /// Is set to the arrival time of a ticket once it may run.
@@ -232,6 +234,7 @@ mod tests {
                     coordinator: NodeId(number),
                     zone_hash: number % 3,
                     query_hash: Some(self.next_id),
+                    is_lookup: false,
                 };
                 self.tickets.extend(self.queue.enqueue_ticket(ticket).map(|_| ticket));
             }

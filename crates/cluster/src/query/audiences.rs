@@ -87,7 +87,7 @@ impl UserListing {
         stream::iter(0..round_count).then(move |round| {
             // The pages of a round lie far apart, and so on different nodes.
             let pages = (round..self.page_count).step_by(round_count as usize);
-            let permit = self.coordinator.executor.admission.create_permit(None, false);
+            let permit = self.coordinator.executor.admission.create_permit(None, false, false);
             let pages = permit.run_when_admitted(move |grant| {
                 try_join_all(pages.map(|page| self.read_page(page, grant.arrival_time)))
             });

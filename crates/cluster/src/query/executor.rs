@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{Completeness, DatasetId, PublishedSnapshot};
 use userseq_engine::{Outcome, ScanRequest};
+use userseq_model::query::QueryType;
 use userseq_model::{ErrorCode, MIN_TIMESTAMP, QueryResponse, QueryStats, Result, Sequence, Timestamp};
 use userseq_runtime::{NodeId, Request, frame};
 use xxhash_rust::xxh3::xxh3_64;
@@ -99,7 +100,8 @@ impl Executor {
 
     fn create_permit(&self, pinned: &PinnedQuery, is_shared: bool) -> Permit {
         let query_hash = is_shared.then(|| xxh3_64(&frame::encode(&pinned.get_key())));
-        self.admission.create_permit(query_hash, self.tree.planner.divides_partitions(pinned.dataset_id))
+        let is_lookup = pinned.first_request.query().query_type() == QueryType::Timeline;
+        self.admission.create_permit(query_hash, is_lookup, self.tree.planner.divides_partitions(pinned.dataset_id))
     }
 
     async fn share_execution(self: &Arc<Self>, pinned: &PinnedQuery) -> Result<Answer> {

@@ -451,3 +451,19 @@ async fn a_scan_that_exceeds_the_budget_on_one_thread_too_is_refused() {
     assert_eq!(cluster.node(0).query(DATASET, &query_json).await.unwrap_err().code, ErrorCode::TooLarge);
     cluster.shut_down().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_timeline_does_not_wait_for_running_scans() {
+    let cluster = start_cluster(3).await;
+    let count_query = format!(r#"{COUNT}, "cache": false, "timeout": "1s""#);
+    // Three steps take each query past its admission.
+    let mut suspended_queries = Vec::from_iter((0..16).map(|_| Box::pin(run_query(&cluster, 0, &count_query))));
+    for _ in 0..3 {
+        for query in &mut suspended_queries {
+            assert!(futures::poll!(query).is_pending());
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    run_query(&cluster, 0, r#""type": "timeline", "user_id": 7, "timeout": "1s""#).await.unwrap();
+    assert_eq!(run_query(&cluster, 0, &count_query).await.unwrap_err().code, ErrorCode::Timeout);
+}
