@@ -9,6 +9,11 @@
 **Failed attempt.** The dataset was created without properties, so that the creator added them with its commit like any other load. The script
 passed, but an `ingest` during that first load was refused for its unknown columns. That is worse than an empty property.
 
-**Not built.** Removing the properties at the abort. Another load may have read its slices with them, and a schema only grows.
+**Second failed attempt.** Each load of a provisional dataset recorded its whole definition, and the creator's abort cleared the dataset's
+properties. That breaks the invariant that a schema only grows. With its assertion lifted the script passed, but:
+
+- A load that had staged a slice with the creator's column could not commit. It does on 0.3.0.
+- A live batch that raced with the abort was acknowledged although the dataset had lost its property. Six seconds later, its 5,000 events
+  were not visible, and the snapshot was still 0.
 
 **Test.** `aborted_creator_leaves_columns` is expected to fail.

@@ -18,7 +18,11 @@ which were committed as strings.
 row set twice. Neither was measured. Finishing a part is refused if a part that finished first has an incompatible type.
 
 **What remains.** A slice is encoded when it arrives, so it keeps the type that another part's open attempt gave it. A fix would keep the
-bodies of slices, and parse them again. It was not built.
+bodies of slices, and parse them again. It was not built, and would not cover `load-add`, which sends encoded slices.
+
+**Failed attempt.** Each part was read only with its own types and those of finished parts. The script passed. But of two interleaved parts with
+`free` and `5`, the second to finish was refused, although 0.3.0 accepts both, and `unfinished_part_refuses_load_add` failed. Parallel parts are
+ordinary, while a commit without a begun part is rare.
 
 **Tests.** `unfinished_attempt_sets_property_type` and `the_type_of_a_discarded_attempt_reaches_neither_merged_slices_nor_the_dataset`.
 `other_part_keeps_type_of_unfinished_attempt` is expected to fail.
