@@ -11,6 +11,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use userseq_catalog::{CatalogState, Commit, DatasetId, LoadStatus, Sequence};
 use userseq_model::HashRange;
 use userseq_runtime::frame;
@@ -71,9 +72,11 @@ fn wake_busy_stores(replicas: &Replicas, state: &CatalogState, after: Sequence) 
     idle_stores
 }
 
-pub(super) async fn record_idle_intervals(replicas: Arc<Replicas>) {
+/// Records the intervals once per flush interval, and after each notification of `request`.
+pub(super) async fn record_idle_intervals(replicas: Arc<Replicas>, request: Arc<Notify>) {
     loop {
-        tokio::time::sleep(replicas.context.environment().add_jitter(replicas.context.settings().flush_interval)).await;
+        let delay = replicas.context.environment().add_jitter(replicas.context.settings().flush_interval);
+        let _ = tokio::time::timeout(delay, request.notified()).await;
         let stores = replicas.get_table().replicas.values().filter_map(|replica| replica.get_store()).collect();
         if replicas.context.run_storage_job(move |context| write_intervals(context, stores)).await.is_err() {
             return;

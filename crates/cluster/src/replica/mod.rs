@@ -13,6 +13,7 @@
 
 mod deficits;
 mod directories;
+mod early_flush;
 mod event_types;
 mod expiry;
 mod follower;
@@ -146,7 +147,9 @@ impl Replicas {
         };
         context.environment().spawn(Reconciler::new(&replicas, directories, supervisor).follow_placement());
         context.environment().spawn(idle::dispatch_changes(replicas.clone()));
-        context.environment().spawn(idle::record_idle_intervals(replicas.clone()));
+        let idle_record_request = Arc::new(Notify::new());
+        context.environment().spawn(idle::record_idle_intervals(replicas.clone(), idle_record_request.clone()));
+        context.environment().spawn(early_flush::request_early_flushes(replicas.clone(), idle_record_request));
         context.environment().spawn(report::report_progress(replicas.clone()));
         context.environment().spawn(maintenance::release_snapshots(replicas.clone()));
         context.environment().spawn(warm_up::warm_up_datasets(replicas.clone()));

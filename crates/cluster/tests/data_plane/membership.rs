@@ -72,6 +72,27 @@ async fn a_node_is_removed_while_a_zone_is_down() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_removal_after_a_load_does_not_wait_for_the_flush_interval() {
+    let mut config = create_config();
+    config.settings.flush_interval = 10 * REMOVAL_TIMEOUT;
+    let mut cluster = Cluster::start(7, config).await;
+    for name in ["idle", "live"] {
+        cluster.node(0).put_dataset(name, create_schema().properties, None).await.unwrap();
+    }
+    retry(async || cluster.node(0).ingest("live", vec![create_batch(0..200, 0)], None).await).await;
+    cluster.load(0, 0..200).await;
+    let removal = timeout(REMOVAL_TIMEOUT, cluster.node(0).remove_node(&Cluster::get_address(6))).await;
+    removal.expect("the stores of the other datasets pass the load early").unwrap();
+    cluster.cut_power(6).await;
+    for index in 0..6 {
+        cluster.cut_power(index).await;
+        cluster.start_node(index).await;
+    }
+    cluster.check_events().await;
+    assert_eq!(retry(async || read_events(cluster.node(0).export("live", None).await?).await).await.len(), 200);
+}
+
 /// Returns a cluster whose nodes are all stopped. Node 2 has missed the load at the sequence, and no node has its staged rows.
 async fn create_cluster_without_staged_rows() -> (Cluster, Sequence) {
     let mut cluster = start_with_long_repair_delay(3).await;
