@@ -3,6 +3,7 @@
 //! Paths are relative to the disk's root and separated by `/`; the root itself is `""`. A file's bytes are durable
 //! after [`DiskFile::sync`]. Its name (creation, link, rename or removal) is durable after [`Disk::sync_directory`].
 
+mod counted_file;
 mod local;
 mod local_reader;
 mod memory;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, getrlimit};
 
+use crate::counted_file::CountedFile;
 use crate::local_reader::{Readers, evict_pages};
 use crate::{Disk, DiskCounters, DiskFile, DiskReader, split_path};
 
@@ -73,32 +74,30 @@ fn ignore_not_found<T: Default>(result: io::Result<T>) -> io::Result<T> {
 }
 
 struct LocalFile {
-    file: File,
-    counters: Arc<DiskCounters>,
-    byte_count: usize,
+    file: CountedFile,
     synced_byte_count: usize,
     uses_page_cache: bool,
 }
 
 impl LocalFile {
     fn get_eviction_end(&self) -> usize {
-        if self.uses_page_cache { 0 } else { self.byte_count - self.byte_count % EVICTION_STEP_BYTES }
+        if self.uses_page_cache { 0 } else { self.file.byte_count - self.file.byte_count % EVICTION_STEP_BYTES }
     }
 }
 
 impl Drop for LocalFile {
     fn drop(&mut self) {
         if !self.uses_page_cache {
-            evict_pages(&self.file, 0..self.byte_count.next_multiple_of(rustix::param::page_size()));
+            evict_pages(&self.file, 0..self.file.byte_count.next_multiple_of(rustix::param::page_size()));
         }
     }
 }
 
 impl DiskFile for LocalFile {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.counters.count_transfer(bytes.len(), || self.file.write_all(bytes))?;
+        self.file.run_operation(bytes.len(), |mut file| file.write_all(bytes))?;
         let previous_end = self.get_eviction_end();
-        self.byte_count += bytes.len();
+        self.file.byte_count += bytes.len();
         if self.get_eviction_end() > previous_end {
             evict_pages(&self.file, 0..self.get_eviction_end());
         }
@@ -106,8 +105,8 @@ impl DiskFile for LocalFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.counters.count_transfer(self.byte_count - self.synced_byte_count, || self.file.sync_data())?;
-        self.synced_byte_count = self.byte_count;
+        self.file.run_operation(self.file.byte_count - self.synced_byte_count, File::sync_data)?;
+        self.synced_byte_count = self.file.byte_count;
         evict_pages(&self.file, 0..self.get_eviction_end());
         Ok(())
     }
@@ -128,9 +127,7 @@ impl Disk for LocalDisk {
         self.remove_file(path)?;
         let file = self.counters.small_operations.count_operation(|| File::create_new(self.root.join(path)))?;
         Ok(Box::new(LocalFile {
-            file,
-            counters: self.counters.clone(),
-            byte_count: 0,
+            file: CountedFile::new(file, self.counters.clone(), 0),
             synced_byte_count: 0,
             uses_page_cache: self.uses_page_cache,
         }))

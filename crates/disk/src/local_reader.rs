@@ -14,13 +14,14 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
+use crate::counted_file::CountedFile;
 use crate::{DiskCounters, DiskReader};
 
 /// Linux cuts advice off at the device's largest request, which is at least this size.
 #[cfg(target_os = "linux")]
 const PREFETCH_STEP_BYTES: usize = 128 << 10;
 
-type Descriptor = Arc<OnceLock<File>>;
+type Descriptor = Arc<OnceLock<CountedFile>>;
 
 /// The readers of one disk.
 #[derive(Debug)]
@@ -41,10 +42,10 @@ impl Readers {
 
     /// Opens `path`. Unless `uses_page_cache`, each read evicts its pages from the kernel's cache.
     pub fn open(self: &Arc<Self>, path: PathBuf, uses_page_cache: bool) -> io::Result<LocalReader> {
-        let file = open_without_read_ahead(&path)?;
+        let file = self.open_without_read_ahead(&path)?;
         let reader = LocalReader {
             readers: self.clone(),
-            byte_count: file.metadata()?.len() as usize,
+            byte_count: file.byte_count,
             key: (path, self.next_id.fetch_add(1, Ordering::Relaxed)),
             descriptor: Descriptor::default(),
             uses_page_cache,
@@ -63,7 +64,7 @@ impl Readers {
         while let Some((key, descriptor)) = closed_readers.range((path.to_owned(), 0)..).next()
             && key.0.starts_with(path)
         {
-            match open_without_read_ahead(&key.0) {
+            match self.open_without_read_ahead(&key.0) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 file => self.assign_descriptor(descriptor, file?),
             }
@@ -73,7 +74,16 @@ impl Readers {
         Ok(())
     }
 
-    fn assign_descriptor(&self, descriptor: &Descriptor, file: File) {
+    /// Readers ask for exactly the columns that they need. The kernel would read up to megabytes after each.
+    fn open_without_read_ahead(&self, path: &Path) -> io::Result<CountedFile> {
+        let file = File::open(path)?;
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        let byte_count = file.metadata()?.len() as usize;
+        Ok(CountedFile::new(file, self.counters.clone(), byte_count))
+    }
+
+    fn assign_descriptor(&self, descriptor: &Descriptor, file: CountedFile) {
         self.descriptor_count.fetch_add(usize::from(descriptor.set(file).is_ok()), Ordering::Relaxed);
     }
 }
@@ -93,8 +103,8 @@ impl DiskReader for LocalReader {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
-        let read_file = |file: &File, buffer: &mut [u8]| {
-            self.readers.counters.count_transfer(buffer.len(), || file.read_exact_at(buffer, offset as u64))?;
+        let read_file = |file: &CountedFile, buffer: &mut [u8]| {
+            file.run_operation(buffer.len(), |file| file.read_exact_at(buffer, offset as u64))?;
             if !self.uses_page_cache {
                 evict_pages(file, offset..(offset + buffer.len()).next_multiple_of(rustix::param::page_size()));
             }
@@ -103,8 +113,11 @@ impl DiskReader for LocalReader {
         if let Some(file) = self.descriptor.get() {
             return read_file(file, buffer);
         }
-        let reopened_file =
-            self.readers.counters.small_operations.count_operation(|| open_without_read_ahead(&self.key.0));
+        let reopened_file = self
+            .readers
+            .counters
+            .small_operations
+            .count_operation(|| self.readers.open_without_read_ahead(&self.key.0));
         // If the name has changed meanwhile, the descriptor was assigned before that.
         match self.descriptor.get() {
             Some(file) => read_file(file, buffer),
@@ -125,7 +138,9 @@ impl DiskReader for LocalReader {
         let (Some(file), end) = (self.descriptor.get(), range.end.min(self.byte_count)) else { return };
         for start in (range.start..end).step_by(PREFETCH_STEP_BYTES) {
             let byte_count = std::num::NonZero::new((end - start).min(PREFETCH_STEP_BYTES) as u64);
-            let _ = rustix::fs::fadvise(file, start as u64, byte_count, rustix::fs::Advice::WillNeed);
+            let _ = file.run_operation(PREFETCH_STEP_BYTES, |file| {
+                rustix::fs::fadvise(file, start as u64, byte_count, rustix::fs::Advice::WillNeed)
+            });
         }
     }
 }
@@ -137,20 +152,14 @@ impl Drop for LocalReader {
     }
 }
 
-/// Readers ask for exactly the columns that they need. The kernel would read up to megabytes after each.
-fn open_without_read_ahead(path: &Path) -> io::Result<File> {
-    let file = File::open(path)?;
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-    Ok(file)
-}
-
 /// Drops the clean pages of `range`, which ends at a page boundary, and starts to write the dirty ones. A failure only
 /// costs memory.
-pub(crate) fn evict_pages(file: &File, range: Range<usize>) {
+pub(crate) fn evict_pages(file: &CountedFile, range: Range<usize>) {
     let start = range.start - range.start % rustix::param::page_size();
     #[cfg(target_os = "linux")]
     if let Some(byte_count) = std::num::NonZero::new((range.end - start) as u64) {
-        let _ = rustix::fs::fadvise(file, start as u64, Some(byte_count), rustix::fs::Advice::DontNeed);
+        let _ = file.run_operation(range.len(), |file| {
+            rustix::fs::fadvise(file, start as u64, Some(byte_count), rustix::fs::Advice::DontNeed)
+        });
     }
 }
