@@ -17,9 +17,7 @@ command to pass it on.
 **Cost.** One full group gets the batches of all datasets refused, where they were acknowledged and stayed invisible.
 Each nearly full node sends one message to every member every 4 s.
 
-**Remaining.** If the disks lose all but 16 MiB within the second or two that a report takes, a batch of that interval still waits for
-space, and so does a deletion behind it (`suddenly_full_group_blocks_deletion`).
-Going lower would risk failed flushes on all replicas, and with them every query.
+**Remaining.** Disks that lose all but 16 MiB at once are [another bug](bug-suddenly-full-group-blocks-deletion.md).
 
 **Test.** `every_node_refuses_batches_while_one_group_is_full` and `a_full_group_applies_acknowledged_batches_and_a_later_deletion`.
 The scripts `full_group_blocks_deletion` and `full_group_stalls_despite_new_nodes` required the acknowledgement of one batch 3 s after the

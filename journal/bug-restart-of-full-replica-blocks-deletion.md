@@ -11,6 +11,6 @@ that neither had room to apply. A later deletion was acknowledged and never beca
 
 **Cost.** If space was freed during the outage, batches can be refused for those 15 s.
 
-**Limit.** Reports are kept in memory, so [other nodes repeat them](bug-restarted-node-forgets-full-replica.md) to one that starts.
+**Limit.** A restart lost the reports, so [nodes now store and repeat them](bug-restarted-node-forgets-full-replica.md).
 
 **Tests.** `restart_of_full_replica_blocks_deletion` and `a_full_replica_counts_as_full_while_it_is_down`.

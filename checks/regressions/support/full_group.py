@@ -2,17 +2,18 @@
 
 import shutil
 import time
+from collections.abc import Callable
 
 from short_feed import send_short_feed
 from tmpfs_cluster import TmpfsCluster
 
-from harness import IS_CONTROL, check
+from harness import IS_CONTROL, Cluster, check
 
 TIMEOUT_SECONDS = 130
 
 
-def check_deletion_on_full_group(free_bytes: int) -> None:
-    """Leave `free_bytes` on the replicas of one partition, offer batches unless IS_CONTROL, and wait for a deletion."""
+def check_deletion_on_full_group(free_bytes: int, send_batches: Callable[[Cluster], object] = send_short_feed) -> None:
+    """Leave `free_bytes` on the replicas of one partition, call `send_batches` unless IS_CONTROL, and wait for a deletion."""
     with TmpfsCluster(6, disk_mebibytes=160, thread_count=1) as cluster:
         for index in range(6):
             cluster.start_node(index)
@@ -26,7 +27,7 @@ def check_deletion_on_full_group(free_bytes: int) -> None:
             path = cluster.get_data_directory(cluster.urls.index(url.rstrip("/")))
             (path / "other-file").write_bytes(bytes(shutil.disk_usage(path).free - free_bytes))
         if not IS_CONTROL:
-            send_short_feed(cluster)
+            send_batches(cluster)
         time.sleep(2)
         status, reply = cluster.request("POST", "/v1/datasets/ads/deletions", {"before": "2027-01-01T00:00:00Z"})
         assert status == 200, reply

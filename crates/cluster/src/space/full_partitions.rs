@@ -3,21 +3,24 @@
 //! A partition is *full* if the replicas that had no room for a segment at their last report leave no majority.
 //! Other nodes could still store the log, but nothing would be published once those replicas stop applying it. So every
 //! node refuses live batches meanwhile.
+//!
+//! A node that is down cannot repeat its report, so every node also keeps the reports in a file.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use userseq_catalog::{CatalogState, Partition, REPLICA_COUNT};
 use userseq_model::{Error, Result};
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{NodeId, Request, frame};
 
 use crate::context::Context;
 
+const PATH: &str = "full-nodes";
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A lasting shortage is reported again at this interval. A node that has room sends nothing.
 const REPORT_INTERVAL: Duration = Duration::from_secs(4);
@@ -46,6 +49,19 @@ impl Shortages {
             Some(error) => self.0.lock().insert(report.node_id, (Instant::now(), error.clone())),
             None => self.0.lock().remove(&report.node_id),
         };
+    }
+
+    fn list_errors(&self) -> BTreeMap<NodeId, Error> {
+        self.0.lock().iter().map(|(node_id, (_, error))| (*node_id, error.clone())).collect()
+    }
+
+    /// Adds a report with a new lifetime for each of `errors`.
+    fn insert_errors(&self, errors: BTreeMap<NodeId, Error>) {
+        self.0.lock().extend(errors.into_iter().map(|(node_id, error)| (node_id, (Instant::now(), error))));
+    }
+
+    fn restart_lifetimes(&self) {
+        self.0.lock().values_mut().for_each(|(start_time, _)| *start_time = Instant::now());
     }
 
     /// Returns the reports of the members that are down, which a node that has started since lacks.
@@ -91,18 +107,42 @@ impl Context {
     }
 
     /// Returns whether this node is a replica of a full partition.
-    pub(super) fn has_full_partition(&self) -> bool {
+    pub fn has_full_partition(&self) -> bool {
         let is_local = |partition: &Partition| partition.replicas.contains(&self.node_id());
         self.space.shortages.find_full_partition(&self.catalog.get_state(), is_local).is_some()
     }
 
     pub fn start_space_reports(self: &Arc<Self>) {
-        self.register(self, |context, report| async move { context.space.shortages.record_report(&report) });
-        self.environment().spawn(self.clone().report_shortages());
+        self.environment().spawn(self.clone().exchange_reports());
     }
 
-    async fn report_shortages(self: Arc<Self>) {
+    async fn exchange_reports(self: Arc<Self>) {
+        let disk = self.disk.clone();
+        let read_errors = move || frame::decode::<BTreeMap<NodeId, Error>>(&disk.read(PATH).ok()?).ok();
+        let stored_errors = self.environment().run_blocking(read_errors).await.unwrap_or_default();
+        self.space.shortages.insert_errors(stored_errors.clone());
+        self.register(&self, |context, report| async move { context.space.shortages.record_report(&report) });
         self.catalog.wait_until_ready().await;
+        self.space.shortages.restart_lifetimes();
+        join(self.report_shortages(), self.store_shortages(stored_errors)).await;
+    }
+
+    /// Rewrites the file, which has `stored_errors`, whenever the set of full nodes changes. A failure only delays that.
+    async fn store_shortages(&self, mut stored_errors: BTreeMap<NodeId, Error>) {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let errors = self.space.shortages.list_errors();
+            if errors.keys().ne(stored_errors.keys()) && self.check_in_service().is_ok() {
+                let (disk, bytes) = (self.disk.clone(), frame::encode(&errors));
+                match self.environment().run_blocking(move || disk.write_atomic(PATH, &bytes)).await {
+                    Ok(()) => stored_errors = errors,
+                    Err(error) => tracing::debug!("{PATH} was not written: {error}"),
+                }
+            }
+        }
+    }
+
+    async fn report_shortages(&self) {
         let mut last_shortage_time: Option<Instant> = None;
         loop {
             sleep(CHECK_INTERVAL).await;
@@ -110,7 +150,8 @@ impl Context {
             let shortage = self.check_last_reading().err();
             let is_due = match last_shortage_time {
                 Some(time) => shortage.is_none() || time.elapsed() >= REPORT_INTERVAL,
-                None => shortage.is_some(),
+                // A report of the previous boot is withdrawn.
+                None => shortage.is_some() || self.space.shortages.0.lock().contains_key(&self.node_id()),
             };
             if is_due {
                 last_shortage_time = shortage.is_some().then(Instant::now);

@@ -172,11 +172,16 @@ async fn nodes_with_nearly_full_disks_replay_the_published_snapshot() {
 
 /// Returns six nodes, of which the replicas of one partition have just under half of their reserve free.
 async fn start_cluster_with_full_group() -> Cluster {
+    start_cluster_with_group_space(create_config().settings.reserved_disk_bytes * 15 / 32).await
+}
+
+/// Returns six nodes, of which the replicas of one partition have `free_bytes` free.
+async fn start_cluster_with_group_space(free_bytes: u64) -> Cluster {
     let cluster = start_truncated_cluster(6).await;
     let replicas = cluster.get_state().placement.partitions[0].replicas.clone();
     for index in (0..6).filter(|&index| replicas.contains(&cluster.node(index).catalog().node_id())) {
         let disk = &cluster.disks[index];
-        disk.set_capacity(Some(disk.used_bytes() + create_config().settings.reserved_disk_bytes * 15 / 32));
+        disk.set_capacity(Some(disk.used_bytes() + free_bytes));
     }
     cluster
 }
@@ -217,8 +222,55 @@ async fn a_full_replica_counts_as_full_while_it_is_down() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_group_applies_acknowledged_batches_and_a_later_deletion() {
+async fn a_full_replica_that_is_down_counts_as_full_after_all_other_nodes_have_restarted() {
     let mut cluster = start_cluster_with_full_group().await;
+    let node_ids = cluster.get_state().placement.partitions[0].replicas.clone();
+    let (replicas, others): (Vec<_>, Vec<_>) =
+        (0..6).partition(|index| node_ids.contains(&cluster.node(*index).catalog().node_id()));
+    cluster.disks[replicas[0]].set_capacity(None);
+    sleep(Duration::from_secs(4)).await;
+    for index in 0..6 {
+        cluster.cut_power(index).await;
+    }
+    for index in (0..6).filter(|index| *index != replicas[1]) {
+        cluster.start_node(index).await;
+    }
+    sleep(Duration::from_secs(25)).await;
+    let error = cluster.node(others[0]).ingest(DATASET, vec![create_batch(0..10, 9)], None).await.unwrap_err();
+    assert!(error.code == ErrorCode::Overloaded && error.message.contains("free bytes"), "{error}");
+    cluster.disks[replicas[2]].set_capacity(None);
+    cluster.ingest(others[0], 500..600).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_restarts_with_more_space_withdraws_its_report() {
+    let mut cluster = start_cluster_with_full_group().await;
+    sleep(Duration::from_secs(4)).await;
+    for index in 0..6 {
+        cluster.cut_power(index).await;
+        cluster.disks[index].set_capacity(None);
+    }
+    for index in 0..6 {
+        cluster.start_node(index).await;
+    }
+    cluster.wait_until_healthy().await;
+    sleep(Duration::from_secs(2)).await;
+    cluster.node(0).ingest(DATASET, vec![create_batch(0..10, 9)], None).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_group_applies_acknowledged_batches_and_a_later_deletion() {
+    check_deletion_after_batches(start_cluster_with_full_group().await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_without_a_reserve_applies_the_acknowledged_batches_that_fit() {
+    let free_bytes = create_config().settings.reserved_disk_bytes * 7 / 32;
+    check_deletion_after_batches(start_cluster_with_group_space(free_bytes).await).await;
+}
+
+async fn check_deletion_after_batches(mut cluster: Cluster) {
     for first_id in (500..1500).step_by(20) {
         let batches = vec![create_batch(first_id..first_id + 20, 0)];
         if let Ok(receipt) = cluster.node(0).ingest(DATASET, batches.clone(), None).await {
