@@ -21,7 +21,7 @@ type Identity<'a> = BTreeMap<&'a str, String>;
 /// Returns the sorted keys under which the respelled rows of `batches` may be stored, in any of their readings.
 pub fn list_reload_keys(batches: &[EventBatch]) -> Vec<EventKey> {
     let list_keys = |batch: &EventBatch, keys: &mut Vec<EventKey>| {
-        for (row, respelling) in iter_respelled_rows(batch) {
+        for (row, respelling) in batch.iter_respelled_rows() {
             keys.push(get_key(batch, row));
             keys.extend(find_old_key(batch, row, respelling));
         }
@@ -50,7 +50,7 @@ pub fn check_reload(
     }
     for (index, batch) in batches.iter().enumerate() {
         respelled_rows.extend(
-            iter_respelled_rows(batch).map(|(row, respelling)| (get_key(batch, row), (index, row), respelling)),
+            batch.iter_respelled_rows().map(|(row, respelling)| (get_key(batch, row), (index, row), respelling)),
         );
     }
     stored_rows.sort_unstable_by_key(|(key, ..)| *key);
@@ -93,19 +93,6 @@ pub fn check_reload(
     Ok(())
 }
 
-/// Iterates over the respelled values that are part of an identity, each with its row.
-fn iter_respelled_rows(batch: &EventBatch) -> impl Iterator<Item = (usize, &Respelling)> {
-    batch.respellings.iter().flat_map(move |respelling| {
-        let is_reserved = Reserved::find_exact(&respelling.column).is_some();
-        let needs_event_id = matches!(respelling.old_value, OldValue::ShiftedTimestamp(_));
-        let rows = respelling.rows.clone();
-        rows.filter(
-            move |&row| if let Id::Derived(_) = batch.event_ids.get(row) { !needs_event_id } else { is_reserved },
-        )
-        .map(move |row| (row, respelling))
-    })
-}
-
 fn get_key(batch: &EventBatch, row: usize) -> EventKey {
     EventKey { user_hash: batch.user_ids.get(row).hash_user(), timestamp: batch.timestamps[row] }
 }
@@ -117,7 +104,7 @@ fn find_old_key(batch: &EventBatch, row: usize, respelling: &Respelling) -> Opti
             Some(EventKey { user_hash: Id::parse(text).hash_user(), timestamp: batch.timestamps[row] })
         }
         OldValue::ShiftedTimestamp(shift) => {
-            Some(EventKey { timestamp: batch.timestamps[row] + shift, ..get_key(batch, row) })
+            Some(EventKey { timestamp: batch.timestamps[row].saturating_add(*shift), ..get_key(batch, row) })
         }
         _ => None,
     }

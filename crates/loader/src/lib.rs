@@ -7,10 +7,10 @@ use std::pin::pin;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::task::JoinError;
-use userseq_client::wire::{FinishedPart, LoadCommit, SLICE_CONTENT_TYPE, SliceAddress};
+use userseq_client::wire::{FinishedPart, LoadCommit, MAX_EVENT_BODY_BYTES, SLICE_CONTENT_TYPE, SliceAddress};
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, Input, ReadOptions, infer_schema, list_reload_keys, take_slice_batches};
-use userseq_model::{ConflictPolicy, EventBatch};
+use userseq_model::{ConflictPolicy, EventBatch, RESPELLING_COLUMN};
 use userseq_storage::{Slice, StorageError};
 
 /// The most keys of one lookup of stored events.
@@ -106,6 +106,17 @@ pub fn group_into_slices<E: From<LoadError> + Send + 'static>(
     })
 }
 
+/// Encodes `batches` with their respellings, unless those of a very wide batch take the slice beyond the limit of a body.
+fn encode_slice(mut batches: Vec<EventBatch>) -> Result<Slice, StorageError> {
+    batches.iter_mut().for_each(EventBatch::encode_respellings);
+    let slice = Slice::from_load_batches(&batches)?;
+    if slice.as_bytes().len() <= MAX_EVENT_BODY_BYTES {
+        return Ok(slice);
+    }
+    batches.iter_mut().for_each(|batch| batch.properties.retain(|(name, _)| name != RESPELLING_COLUMN));
+    Slice::from_load_batches(&batches)
+}
+
 /// A bulk load that has been begun.
 pub struct Loader<'a> {
     /// The cluster.
@@ -152,7 +163,7 @@ impl Loader<'_> {
         batches: Vec<EventBatch>,
     ) -> Result<u64, LoadError> {
         let batches = check_reload(client, self.dataset, Some(self.load_id), batches).await?;
-        let body = tokio::task::spawn_blocking(move || Slice::from_load_batches(&batches)).await??.as_bytes().clone();
+        let body = tokio::task::spawn_blocking(move || encode_slice(batches)).await??.as_bytes().clone();
         Ok(client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count)
     }
 

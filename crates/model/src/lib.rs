@@ -21,6 +21,7 @@ mod panic_guard;
 mod period;
 mod precision;
 pub mod query;
+mod respelling_column;
 mod result;
 mod schema;
 mod selection;
@@ -53,6 +54,7 @@ pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use period::Period;
 pub use precision::{PrecisionMap, RoundedRanges};
 pub use query::Query;
+pub use respelling_column::RESPELLING_COLUMN;
 pub use result::{
     AttributionRow, CountRow, Credit, DurationBucket, FlowLink, FlowNode, FlowNodeKind, Flows, FrequencyRow, FunnelRow,
     PathRow, QueryResponse, QueryResult, QueryStats, RetentionRow, TimeToConvert, TimelineRow, UserRow,

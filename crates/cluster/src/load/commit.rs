@@ -154,7 +154,7 @@ fn check_spellings(load_id: LoadId, polls: &Polls) -> Result<()> {
         return Ok(());
     }
     let message = format!(
-        "another write has stored events of load {load_id} with another spelling of a time, so the commit would duplicate \
+        "another write has stored events of load {load_id} in another spelling or reading, so the commit would duplicate \
          them; abort the load and send it again to see which, or replace the time range with load --replace-from and --replace-to"
     );
     Err(Error::new(ErrorCode::Conflict, message))

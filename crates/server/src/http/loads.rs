@@ -1,5 +1,6 @@
 //! Bulk loads: begin, stage slices, finish parts, and commit or abort.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use axum::Json;
@@ -213,7 +214,12 @@ pub(super) async fn add_slice(
     };
     let (api, bytes) = (&api, &bytes);
     let encode = |body: &userseq_formats::Body| {
-        (Slice::from_batches(&body.batches), EventBatch::count_rounded_values(&body.batches))
+        // The reload check still needs the batches as they are.
+        let mut batches = Cow::Borrowed(&body.batches[..]);
+        if batches.iter().any(|batch| batch.iter_respelled_rows().next().is_some()) {
+            batches.to_mut().iter_mut().for_each(EventBatch::encode_respellings);
+        }
+        (Slice::from_batches(&batches), EventBatch::count_rounded_values(&body.batches))
     };
     let stage = |dataset: Arc<Dataset>, slice: Slice, rounded_value_count| async move {
         let event_count =

@@ -150,8 +150,12 @@ async fn stage_object(
             break;
         }
         rounded_value_count += EventBatch::count_rounded_values(&group);
-        let group = check_reload(api, &dataset, Some(load_id), group).await?;
-        let slice = api.environment.run_blocking(move || Slice::from_batches(&group)).await;
+        let mut group = check_reload(api, &dataset, Some(load_id), group).await?;
+        let encode_slice = move || {
+            group.iter_mut().for_each(EventBatch::encode_respellings);
+            Slice::from_batches(&group)
+        };
+        let slice = api.environment.run_blocking(encode_slice).await;
         let slice = slice.map_err(Error::from)?.as_bytes().clone();
         let address = SliceAddress { part, attempt, slice_index: slice_count };
         event_count += api.node.add_load_slice(load_id, address, slice).await?;

@@ -99,6 +99,39 @@ async fn a_commit_is_refused_only_if_it_would_add_a_second_spelling_of_an_event(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_commit_is_refused_only_if_its_slice_would_now_be_refused_for_another_reading() {
+    let cluster = TestCluster::start_single_node().await;
+    let path = format!("/v1/datasets/{DATASET}");
+    let build_body = |values| &*format!("timestamp,event_type,user_id,price,label\n2026-11-01,buy,{values}\n").leak();
+    for (slice, batch, status) in [
+        ("ana,1.250,\n2026-11-01,buy,bo,0.5,", "ana,1250,", 409),
+        ("ana,1.25,\n2026-11-01,buy,bo,1.250,", "ana,1250,", 200),
+        ("ana,1.250,\n2026-11-01,buy,bo,0.5,", "ana,1250,\n2026-11-01,buy,ana,1.25,", 200),
+        ("ana,1,NA", "ana,1,", 409),
+        ("ana,1,NA", "ana,2,", 200),
+        ("\"101.0\",1,", "101,1,", 200),
+        ("101.0,1,", "\"101.0\",1,", 409),
+    ] {
+        cluster.send(Method::DELETE, &path, "").await.expect_json();
+        cluster
+            .send(Method::PUT, &path, r#"{"properties": {"price": "decimal", "label": "string"}}"#)
+            .await
+            .expect_json();
+        let load_path = begin_load(&cluster, "{}").await;
+        add_part(&cluster, &load_path, 0, build_body(slice)).await;
+        let request = cluster.build_request(0, Method::POST, &format!("{path}/events"));
+        Reply::receive(request.header("content-type", "text/csv").body(build_body(batch))).await.expect_json();
+        assert_eq!(
+            cluster.send(Method::POST, &format!("{load_path}/commit"), "").await.status,
+            status,
+            "{slice} {batch}"
+        );
+        let dataset = cluster.send(Method::GET, &path, "").await.expect_json();
+        assert_eq!(dataset["properties"].as_object().unwrap().len(), 2);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn of_concurrent_batches_with_one_key_only_the_committed_one_adds_its_column() {
     let cluster = TestCluster::start_single_node().await;
     let path = format!("/v1/datasets/{DATASET}");

@@ -76,7 +76,9 @@ fn check_batches(batches: &[EventBatch]) -> Result<Schema> {
             .iter()
             .filter(|(name, column)| added_properties.insert((name, column.property_type() as u8)))
         {
-            schema.add_property(name, column.property_type()).map_err(|error| StorageError::Invalid(error.message))?;
+            schema
+                .add_slice_property(name, column.property_type())
+                .map_err(|error| StorageError::Invalid(error.message))?;
         }
     }
     Ok(schema)

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use userseq_model::{
-    EventBatch, HashRange, Id, Property, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Timestamp,
+    EventBatch, HashRange, Id, Property, RESPELLING_COLUMN, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE,
+    Timestamp,
 };
 
 use self::encode::encode_batches;
@@ -88,7 +89,28 @@ impl Slice {
 
     /// Returns the properties, with the types in which the slice stores them.
     pub fn list_properties(&self) -> Vec<Property> {
-        self.footer.dictionaries.list_properties()
+        let mut properties = self.footer.dictionaries.list_properties();
+        properties.pop_if(|_| self.has_respellings());
+        properties
+    }
+
+    /// Returns whether the slice has a [`RESPELLING_COLUMN`].
+    pub(crate) fn has_respellings(&self) -> bool {
+        self.footer.dictionaries.properties.last().is_some_and(|stored| stored.property.name == RESPELLING_COLUMN)
+    }
+
+    /// Hides the [`RESPELLING_COLUMN`] from a build, and returns whether there was one. The encoded form keeps it.
+    pub(crate) fn hide_respellings(&mut self) -> bool {
+        let has_respellings = self.has_respellings();
+        if has_respellings {
+            // A footer cannot be cloned, because it owns the cache slots of its columns.
+            let bytes = postcard::to_vec(&*self.footer).expect("footers have known lengths");
+            let mut footer: SliceFooter = postcard::from_bytes_exact(&bytes).expect("an encoded footer is valid");
+            footer.dictionaries.properties.pop();
+            footer.rows.properties.retain(|descriptor| descriptor.index < footer.dictionaries.properties.len());
+            self.footer = Arc::new(footer);
+        }
+        has_respellings
     }
 
     /// Returns the distinct event types. A slice that was cut from another may not use them all.

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use userseq_model::query::Matcher;
-use userseq_model::{DuplicateCounts, HashRange, IdentityPrecision, PrecisionMap, Schema, Sequence, Timestamp};
+use userseq_model::{
+    DuplicateCounts, EventBatch, HashRange, IdentityPrecision, PrecisionMap, Schema, Sequence, Timestamp,
+};
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
@@ -14,7 +16,7 @@ use crate::build::BuildPlan;
 use crate::duplicates::{SpellingRules, find_copies, find_respelled_rows};
 use crate::latest_timestamp::find_latest_timestamp;
 use crate::mask::Mask;
-use crate::{MergeInput, Result, RunView, Slice, StorageError};
+use crate::{MergeInput, Result, RunView, Slice, Snapshot, StorageError};
 
 /// The runs of a bulk load that is not committed yet. Dropping it deletes them; they do not survive a restart.
 #[derive(Debug)]
@@ -40,6 +42,8 @@ struct SpellingCheck {
     compared_layer_ids: BTreeSet<u64>,
     /// Its last result.
     respelled_count: u64,
+    /// Whether a slice has respellings that [`Store::check_respellings`] has yet to read.
+    has_unchecked_respellings: bool,
 }
 
 impl PreparedLoad {
@@ -62,6 +66,11 @@ impl PreparedLoad {
     pub fn needs_spelling_check(&self) -> bool {
         self.spellings.respelled_count == 0
             && self.spellings.ambiguous_runs.as_ref().is_none_or(|runs| !runs.is_empty())
+    }
+
+    /// Returns whether [`Store::check_respellings`] has work to do.
+    pub fn has_unchecked_respellings(&self) -> bool {
+        self.spellings.has_unchecked_respellings
     }
 
     /// Returns the runs of `layer`, which was probed, without the rows that the commit hides.
@@ -163,7 +172,11 @@ impl Store {
         };
         let precision = precision.into();
         for range in self.hash_range.split(job_count) {
-            let runs = BuildPlan::for_load(schema, precision.clone(), &read_inputs(range)?).build_counted_runs(
+            let mut inputs = read_inputs(range)?;
+            inputs
+                .iter_mut()
+                .for_each(|input| load.spellings.has_unchecked_respellings |= input.slice.hide_respellings());
+            let runs = BuildPlan::for_load(schema, precision.clone(), &inputs).build_counted_runs(
                 range,
                 &self.options,
                 Some(&self.directory),
@@ -228,6 +241,36 @@ impl Store {
         }
         load.spellings.compared_layer_ids = layers.iter().map(|layer| layer.id).collect();
         Ok(load.spellings.respelled_count)
+    }
+
+    /// Passes the rows of the slices of `load` that have respellings to `has_duplicate`. If that returns `true`,
+    /// [`Self::count_respelled_events`] is above 0. The other arguments are those of [`Self::prepare_load_in_jobs`].
+    pub fn check_respellings(
+        &self,
+        load: &mut PreparedLoad,
+        schema: &Schema,
+        job_count: usize,
+        mut read_inputs: impl FnMut(HashRange) -> Result<Vec<MergeInput>>,
+        mut has_duplicate: impl FnMut(EventBatch) -> Result<bool>,
+    ) -> Result<()> {
+        let slice_schema = schema.clone().with_respelling_column();
+        'jobs: for range in self.hash_range.split(job_count) {
+            let mut inputs = read_inputs(range)?;
+            inputs.retain(|input| input.slice.has_respellings());
+            let plan = BuildPlan::for_load(&slice_schema, IdentityPrecision::Exact.into(), &inputs);
+            for (view, _file) in plan.build_runs(range, &self.options, Some(&self.directory))? {
+                for batch in Snapshot::new(Sequence::ZERO, view.hash_range, [view].into()).read_batches(range) {
+                    let mut batch = batch?;
+                    batch.decode_respellings(schema);
+                    if has_duplicate(batch)? {
+                        load.spellings.respelled_count += 1;
+                        break 'jobs;
+                    }
+                }
+            }
+        }
+        load.spellings.has_unchecked_respellings = false;
+        Ok(())
     }
 
     /// Like [`Self::update_load`], and returns all layers of the newest snapshot.
