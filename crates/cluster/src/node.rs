@@ -21,6 +21,7 @@ use crate::load::StagedLoads;
 use crate::log::{AppendBatch, IngestTicket, Log};
 use crate::query::{Answer, Coordinator};
 use crate::replica::{Replicas, serve_progress};
+use crate::row_locks::RowLockService;
 use crate::slices::SliceFiles;
 use crate::status::ReadProgress;
 use crate::widening::NewColumns;
@@ -89,6 +90,7 @@ impl Node {
         ExportService { context: context.clone(), replicas: replicas.clone(), file_server }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
         crate::pins::register_services(&context, &replicas);
+        RowLockService::register(&context);
         let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
         let large_lookup_permits = Arc::new(Semaphore::new(context.config.get_large_lookup_limit()));

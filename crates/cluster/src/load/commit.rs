@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use userseq_catalog::{
-    AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitLoad, LoadId, LoadStatus, Partition, RecordLoadReport,
-    Rejection, RequestedChange, SealLoad, Sequence, StoredTable,
+    AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitLoad, Load, LoadId, LoadStatus, Partition,
+    RecordLoadReport, Rejection, RequestedChange, SealLoad, Sequence, StoredTable,
 };
 use userseq_model::{
     ConflictPolicy, DuplicateCounts, Error, ErrorCode, LoadReport, MAX_LOOKUP_KEY_COUNT, Result, Timestamp, TypeCounts,
@@ -24,6 +24,7 @@ use crate::error::ClusterError;
 use crate::load::FetchError;
 use crate::multicast::{Outcomes, call_storing_nodes};
 use crate::replica::{PollLoad, PreparationSummary};
+use crate::row_locks::{RowLockGuard, lock_all_rows};
 
 type Polls = Outcomes<PollLoad>;
 type Copies = Outcomes<CopyRows>;
@@ -40,7 +41,7 @@ enum Readiness {
 /// Seals and commits a load. Repeating the call, on any node, continues the wait or returns the same receipt.
 /// `validate` runs before each proposal of the commit.
 pub(crate) async fn commit_load<F: Future<Output = Result<()>>>(
-    context: &Context,
+    context: &Arc<Context>,
     load_id: LoadId,
     options: CommitOptions,
     validate: impl Fn() -> F,
@@ -100,7 +101,7 @@ async fn collect_receipt(context: &Context, load_id: LoadId, sequence: Sequence)
 
 /// Commits a load whose every partition is prepared in `polls`. Returns `None` if the placement has changed.
 async fn propose_commit<F: Future<Output = Result<()>>>(
-    context: &Context,
+    context: &Arc<Context>,
     state: &CatalogState,
     load_id: LoadId,
     polls: &Polls,
@@ -133,6 +134,14 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         placement_version: state.placement.version,
         latest_timestamp: find_latest_timestamp(polls).max(min_timestamp).min(Some(options.complete_until)),
     };
+    let mut _row_lock = None;
+    if state.find_stored_table(load.dataset_id).is_none()
+        && iter_summaries(polls).any(|summary| summary.needs_spelling_check)
+    {
+        // The timeout bounds the pause of a feed. The load then commits with the comparisons made so far.
+        let comparison = tokio::time::timeout(context.settings().rpc_timeout, compare_last_commits(context, load));
+        _row_lock = comparison.await.ok().transpose()?;
+    }
     validate().await?;
     let outcome = match options.request_key {
         key if options.is_create_only => {
@@ -146,6 +155,30 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         Err(CatalogError::Rejected(Rejection::Stale(_))) => Ok(None),
         outcome => outcome?.map(Some),
     }
+}
+
+/// Excludes the batches with respelled rows, and repeats [`check_spellings`] until it covers every commit so far.
+async fn compare_last_commits(context: &Arc<Context>, load: &Load) -> Result<RowLockGuard> {
+    let lock = lock_all_rows(context, load.dataset_id).await;
+    let state = context.catalog.read_linearizable().await?;
+    let sequence = PreparationSummary::find_required_sequence(&state, state.log_floor, load);
+    let is_current = |summary: &PreparationSummary| {
+        summary.is_exact() && (!summary.needs_spelling_check || summary.counted_sequence >= sequence)
+    };
+    // Another request may commit or abort the load.
+    while context.catalog.get_state().get_load(load.id)?.status == LoadStatus::Sealed {
+        let polls = call_storing_nodes(context, PollLoad { load_id: load.id, needs_counts: false }).await;
+        check_spellings(load.id, &polls)?;
+        let is_compared = |partition: &Partition| {
+            let mut outcomes = partition.iter_nodes().filter_map(|node_id| polls.get(&node_id)).flatten().flatten();
+            outcomes.any(|(range, outcome)| range.covers(partition.range) && outcome.as_ref().is_ok_and(is_current))
+        };
+        if state.placement.partitions.iter().all(is_compared) {
+            break;
+        }
+        tokio::time::sleep(context.settings().retry_interval / 10).await;
+    }
+    Ok(lock)
 }
 
 /// Fails if a replica has found a duplicate that the lookup before each slice could not, because it was committed later.
@@ -280,6 +313,7 @@ mod tests {
                 latest_timestamp: None,
                 replaced_count,
                 respelled_count: 0,
+                needs_spelling_check: false,
                 counted_sequence,
                 required_sequence: Sequence::ZERO,
                 counts,

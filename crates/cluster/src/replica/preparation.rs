@@ -126,10 +126,7 @@ impl LoadPreparer {
         }
         let state = self.context.catalog.get_state();
         let earlier_sequence = find_last_unapplied_sequence(&state, store, load);
-        let commits = state.iter_commits(store.applied_sequence(), state.last_sequence);
-        let last_commit = commits.filter(|(_, commit)| is_related(commit, load)).last();
-        // A store that has yet to apply the truncated part of the log cannot tell what that holds.
-        let required_sequence = last_commit.map_or(state.log_floor, |(sequence, _)| sequence);
+        let required_sequence = PreparationSummary::find_required_sequence(&state, store.applied_sequence(), load);
         drop(state);
         let permit = self.permits.acquire().await;
         loop {
@@ -216,6 +213,7 @@ impl LoadPreparer {
             let summary = PreparationSummary {
                 counted_sequence,
                 respelled_count,
+                needs_spelling_check: counted_sequence >= required_sequence && load.needs_spelling_check(),
                 required_sequence,
                 replaced_count: store.count_replaced_events(&mut load)?,
                 latest_timestamp: load.find_latest_timestamp(wall_time)?,
@@ -381,6 +379,16 @@ fn list_pending_loads(state: &CatalogState, replica: &Replica, store: &OpenStore
     let mut loads: Vec<_> = dataset_loads.filter(|load| get_sequence(load) > Some(applied_sequence)).cloned().collect();
     loads.sort_by_key(|load| get_sequence(load));
     loads
+}
+
+impl PreparationSummary {
+    /// Returns the last commit of `state` that a summary of `load` must reflect, if it reflects those up to `after`.
+    pub fn find_required_sequence(state: &CatalogState, after: Sequence, load: &Load) -> Sequence {
+        let commits = state.iter_commits(after, state.last_sequence);
+        let last_commit = commits.filter(|(_, commit)| is_related(commit, load)).last();
+        // A store that has yet to apply the truncated part of the log cannot tell what that holds.
+        last_commit.map_or(state.log_floor, |(sequence, _)| sequence)
+    }
 }
 
 /// Returns whether `commit` may change the events that `load` replaces.

@@ -166,6 +166,8 @@ pub(crate) struct PreparationSummary {
     pub required_sequence: Sequence,
     /// Above 0 if the store has one of its events only in another spelling or reading. It is 0 unless the summary is exact.
     pub respelled_count: u64,
+    /// Whether the store still compares each new commit with the times of the load.
+    pub needs_spelling_check: bool,
     /// Empty in a poll that does not ask for it.
     pub counts: Arc<DuplicateCounts>,
 }

@@ -18,6 +18,7 @@ mod panics;
 mod purges;
 mod queries;
 mod repair;
+mod row_locks;
 mod scale;
 mod snapshots;
 mod staging;

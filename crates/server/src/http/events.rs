@@ -113,7 +113,7 @@ async fn commit_batch(
         parse_with_schema(api, Arc::clone(&extended_dataset), batch.format, batch.bytes.clone(), inspect).await?;
     let (batches, _reservation) = check_body(api, &dataset, None, body).await?;
     let new_columns = new_columns::find_new_columns(api, &dataset, &extended_dataset, &batches).await?;
-    let batches = super::reload::check_readings(api, &dataset, None, batches).await?;
+    let (batches, _row_lock) = super::reload::check_live_readings(api, &dataset, batches).await?;
     let rounded_value_count = EventBatch::count_rounded_values(&batches);
     let CommitReceipt { sequence, event_count } =
         api.node.ingest_with_offsets(ticket, dataset, batches, key, batch.offsets.clone(), new_columns).await?;

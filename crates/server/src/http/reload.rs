@@ -4,7 +4,7 @@ use axum::body::Body;
 use axum::extract::State;
 use serde::Deserialize;
 use userseq_catalog::{Dataset, LoadId};
-use userseq_cluster::FoundEvents;
+use userseq_cluster::{FoundEvents, RowLockGuard, hash_respelled_rows};
 use userseq_formats::{encode_live_body, list_reload_keys};
 use userseq_model::{Error, EventBatch, EventKey, Result};
 use userseq_runtime::JobPriority;
@@ -67,16 +67,29 @@ pub(super) async fn check_reload(
     check_readings(api, dataset, load_id, batches).await
 }
 
+/// Like [`check_readings`], for a live batch. Hold the lock until it is committed.
+pub(super) async fn check_live_readings(
+    api: &Api,
+    dataset: &Dataset,
+    mut batches: Vec<EventBatch>,
+) -> Result<(Vec<EventBatch>, Option<RowLockGuard>)> {
+    batches.iter_mut().for_each(EventBatch::remove_shifted_timestamps);
+    if batches.iter().all(|batch| batch.respellings.is_empty()) {
+        return Ok((batches, None));
+    }
+    let hash_rows = move || (hash_respelled_rows(&batches), batches);
+    let (rows, batches) = api.environment.run_blocking_at(JobPriority::Feed, hash_rows).await;
+    let lock = api.node.lock_rows(dataset.id, rows).await;
+    Ok((check_readings(api, dataset, None, batches).await?, Some(lock)))
+}
+
 /// Returns `batches`, unless they would duplicate events that `dataset` has under another reading.
-pub(super) async fn check_readings(
+async fn check_readings(
     api: &Api,
     dataset: &Dataset,
     load_id: Option<u64>,
-    mut batches: Vec<EventBatch>,
+    batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>> {
-    if load_id.is_none() {
-        batches.iter_mut().for_each(EventBatch::remove_shifted_timestamps);
-    }
     if batches.iter().all(|batch| batch.respellings.is_empty()) {
         return Ok(batches);
     }
