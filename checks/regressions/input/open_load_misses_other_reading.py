@@ -3,7 +3,7 @@
 Steps: stage a row without an id whose `price` is `1.250`. Post the row with `1250` as a live batch. Commit the load.
 Got: the load commits a second event.
 Expected: it is refused, as it is if the batch precedes it.
-Cause: slices do not keep their other readings, and the replicas can derive only those of times (`TIME_SPELLINGS` in
+Cause: slices did not keep their other readings, and the replicas can derive only those of times (`TIME_SPELLINGS` in
 crates/cluster/src/replica/preparation.rs).
 Control: the batch precedes the load.
 """

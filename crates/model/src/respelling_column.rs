@@ -11,6 +11,9 @@ use crate::{RESERVED_COLUMNS, Respelling, Result, Schema, Value};
 /// A value is a JSON list of the hash of a column's name and an [`OldValue`].
 pub const RESPELLING_COLUMN: &str = "event_id";
 
+/// A decoded respelling takes about 150 bytes.
+const CHUNK_RESPELLING_COUNT: usize = 128 << 10;
+
 /// A name can be far longer than the values of its column.
 fn hash_name(name: &str) -> u32 {
     xxh3_64(name.as_bytes()) as u32
@@ -29,9 +32,10 @@ impl EventBatch {
         })
     }
 
-    /// Moves the respellings into a [`RESPELLING_COLUMN`], if any is part of an identity.
+    /// Moves the respellings into a [`RESPELLING_COLUMN`], if any is part of an identity. Those of `user_id` are dropped: a
+    /// replica has only its own users.
     pub fn encode_respellings(&mut self) {
-        let mut entries = Vec::from_iter(self.iter_respelled_rows());
+        let mut entries = Vec::from_iter(self.iter_respelled_rows().filter(|(_, entry)| entry.column != "user_id"));
         if entries.is_empty() {
             return;
         }
@@ -46,21 +50,28 @@ impl EventBatch {
         self.respellings = Vec::new();
     }
 
-    /// Reverses [`Self::encode_respellings`] for rows of `schema`. A client may have written the column, so invalid values
-    /// are ignored.
-    pub fn decode_respellings(&mut self, schema: &Schema) {
-        let Some(index) = self.properties.iter().position(|(name, _)| name == RESPELLING_COLUMN) else { return };
-        let column = self.properties.remove(index).1;
+    /// Removes the [`RESPELLING_COLUMN`] from rows of `schema`, and decodes it in chunks of whole rows. A client may have
+    /// written the column, so invalid values are ignored.
+    pub fn decode_respellings<'a>(&mut self, schema: &'a Schema) -> impl Iterator<Item = Vec<Respelling>> + use<'a> {
+        let column = self.properties.extract_if(.., |(name, _)| name == RESPELLING_COLUMN).next();
         let names = RESERVED_COLUMNS.into_iter().chain(schema.properties.iter().map(|property| property.name.as_str()));
-        let names = BTreeMap::from_iter(names.map(|name| (hash_name(name), name)));
-        for row in 0..self.len() {
-            let Value::String(text) = column.get(row) else { continue };
-            for (hash, old_value) in serde_json::from_str::<Vec<(u32, OldValue)>>(&text).unwrap_or_default() {
-                let create_respelling =
-                    |name: &&str| Respelling { rows: row..row + 1, column: (*name).to_owned(), old_value };
-                self.respellings.extend(names.get(&hash).map(create_respelling));
+        let (names, mut rows) = (BTreeMap::from_iter(names.map(|name| (hash_name(name), name))), 0..self.len());
+        std::iter::from_fn(move || {
+            let ((_, column), mut chunk) = (column.as_ref()?, Vec::new());
+            while chunk.len() < CHUNK_RESPELLING_COUNT
+                && let Some(row) = rows.next()
+            {
+                let Value::String(text) = column.get(row) else { continue };
+                for (hash, old_value) in serde_json::from_str::<Vec<(u32, OldValue)>>(&text).unwrap_or_default() {
+                    chunk.extend(names.get(&hash).map(|&name| Respelling {
+                        rows: row..row + 1,
+                        column: name.to_owned(),
+                        old_value,
+                    }));
+                }
             }
-        }
+            (!chunk.is_empty()).then_some(chunk)
+        })
     }
 }
 

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Replacement, Sequence};
 use userseq_formats::{check_reload, format_instant_key, is_same_loaded_instant, list_reload_keys, may_be_instant};
-use userseq_model::{Error, ErrorCode, HashRange, Result};
+use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
-use userseq_storage::{PreparedLoad, SpellingRules, StorageError};
+use userseq_storage::{PreparedLoad, Snapshot, SpellingRules, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
@@ -250,22 +250,19 @@ impl LoadPreparer {
         let is_replacement = state.find_replacement(load_id).is_some();
         let catalog = self.context.catalog.clone();
         let check = move |store: &OpenStore| {
-            let has_duplicate = |batch| {
-                let (batches, snapshot) = ([batch], store.snapshot(store.applied_sequence())?);
-                let selection = snapshot.select_keys(&list_reload_keys(&batches), usize::MAX)?;
+            let has_duplicate = |batch: &EventBatch, snapshot: &Snapshot| {
+                let batches = std::slice::from_ref(batch);
+                let selection = snapshot.select_keys(&list_reload_keys(batches), usize::MAX)?;
                 let Some(selection) = selection.filter(|selection| !selection.runs().is_empty()) else {
                     return Ok(false);
                 };
                 let stored_batches = selection.read_batches(store.hash_range()).collect::<Result<Vec<_>, _>>()?;
-                Ok(check_reload(&batches, &stored_batches, precision.clone()).is_err())
+                Ok(check_reload(batches, &stored_batches, precision.clone()).is_err())
             };
             let read_inputs = |range| {
                 let is_sealed =
                     catalog.get_state().get_load(load_id).is_ok_and(|load| load.status == LoadStatus::Sealed);
-                let is_needed = is_sealed
-                    && !is_replacement
-                    && store.may_have_changed_during(load_id)
-                    && !store.snapshot(store.applied_sequence())?.runs().is_empty();
+                let is_needed = is_sealed && !is_replacement && store.may_have_changed_during(load_id);
                 if is_needed { staged.read_inputs(&rows, range) } else { Ok(Vec::new()) }
             };
             let outcome =

@@ -109,8 +109,6 @@ async fn a_commit_is_refused_only_if_its_slice_would_now_be_refused_for_another_
         ("ana,1.250,\n2026-11-01,buy,bo,0.5,", "ana,1250,\n2026-11-01,buy,ana,1.25,", 200),
         ("ana,1,NA", "ana,1,", 409),
         ("ana,1,NA", "ana,2,", 200),
-        ("\"101.0\",1,", "101,1,", 200),
-        ("101.0,1,", "\"101.0\",1,", 409),
     ] {
         cluster.send(Method::DELETE, &path, "").await.expect_json();
         cluster

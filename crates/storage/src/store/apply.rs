@@ -243,7 +243,7 @@ impl Store {
         Ok(load.spellings.respelled_count)
     }
 
-    /// Passes the rows of the slices of `load` that have respellings to `has_duplicate`. If that returns `true`,
+    /// Passes the rows of the slices of `load` that have respellings to `has_duplicate`, with the stored events. If it finds one,
     /// [`Self::count_respelled_events`] is above 0. The other arguments are those of [`Self::prepare_load_in_jobs`].
     pub fn check_respellings(
         &self,
@@ -251,20 +251,31 @@ impl Store {
         schema: &Schema,
         job_count: usize,
         mut read_inputs: impl FnMut(HashRange) -> Result<Vec<MergeInput>>,
-        mut has_duplicate: impl FnMut(EventBatch) -> Result<bool>,
+        mut has_duplicate: impl FnMut(&EventBatch, &Snapshot) -> Result<bool>,
     ) -> Result<()> {
         let slice_schema = schema.clone().with_respelling_column();
         'jobs: for range in self.hash_range.split(job_count) {
-            let mut inputs = read_inputs(range)?;
+            let layers = self.probe_current_layers(load)?;
+            let mut inputs = if layers.is_empty() { Vec::new() } else { read_inputs(range)? };
+            if inputs.is_empty() {
+                continue;
+            }
+            let create_snapshot = |views| Snapshot::new(Sequence::ZERO, self.hash_range, views);
+            let remaining_events =
+                create_snapshot(layers.iter().flat_map(|layer| load.list_remaining_views(layer)).collect());
+            let all_events = create_snapshot(layers.iter().flat_map(Layer::iter_latest_views).collect());
             inputs.retain(|input| input.slice.has_respellings());
             let plan = BuildPlan::for_load(&slice_schema, IdentityPrecision::Exact.into(), &inputs);
             for (view, _file) in plan.build_runs(range, &self.options, Some(&self.directory))? {
-                for batch in Snapshot::new(Sequence::ZERO, view.hash_range, [view].into()).read_batches(range) {
+                for batch in create_snapshot([view].into()).read_batches(range) {
                     let mut batch = batch?;
-                    batch.decode_respellings(schema);
-                    if has_duplicate(batch)? {
-                        load.spellings.respelled_count += 1;
-                        break 'jobs;
+                    for respellings in batch.decode_respellings(schema) {
+                        batch.respellings = respellings;
+                        // An event that the load replaces is no duplicate, but shows that its row adds none either.
+                        if has_duplicate(&batch, &remaining_events)? && has_duplicate(&batch, &all_events)? {
+                            load.spellings.respelled_count += 1;
+                            break 'jobs;
+                        }
                     }
                 }
             }
