@@ -231,11 +231,10 @@ async fn register(context: &Context) -> Result<(), CatalogError> {
         previous_boot_id: context.feed.get_state().members.get(&context.node_id).map(|member| member.boot_id),
         initial_node_count: context.identity.get().initial_node_count,
     };
-    let is_former_address_unknown =
-        context.identity.get().address.is_none() && context.voter.had_data.get() == Some(&true);
-    match is_former_address_unknown {
-        true => client::propose(context, AdmitLegacyMember(AdmitMember(registration))).await,
-        false => client::propose(context, AdmitMember(registration)).await,
+    let admission = AdmitMember(registration);
+    match context.voter.had_data.get().filter(|_| context.identity.get().address.is_none()) {
+        Some(&has_data) => client::propose(context, AdmitLegacyMember { admission, has_data }).await,
+        None => client::propose(context, admission).await,
     }
 }
 

@@ -147,7 +147,7 @@ impl Node {
             let reason = outcome.unwrap_or_else(|error| Some(error.message))?;
             Some(UnpurgedNode { address: peer.address.clone(), reason })
         };
-        let displaced_nodes = state.iter_displaced_peers().map(|Peer { id, address }| UnpurgedNode {
+        let displaced_nodes = state.iter_unpurged_peers().map(|Peer { id, address }| UnpurgedNode {
             address: address.clone(),
             reason: format!("node {id} is down and has lost this address; start it, or run `cluster remove-node {id}`"),
         });

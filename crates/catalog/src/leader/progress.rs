@@ -6,7 +6,7 @@ use userseq_runtime::NodeId;
 
 use crate::tree::ReportTable;
 use crate::{
-    AdvanceLogFloor, CatalogConfig, CatalogState, Lifecycle, Member, Partition, REPLICA_COUNT, RangeProgress, Sequence,
+    AdvanceLogFloor, CatalogConfig, CatalogState, Lifecycle, Partition, REPLICA_COUNT, RangeProgress, Sequence,
 };
 
 /// Returns the report of `node_id` on `partition`, if the node is up and has a complete copy.
@@ -27,14 +27,9 @@ pub(super) fn find_copy<'a>(
     progress.find_range(partition.range).filter(|range| !range.is_recovering && !predates_move && !predates_override)
 }
 
-/// Returns the lifecycle of `member`. One that has only lost its address is active and down.
-pub(super) fn get_lifecycle(state: &CatalogState, member: &Member) -> Lifecycle {
-    if state.is_displaced(member.peer.id) { Lifecycle::Active } else { member.lifecycle }
-}
-
 /// Returns whether `node_id` is no longer expected to return after being down for `delay`.
 pub(super) fn is_lost(state: &CatalogState, node_id: NodeId, delay: Duration) -> bool {
-    state.members.get(&node_id).is_none_or(|member| match get_lifecycle(state, member) {
+    state.members.get(&node_id).is_none_or(|member| match state.get_lifecycle(member) {
         Lifecycle::Active => member.down_since.is_some_and(|down_since| state.clock >= down_since + delay),
         Lifecycle::Draining => !member.is_up(),
         Lifecycle::Removed | Lifecycle::Replaced => true,

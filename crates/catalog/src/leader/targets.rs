@@ -34,13 +34,29 @@ impl TargetProbes {
     }
 
     /// Returns the nodes that join no replica group and get no vote, so that no repair waits for them. It is empty unless
-    /// [`REPLICA_COUNT`] other nodes accept data, and while a live node is draining, whose successor may be among them.
+    /// [`REPLICA_COUNT`] other nodes accept data. While a live node is draining, it omits those whose zone or machine the
+    /// replicas need, since they may be its successors.
     pub fn select_excluded_ids(&self, state: &CatalogState) -> BTreeSet<NodeId> {
         let is_usable = |member: &&Member| member.accepts_data() && !self.unreachable_ids.contains(&member.peer.id);
+        let usable_members = Vec::from_iter(state.members.values().filter(is_usable));
+        if usable_members.len() < REPLICA_COUNT {
+            return BTreeSet::new();
+        }
         let is_draining = |member: &Member| member.lifecycle == Lifecycle::Draining && member.is_up();
-        let is_safe = state.members.values().filter(is_usable).count() >= REPLICA_COUNT
-            && !state.members.values().any(is_draining);
-        if is_safe { self.unreachable_ids.clone() } else { BTreeSet::new() }
+        if !state.members.values().any(is_draining) {
+            return self.unreachable_ids.clone();
+        }
+        let (zones, machines): (BTreeSet<_>, BTreeSet<_>) =
+            usable_members.iter().map(|member| (&member.zone, &member.machine)).unzip();
+        let lacks_domain =
+            |domains: &BTreeSet<&String>, domain: &String| domains.len() < REPLICA_COUNT && !domains.contains(domain);
+        let is_needed =
+            |member: &Member| lacks_domain(&zones, &member.zone) || lacks_domain(&machines, &member.machine);
+        self.unreachable_ids
+            .iter()
+            .copied()
+            .filter(|node_id| !state.members.get(node_id).is_some_and(is_needed))
+            .collect()
     }
 }
 

@@ -135,7 +135,10 @@ impl CatalogState {
                 || (member.peer.address == name && member.lifecycle != Lifecycle::Replaced)
         };
         let node_id = self.members.values().find(is_named).map(|member| member.peer.id);
-        let displaced_members = self.displaced_members.values().filter(|member| member.is_present());
+        let displaced_members = self
+            .displaced_members
+            .values()
+            .filter(|member| member.is_present() || self.unpurged_member_ids.contains(&member.peer.id));
         let node_id =
             node_id.or_else(|| displaced_members.map(|member| member.peer.id).find(|id| id.to_string() == name));
         node_id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {name:?} is not a member")))
@@ -147,6 +150,16 @@ impl CatalogState {
             member.lifecycle == Lifecycle::Active || (member.is_present() && self.members.contains_key(&member.peer.id))
         };
         self.displaced_members.values().filter(is_awaited).map(|member| &member.peer)
+    }
+
+    /// Returns the nodes without an address that a purge awaits, until they return or are removed.
+    pub fn iter_unpurged_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.iter_displaced_peers().chain(self.unpurged_member_ids.iter().map(|id| &self.displaced_members[id].peer))
+    }
+
+    /// Returns the lifecycle of `member`. One that has only lost its address is active and down.
+    pub fn get_lifecycle(&self, member: &Member) -> Lifecycle {
+        if self.is_displaced(member.peer.id) { Lifecycle::Active } else { member.lifecycle }
     }
 
     /// Returns the members that are meant to hold data, up or down. One that is displaced has its former address.
@@ -260,25 +273,37 @@ impl Proposal for AdmitMember {
     const IS_RELAYED: bool = true;
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        self.admit_node(state, false)
+        self.admit_node(state, false).map(drop)
     }
 }
 
 /// Like [`AdmitMember`], for a data directory that a release up to 0.3.0 has used last, and left without its address.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct AdmitLegacyMember(pub(crate) AdmitMember);
+pub struct AdmitLegacyMember {
+    pub(crate) admission: AdmitMember,
+    /// Whether the directory has events or a Raft log. One without is either a new disk or a node that has moved, so it
+    /// replaces the member at its address, which purges still await.
+    pub(crate) has_data: bool,
+}
 
 impl Proposal for AdmitLegacyMember {
     type Reply = ();
     const IS_RELAYED: bool = true;
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        self.0.admit_node(state, true)
+        let replaced_id = self.admission.admit_node(state, self.has_data)?;
+        state.unpurged_member_ids.extend(replaced_id.filter(|_| !self.has_data));
+        Ok(())
     }
 }
 
 impl AdmitMember {
-    fn admit_node(&self, state: &mut CatalogState, is_former_address_unknown: bool) -> Result<(), Rejection> {
+    /// Returns the member whose disk the node has replaced, if any.
+    fn admit_node(
+        &self,
+        state: &mut CatalogState,
+        is_former_address_unknown: bool,
+    ) -> Result<Option<NodeId>, Rejection> {
         let peer = &self.0.peer;
         if state.get_peer(peer.id).is_some_and(|known_peer| known_peer.address.is_empty()) {
             let message = format!("node {} was removed from the cluster; empty its data directory to rejoin", peer.id);
@@ -297,9 +322,11 @@ impl AdmitMember {
             || state.displaced_members.get(&peer.id).is_some_and(|member| member.is_present() || member.peer != *peer);
         let is_predecessor =
             |member: &&Member| member.peer.address == peer.address && member.peer.id != peer.id && member.is_present();
+        let mut replaced_id = None;
         if let Some(mut member) = state.members.values().find(is_predecessor).cloned() {
             if member.lifecycle == Lifecycle::Active && !has_moved {
                 member.lifecycle = Lifecycle::Replaced;
+                replaced_id = Some(member.peer.id);
             }
             member.down_since.get_or_insert(state.clock);
             state.displaced_members.insert(member.peer.id, member);
@@ -311,7 +338,8 @@ impl AdmitMember {
         if let Some(member) = state.displaced_members.remove(&peer.id).filter(Member::is_present) {
             state.members[&peer.id].lifecycle = member.lifecycle;
         }
-        Ok(())
+        state.unpurged_member_ids.remove(&peer.id);
+        Ok(replaced_id)
     }
 }
 
@@ -347,6 +375,9 @@ impl Proposal for DrainMember {
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         let node_id = self.node_id;
+        if state.unpurged_member_ids.remove(&node_id).is_some() {
+            return Ok(());
+        }
         if let Some(member) = state.displaced_members.get_mut(&node_id).filter(|member| member.is_present()) {
             member.lifecycle = Lifecycle::Draining;
             return Ok(());
@@ -486,7 +517,7 @@ mod tests {
     fn a_directory_that_an_earlier_release_has_forgotten_displaces_a_member() {
         let state = &mut create_state();
         for (id, address) in [(1, "a"), (4, "b")] {
-            state.apply(&AdmitLegacyMember(create_command(id, address))).unwrap();
+            state.apply(&AdmitLegacyMember { admission: create_command(id, address), has_data: true }).unwrap();
         }
         assert_eq!(Vec::from_iter(state.iter_displaced_peers().map(|peer| peer.id)), [NodeId(2)]);
     }

@@ -234,6 +234,9 @@ pub struct CatalogState {
     /// The contents of tables that only pinned snapshots have, each with the `clock` at which it is dropped regardless.
     #[serde(default)]
     pinned_table_deadlines: OrdMap<DatasetId, Duration>,
+    /// The replaced entries of `displaced_members` whose disks may still exist. Read them with [`Self::iter_unpurged_peers`].
+    #[serde(default)]
+    unpurged_member_ids: OrdSet<NodeId>,
 }
 
 impl CatalogState {

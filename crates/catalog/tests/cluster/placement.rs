@@ -249,3 +249,22 @@ async fn removal_beside_unreachable_nodes_keeps_three_copies_and_voters() {
         cluster.wait_until("the nodes are removed", is_removed).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn dead_node_is_replaced_during_a_removal_beside_unreachable_nodes() {
+    // Node 2 is the only reachable one of its zone, so its removal waits.
+    for (leaving_index, expected_lifecycle) in [(3, Lifecycle::Removed), (2, Lifecycle::Draining)] {
+        let mut cluster = Cluster::start(5, 32).await;
+        add_unreachable_nodes(&mut cluster, 3).await;
+        let (node_id, dead_id) = (cluster.get_id(leaving_index), cluster.get_id(4));
+        cluster.nodes[0].catalog.propose(DrainMember { node_id }).await.unwrap();
+        cluster.kill(4);
+        sleep(from_seconds(120)).await;
+        let state = cluster.get_state();
+        assert!(
+            state.placement.partitions.iter().all(|partition| state.count_live_replicas(partition) >= REPLICA_COUNT)
+        );
+        assert!(!state.voters.contains(dead_id));
+        assert_eq!(state.members[&node_id].lifecycle, expected_lifecycle);
+    }
+}

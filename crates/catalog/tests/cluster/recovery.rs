@@ -378,3 +378,22 @@ async fn moved_member_of_an_earlier_release_does_not_answer_for_a_voter() {
         assert!(reason.contains(&format!("waits for {}", get_address(current))), "{reason}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn empty_directory_of_an_earlier_release_leaves_its_predecessor_unpurged() {
+    let mut cluster = Cluster::start(4, 51).await;
+    let index = (0..4).find(|index| !cluster.list_voters().contains(index)).unwrap();
+    let old_disk = remove_saved_address(&cluster.nodes[index].disk);
+    cluster.restart_with_disk(index, MemoryDisk::new()).await;
+    cluster.wait_until_settled().await;
+    let node_id = cluster.get_id(index);
+    cluster.restart_with_disk(index, old_disk).await;
+    cluster.wait_until_settled().await;
+    let list_unpurged_ids = || Vec::from_iter(cluster.get_state().iter_unpurged_peers().map(|peer| peer.id));
+    assert_eq!(list_unpurged_ids(), [node_id]);
+    assert!(!cluster.get_state().refers_to(node_id));
+
+    let node_id = cluster.get_state().resolve_node_name(&node_id.to_string()).unwrap();
+    cluster.nodes[index].catalog.propose(DrainMember { node_id }).await.unwrap();
+    assert_eq!(list_unpurged_ids(), []);
+}

@@ -89,8 +89,9 @@ impl Repairer {
         degraded_since: &mut BTreeMap<SegmentId, Instant>,
     ) -> Vec<Arc<Segment>> {
         let expected_count = state.members.values().filter(|member| member.accepts_data()).take(REPLICA_COUNT).count();
-        let is_leaving =
-            |node_id: &NodeId| state.members.get(node_id).is_none_or(|member| member.lifecycle != Lifecycle::Active);
+        let is_leaving = |node_id: &NodeId| {
+            state.members.get(node_id).is_none_or(|member| state.get_lifecycle(member) != Lifecycle::Active)
+        };
         let previous_times = std::mem::take(degraded_since);
         let mut due_segments = Vec::new();
         for segment in state.segments.values().filter(|segment| segment.holders.contains(&self.context.node_id())) {
@@ -143,7 +144,10 @@ impl Repairer {
         }
         // A holder that is only down still has its copy, and stays listed unless it has been fully replaced.
         let is_active = |node_id: &&NodeId| {
-            state.members.get(*node_id).is_some_and(|member| member.lifecycle == Lifecycle::Active && !member.is_up())
+            state
+                .members
+                .get(*node_id)
+                .is_some_and(|member| state.get_lifecycle(member) == Lifecycle::Active && !member.is_up())
         };
         holders.extend(segment.holders.iter().filter(is_active).take(REPLICA_COUNT - holders.len().min(REPLICA_COUNT)));
         Some((segment.id, holders))

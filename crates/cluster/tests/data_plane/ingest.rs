@@ -344,3 +344,23 @@ async fn the_batches_of_an_export_follow_the_memory_limit() {
     }
     assert!(exported_events == events);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_displaced_member_stays_a_holder_of_its_segments() {
+    let mut config = create_config();
+    config.catalog.repair_delay = Duration::from_secs(3600);
+    let mut cluster = Cluster::start(4, config).await;
+    // The node that moves must be no voter, which would wait for the dead one.
+    cluster.node(0).remove_node(&Cluster::get_address(3)).await.unwrap();
+    cluster.ingest(0, 0..200).await;
+    let node_id = cluster.node(2).catalog().node_id();
+    for index in [2, 3] {
+        cluster.cut_power(index).await;
+    }
+    cluster.disks.swap(2, 3);
+    cluster.start_node(2).await;
+    wait_until("the address is taken", async || cluster.get_state().is_displaced(node_id)).await;
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster.get_state().segments.values().any(|segment| segment.holders.contains(&node_id)));
+    cluster.node(0).remove_node(&node_id.to_string()).await.unwrap();
+}

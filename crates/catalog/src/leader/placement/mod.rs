@@ -24,7 +24,7 @@ use userseq_runtime::NodeId;
 pub(super) use voters::choose_voters;
 
 use self::node_loads::NodeLoads;
-use super::progress::{get_lifecycle, is_lost};
+use super::progress::is_lost;
 use super::targets::TargetProbes;
 use crate::tree::ReportTable;
 use crate::{CatalogConfig, CatalogState, ChangePlacement, Lifecycle, Member, Partition, Placement};
@@ -106,7 +106,7 @@ fn list_usable_members<'a>(state: &'a CatalogState, config: &CatalogConfig) -> V
         } else {
             config.repair_delay
         };
-        get_lifecycle(state, member) == Lifecycle::Active && !is_lost(state, member.peer.id, delay)
+        state.get_lifecycle(member) == Lifecycle::Active && !is_lost(state, member.peer.id, delay)
     };
     let mut members: Vec<&Member> = state.members.values().filter(is_usable).collect();
     members.sort_by_key(|member| member.join_order);

@@ -14,7 +14,7 @@ use userseq_runtime::NodeId;
 
 use super::Inputs;
 use super::balance::estimate_size;
-use crate::leader::progress::{find_copy, get_lifecycle};
+use crate::leader::progress::find_copy;
 use crate::{Lifecycle, Move, Partition, Placement, REPLICA_COUNT};
 
 /// A target must have this many times the bytes that it receives free, which leaves room to compact them.
@@ -57,7 +57,7 @@ fn is_caught_up(Inputs { state, reports, .. }: Inputs, partition: &Partition, no
 }
 
 fn is_leaving(inputs: Inputs, node_id: NodeId) -> bool {
-    inputs.state.members.get(&node_id).is_none_or(|member| get_lifecycle(inputs.state, member) != Lifecycle::Active)
+    inputs.state.members.get(&node_id).is_none_or(|member| inputs.state.get_lifecycle(member) != Lifecycle::Active)
 }
 
 fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId]) {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use userseq_catalog::{CatalogState, Load, LoadId, LoadPart, PartAttempt};
 use userseq_model::{Error, HashRange, Result};
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{NodeId, Peer, Request};
 use userseq_storage::{MergeInput, Slice, StorageError};
 
 use super::file::{StagedFile, StoredPart, StoredRowSet, cut_slice};
@@ -67,6 +67,14 @@ fn list_addresses(state: &CatalogState, load: &Load, max_count: usize) -> Vec<Sl
     load.parts.iter().flat_map(list_part).take(max_count).collect()
 }
 
+/// Returns an error for each active member that may have rows, and cannot be asked because another has taken its address.
+fn list_displacement_failures(state: &CatalogState) -> Vec<(NodeId, Error)> {
+    let create_failure = |Peer { id, address }: &Peer| {
+        (*id, ClusterError::TooFewNodes(format!("node {id}, formerly at {address}, is down")).into())
+    };
+    state.iter_displaced_peers().filter(|peer| state.is_displaced(peer.id)).map(create_failure).collect()
+}
+
 impl StagedLoads {
     /// Returns whether this node has the rows in `range` of all finished parts of `load`.
     pub(super) fn has_parts(&self, load: &Load, range: HashRange) -> bool {
@@ -102,12 +110,16 @@ impl StagedLoads {
         addresses: &[SliceAddress],
         range: HashRange,
     ) -> Result<Selection, FetchError> {
-        let (failover, mut peers) = (Failover::default(), self.list_peers(range));
+        let state = self.context.catalog.get_state();
+        let (failover, mut peers) = (Failover::default(), self.list_peers(&state, range));
+        let displacement_failures = list_displacement_failures(&state);
+        drop(state);
         loop {
             let selection = self.select_rows(load_id, addresses, range);
             let Some(&address) = selection.missing_addresses.first() else { return Ok(selection) };
             let request = ReadRows { load_id, addresses: selection.missing_addresses, range };
-            let (failures, exhausted_peers) = (&Mutex::new(Vec::new()), &Mutex::new(BTreeSet::new()));
+            let (failures, exhausted_peers) =
+                (&Mutex::new(displacement_failures.clone()), &Mutex::new(BTreeSet::new()));
             let read = |peer| {
                 let call = self.context.call(peer, &request, StageRows::get_timeout(&self.context, peer));
                 async move {
@@ -143,11 +155,10 @@ impl StagedLoads {
     }
 
     /// Returns the nodes of the partition, then every other member, which may have been a replica during the staging.
-    fn list_peers(&self, range: HashRange) -> Vec<NodeId> {
-        let state = self.context.catalog.get_state();
+    fn list_peers(&self, state: &CatalogState, range: HashRange) -> Vec<NodeId> {
         let partitions = state.placement.find_partitions(range);
         let node_ids = state.members.values().filter(|member| member.is_present()).map(|member| member.peer.id);
-        let mut peers = self.context.order_peers(&state, node_ids);
+        let mut peers = self.context.order_peers(state, node_ids);
         peers.sort_by_key(|&node_id| {
             let is_replica = partitions.iter().any(|partition| partition.is_stored_on(node_id));
             (!state.is_up(node_id), self.context.is_suspected(node_id), !is_replica)
