@@ -15,11 +15,13 @@ nodes replay different parts of an earlier release's log, and their states would
 **A directory that a release before 0.4.0 replaced and forgot** has no such record
 (`directory_replaced_before_upgrade_hides_member_from_purge`). Its identity file has no address, so the node reports that its former
 address is unknown if it has data or a Raft log. If the catalog lacks its id, it then displaces the member at its address. That also
-happens at its own former address, where the operator must remove the displaced successor. Without data, it counts as an empty disk.
+happens at its own former address, where the operator must remove the displaced successor.
 
-**Open.** The script's directory has no events, and a Raft log only if its node happened to get one, so it failed in 4 of 10 runs of a
-model review. In five of them the directory was listed: the three with a log passed, and one of the two without. With events in it,
-3 of 3 further runs passed.
+**Such a directory without data** at first counted as an empty disk, so the script, whose directory has a Raft log only by chance, failed in 4 of
+10 runs of a model review. It has the same files as a new disk that joined just before the upgrade, which must replace its predecessor unaided
+(`upgrade_during_disk_replacement_never_starts`). So it still replaces the member, but `unpurged_member_ids` keeps that member pending in every
+purge until it returns or is removed. The script then passed 9 of 9 runs. If the directory was a new disk, the cost is one `remove-node`,
+which `purge-status` names. Test: `empty_directory_of_an_earlier_release_leaves_its_predecessor_unpurged`.
 
 **Tests.** `returning_directory_hides_member_from_purge`, and `a_forgotten_directory_displaces_a_member_unless_it_returns_at_its_own_address` in
 `crates/catalog/src/state/members.rs`.
