@@ -3,6 +3,7 @@
 //! A writer fetches the stored events that have the keys of [`list_reload_keys`], and passes them to [`check_reload`].
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::convert::Infallible;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use userseq_model::query::parse_boolean;
@@ -40,7 +41,29 @@ pub fn check_reload(
     stored_batches: &[EventBatch],
     precision: impl Into<PrecisionMap>,
 ) -> Result<()> {
-    let precision = precision.into();
+    visit_duplicates(batches, stored_batches, precision.into(), |_, error| Err(error))
+}
+
+/// Like [`check_reload`], but returns the error of every such row, by the index of its batch and its index there.
+pub fn list_reload_errors(
+    batches: &[EventBatch],
+    stored_batches: &[EventBatch],
+    precision: PrecisionMap,
+) -> BTreeMap<(usize, usize), Error> {
+    let mut errors = BTreeMap::new();
+    let Ok(()) = visit_duplicates::<Infallible>(batches, stored_batches, precision, |position, error| {
+        errors.insert(position, error);
+        Ok(())
+    });
+    errors
+}
+
+fn visit_duplicates<E>(
+    batches: &[EventBatch],
+    stored_batches: &[EventBatch],
+    precision: PrecisionMap,
+    mut visit: impl FnMut((usize, usize), Error) -> Result<(), E>,
+) -> Result<(), E> {
     if stored_batches.is_empty() {
         return Ok(());
     }
@@ -87,7 +110,8 @@ pub fn check_reload(
         stored.add_rows(stored_rows);
         for entries in group.chunk_by(|left, right| left.1 == right.1) {
             let (index, row) = entries[0].1;
-            stored.check_row(&batches[index], row, &Vec::from_iter(entries.iter().map(|entry| entry.2)))?;
+            let respellings = Vec::from_iter(entries.iter().map(|entry| entry.2));
+            stored.check_row(&batches[index], row, &respellings).or_else(|error| visit((index, row), error))?;
         }
     }
     Ok(())

@@ -3,6 +3,7 @@
 //! Slices are numbered in input order, which decides the copy that wins among duplicates. Nothing is visible before
 //! the commit, and the memory in use depends on the concurrency, not on the size of the input.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -10,7 +11,7 @@ use tokio::task::JoinError;
 use userseq_client::wire::{FinishedPart, LoadCommit, MAX_EVENT_BODY_BYTES, SLICE_CONTENT_TYPE, SliceAddress};
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, Input, ReadOptions, infer_schema, list_reload_keys, take_slice_batches};
-use userseq_model::{ConflictPolicy, EventBatch, RESPELLING_COLUMN};
+use userseq_model::{ConflictPolicy, EventBatch, PrecisionMap, RESPELLING_COLUMN};
 use userseq_storage::{Slice, StorageError};
 
 /// The most keys of one lookup of stored events.
@@ -52,21 +53,34 @@ pub async fn check_reload(
     batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>, LoadError> {
     // The columns of refused batches are not recorded.
-    let batches = check_readings(client, dataset, load_id, batches).await?;
-    let source_columns = EventBatch::list_source_columns(&batches);
-    // Only a load records its plain columns.
-    if source_columns.iter().any(|(_, column)| load_id.is_some() || !column.is_empty()) {
-        client.record_source_columns(dataset, &source_columns, load_id).await?;
-    }
+    let (batches, outcome) = check_readings(client, dataset, load_id, batches, userseq_formats::check_reload).await?;
+    outcome.transpose()?;
+    record_source_columns(client, dataset, load_id, &EventBatch::list_source_columns(&batches)).await?;
     Ok(batches)
 }
 
-async fn check_readings(
+/// Records the result of [`EventBatch::list_source_columns`], unless that would merge two columns in one property.
+pub async fn record_source_columns(
+    client: &Client,
+    dataset: &str,
+    load_id: Option<u64>,
+    source_columns: &BTreeSet<(String, String)>,
+) -> Result<(), ClientError> {
+    // Only a load records its plain columns.
+    if source_columns.iter().any(|(_, column)| load_id.is_some() || !column.is_empty()) {
+        client.record_source_columns(dataset, source_columns, load_id).await?;
+    }
+    Ok(())
+}
+
+/// Returns `batches`, and the result of `compare` for them and the stored events that may be their other readings, if any.
+pub async fn check_readings<T: Send + 'static>(
     client: &Client,
     dataset: &str,
     load_id: Option<u64>,
     mut batches: Vec<EventBatch>,
-) -> Result<Vec<EventBatch>, LoadError> {
+    compare: fn(&[EventBatch], &[EventBatch], PrecisionMap) -> T,
+) -> Result<(Vec<EventBatch>, Option<T>), LoadError> {
     if load_id.is_none() {
         batches.iter_mut().for_each(EventBatch::remove_shifted_timestamps);
     }
@@ -77,7 +91,7 @@ async fn check_readings(
     }
     bodies.retain(|body| !body.is_empty());
     if bodies.is_empty() {
-        return Ok(batches);
+        return Ok((batches, None));
     }
     let precision = client.get_dataset(dataset).await?.get_identity_precision();
     let check = move || -> userseq_model::Result<_> {
@@ -88,7 +102,8 @@ async fn check_readings(
                 stored_batches.push(batch?);
             }
         }
-        userseq_formats::check_reload(&batches, &stored_batches, precision).map(|()| batches)
+        let outcome = compare(&batches, &stored_batches, precision);
+        Ok((batches, Some(outcome)))
     };
     Ok(tokio::task::spawn_blocking(check).await??)
 }

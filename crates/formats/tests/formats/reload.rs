@@ -7,7 +7,7 @@ use arrow_array::{
     ArrayRef, DictionaryArray, Float32Array, StringArray, TimestampNanosecondArray, TimestampSecondArray,
 };
 use arrow_schema::DataType;
-use userseq_formats::{ReadOptions, check_reload, list_reload_keys};
+use userseq_formats::{ReadOptions, check_reload, list_reload_errors, list_reload_keys};
 use userseq_model::{Event, EventBatch, EventKey, IdentityPrecision, OwnedId, PropertyType, Schema, Value};
 
 use crate::readings::{MARCH_FIRST, create_schema, encode_arrow, read_files};
@@ -280,4 +280,15 @@ fn a_row_with_a_null_event_id_is_found_with_that_id_and_without_one() {
         }
         assert!(!is_refused(&batches, &schema, &[other_event]), "{value}");
     }
+}
+
+#[test]
+fn every_row_with_a_stored_reading_has_its_own_error() {
+    let rows = String::from_iter((100..110).map(|user| format!("{user}.0,1800000000,click\n")));
+    let batches = read_files(&[("0", format!("user_id,timestamp,event_type\n{rows}"))], &Schema::default()).unwrap();
+    let old_events = ["107.0", "102.0"].map(|id| Event { user_id: OwnedId::parse(id), ..batches[0].get_event(0) });
+    let stored_batches = [EventBatch::from_events(&Schema::default(), &old_events)];
+    let errors = list_reload_errors(&batches, &stored_batches, IdentityPrecision::Exact.into());
+    assert_eq!(Vec::from_iter(errors.keys().copied()), [(0, 2), (0, 7)]);
+    assert!(errors[&(0, 7)].message.contains("107.0"));
 }

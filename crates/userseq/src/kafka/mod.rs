@@ -15,6 +15,7 @@ mod decode;
 mod metrics;
 mod probe;
 mod reader;
+mod refusals;
 mod worker;
 
 use std::collections::BTreeSet;

@@ -17,6 +17,7 @@ use userseq_model::{ErrorCode, EventBatch, OffsetRange, OffsetUpdate, RESERVED_C
 use super::Consumer;
 use super::decode::{InvalidMessage, decode_messages};
 use super::reader::{Position, Positions, TopicReader, compute_positions};
+use super::refusals::find_refused_messages;
 
 /// A commit compares only the offsets that it advances, so all of them are compared at this interval.
 const OFFSET_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -157,11 +158,7 @@ impl Worker {
         // Fetched after the messages were read, so it has every property that was declared before they were produced.
         let mut schema = self.fetch_schema().await?;
         loop {
-            // A tombstone deletes a key from a compacted topic, and is no event.
-            let is_pending = |message: &&OwnedMessage| {
-                message.payload().is_some() && !dead_letters.contains(&(message.partition(), message.offset()))
-            };
-            let pending_messages = Vec::from_iter(messages.iter().filter(is_pending));
+            let pending_messages = list_pending_messages(messages, dead_letters);
             let (batches, invalid_messages) =
                 tokio::task::block_in_place(|| decode_messages(&pending_messages, &self.consumer.options, &schema));
             if messages.len() > 1 && count_cells(&batches) > MAX_CELL_COUNT {
@@ -181,7 +178,18 @@ impl Worker {
                 [message] => {
                     self.reject_messages(&[InvalidMessage { message, reason: error.to_string() }], dead_letters).await?
                 }
-                _ => return Ok(false),
+                // Without a dead-letter topic, the messages before the first invalid one are committed.
+                _ if self.consumer.dead_letter_topic.is_none() => return Ok(false),
+                _ => {
+                    let valid_messages = list_pending_messages(messages, dead_letters);
+                    let refused_messages =
+                        find_refused_messages(&self.consumer, &self.client, &valid_messages, &schema).await;
+                    match refused_messages {
+                        Ok(messages) if !messages.is_empty() => self.reject_messages(&messages, dead_letters).await?,
+                        // The halves meet any error again, unless it was due to the size of the group.
+                        _ => return Ok(false),
+                    }
+                }
             }
         }
     }
@@ -224,6 +232,14 @@ impl Worker {
         );
         Ok(())
     }
+}
+
+fn list_pending_messages<'a>(messages: &'a [OwnedMessage], dead_letters: &DeadLetters) -> Vec<&'a OwnedMessage> {
+    // A tombstone deletes a key from a compacted topic, and is no event.
+    let is_pending = |message: &&OwnedMessage| {
+        message.payload().is_some() && !dead_letters.contains(&(message.partition(), message.offset()))
+    };
+    messages.iter().filter(is_pending).collect()
 }
 
 /// Sends each batch to `sender`. One batch is read while the previous one is parsed and committed.
