@@ -4,16 +4,18 @@
 //! or number rows that [need the ranges](PrecisionMap::needs_ranges). Other live batches do not wait.
 //!
 //! The first write records where the commits of earlier releases end, and the catalog's leader scans that snapshot in the
-//! background. Any later snapshot is safe too, but its ranges cover those batches. A load that is uncommitted before that
-//! record is of an earlier release. No snapshot has its rows, so the whole dataset stays rounded.
+//! background. Stores retain it until the scan ends or it has blocked a purge for too long. Any later snapshot is safe too,
+//! but its ranges cover those batches. A load that is uncommitted before that record is of an earlier release. No snapshot
+//! has its rows, so the whole dataset stays rounded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
 use userseq_catalog::{BeginRangeScan, CatalogState, DatasetId, RoundIdentities, Sequence};
 use userseq_model::{Error, ErrorCode, HashRange, PrecisionMap, PropertyType, Result, RoundedRanges, Schema};
 use userseq_runtime::{JobPriority, NodeId, Request};
@@ -23,6 +25,9 @@ use crate::context::Context;
 use crate::error::ClusterError;
 use crate::log::failover::Failover;
 use crate::replica::{Refusal, Replicas};
+
+/// A replica reports a running scan after this many RPC timeouts. Its caller waits twice as long.
+const POLL_TIMEOUT_FACTOR: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 struct FindRoundedRanges {
@@ -35,11 +40,12 @@ struct FindRoundedRanges {
 
 impl Request for FindRoundedRanges {
     const SERVICE: &'static str = "precision.find_rounded_ranges";
-    type Response = Result<RoundedRanges>;
+    /// `None` while the scan is running.
+    type Response = Result<Option<RoundedRanges>>;
 }
 
 /// The result of each scan, by dataset and bounds of the hash range. It holds for later sequences too.
-type ScanResults = BTreeMap<(DatasetId, u64, u64), Arc<OnceCell<RoundedRanges>>>;
+type ScanResults = BTreeMap<(DatasetId, u64, u64), Shared<BoxFuture<'static, Result<RoundedRanges>>>>;
 
 struct RoundedRangeService {
     context: Arc<Context>,
@@ -59,12 +65,16 @@ pub(crate) fn register_service(context: &Arc<Context>, replicas: &Arc<Replicas>)
 }
 
 impl RoundedRangeService {
-    async fn find_ranges(self: Arc<Self>, request: FindRoundedRanges) -> Result<RoundedRanges> {
-        let key = (request.dataset_id, request.range.first, request.range.last);
-        let (result, service) = (self.results.lock().entry(key).or_default().clone(), self.clone());
-        // The scan outlives a request that times out, so that a retry makes progress.
-        let scan = async move { result.get_or_try_init(|| service.scan_snapshots(request)).await.cloned() };
-        self.context.environment().spawn(scan).await.unwrap_or_else(|_| Err(ClusterError::Shutdown.into()))
+    async fn find_ranges(self: Arc<Self>, request: FindRoundedRanges) -> Result<Option<RoundedRanges>> {
+        let (key, service) = ((request.dataset_id, request.range.first, request.range.last), self.clone());
+        // The scan outlives the request, so that the next one makes progress.
+        let start_scan = || {
+            let task = self.context.environment().spawn(async move { service.scan_snapshots(request).await });
+            task.map(|outcome| outcome.unwrap_or_else(|_| Err(ClusterError::Shutdown.into()))).boxed().shared()
+        };
+        let result = self.results.lock().entry(key).or_insert_with(start_scan).clone();
+        let outcome = tokio::time::timeout(self.context.settings().rpc_timeout * POLL_TIMEOUT_FACTOR, result).await;
+        outcome.ok().transpose().inspect_err(|_| drop(self.results.lock().remove(&key)))
     }
 
     async fn scan_snapshots(&self, request: FindRoundedRanges) -> Result<RoundedRanges> {
@@ -208,19 +218,23 @@ impl Node {
     }
 }
 
-/// Returns the snapshots from `last_sequence` on that a scan tries: the first epoch, which may never have been
-/// published, the first readable snapshot, and the newest.
+/// Returns the snapshots that a scan tries: `last_sequence`, the first readable one from there on, and the newest.
 fn list_scan_sequences(state: &CatalogState, last_sequence: Sequence) -> BTreeSet<Sequence> {
-    let first_epoch = state.epochs.range(last_sequence..).next().map(|(sequence, _)| *sequence);
     let first_retired = state.retired_snapshots.range(last_sequence..).next().map(|(sequence, _)| *sequence);
-    [first_epoch, first_retired, Some(state.published.sequence)].into_iter().flatten().collect()
+    [last_sequence, state.published.sequence].into_iter().chain(first_retired).collect()
 }
 
-/// Sends `request` to `node_ids`, until one answers.
+/// Repeats `request` until one of `node_ids` has finished its scan. Fails once none of them reports a running one.
 async fn request_ranges(context: &Context, node_ids: Vec<NodeId>, request: FindRoundedRanges) -> Result<RoundedRanges> {
-    let read = |node_id| context.call(node_id, &request, context.settings().bulk_rpc_timeout);
-    Failover::default().read_from_any(context, node_ids, read).await.map_err(|error| {
-        let message = format!("hash range {} cannot be searched for rounded events: {}", request.range, error.message);
-        Error::new(ErrorCode::PartitionUnavailable, message)
-    })
+    let read = |node_id| context.call(node_id, &request, context.settings().rpc_timeout * POLL_TIMEOUT_FACTOR * 2);
+    loop {
+        let response = Failover::default().read_from_any(context, node_ids.clone(), read).await.map_err(|error| {
+            let message =
+                format!("hash range {} cannot be searched for rounded events: {}", request.range, error.message);
+            Error::new(ErrorCode::PartitionUnavailable, message)
+        });
+        if let Some(ranges) = response? {
+            return Ok(ranges);
+        }
+    }
 }

@@ -5,6 +5,7 @@ import functools
 import os
 import re
 import secrets
+import time
 import uuid
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -386,8 +387,7 @@ class Client:
         try:
             if not load["finished_parts"]:
                 self._stage_table(load_path, table)
-            commit_path = f"{load_path}/commit?on_conflict={quote(on_conflict)}"
-            commit = self._request("POST", commit_path, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
+            commit = self._commit_load(dataset, f"{load_path}/commit?on_conflict={quote(on_conflict)}")
         except BaseException as error:
             # After an outage, the caller's key resumes the load. The cluster also discards a load that stays idle.
             if not (idempotency_key and isinstance(error, UnavailableError)):
@@ -395,6 +395,18 @@ class Client:
                     self._request("DELETE", load_path)
             raise
         return self._record_commit(dataset, commit)
+
+    def _commit_load(self, dataset: str, commit_path: str) -> dict[str, Any]:
+        """Commit a load. A timeout does not count while the commit waits for the scan for rounded ranges."""
+        while True:
+            description = self._request("GET", _get_path(dataset))
+            is_scanning = description.get("has_rounded_identities") and "rounded_ranges" not in description
+            deadline = time.monotonic() + LOAD_COMMIT_TIMEOUT_SECONDS
+            try:
+                return self._request("POST", commit_path, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
+            except UnavailableError:
+                if not is_scanning or time.monotonic() < deadline:
+                    raise
 
     def _begin_load(
         self, dataset: str, request: Mapping[str, Any], source_table: pa.Table | None, headers: Mapping[str, str]

@@ -92,6 +92,8 @@ impl CatalogState {
     pub(crate) fn is_load_expired(&self, load: &Load, timeout: Duration) -> bool {
         let idle_time = self.get_load_idle_time(load);
         match load.status {
+            // Its commit waits for the scan.
+            LoadStatus::Open if self.range_scans.contains_key(&load.dataset_id) => false,
             LoadStatus::Open | LoadStatus::Sealed => idle_time > timeout,
             LoadStatus::Committed(_) => idle_time > COMMITTED_LOAD_RETENTION && load.is_below(self.log_floor),
         }
@@ -113,6 +115,14 @@ impl CatalogState {
     /// Returns the load that was begun with `key`, whatever its input.
     pub fn find_load(&self, key: IdempotencyKey) -> Option<&Arc<Load>> {
         self.loads.values().find(|load| key.get_name_range().contains(&load.key))
+    }
+
+    /// Restarts the idle time of the open loads of a dataset.
+    pub(super) fn touch_open_loads(&mut self, dataset_id: DatasetId) {
+        let loads = self.loads.values().filter(|load| load.dataset_id == dataset_id && load.status == LoadStatus::Open);
+        for load_id in Vec::from_iter(loads.map(|load| load.id)) {
+            self.touch_load(load_id).expect("the load exists");
+        }
     }
 
     fn touch_load(&mut self, id: LoadId) -> Result<&mut Load, Error> {

@@ -124,6 +124,12 @@ impl CatalogState {
         sequence
     }
 
+    /// Returns a sequence at which every store has a snapshot of exactly the commits so far.
+    pub(super) fn create_snapshot_boundary(&mut self) -> Sequence {
+        // Stores apply the live batches of an epoch together, unless another kind of commit separates them.
+        if self.last_sequence > self.closed_sequence { self.commit_gap() } else { self.last_sequence }
+    }
+
     fn check_holders(&self, holders: &[NodeId]) -> Result<(), Rejection> {
         let is_present = |node_id: &&NodeId| self.members.get(*node_id).is_some_and(Member::is_present);
         let (copy_count, min_copy_count) =

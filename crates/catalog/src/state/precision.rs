@@ -73,7 +73,7 @@ impl CatalogState {
 /// An unfinished scan for the [`RoundedRanges`] of a dataset.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeScan {
-    /// No later commit has rows of a release before 0.4.0.
+    /// No later commit has rows of a release before 0.4.0. Stores retain this snapshot like that of a pin.
     pub last_sequence: Sequence,
     /// By [`CatalogState::clock`].
     pub started_at: Duration,
@@ -92,7 +92,7 @@ impl Proposal for BeginRangeScan {
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         state.get_dataset_by_id(self.dataset_id)?;
         if state.can_begin_range_scan(self.dataset_id) {
-            let scan = RangeScan { last_sequence: state.last_sequence, started_at: state.clock };
+            let scan = RangeScan { last_sequence: state.create_snapshot_boundary(), started_at: state.clock };
             state.range_scans.insert(self.dataset_id, scan);
         }
         Ok(())
@@ -132,7 +132,9 @@ impl Proposal for RoundIdentities {
                 .into());
             }
         }
-        state.range_scans.remove(&self.dataset_id);
+        if state.range_scans.remove(&self.dataset_id).is_some() {
+            state.touch_open_loads(self.dataset_id);
+        }
         state.rounded_ranges.insert(self.dataset_id, self.ranges.clone());
         Ok(())
     }
@@ -140,7 +142,9 @@ impl Proposal for RoundIdentities {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{AbortLoad, BeginLoad, DropDataset, ExtendDataset, IdempotencyKey, PutDataset, SealLoad};
+    use super::super::{
+        AbortLoad, BeginLoad, DropDataset, ExpireLoads, ExtendDataset, IdempotencyKey, PutDataset, SealLoad,
+    };
     use super::*;
 
     fn create_definition(name: &str) -> PutDataset {
@@ -185,9 +189,26 @@ mod tests {
         let load_id = state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "load") }).unwrap().id;
         assert_eq!(begin_scan(&mut state), None);
         state.apply(&AbortLoad { load_id }).unwrap();
-        assert_eq!([begin_scan(&mut state), begin_scan(&mut state)], [Some(Sequence(1)); 2]);
+        // Commit 1 is in an open epoch, so the scan's snapshot is the gap that follows it.
+        assert_eq!([begin_scan(&mut state), begin_scan(&mut state)], [Some(Sequence(2)); 2]);
         state.apply(&RoundIdentities { dataset_id, ranges: create_ranges(5), is_scanned: true }).unwrap();
         assert_eq!(begin_scan(&mut state), None);
+    }
+
+    #[test]
+    fn the_idle_time_of_a_load_starts_at_the_end_of_the_scan() {
+        let (mut state, timeout) = (CatalogState::default(), Duration::from_secs(3600));
+        let dataset_id = state.apply(&create_definition("old")).unwrap().id;
+        state.apply(&BeginRangeScan { dataset_id }).unwrap();
+        state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "load") }).unwrap();
+        let count_loads_after = |state: &mut CatalogState, duration| {
+            state.clock += duration;
+            state.apply(&ExpireLoads { timeout }).unwrap();
+            state.loads.len()
+        };
+        assert_eq!(count_loads_after(&mut state, timeout * 2), 1);
+        state.apply(&RoundIdentities { dataset_id, ranges: create_ranges(5), is_scanned: true }).unwrap();
+        assert_eq!([(); 2].map(|()| count_loads_after(&mut state, timeout)), [1, 0]);
     }
 
     #[test]

@@ -56,11 +56,8 @@ impl Proposal for BeginReplacement {
         if load.id.0 > last_id {
             let replacements = std::mem::take(&mut state.replacements).into_iter();
             state.replacements = replacements.filter(|(load_id, _)| state.loads.contains_key(load_id)).collect();
-            // Stores apply the live batches of an epoch together, unless another kind of commit separates them.
-            if state.last_sequence > state.closed_sequence {
-                state.commit_gap();
-            }
-            let replacement = Replacement { range: self.range.clone(), base_sequence: state.last_sequence };
+            let replacement =
+                Replacement { range: self.range.clone(), base_sequence: state.create_snapshot_boundary() };
             state.replacements.insert(load.id, replacement);
         } else if state.find_replacement(load.id).is_none_or(|replacement| replacement.range != self.range) {
             let (load_id, range) = (load.id, describe_range(&self.range));
