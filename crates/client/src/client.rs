@@ -9,7 +9,7 @@ use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
-use userseq_model::{ErrorCode, RoundedRanges, format_timestamp};
+use userseq_model::{ErrorCode, PrecisionMap, RoundedRanges, format_timestamp};
 
 use crate::ClientError;
 use crate::connection::{Connection, Json, Route};
@@ -207,6 +207,18 @@ impl Client {
     /// in `ranges`. Unless it has those already, it must be without writes of this release.
     pub async fn round_identities(&self, dataset: &str, ranges: &RoundedRanges) -> Result<Dataset> {
         self.fetch((Method::POST, &["datasets", dataset, "round-identities"]), |request| request.json(ranges)).await
+    }
+
+    /// Returns the precision of a dataset, which no longer changes. It waits for any scan for rounded ranges.
+    pub async fn freeze_precision(&self, dataset: &str) -> Result<PrecisionMap> {
+        let customize = |request: RequestBuilder| request.query(&[("freeze", true)]).json(&RoundedRanges::default());
+        let description = match self.fetch((Method::POST, &["datasets", dataset, "round-identities"]), customize).await
+        {
+            // Releases before 0.4.0 lack the endpoint.
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => self.get_dataset(dataset).await,
+            outcome => outcome,
+        };
+        Ok(description?.get_identity_precision())
     }
 
     /// Begins a bulk load, or returns the one that was begun with `idempotency_key`.

@@ -143,4 +143,5 @@ define_commands![
     BeginRangeScan,
     CommitWithSchema,
     AdmitLegacyMember,
+    FreezePrecision,
 ];

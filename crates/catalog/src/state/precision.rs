@@ -53,11 +53,16 @@ impl CatalogState {
         self.needs_range_scan(dataset_id) && !self.has_legacy_load(dataset_id)
     }
 
-    /// Removes the rounded ranges of a dataset that has no load and has had no commit of events.
+    /// Returns whether a dataset may still take or lose the ranges of a backup or an export: it has had neither a commit
+    /// of events nor [`FreezePrecision`].
+    fn is_precision_mutable(&self, dataset_id: DatasetId) -> bool {
+        self.exact_datasets.get(&dataset_id) == Some(&false)
+            && !self.last_provisional_sequences.contains_key(&dataset_id)
+    }
+
+    /// Removes the rounded ranges of a dataset that has no load and a mutable precision.
     pub(super) fn remove_unused_ranges(&mut self, dataset_id: DatasetId) {
-        if self.exact_datasets.get(&dataset_id) == Some(&false)
-            && self.loads.values().all(|load| load.dataset_id != dataset_id)
-        {
+        if self.is_precision_mutable(dataset_id) && self.loads.values().all(|load| load.dataset_id != dataset_id) {
             self.rounded_ranges.remove(&dataset_id);
         }
     }
@@ -123,7 +128,7 @@ impl Proposal for RoundIdentities {
         match (state.get_identity_precision(self.dataset_id).is_provisional(), self.is_scanned) {
             (true, true) => _ = state.last_provisional_sequences.insert(self.dataset_id, state.last_sequence),
             (false, _) if self.is_scanned || old_ranges.covers(&self.ranges) => return Ok(()),
-            _ if state.exact_datasets.get(&self.dataset_id) == Some(&false) && !has_load => {}
+            _ if state.is_precision_mutable(self.dataset_id) && !has_load => {}
             _ => {
                 return Err(Error::invalid_request(format!(
                     "dataset {name:?} has had a write that compares decimals to 12 places, so it cannot take a backup \
@@ -136,6 +141,25 @@ impl Proposal for RoundIdentities {
             state.touch_open_loads(self.dataset_id);
         }
         state.rounded_ranges.insert(self.dataset_id, self.ranges.clone());
+        Ok(())
+    }
+}
+
+/// Makes the precision of a dataset permanent before its first commit, for a client that numbers rows by it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FreezePrecision {
+    /// The dataset.
+    pub dataset_id: DatasetId,
+}
+
+impl Proposal for FreezePrecision {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        state.get_dataset_by_id(self.dataset_id)?;
+        if state.is_precision_mutable(self.dataset_id) {
+            state.last_provisional_sequences.insert(self.dataset_id, Sequence::ZERO);
+        }
         Ok(())
     }
 }

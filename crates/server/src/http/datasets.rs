@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use userseq_api::{Dataset, DatasetDefinition, DatasetList, Empty};
-use userseq_catalog::{ExtendDataset, PutDataset, RoundIdentities};
+use userseq_catalog::{ExtendDataset, FreezePrecision, PutDataset, RoundIdentities};
 use userseq_model::{Error, ErrorCode, IdentityPrecision, PrecisionMap, Property, Result, RoundedRanges};
 use utoipa::IntoParams;
 
@@ -82,17 +82,27 @@ pub(super) async fn put_dataset(
     Ok(Json(describe_dataset(&api, &dataset)))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct FreezeParameter {
+    /// No later request changes the precision, even if the dataset has had no write.
+    #[serde(default)]
+    freeze: bool,
+}
+
 /// Gives a dataset its final precision, which compares decimals like a release before 0.4.0 in the ranges of the body.
 /// It serves the command line, and is no stable interface.
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/round-identities",
+    params(FreezeParameter),
     request_body(content = Object),
     responses((status = OK, body = Dataset))
 )]
 pub(super) async fn round_identities(
     State(api): ApiState,
     access: DatasetAccess,
+    QueryString(FreezeParameter { freeze }): QueryString<FreezeParameter>,
     JsonBody(requested_ranges): JsonBody<RoundedRanges>,
 ) -> ApiResult<Json<Dataset>> {
     let (dataset, mut ranges) =
@@ -102,6 +112,9 @@ pub(super) async fn round_identities(
     api.node.finalize_precision(dataset.id, ranges.clone()).await?;
     let command = RoundIdentities { dataset_id: dataset.id, ranges: ranges.into(), is_scanned: false };
     api.node.catalog().propose(command).await.map_err(Error::from)?;
+    if freeze {
+        api.node.catalog().propose(FreezePrecision { dataset_id: dataset.id }).await.map_err(Error::from)?;
+    }
     Ok(Json(describe_dataset(&api, &dataset)))
 }
 

@@ -16,7 +16,7 @@ use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, ReadReport};
 use userseq_formats::{BatchGroup, Format, ReadOptions, Units, encode_live_body, open_inputs, read_stream};
 use userseq_loader::check_reload;
-use userseq_model::{EventBatch, PrecisionMap, RoundedRanges, Schema, assign_occurrences};
+use userseq_model::{EventBatch, IdentityPrecision, PrecisionMap, Schema, assign_occurrences};
 
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::inputs::{InputArguments, count_cores, extend_schema, parse_inputs, start_input_bar};
@@ -73,14 +73,12 @@ impl IngestArguments {
         if self.add_columns {
             client.add_columns(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
         }
-        let mut precision = client.get_dataset(&self.dataset).await?.get_identity_precision();
-        if precision.is_provisional() {
-            precision =
-                client.round_identities(&self.dataset, &RoundedRanges::default()).await?.get_identity_precision();
-        }
+        let (runtime, reader_client, dataset) =
+            (tokio::runtime::Handle::current(), client.clone(), self.dataset.clone());
+        let freeze_precision = move || Ok(runtime.block_on(reader_client.freeze_precision(&dataset))?);
         let row_counts =
             RowCounts::new(if self.file == Path::new("-") { MAX_STREAM_MEMORY_ROW_COUNT } else { usize::MAX });
-        let batches = start_reader(files, precision, row_counts, progress.clone());
+        let batches = start_reader(files, freeze_precision, row_counts, progress.clone());
         let mut summary = Summary::default();
         let outcome = send_batches(&client, &self.dataset, batches, &mut summary, &progress).await;
         progress.finish_and_clear();
@@ -114,10 +112,11 @@ fn open_files(path: &Path, options: &ReadOptions, schema: &Schema) -> Result<(Fi
     Ok((Box::new(inputs.into_iter().map(move |input| input.read_units(&schema))), progress))
 }
 
-/// Parses `files` on a thread, and numbers identical rows without an `event_id` over the whole input.
+/// Parses `files` on a thread, and numbers identical rows without an `event_id` over the whole input. It calls
+/// `freeze_precision` before the first batch whose numbers depend on the dataset's precision.
 fn start_reader(
     mut files: Files,
-    precision: PrecisionMap,
+    freeze_precision: impl Fn() -> Result<PrecisionMap> + Send + 'static,
     mut row_counts: RowCounts,
     progress: ProgressBar,
 ) -> Receiver<Result<EventBatch>> {
@@ -125,11 +124,15 @@ fn start_reader(
     thread::spawn(move || {
         let describe_failure =
             || format!("cannot count identical rows in a temporary file in {:?}; set TMPDIR", env::temp_dir());
+        let mut precision = PrecisionMap::from(IdentityPrecision::Rounded);
         let mut forward_batches = |mut units: Units| -> Result<()> {
             while let Some(unit) = units.next().transpose()? {
                 progress.inc(unit.byte_count());
                 for batch in unit.read_batches() {
                     let mut batch = batch?;
+                    if precision.needs_ranges(std::slice::from_ref(&batch)) {
+                        precision = freeze_precision()?;
+                    }
                     if !units.has_occurrence_column() {
                         assign_occurrences(&mut batch, &precision, |fingerprint| row_counts.add_row(fingerprint))
                             .with_context(describe_failure)?;
