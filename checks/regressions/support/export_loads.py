@@ -43,7 +43,8 @@ def start_ingest(cluster, dataset):
     """Start `ingest` of standard input, and give it the time to read the dataset."""
     environment = {**os.environ, "USERSEQ_URL": cluster.urls[0]}
     argv = [cluster.binary_path, "ingest", dataset]
-    process = cluster.spawn_process(argv, stdin=subprocess.PIPE, text=True, env=environment)
+    process = subprocess.Popen(argv, stdin=subprocess.PIPE, text=True, env=environment, start_new_session=True)
+    cluster.processes.append(process)
     # `ingest` reads the header before the precision.
     process.stdin.write(HEADER)
     process.stdin.flush()
@@ -55,4 +56,4 @@ def count_clicks(cluster, dataset):
     """Count the stored events of `CLICK_ROWS`."""
     status, text = cluster.request("GET", f"/v1/datasets/{dataset}/export?format=csv")
     assert status == 200, text
-    return text.count("zoe")
+    return text.count(b"zoe")
