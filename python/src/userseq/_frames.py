@@ -8,6 +8,7 @@ from collections.abc import Container, Iterator, Sequence
 from typing import Literal, Protocol, TypeAlias
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 PropertyType: TypeAlias = Literal["string", "integer", "decimal", "boolean", "unknown"]
 
@@ -22,6 +23,9 @@ MAX_CHUNK_COUNT = 64
 KEY_COLUMNS = ("user_id", "timestamp", "event_type", "event_id")
 IGNORED_COLUMNS = ("_occurrence",)
 EVENT_ORDER_KEY = b"userseq.event_order"
+ROUNDED_RANGES_KEY = b"userseq.rounded_ranges"
+# What an export records while the ranges of its dataset are unknown.
+UNBOUNDED_RANGE = [-(1 << 63), (1 << 63) - 1]
 
 # A second read of one of these would return only the rows that the first one left, usually none.
 _used_readers: weakref.WeakSet[object] = weakref.WeakSet()
@@ -113,6 +117,27 @@ def read_event_order(table: pa.Table) -> list[str] | None:
     """Return the `event_order` that an export records in `table`."""
     text = (table.schema.metadata or {}).get(EVENT_ORDER_KEY)
     return None if text is None else list(json.loads(text))
+
+
+def read_rounded_ranges(table: pa.Table) -> bytes | None:
+    """Return the JSON of the rounded ranges that an export records in `table`, if it knew them.
+
+    A table keeps its metadata when rows are appended. The result is therefore `None` if any number has over six places,
+    since the ranges could merge distinct events.
+    """
+    text: bytes = (table.schema.metadata or {}).get(ROUNDED_RANGES_KEY, b"{}")
+    ranges_by_type = json.loads(text)
+    if not ranges_by_type or [UNBOUNDED_RANGE] in ranges_by_type.values():
+        return None
+    for column in flatten_table(table).columns:
+        values = column.cast(column.type.value_type) if pa.types.is_dictionary(column.type) else column
+        has_fractions = pa.types.is_floating(values.type) or pa.types.is_decimal(values.type)
+        try:
+            if has_fractions and not pc.round(values, 6).equals(values):
+                return None
+        except pa.ArrowException:
+            return None
+    return text
 
 
 def infer_properties(table: pa.Table, key_columns: Sequence[str] = KEY_COLUMNS) -> dict[str, PropertyType]:

@@ -387,6 +387,8 @@ class Client:
         try:
             if not load["finished_parts"]:
                 self._stage_table(load_path, table)
+            if "table" not in request:
+                self._offer_rounded_ranges(dataset, table)
             commit = self._commit_load(dataset, f"{load_path}/commit?on_conflict={quote(on_conflict)}")
         except BaseException as error:
             # After an outage, the caller's key resumes the load. The cluster also discards a load that stays idle.
@@ -395,6 +397,19 @@ class Client:
                     self._request("DELETE", load_path)
             raise
         return self._record_commit(dataset, commit)
+
+    def _offer_rounded_ranges(self, dataset: str, table: pa.Table) -> None:
+        """Give the ranges that `table` records to a dataset that has none, unless it has had a write."""
+        ranges = _frames.read_rounded_ranges(table)
+        if not ranges or self._request("GET", f"{_get_path(dataset)}?require_quorum=true").get(
+            "has_rounded_identities"
+        ):
+            return
+        try:
+            self._request("POST", _get_path(dataset, "round-identities"), ranges)
+        except RequestError as error:
+            if error.code != "invalid_request":
+                raise
 
     def _commit_load(self, dataset: str, commit_path: str) -> dict[str, Any]:
         """Commit a load. A timeout does not count while the commit waits for the scan for rounded ranges."""
