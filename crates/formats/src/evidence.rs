@@ -185,6 +185,21 @@ impl Evidence {
         }
     }
 
+    /// Like [`Self::get_decimal_separator`], by the rule of the releases up to 0.3.0.
+    pub(crate) fn get_legacy_decimal_separator(
+        self,
+        file: Self,
+        is_semicolon_delimited: bool,
+    ) -> Option<DecimalSeparator> {
+        let decisive = if self.has(Self::POINT_ONLY | Self::COMMA_ONLY) { self } else { file };
+        let is_point_usual = !is_semicolon_delimited && !self.has(Self::COMMA_CHARACTER);
+        match (decisive.has(Self::POINT_ONLY), decisive.has(Self::COMMA_ONLY)) {
+            (false, true) => Some(DecimalSeparator::Comma),
+            (has_point, false) if has_point || is_point_usual => Some(DecimalSeparator::Point),
+            _ => None,
+        }
+    }
+
     pub(crate) fn has_ambiguous_number(self) -> bool {
         self.has(Self::AMBIGUOUS_NUMBER)
     }

@@ -164,6 +164,9 @@ pub struct ReadOptions {
     pub date_order: Option<DateOrder>,
     /// The decimal separator; by default the one that the file's other numbers prove.
     pub decimal_separator: Option<DecimalSeparator>,
+    /// Whether numbers are read as by a release up to 0.3.0, to recognise a body that it stored: a spreadsheet's exponent
+    /// is an integer, and `12.750.000` proves no decimal separator.
+    pub has_legacy_numbers: bool,
     /// The quoting of a CSV file; by default the only one under which its rows are well-formed.
     pub quoting: Option<Quoting>,
     /// The reading of labels such as `7.0`; by default the one that the other values of the column prove.

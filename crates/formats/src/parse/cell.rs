@@ -213,8 +213,8 @@ impl<'a> Cell<'a> {
         let plain = plain.ok_or(wrong_type)?;
         let integer = (property_type == PropertyType::Integer).then(|| parse_integer(&plain)).flatten();
         let is_inexact = |value: i64| {
-            matches!(self, Self::InexactNumber(_))
-                || is_rounded_by_spreadsheet(&plain)
+            let has_lost_digits = matches!(self, Self::InexactNumber(_)) || is_rounded_by_spreadsheet(&plain);
+            (has_lost_digits && !conventions.options.has_legacy_numbers)
                 || ((value as f64).abs() >= MAX_EXACT_FLOAT && plain.contains(['.', 'e', 'E']))
         };
         if integer.is_some_and(is_inexact) {

@@ -64,6 +64,13 @@ impl Conventions {
         let Some(survey) = self.get_survey() else {
             return (self.delimiter != Some(b';') && !text.contains(',')).then_some(DecimalSeparator::Point);
         };
+        if self.options.has_legacy_numbers {
+            let numeric_columns = survey.columns.iter().filter(|column| !column.evidence.has_text());
+            let file_evidence =
+                numeric_columns.fold(Evidence::default(), |evidence, column| evidence | column.evidence);
+            let evidence = survey.find_column(column)?.evidence;
+            return evidence.get_legacy_decimal_separator(file_evidence, self.delimiter == Some(b';'));
+        }
         let evidence = *self.number_evidence.get_or_init(|| survey.join_typed_number_evidence(&self.schema));
         let detect_in_file = || {
             let survey = self.get_file_survey()?;

@@ -91,7 +91,8 @@ async fn list_legacy_readings(api: &Api, schema: Schema, batch: &LiveBatch) -> R
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
     let (budget, format, bytes) = (api.decoded_bodies.clone(), batch.format, batch.bytes.clone());
     let read_body = move |decimal_separator, float_labels| -> Result<_> {
-        let options = ReadOptions { decimal_separator, float_labels, ..ReadOptions::default() };
+        let options =
+            ReadOptions { decimal_separator, float_labels, has_legacy_numbers: true, ..ReadOptions::default() };
         let outcome = budget.read_body_with_options(bytes.clone(), format, &schema, options);
         let Some(mut body) = discard_invalid(outcome.map_err(Error::from))? else { return Ok(None) };
         if !body.has_occurrence_column {
