@@ -387,8 +387,8 @@ class Client:
         try:
             if not load["finished_parts"]:
                 self._stage_table(load_path, table)
-            if "table" not in request:
-                self._offer_rounded_ranges(dataset, table)
+            if source_table is not None:
+                self._offer_rounded_ranges(dataset, source_table)
             commit = self._commit_load(dataset, f"{load_path}/commit?on_conflict={quote(on_conflict)}")
         except BaseException as error:
             # After an outage, the caller's key resumes the load. The cluster also discards a load that stays idle.
