@@ -69,6 +69,7 @@ impl InputArguments {
     /// Returns the options for readers, creating the file of rejected rows if one was requested.
     pub fn create_read_options(&self) -> Result<ReadOptions> {
         Ok(ReadOptions {
+            has_legacy_numbers: false,
             renames: self.renames.clone(),
             user_id_columns: self.user_id_columns.clone(),
             header: self.header.clone(),
