@@ -10,6 +10,8 @@ its own load is open. No release has ranges, so a released Raft log replays as b
 
 **Not chosen.** Giving no ranges to a declared dataset. A reload then doubles the rounded events, without any fault.
 
-**Limit.** The ranges stay if another write commits before that abort. Its rows were compared with them, so they cannot be removed.
+**Open** (`first_write_keeps_ranges_of_failed_load`). The ranges stay if another write commits before that abort, since its rows were compared with them.
+No fix was built. Removing them at that write would take them from every load that succeeds beside a feed. Removing them at the abort needs a scan
+for the rows that depend on them.
 
 **Tests.** `aborted_export_load_leaves_rounded_ranges` and `the_abort_of_the_last_load_removes_the_ranges_of_a_dataset_without_a_commit`.

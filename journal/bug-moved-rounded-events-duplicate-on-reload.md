@@ -21,8 +21,14 @@ stored as 1, and dataset B a true 1. Their text exports have the same bytes, so 
 1.0000001 must add nothing to the copy of A, and one event to the copy of B. Only other bytes could tell them apart, but neither format
 has metadata. A further column or line would reach every program that reads exports, and the files that releases have exported lack it.
 
-**Still open:** a dataset that has had a write cannot take ranges, since its runs are sorted and numbered by all places. Python, S3 loads
-and `load-add` could read them, which was not attempted. They see one part at a time, so they cannot check that the ranges of one part merge
-no numbered rows of another.
+**Still open:** a dataset that has had a write cannot take ranges, since its runs are sorted and numbered by all places. For S3 loads
+nothing was built.
+
+**Python** passes on the ranges in an Arrow table's metadata (`python_load_of_export_loses_rounded_ranges`). That metadata survives appended rows, so it
+does so only if no number has over six places. It does not find the ranges of an export that lacks them, such as one of 0.3.0.
+
+**Failed attempt for `load-add`.** Each part offered its ranges, as `load` does, and the reload added nothing. But an earlier part had the
+distinct clicks 0.0000121 and 0.0000122, which the ranges then covered, and a later load of the second replaced the first. A part does not
+see the others, and a lost event is worse than a doubled one. A sound fix must record in the catalog which parts have such rows.
 
 **Tests:** `the_backup_of_an_earlier_release_still_recognises_its_rounded_rows`, and `moved_rounded_events_duplicate_on_reload`.
