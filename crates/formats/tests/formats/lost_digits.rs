@@ -2,8 +2,9 @@
 
 use arrow_array::Float32Array;
 use arrow_schema::DataType;
+use userseq_formats::ReadOptions;
 use userseq_model::PropertyType::{Decimal, Integer, String};
-use userseq_model::Value;
+use userseq_model::{Schema, Value};
 
 use crate::readings::encode_arrow;
 use crate::support::*;
@@ -47,4 +48,16 @@ fn a_narrow_float_past_its_exact_integers_is_only_a_decimal() {
         }
         assert_eq!(read_value(limit, Decimal).unwrap(), limit.to_string());
     }
+}
+
+#[test]
+fn legacy_numbers_are_read_as_by_release_0_3_0() {
+    let options = ReadOptions { has_legacy_numbers: true, ..ReadOptions::default() };
+    let schema = Schema::with_properties([("value", Integer)]).unwrap();
+    let read_values = |fields: &[&str]| {
+        let batches = open_bytes(build_value_csv(',', fields), &options).read_batches(&schema).unwrap();
+        get_values(&collect_events(batches).unwrap())
+    };
+    assert_eq!(read_values(&["1.23457E+11"]), [Value::Integer(123_457_000_000)]);
+    assert_eq!(read_values(&["2.000", "12.750.000"]), [2, 12_750_000].map(Value::Integer));
 }
