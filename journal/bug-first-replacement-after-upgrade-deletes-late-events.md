@@ -18,8 +18,8 @@ first version had rows with ids, which the [faster scan](bug-rounded-range-scan-
 that have none, it lost 4 events. No script shows the second wait.
 
 **Regression.** The slices of Python and HTTP loads then met the 5 s limit of live batches, and a scan of over 35 s failed the load
-(`python_load_fails_during_range_scan`). That is open.
+(`python_load_fails_during_range_scan`). Slices now do not wait at all: replicas renumber the rows of a load, so the numbers in a slice
+never depended on the ranges. That also serves HTTP loaders and the Python client of 0.3.0, which a wait in the client would not.
 
 **Failed attempt** (6ee8f1a, undone). Every slice waited for the scan. A test of that found two worse faults: the waiting slices held the upload budget,
 so other datasets' feeds got 429 (`waiting_slices_refuse_live_batches`), and every Python load timed out (`python_slice_times_out_during_range_scan`).
-The client should wait instead, between the load's begin and its first slice.

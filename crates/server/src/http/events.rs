@@ -18,7 +18,8 @@ use userseq_catalog::{CatalogError, CatalogState, Dataset, ExtendDataset, PartAt
 use userseq_cluster::{BatchKey, CommitReceipt};
 use userseq_formats::{BodyReservation, Format, add_new_properties, find_table_key_type};
 use userseq_model::{
-    Error, ErrorCode, EventBatch, OccurrenceCounter, OffsetUpdate, PrecisionMap, Result, count_conflicts,
+    Error, ErrorCode, EventBatch, IdentityPrecision, OccurrenceCounter, OffsetUpdate, PrecisionMap, Result,
+    count_conflicts,
 };
 use userseq_runtime::JobPriority;
 use utoipa::IntoParams;
@@ -110,7 +111,7 @@ async fn commit_batch(
         (count_conflicts(&body.batches), key.map(bind_key))
     };
     let (body, (conflict_count, key)) =
-        parse_with_schema(api, Arc::clone(&extended_dataset), batch.format, batch.bytes.clone(), inspect).await?;
+        parse_with_schema(api, Arc::clone(&extended_dataset), None, batch.format, batch.bytes.clone(), inspect).await?;
     let (batches, _reservation) = check_body(api, &dataset, None, body).await?;
     let new_columns = new_columns::find_new_columns(api, &dataset, &extended_dataset, &batches).await?;
     let (batches, _row_lock) = super::reload::check_live_readings(api, &dataset, batches).await?;
@@ -188,7 +189,7 @@ pub(super) async fn parse_events<T: Send + 'static>(
     bytes: Bytes,
     inspect: impl FnOnce(&userseq_formats::Body) -> T + Send + 'static,
 ) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
-    let (body, findings) = parse_with_schema(api, Arc::clone(&dataset), format, bytes, inspect).await?;
+    let (body, findings) = parse_with_schema(api, Arc::clone(&dataset), part, format, bytes, inspect).await?;
     let (batches, reservation) = check_body(api, &dataset, part, body).await?;
     Ok((
         super::reload::check_reload(api, &dataset, part.map(|part| part.load_id.0), batches).await?,
@@ -211,10 +212,11 @@ async fn check_body(
 }
 
 /// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job unless the numbers must
-/// wait for the precision of the dataset.
+/// wait for the precision of the dataset. Those of a `part` never do.
 pub(super) async fn parse_with_schema<T: Send + 'static>(
     api: &Api,
     dataset: Arc<Dataset>,
+    part: Option<PartAttempt>,
     format: Format,
     bytes: Bytes,
     inspect: impl FnOnce(&userseq_formats::Body) -> T + Send + 'static,
@@ -222,7 +224,9 @@ pub(super) async fn parse_with_schema<T: Send + 'static>(
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
     let budget = api.decoded_bodies.clone();
     let state = api.node.catalog().get_state();
-    let precision = state.get_identity_precision(dataset.id);
+    // Replicas renumber the rows of a load. A fixed precision gives a repeated slice the same bytes.
+    let precision =
+        part.map_or_else(|| state.get_identity_precision(dataset.id), |_| IdentityPrecision::Rounded.into());
     let table_key = state.find_stored_table(dataset.id).map(|table| {
         let owner = state.get_dataset_by_id(state.get_owner_id(dataset.id));
         (table.key.clone(), owner.ok().and_then(|owner| find_table_key_type(&owner.schema, &table.key)))
@@ -244,7 +248,7 @@ pub(super) async fn parse_with_schema<T: Send + 'static>(
             }
             None => budget.read_body(bytes, format, &dataset.schema)?,
         };
-        Ok(match precision.needs_ranges(&body.batches) {
+        Ok(match part.is_none() && precision.needs_ranges(&body.batches) {
             true => ControlFlow::Continue((body, finish)),
             false => ControlFlow::Break(finish(body, precision)),
         })

@@ -247,7 +247,7 @@ pub(super) async fn add_slice(
         drop(body.batches);
         stage(Arc::clone(dataset), slice?, rounded_value_count).await
     };
-    let parsed = parse_with_schema(api, Arc::clone(dataset), format, bytes.clone(), encode).await;
+    let parsed = parse_with_schema(api, Arc::clone(dataset), Some(part), format, bytes.clone(), encode).await;
     let mut outcome = stage_repeat(parsed).await;
     // The keys of a table follow a property of its owner, which may have been absent or narrower. The recorded hash of the
     // slice shows which.

@@ -42,7 +42,7 @@ pub(super) async fn find_first_reply(api: &Api, name: &str, batch: &LiveBatch) -
         let (parsed_dataset, format) = (Arc::new(Dataset { schema, ..Dataset::clone(&dataset) }), batch.format);
         let hashed_dataset = Arc::clone(&parsed_dataset);
         let inspect = move |body: &Body| (hash_body(body, format, &hashed_dataset), describe_body(body));
-        let outcome = parse_with_schema(api, parsed_dataset, format, batch.bytes.clone(), inspect).await;
+        let outcome = parse_with_schema(api, parsed_dataset, None, format, batch.bytes.clone(), inspect).await;
         let Some((body_hashes, reply)) = discard_invalid(outcome.map(|(_, findings)| findings))? else { continue };
         for body_hash in body_hashes {
             if let Some(sequence) = api.node.find_batch_sequence(&dataset, key, body_hash).await? {
