@@ -16,6 +16,9 @@ without a bound.
 intervals of its idle ones (`cluster/src/replica/early_flush.rs`). The conditions of a retirement are unchanged. An election adds only the
 rest of the loads that are open then, and a few seconds.
 
+**Result.** One run of the procedure with a debug build, at load averages of about 100, had no violation. All but one of 28 timed removals took
+8 to 32 s. The other took 68 s; why was not examined.
+
 **Cost.** While a drained node remains, each load causes a flush of every store with unflushed events, at most once in 4 s.
 
 **Tests.** `removal_waits_for_flush_interval` and `a_removal_after_a_load_does_not_wait_for_the_flush_interval`.

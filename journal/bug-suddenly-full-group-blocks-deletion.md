@@ -12,7 +12,12 @@ those and the unflushed runs fit, with 2 MiB left for manifests and the catalog.
 
 **Cost.** On such a disk, each step is built twice.
 
-**Remaining.** A batch of that second that does not fit still waits for space or a new node, and so does a deletion behind it
-(`batch_without_room_blocks_deletion`).
+**Remaining.** A batch of that second that does not fit still waits for space, and so does a deletion behind it
+(`batch_without_room_blocks_deletion`). Three new nodes did not end that wait.
+
+**Failed attempt.** The replicas applied such a step in memory, and postponed their flushes. The deletion became visible. When three
+nodes then joined, all three replicas went out of service and every query failed, which is worse than the stall. That run also had
+[another bug](bug-new-nodes-take-full-group-out-of-service.md) with this symptom, and was not repeated without it. But a copy, a split and
+a release each flush the store, so all of them would have to wait for space too.
 
 **Tests.** `suddenly_full_group_blocks_deletion` and `a_group_without_a_reserve_applies_the_acknowledged_batches_that_fit`.

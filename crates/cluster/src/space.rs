@@ -56,6 +56,11 @@ impl Context {
         self.require_free_bytes(self.read_available_bytes().await?, byte_count + 2 * self.get_flush_bytes())
     }
 
+    /// Returns the part of `available_bytes` that [`Self::check_disk_space`] allows to be used.
+    pub fn subtract_disk_reserve(&self, available_bytes: u64) -> u64 {
+        available_bytes.saturating_sub(2 * self.get_flush_bytes())
+    }
+
     /// Like [`Self::check_disk_space`] for no more bytes, at the last reading.
     fn check_last_reading(&self) -> Result<()> {
         self.require_free_bytes(self.space.available.load(Ordering::Relaxed), 2 * self.get_flush_bytes())

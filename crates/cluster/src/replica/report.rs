@@ -81,6 +81,7 @@ fn describe_progress(replicas: &Replicas, available_bytes: u64) -> (Progress, St
             add_replica(&state, dataset, replica.map(Arc::as_ref), progress, &mut totals);
         }
     }
+    let available_bytes = replicas.context.subtract_disk_reserve(available_bytes);
     let incomplete_ranges = replicas.context.incomplete_ranges.lock().clone();
     (Progress { placement_version: table.placement.version, ranges, available_bytes, incomplete_ranges }, totals)
 }

@@ -270,6 +270,18 @@ async fn a_group_without_a_reserve_applies_the_acknowledged_batches_that_fit() {
     check_deletion_after_batches(start_cluster_with_group_space(free_bytes).await).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_full_group_stays_in_service_when_nodes_join() {
+    let mut cluster = start_cluster_with_full_group().await;
+    sleep(Duration::from_secs(3)).await;
+    for _ in 0..3 {
+        cluster.add_node().await;
+    }
+    sleep(Duration::from_secs(20)).await;
+    (0..9).for_each(|index| cluster.node(index).check_ready().unwrap());
+    cluster.check_events().await;
+}
+
 async fn check_deletion_after_batches(mut cluster: Cluster) {
     for first_id in (500..1500).step_by(20) {
         let batches = vec![create_batch(first_id..first_id + 20, 0)];

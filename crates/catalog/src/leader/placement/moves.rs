@@ -140,7 +140,7 @@ impl Throttle {
             |source: &NodeId| get_traffic(source).outgoing_count < REPLICA_COUNT * config.max_moves_per_node;
         let traffic = get_traffic(&target);
         traffic.incoming_count < config.max_moves_per_node
-            && DISK_HEADROOM_FACTOR * (traffic.incoming_bytes + byte_count) <= progress.available_bytes as f64
+            && DISK_HEADROOM_FACTOR * (traffic.incoming_bytes + byte_count) < progress.available_bytes as f64
             && partition.replicas.iter().filter(|node_id| state.is_up(**node_id)).all(has_capacity)
     }
 }
