@@ -8,12 +8,11 @@ use userseq_model::{Amount, Credit, Error, ErrorCode, PropertyType, Result};
 use crate::group_table::add_counters;
 use crate::scan::{GroupSums, Plan};
 
-/// The fraction bits of a number of conversions, and of a value, which is in trillionths for a decimal.
-const FRACTION_BITS: [u32; 2] = [64, 28];
-/// An integer is shifted by this many bits, which gives it about the precision of a decimal's millionths.
-const INTEGER_SHIFT: u32 = 20;
+/// The fraction bits of a number of conversions, and of a value, which is in trillionths. An integer is too, so that
+/// widening its property to a decimal changes no digit.
+const FRACTION_BITS: [u32; 2] = [64, 8];
 /// Values must add up to less than this, in absolute terms, for their fixed-point sums not to overflow.
-const MAX_VALUE_SUM: i128 = 1 << (126 - FRACTION_BITS[1]);
+const MAX_VALUE_SUM: i128 = Amount::SCALE << 78;
 
 /// A number of conversions and their value.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -28,12 +27,8 @@ pub(super) fn scale_rate(rate: Rate) -> Rate {
     std::array::from_fn(|index| rate[index] * (1u128 << FRACTION_BITS[index]) as f64)
 }
 
-/// Returns more than 10^-9 of a conversion and of a value, in fixed point. Rounding moves a credit by less.
-pub(super) fn get_rounding_errors(value_field: Option<&Field>) -> [i128; 2] {
-    let is_decimal = value_field.is_some_and(|field| field.property_type == PropertyType::Decimal);
-    let value_bits = if is_decimal { FRACTION_BITS[1] + 10 } else { FRACTION_BITS[1] + INTEGER_SHIFT - 29 };
-    [1 << (FRACTION_BITS[0] - 29), 1 << value_bits]
-}
+/// More than 10^-9 of a conversion and of a value, in fixed point. Rounding moves a credit by less.
+pub(super) const ROUNDING_ERRORS: [i128; 2] = [1 << (FRACTION_BITS[0] - 29), 1 << (FRACTION_BITS[1] + 10)];
 
 /// Equals `value as i128` below 2^126 in magnitude, without a library call.
 #[inline(always)]
@@ -91,15 +86,12 @@ impl FixedCredit {
     }
 
     /// Rounds conversions to nine places, and the value to 12.
-    fn round(self, value_field: Option<&Field>) -> Credit {
+    fn round(self) -> Credit {
         let round = |fixed: i128, bits: u32, unit: i128| {
             let fraction = fixed & ((1 << bits) - 1);
             (fixed >> bits) * unit + ((fraction * unit + (1 << (bits - 1))) >> bits)
         };
-        let value = match value_field {
-            Some(field) if field.property_type == PropertyType::Decimal => round(self.0[1], FRACTION_BITS[1], 1),
-            _ => round(self.0[1], FRACTION_BITS[1] + INTEGER_SHIFT, Amount::SCALE),
-        };
+        let value = round(self.0[1], FRACTION_BITS[1], 1);
         let conversions = Amount::from_billionths(round(self.0[0], FRACTION_BITS[0], 1_000_000_000));
         Credit { conversions, value: Amount(value) }
     }
@@ -153,8 +145,8 @@ pub(super) struct Totals {
 
 impl Totals {
     /// Rounds `credit` for a result. Fractions leave noise in the last places, so a value gets 12 only if it may need them.
-    pub fn round_credit(&self, credit: FixedCredit, value_field: Option<&Field>) -> Credit {
-        let (Credit { conversions, value }, step) = (credit.round(value_field), Amount::from_billionths(1).0);
+    pub fn round_credit(&self, credit: FixedCredit) -> Credit {
+        let (Credit { conversions, value }, step) = (credit.round(), Amount::from_billionths(1).0);
         let coarse_value = Amount::from_billionths((value.0 + step / 2).div_euclid(step));
         Credit { conversions, value: if self.has_fine_values { value } else { coarse_value } }
     }
@@ -168,7 +160,7 @@ impl Totals {
                 self.has_fine_values |= factor == 1 && addend % Amount::from_billionths(1).0 != 0;
                 addend * i128::from(factor)
             }
-            _ => addend << INTEGER_SHIFT,
+            _ => addend * Amount::SCALE,
         }
     }
 
@@ -209,7 +201,7 @@ impl Totals {
                 let message = format!(
                     "value: the sum of {:?} exceeds the limit of {}",
                     field.name,
-                    FixedCredit::from_conversion(MAX_VALUE_SUM).round(Some(field)).value
+                    FixedCredit::from_conversion(MAX_VALUE_SUM).round().value
                 );
                 Err(Error::new(ErrorCode::TooLarge, message))
             }

@@ -2,7 +2,6 @@
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, f64x2, f64x4, f64x8, i64x2, i64x8};
-use userseq_model::PropertyType;
 
 use super::super::{grow_to, swap_states};
 use super::credit::{FixedCredit, Rate, scale_rate};
@@ -15,30 +14,24 @@ use crate::scan::simd::{ROUNDING_OFFSET, round_to_integer};
 const MAX_NARROW_CREDIT: f64 = (1u64 << 50) as f64;
 /// Leaves room for the credit of one more span, which has at most a chunk of touches.
 const NARROW_CAPACITY: f64 = (1u64 << 62) as f64;
+/// The low bits of a [`FixedCredit`] that a narrow one lacks.
+const DROPPED_BITS: [u32; 2] = [20, 10];
 
 /// Weighted credit of ordinary size is summed in 64 bits, which is twice as fast as in 128. Larger credit is rounded
 /// to the same unit, and narrow sums move exactly into the wide ones, so the total is the same whichever takes a credit.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct CreditTable {
     wide: Vec<FixedCredit>,
     narrow: Vec<[i64; 2]>,
-    /// The low bits of a [`FixedCredit`] that a narrow one lacks.
-    dropped_bits: [u32; 2],
     /// Bounds the magnitude of every narrow sum.
     narrow_bound: f64,
 }
 
 impl CreditTable {
-    pub fn new(value_type: Option<PropertyType>) -> Self {
-        // The value of a decimal is about 2^20 times that of an equal integer.
-        let dropped_bits = [20, if value_type == Some(PropertyType::Decimal) { 30 } else { 10 }];
-        Self { wide: Vec::new(), narrow: Vec::new(), dropped_bits, narrow_bound: 0.0 }
-    }
-
     pub fn get(&self, group: usize) -> FixedCredit {
         let narrow = self.narrow.get(group).copied().unwrap_or_default();
         let mut credit =
-            FixedCredit::from_counters(&[0, 1].map(|index| i128::from(narrow[index]) << self.dropped_bits[index]));
+            FixedCredit::from_counters(&[0, 1].map(|index| i128::from(narrow[index]) << DROPPED_BITS[index]));
         credit += self.wide.get(group).copied().unwrap_or_default();
         credit
     }
@@ -79,7 +72,7 @@ impl CreditTable {
 
     #[inline(always)]
     fn add_spans<S: Simd>(&mut self, simd: S, touches: &Touches, rates: &[Rate], is_narrow: bool) {
-        let dropped_bits = if is_narrow { self.dropped_bits } else { [0; 2] };
+        let dropped_bits = if is_narrow { DROPPED_BITS } else { [0; 2] };
         let scales = scale_rate(dropped_bits.map(|bits| 1.0 / f64::from(1u32 << bits)));
         grow_to(&mut self.narrow, touches.group_count);
         for span in touches.get_spans() {

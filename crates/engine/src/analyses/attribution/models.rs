@@ -52,11 +52,7 @@ impl Models {
             time_decay: TimeDecay::new(attribution.half_life),
             shapley: Shapley::new(plan),
             journeys: attribution.models.contains(&AttributionModel::Markov).then(|| Journeys::new(plan)),
-            tables: attribution
-                .models
-                .iter()
-                .map(|model| (*model, CreditTable::new(attribution.value.as_ref().map(|field| field.property_type))))
-                .collect(),
+            tables: attribution.models.iter().map(|model| (*model, CreditTable::default())).collect(),
             totals: Totals::default(),
             unattributed: Vec::new(),
             has_touch: Vec::new(),

@@ -4,7 +4,7 @@ use userseq_model::query::{Attribution, AttributionModel, CreditMeasure};
 use userseq_model::{AttributionRow, Credit, Query, QueryResult, Result};
 
 use super::super::name_period;
-use super::credit::{FixedCredit, Totals, get_rounding_errors};
+use super::credit::{FixedCredit, ROUNDING_ERRORS, Totals};
 use super::markov;
 use crate::top_groups::{GroupPartial, Ranking};
 
@@ -17,7 +17,7 @@ pub(super) fn list_rankings(attribution: &Attribution) -> Vec<Ranking> {
         return Vec::new();
     }
     let period_count = if attribution.interval.is_some() { MAX_PERIOD_COUNT } else { 1 };
-    let errors = get_rounding_errors(attribution.value.as_ref()).map(|error| error * period_count);
+    let errors = ROUNDING_ERRORS.map(|error| error * period_count);
     if let Some(measure) = attribution.rank_by {
         let (offset, model_count) = (usize::from(measure == CreditMeasure::Value), attribution.models.len());
         let tolerance = errors[offset] * model_count as i128;
@@ -35,7 +35,7 @@ pub(super) fn build_result(query: &Query, attribution: &Attribution, partial: Gr
     let GroupPartial { groups: mut table, group_pairs, totals, .. } = partial;
     let (models, value_field) = (&attribution.models, attribution.value.as_ref());
     let totals = Totals::from_counters(totals, value_field)?;
-    let (Totals { all, attributed, .. }, round) = (totals, |credit| totals.round_credit(credit, value_field));
+    let (Totals { all, attributed, .. }, round) = (totals, |credit| totals.round_credit(credit));
     let has_total_row = query.breakdown.is_empty() && attribution.interval.is_none();
     if has_total_row {
         table.ensure_total_row(2 * models.len());
