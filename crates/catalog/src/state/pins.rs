@@ -10,7 +10,7 @@ use super::{CatalogState, DatasetId, Proposal, Sequence, remove_where};
 use crate::Rejection;
 
 /// Every node holds all records, and reads those of a dataset for each of its stores.
-const MAX_PINS_PER_DATASET: usize = 64;
+pub const MAX_PINS_PER_DATASET: usize = 1024;
 /// Beyond this number, the oldest tombstone is removed.
 const MAX_TOMBSTONES_PER_DATASET: usize = 256;
 /// How long the id of a released pin is refused.

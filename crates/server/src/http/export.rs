@@ -8,10 +8,11 @@ use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
 use userseq_api::{Pin, PinRenewal, PinRequest, parse_range};
-use userseq_catalog::Dataset;
+use userseq_catalog::{Dataset, MAX_PINS_PER_DATASET};
 use userseq_formats::{EventWriter, WriteOptions};
 use userseq_model::{
-    Error, EventSelection, HashRange, PrecisionMap, RESERVED_COLUMNS, Result, RoundedRanges, Schema, Sequence,
+    Error, ErrorCode, EventSelection, HashRange, PrecisionMap, RESERVED_COLUMNS, Result, RoundedRanges, Schema,
+    Sequence,
 };
 use utoipa::IntoParams;
 
@@ -145,6 +146,12 @@ pub(super) async fn create_pin(
     JsonBody(PinRequest { snapshot, seconds }): JsonBody<PinRequest>,
 ) -> ApiResult<Json<Pin>> {
     let (dataset, duration) = (access.authorize(Role::Read)?, Duration::from_secs(seconds));
+    let state = api.node.catalog().get_state();
+    let pins = state.get_dataset(dataset).into_iter().flat_map(|dataset| state.iter_pins(dataset.id));
+    if pins.filter(|(id, _)| *id != pin_id).count() >= MAX_PINS_PER_DATASET {
+        let message = format!("dataset {dataset:?} has the limit of {MAX_PINS_PER_DATASET} pins");
+        return Err(Error::new(ErrorCode::Overloaded, message).into());
+    }
     Ok(Json(Pin { snapshot: api.node.create_pin(dataset, pin_id, snapshot.map(Sequence), duration).await?.0 }))
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use userseq_catalog::MAX_PINS_PER_DATASET;
 use userseq_model::{DeletionFilter, ErrorCode, HashRange};
 
 use crate::harness::*;
@@ -59,7 +60,7 @@ async fn a_pin_survives_a_rolling_restart_and_the_moves_of_its_partitions() {
     cluster.compare_events(&events.unwrap(), snapshot.0);
 }
 
-/// With 64 other pins, the catalog does not record the pin 1.
+/// With [`MAX_PINS_PER_DATASET`] other pins, the catalog does not record the pin 1.
 async fn start_with_other_pins(pin_count: u64) -> Cluster {
     let mut cluster = Cluster::start(3, create_config()).await;
     cluster.ingest(0, 0..100).await;
@@ -71,7 +72,7 @@ async fn start_with_other_pins(pin_count: u64) -> Cluster {
 
 #[tokio::test(start_paused = true)]
 async fn a_late_request_neither_moves_nor_shortens_a_pin() {
-    for pin_count in [0, 64] {
+    for pin_count in [0, MAX_PINS_PER_DATASET as u64] {
         let (mut cluster, second) = (start_with_other_pins(pin_count).await, Duration::from_secs(1));
         let snapshot = cluster.node(0).create_pin(DATASET, 1, None, HOUR).await.unwrap();
         cluster.ingest(0, 100..200).await;
@@ -90,7 +91,7 @@ async fn a_late_request_neither_moves_nor_shortens_a_pin() {
 
 #[tokio::test(start_paused = true)]
 async fn a_late_request_does_not_restore_a_released_pin() {
-    for pin_count in [0, 64] {
+    for pin_count in [0, MAX_PINS_PER_DATASET as u64] {
         let cluster = start_with_other_pins(pin_count).await;
         let snapshot = cluster.node(0).create_pin(DATASET, 1, None, HOUR).await.unwrap();
         assert_eq!(cluster.node(0).renew_pin(DATASET, 1, Duration::ZERO).await, Ok(snapshot));
