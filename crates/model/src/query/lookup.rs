@@ -1,6 +1,6 @@
 //! The queries that return users or events instead of aggregates. `docs/user-lookups.md` defines them.
 
-use jiff::civil::Date;
+use jiff::civil::{Date, Weekday};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -8,7 +8,7 @@ use super::fields::Fields;
 use super::json_types::{Integer, JsonType, Objects, define_object};
 use super::matcher::MatcherJson;
 use super::parse::CommonFields;
-use super::{Analysis, AttributionModel, Field, MAX_PATH_DEPTH, Matcher, Query};
+use super::{Analysis, AttributionModel, Field, Interval, MAX_PATH_DEPTH, Matcher, Query};
 use crate::{Error, OwnedId, Period, PropertyType, QueryResult, Result, Value};
 
 const MAX_LOOKUP_LIMIT: usize = 10_000;
@@ -84,7 +84,10 @@ impl RowKey {
                 .group
                 .as_ref()
                 .is_none_or(|group| row.group.as_ref().is_some_and(|other| is_same_group(group, other)))
-            && accepts(&self.period, &row.period)
+            && match (self.period, row.period) {
+                (Some(Period::Hour { start, .. }), Some(Period::Hour { start: row_start, .. })) => start == row_start,
+                _ => accepts(&self.period, &row.period),
+            }
             && accepts(&self.cohort, &row.cohort)
             && accepts(&self.model, &row.model)
     }
@@ -96,6 +99,17 @@ fn is_same_group(left: &[Value], right: &[Value]) -> bool {
         left == right || left.to_amount().is_some_and(|amount| right.to_amount() == Some(amount))
     };
     left.len() == right.len() && left.iter().zip(right).all(is_same_value)
+}
+
+/// Returns `None` if a row of `interval` can have `period`.
+fn describe_expected_period(period: Period, interval: Interval) -> Option<&'static str> {
+    match (interval, period.to_date()) {
+        (Interval::Hour, date) => date.map(|_| "an instant with an offset from UTC"),
+        (_, None) => Some("a date without a time"),
+        (Interval::Week, Some(date)) if date.weekday() != Weekday::Monday => Some("a Monday"),
+        (Interval::Month, Some(date)) if date.day() != 1 => Some("the first day of a month"),
+        _ => None,
+    }
 }
 
 fn is_possible_value(value: &Value, field: &Field) -> bool {
@@ -149,19 +163,19 @@ impl Sample {
         Self { minus: None, ..self.clone() }.is_positive_in(result)
     }
 
-    /// Fails if a selector has a field that no row of `analysis` has.
+    /// Fails if a selector has a field, a period or a model that no row of `analysis` has.
     pub(super) fn check_selector_fields(&self, fields: &Fields, analysis: &Analysis) -> Result<()> {
-        let has_periods = match analysis {
-            Analysis::Count(count) => count.interval.is_some(),
-            Analysis::Funnel(funnel) => funnel.interval.is_some(),
-            Analysis::Attribution(attribution) => attribution.interval.is_some(),
-            _ => false,
+        let (interval, models) = match analysis {
+            Analysis::Count(count) => (count.interval, &[][..]),
+            Analysis::Funnel(funnel) => (funnel.interval, &[][..]),
+            Analysis::Attribution(attribution) => (attribution.interval, &attribution.models[..]),
+            _ => (None, &[][..]),
         };
         let has_paths = matches!(analysis, Analysis::Paths(_));
         for (index, row) in self.rows.iter().flatten().enumerate() {
             let field_checks = [
                 ("group", row.group.is_some(), !has_paths),
-                ("period", row.period.is_some(), has_periods),
+                ("period", row.period.is_some(), interval.is_some()),
                 ("cohort", row.cohort.is_some(), matches!(analysis, Analysis::Retention(_))),
                 ("path", row.path.is_some(), has_paths),
                 ("steps", !row.steps.is_empty(), has_paths),
@@ -171,6 +185,14 @@ impl Sample {
                 return Err(
                     fields.reject(&format!("sample.rows[{index}].{name}"), "no row of this query has that field")
                 );
+            }
+            if let Some(expected) =
+                row.period.zip(interval).and_then(|(period, interval)| describe_expected_period(period, interval))
+            {
+                return Err(fields.reject(&format!("sample.rows[{index}].period"), format!("expected {expected}")));
+            }
+            if row.model.is_some_and(|model| !models.contains(&model)) {
+                return Err(fields.reject(&format!("sample.rows[{index}].model"), "expected one of the query's models"));
             }
         }
         Ok(())
