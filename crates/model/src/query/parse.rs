@@ -119,6 +119,11 @@ impl CommonFields {
                 .ok_or_else(|| fields.reject("timezone", format!("{name:?} is not an IANA time zone")))?,
             None => TimeZone::UTC,
         };
+        if let Some((snapshot, minimum)) = self.snapshot.zip(self.min_snapshot)
+            && snapshot < minimum
+        {
+            return Err(fields.reject("min_snapshot", format!("snapshot {snapshot} lacks the commit {minimum}")));
+        }
         let range = resolve_range(fields, [self.from, self.to], &timezone)?;
         let resolve_filter = |(index, (filter, bounds)): (usize, (UserFilter, [Option<String>; 2]))| {
             let own_range = (bounds != [None, None]).then(|| resolve_range(fields, bounds, &timezone)).transpose();
