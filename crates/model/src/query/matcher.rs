@@ -8,7 +8,7 @@ use super::Field;
 use super::fields::Fields;
 use super::json_types::{Deferred, JsonType, Objects, OneOrMany, define_object};
 use super::regex::compile_regex;
-use crate::{PropertyType, Result, Value};
+use crate::{Amount, PropertyType, Result, Value};
 
 const MAX_CONDITIONS: usize = 64;
 /// It counts the nested ones too.
@@ -160,6 +160,10 @@ impl ConditionJson {
             operands.into_iter().map(|operand| check_operand(fields, &self.property, operand)).collect()
         };
         let predicate = match self.op {
+            Operator::Ge if self.find_underflow() > 0.0 => Predicate::Greater(read_operand()?),
+            Operator::Lt if self.find_underflow() > 0.0 => Predicate::LessOrEqual(read_operand()?),
+            Operator::Le if self.find_underflow() < 0.0 => Predicate::Less(read_operand()?),
+            Operator::Gt if self.find_underflow() < 0.0 => Predicate::GreaterOrEqual(read_operand()?),
             Operator::Eq => Predicate::In(vec![read_operand()?]),
             Operator::Ne => Predicate::NotIn(vec![read_operand()?]),
             Operator::In => Predicate::In(read_operands()?),
@@ -178,6 +182,12 @@ impl ConditionJson {
             Operator::IsNotNull => self.reject_operand(fields).map(|()| Predicate::IsNotNull)?,
         };
         Ok(Condition { field: self.property, predicate })
+    }
+
+    /// Returns `value` if it is a number that rounds to zero, such as `1e-15`, and otherwise 0.
+    fn find_underflow(&self) -> f64 {
+        let text = self.value.as_deref().map_or("", RawValue::get);
+        text.parse().ok().filter(|_| Amount::parse(text) == Some(Amount(0))).unwrap_or(0.0)
     }
 
     fn decode_value(&self, fields: &Fields) -> Result<Value> {
