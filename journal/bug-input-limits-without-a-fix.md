@@ -19,7 +19,7 @@
   `int32_with_uuid_logical_type`, `nation.dict-malformed`, and `repeated_no_annotation` (two different row counts). The errors say so.
   Reading past such faults would also let damaged files lose rows silently.
 
-**Tests.** No test can expect another result, so these pass and pin the chosen reading.
+**Tests.** `file_cut_between_rows_loads` is expected to fail. These pass and pin the chosen reading.
 
 | case | test |
 |---|---|
