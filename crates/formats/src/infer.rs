@@ -113,7 +113,7 @@ fn infer_part(input: &Input) -> Result<PartInference> {
     let mut candidates = list_candidates(input, &layout)?;
     add_partition_candidates(input, &layout, &mut candidates);
     // Only the cells of CSV are read according to other rows.
-    for name in layout.get_delimiter().map(|_| list_marker_columns(input)).unwrap_or_default() {
+    for name in layout.get_delimiter().map(|_| list_marker_columns(input, &layout)).unwrap_or_default() {
         let (name, spelling, input) = (name.to_owned(), name.to_owned(), input.name().to_owned());
         candidates.push(Candidate { name, spelling, input, evidence: Evidence::default(), first_text: None });
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use arrow_array::{ArrayRef, RecordBatch};
 use arrow_schema::SchemaRef;
 
-use crate::arrow::{EVENT_ORDER_KEY, FILE_MAGIC, IpcReader, ParquetFile, get_header};
+use crate::arrow::{EVENT_ORDER_KEY, FILE_MAGIC, IpcReader, ParquetFile, check_range_index, get_header};
 use crate::names::Reserved;
 use crate::source::{self, Content, Source};
 use crate::text::{Chunk, Syntax, TextReader};
@@ -74,6 +74,11 @@ impl Layout {
         matches!(self, Self::Text(syntax) if matches!(**syntax, Syntax::Csv { dialect, .. } if dialect.has_quoted_header))
     }
 
+    /// Returns whether the input is CSV whose header has the mark of an export.
+    pub(crate) fn has_export_header(&self) -> bool {
+        matches!(self, Self::Text(syntax) if matches!(**syntax, Syntax::Csv { dialect, .. } if dialect.is_export))
+    }
+
     /// Returns the delimiter, if the input is CSV.
     pub(crate) fn get_delimiter(&self) -> Option<u8> {
         if let Self::Text(syntax) = self { syntax.delimiter() } else { None }
@@ -113,7 +118,7 @@ impl BlockReader {
             Ok((block?, reported_byte_count - start))
         };
         match detect_format(descriptor, &content.magic)? {
-            Some(Format::Parquet) => Self::open_parquet(name, content, source),
+            Some(Format::Parquet) => Self::open_parquet(descriptor, content, source),
             Some(Format::Arrow) => {
                 let reader = if content.magic.starts_with(FILE_MAGIC) {
                     let position = content.position.clone();
@@ -124,6 +129,7 @@ impl BlockReader {
                 } else {
                     IpcReader::open_stream(name, content.reader)?
                 };
+                check_range_index(descriptor, &reader.schema)?;
                 let layout = Layout::Arrow(reader.schema.clone());
                 Ok(Self {
                     layout,
@@ -142,9 +148,11 @@ impl BlockReader {
         }
     }
 
-    fn open_parquet(name: &str, content: Content, source: Option<&Source>) -> Result<Self> {
+    fn open_parquet(descriptor: &Descriptor, content: Content, source: Option<&Source>) -> Result<Self> {
+        let name = &descriptor.name;
         let (source, byte_count) = content.into_source(source).map_err(|cause| Error::from_read(name, cause))?;
         let file = ParquetFile::open(name, source)?;
+        check_range_index(descriptor, &file.schema())?;
         let (layout, batch_row_count) = (Layout::Arrow(file.schema()), get_batch_row_count(&file.schema()));
         let parquet_file = Some(file.clone());
         let (group_count, mut next_row) = (file.row_groups().len() as u64, 1_u64);

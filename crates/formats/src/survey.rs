@@ -85,6 +85,12 @@ pub(crate) struct ColumnSurvey {
     /// Whether the key of a lookup table has one date in two spellings.
     #[serde(skip)]
     pub has_repeated_date: bool,
+    /// Whether an unquoted CSV key has spaces around it.
+    #[serde(skip)]
+    pub has_untrimmed_key: bool,
+    /// Whether a key is a [`Cell::String`].
+    #[serde(skip)]
+    pub has_string_key: bool,
     /// If invalid rows are skipped, whether another row of text has the column.
     #[serde(skip)]
     has_valid_row: bool,
@@ -109,6 +115,8 @@ impl ColumnSurvey {
         self.has_month_first_date |= other.has_month_first_date;
         self.has_ambiguous_date |= other.has_ambiguous_date;
         self.has_repeated_date |= other.has_repeated_date;
+        self.has_untrimmed_key |= other.has_untrimmed_key;
+        self.has_string_key |= other.has_string_key;
         for (order_index, spellings) in other.date_spellings.iter().enumerate() {
             spellings.iter().for_each(|(date, text)| self.add_date_spelling(order_index, *date, text));
         }
@@ -286,6 +294,8 @@ impl Survey {
                 has_ambiguous_date: false,
                 date_spellings: Default::default(),
                 has_repeated_date: false,
+                has_untrimmed_key: false,
+                has_string_key: false,
                 has_valid_row: false,
             });
         }
@@ -294,6 +304,10 @@ impl Survey {
     #[inline]
     fn add_cell(&mut self, column_index: usize, cell: Cell<'_>, row: u64) {
         let column = &mut self.columns[column_index];
+        if matches!(column.role, Role::Reserved(Reserved::UserId)) {
+            column.has_untrimmed_key |= matches!(cell, Cell::Bare(text) if text.trim_ascii().len() < text.len());
+            column.has_string_key |= matches!(cell, Cell::String(_));
+        }
         match (&column.role, cell) {
             // Most values of a wide file are words in columns that are known to be text.
             (Role::Property { .. }, Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text))

@@ -7,6 +7,7 @@ use userseq_model::{PropertyType, Schema};
 
 use crate::names::{Reserved, Role};
 use crate::parse::{Cell, Conventions, Problem};
+use crate::reader::Layout;
 use crate::{DateOrder, FloatLabels, Input};
 
 /// Returns the [`ReadOptions::table_key_type`](crate::ReadOptions::table_key_type) of `key` in a dataset of `schema`.
@@ -15,14 +16,20 @@ pub fn find_table_key_type(schema: &Schema, key: &str) -> Option<PropertyType> {
 }
 
 /// Returns the [marker columns](KeyReading::MARKER_COLUMNS) of the table whose load has `input`. Events with the cells of
-/// its keys have other rows, which can give those cells another spelling.
-pub(crate) fn list_marker_columns(input: &Input) -> Vec<&'static str> {
+/// its keys have other rows or another format, which can give those cells another spelling.
+pub(crate) fn list_marker_columns(input: &Input, layout: &Layout) -> Vec<&'static str> {
     let (options, mut readings) = (&input.descriptor.options, Vec::new());
-    if !matches!(options.table_key_type, Some(PropertyType::String | PropertyType::Unknown)) {
+    if !matches!(options.table_key_type, Some(PropertyType::String | PropertyType::Unknown))
+        && options.table_key.as_deref() != Some(Reserved::EventType.name())
+    {
         return Vec::new();
     }
     for survey in input.get_load_survey().values() {
         for column in survey.columns.iter().filter(|column| column.role == Role::Reserved(Reserved::UserId)) {
+            readings.extend(column.has_untrimmed_key.then_some(KeyReading::TrimmedText));
+            // Outside an export, only a field that has lost an apostrophe is a string.
+            readings
+                .extend((column.has_string_key && !layout.has_export_header()).then_some(KeyReading::UnescapedFormula));
             let evidence = column.label_evidence;
             let float_reading = match options.float_labels.or_else(|| evidence.find_label_reading()) {
                 Some(FloatLabels::Integer) => KeyReading::ConvertedFloat,
@@ -72,10 +79,14 @@ pub(crate) fn format_table_key<'a>(
             conventions.proves_date_order(column)
                 || cell.format_value().is_some_and(|key| KeyReading::UnorderedDate.format_key(&key).is_some())
         };
+        // Events from other formats than CSV keep the spaces around a value.
+        let verbatim_cell = if let Cell::Bare(text) = cell { Cell::String(text) } else { cell };
         return match cell.respell_label(column, conventions)? {
             // Two spellings of a date become one key, so that the put compares their rows.
-            Some(Cell::Date(_)) if has_date_reading() && !conventions.has_repeated_date(column) => cell.to_text(),
-            respelled => respelled.unwrap_or(cell).to_text(),
+            Some(Cell::Date(_)) if has_date_reading() && !conventions.has_repeated_date(column) => {
+                verbatim_cell.to_text()
+            }
+            respelled => respelled.unwrap_or(verbatim_cell).to_text(),
         };
     }
     match cell.to_number(key_type, column, conventions) {

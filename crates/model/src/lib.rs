@@ -12,6 +12,7 @@ mod error;
 mod event;
 mod event_key;
 mod flat_result;
+pub mod formula;
 mod hash_range;
 mod id;
 mod measure;

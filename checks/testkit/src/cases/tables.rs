@@ -69,6 +69,8 @@ pub fn a_marker_column_matches_both_spellings(dataset: &mut dyn TestDataset) -> 
         &[("120", Some("a")), ("120.0", Some("a")), ("5", None)],
     )?;
     check_table("_key_is_float", &[("120", "a"), ("120.0", "b")], &[("120", Some("a")), ("120.0", Some("b"))])?;
+    check_table("note", &[("120 ", "a")], &[("120", None)])?;
+    check_table("_key_has_spaces", &[("120 ", "a"), (" 5", "b"), ("5", "c")], &[("120", Some("a")), ("5", Some("c"))])?;
     let labels = [("120.0", "a"), ("5.0", "b"), ("5.00", "c"), ("2", "d")];
     check_table("_key_is_float", &labels, &[("120", Some("a")), ("5", None), ("2.0", None)])?;
     check_table("_key_is_dmy", &[("2026-03-01", "a")], &[("01/03/2026", Some("a")), ("2026-01-03", None)])?;

@@ -4,6 +4,7 @@
 //! A reading that the stored keys do not show is recorded as a column without values, which exports and backups keep.
 
 use super::date::parse_plain_date;
+use crate::formula::unescape_formula;
 use crate::{Amount, Property, PropertyType};
 
 /// Reads the keys of one lookup table as values of one type.
@@ -23,15 +24,21 @@ pub enum KeyReading {
     WholeFloat,
     /// The key `120` may have been `120.0`. A key that still has such a spelling was quoted, and is exact.
     ConvertedFloat,
+    /// A key with spaces around it is also the `string` without them, as an unquoted CSV field of an event is.
+    TrimmedText,
+    /// The key `+red` may have been `'+red`, whose apostrophe was read as the escape of a formula.
+    UnescapedFormula,
 }
 
 impl KeyReading {
     /// The readings that a table can record, each with the name of its marker column.
-    pub const MARKER_COLUMNS: [(Self, &str); 4] = [
+    pub const MARKER_COLUMNS: [(Self, &str); 6] = [
         (Self::ConvertedFloat, "_key_was_float"),
         (Self::WholeFloat, "_key_is_float"),
         (Self::DayFirstDate, "_key_is_dmy"),
         (Self::MonthFirstDate, "_key_is_mdy"),
+        (Self::TrimmedText, "_key_has_spaces"),
+        (Self::UnescapedFormula, "_key_was_escaped"),
     ];
 
     /// Iterates over the readings that a table with `columns` has recorded. They apply to a value that matches no key otherwise.
@@ -42,12 +49,12 @@ impl KeyReading {
 
     /// Returns whether a put with this recorded reading may have converted keys. A value then also matches the key that it is read as.
     pub fn may_have_converted(self) -> bool {
-        self != Self::WholeFloat
+        !matches!(self, Self::WholeFloat | Self::TrimmedText)
     }
 
     /// Returns whether such a put may have kept the text of unquoted keys. A key then also matches the value that it is read as.
     pub fn may_have_kept_text(self) -> bool {
-        self != Self::ConvertedFloat
+        !matches!(self, Self::ConvertedFloat | Self::UnescapedFormula)
     }
 
     /// Returns the reading of `keys`, which are all those of a table, for a key property of `property_type`.
@@ -70,10 +77,12 @@ impl KeyReading {
         }
     }
 
-    /// Returns the spelling of the value that `key` is, if it is one.
-    pub fn format_key(self, key: &str) -> Option<String> {
-        let key = key.trim_ascii();
+    /// Returns the spelling of the value that `text` is, if it is one.
+    pub fn format_key(self, text: &str) -> Option<String> {
+        let key = text.trim_ascii();
         match self {
+            Self::TrimmedText => (key != text).then(|| key.to_owned()),
+            Self::UnescapedFormula => Some(unescape_formula(text)).filter(|key| *key != text).map(str::to_owned),
             Self::Boolean => parse_boolean(key).map(|value| value.to_string()),
             Self::Number => Amount::parse(key).filter(|_| !is_numeric_code(key)).map(|amount| amount.to_string()),
             Self::WholeFloat | Self::ConvertedFloat => strip_zero_fraction(key).map(str::to_owned),

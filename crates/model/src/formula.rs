@@ -9,11 +9,12 @@ fn requires_escape(text: &str) -> bool {
     text.starts_with(['\t', '\r', '\n']) || text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
 }
 
-pub(crate) fn escape_formula(text: &str) -> Cow<'_, str> {
+/// Returns `text` with a leading apostrophe, if a spreadsheet would run it.
+pub fn escape_formula(text: &str) -> Cow<'_, str> {
     if requires_escape(text) { format!("'{text}").into() } else { text.into() }
 }
 
 /// The inverse of [`escape_formula`].
-pub(crate) fn unescape_formula(text: &str) -> &str {
+pub fn unescape_formula(text: &str) -> &str {
     text.strip_prefix('\'').filter(|rest| requires_escape(rest)).unwrap_or(text)
 }
