@@ -50,6 +50,13 @@ impl CatalogState {
             .is_some_and(|column| column.name.is_empty() && column.is_first_writer)
     }
 
+    /// Returns whether `property` has no entry, although columns may have filled it before an upgrade or a restore.
+    pub fn may_have_unrecorded_column(&self, dataset_id: DatasetId, property: &str) -> bool {
+        self.find_source_entry(dataset_id, property).is_none()
+            && !self.is_dataset_unused(dataset_id)
+            && self.has_committed_property(dataset_id, property)
+    }
+
     /// Returns whether the first column of `property` was a plain one of a committed load.
     pub fn has_plain_column(&self, dataset_id: DatasetId, property: &str) -> bool {
         self.find_source_entry(dataset_id, property).is_some_and(|column| column.has_plain_column)

@@ -97,6 +97,7 @@ pub(super) async fn compare_source_columns(
 
 /// Returns a column for each property of `columns` that has no entry for this write in `state`. Fails if a property would
 /// have two, unless the column has the property's own name, or may be that of a feed that filled it before the entry.
+/// An entry with the property's own name refuses other columns only if it is the first writer.
 /// The load that first fills a property cannot have its own name beside another column either.
 pub(super) fn list_new_columns(
     state: &CatalogState,
@@ -151,7 +152,10 @@ pub(super) fn list_new_columns(
             Some(source) if is_same_column(&source.name, column) => {
                 new_columns.extend((!source.covers_write(load_id)).then(|| (property.clone(), source.name.clone())));
             }
-            Some(source) if column != property && (load_id.is_some() || source.is_first_writer) => {
+            Some(source)
+                if column != property
+                    && (source.is_first_writer || (load_id.is_some() && source.name != *property)) =>
+            {
                 check_name(&source.name)?;
             }
             Some(_) => {}
@@ -161,6 +165,8 @@ pub(super) fn list_new_columns(
                 );
                 return Err(Error::new(ErrorCode::TooLarge, message));
             }
+            // The entry of a feed would refuse the files that have always filled the property too.
+            None if load_id.is_none() && state.may_have_unrecorded_column(dataset.id, property) => {}
             None if load_id.is_some() || state.is_property_defined(dataset.id, property) => {
                 // A feed cannot rename its columns, and its history may have been loaded under plain names.
                 if load_id.is_some() && state.has_plain_column(dataset.id, property) {

@@ -192,6 +192,16 @@ async fn a_feed_that_may_predate_a_source_column_is_accepted() {
     for columns in ["user_id,os", "User ID,OS", "userId,$os", "userId,os"] {
         send_columns(&cluster, columns).await.expect_json();
     }
+    // The feeds refuse no file, but the first file refuses another.
+    let load_id = cluster.send(Method::POST, &path, "").await.expect_json()["load_id"].as_u64();
+    for (column, is_accepted) in [("OS (#)", true), ("OS (%)", false)] {
+        let columns = [("os".to_owned(), column.to_owned())].into();
+        assert_eq!(
+            cluster.client.record_source_columns(DATASET, &columns, load_id).await.is_ok(),
+            is_accepted,
+            "{column}"
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
