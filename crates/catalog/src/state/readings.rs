@@ -25,7 +25,8 @@ impl CatalogState {
 pub struct RecordLoadReadings {
     /// The load.
     pub load_id: LoadId,
-    /// The reading of each kind of value. A conflict quotes the key.
+    /// The reading of each kind of value. A conflict quotes the key. An empty reading settles its key for the whole load,
+    /// so that no other reading of it conflicts.
     pub readings: BTreeMap<String, String>,
 }
 
@@ -36,7 +37,10 @@ impl Proposal for RecordLoadReadings {
         let load_id = state.get_load(self.load_id)?.id;
         let mut readings = state.load_readings.get(&load_id).cloned().unwrap_or_default();
         for (key, reading) in &self.readings {
-            if let Some(earlier) = readings.insert(key.clone(), reading.clone()).filter(|earlier| earlier != reading) {
+            let earlier = readings.entry(key.clone()).or_insert_with(|| reading.clone());
+            if reading.is_empty() {
+                earlier.clear();
+            } else if !earlier.is_empty() && earlier != reading {
                 let message = format!(
                     "abort load {load_id} and begin it again: this part implies {reading:?} and an earlier one {earlier:?} for {key}"
                 );

@@ -20,6 +20,7 @@ use crate::{DateOrder, DecimalSeparator, Error, FloatLabels, Input, ReadOptions,
 
 const SURVEY_NAME: &str = "load_survey";
 const FLOAT_LABELS_FIX: &str = "pass --float-labels with every part";
+const NULL_WORDS_PREFIX: &str = "words such as NULL in column";
 /// The columns that settle a number whose own column proves no separator.
 const ALL_NUMBERS: &str = "the numeric columns";
 
@@ -68,6 +69,7 @@ impl Input {
 
     /// Returns the readings of `inputs` that the rows of another part could overturn, or that overturn
     /// those of another part. Each key describes some values, and the fix if two parts differ on them.
+    /// An empty reading means that the parts need not agree on its key.
     pub fn list_part_readings(inputs: &[Self], schema: &Schema) -> Result<BTreeMap<String, String>> {
         let mut surveys = Vec::new();
         for input in inputs {
@@ -85,6 +87,11 @@ impl Input {
             ReadingCollector { survey, options, readings: &mut readings }.add_survey(schema);
         }
         Ok(readings)
+    }
+
+    /// Returns whether the reading of `key` follows from the type that its part gives an `unknown` property.
+    pub fn is_type_reading(key: &str) -> bool {
+        key.starts_with(NULL_WORDS_PREFIX)
     }
 
     /// Returns false for Parquet and Arrow, unless a timestamp, a number or an untyped property is stored as a string.
@@ -158,7 +165,7 @@ impl ReadingCollector<'_> {
         };
         if let Some(reading) = null_word_reading {
             // The files of every format decide the type together.
-            let key = format!("words such as NULL in column {name:?}; declare the type of the property");
+            let key = format!("{NULL_WORDS_PREFIX} {name:?}; declare the type of the property");
             self.readings.insert(key, reading.to_owned());
         }
         if property_type == PropertyType::String {
@@ -183,10 +190,16 @@ impl ReadingCollector<'_> {
         if matches!(property_type, PropertyType::String | PropertyType::Unknown)
             && self.survey.delimiter.is_some()
             && self.options.float_labels.is_none()
-            && let Some(has_null) = column.label_evidence.find_decisive_nulls()
         {
+            let reading = match column.label_evidence.find_decisive_nulls() {
+                Some(true) => "ambiguous",
+                Some(false) => FloatLabels::Text.name(),
+                // A value such as `17.1` makes the nulls of every part irrelevant.
+                None if column.label_evidence.find_label_reading() == Some(FloatLabels::Text) => "",
+                None => return,
+            };
             let values = format!("values such as 7.0 beside nulls in column {name:?}");
-            self.add_reading(&values, FLOAT_LABELS_FIX, if has_null { "ambiguous" } else { FloatLabels::Text.name() });
+            self.add_reading(&values, FLOAT_LABELS_FIX, reading);
         }
     }
 
