@@ -1,4 +1,4 @@
-//! Fetches the events that have given keys, from one replica of each partition and from the log above the published
+//! Fetches the events that match a [`ReloadFilter`], from one replica of each partition and from the log above the published
 //! snapshot, without the queue of queries.
 //!
 //! A lookup first runs within limits that are proportional to its keys, whose request the caller has reserved memory for. If
@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use userseq_catalog::{CatalogState, DatasetId, Sequence};
+use userseq_formats::ReloadFilter;
 use userseq_model::{Error, ErrorCode, EventBatch, EventKey, HashRange, Result};
 use userseq_runtime::{NodeId, Request, frame};
 use userseq_storage::Snapshot;
@@ -46,13 +47,13 @@ impl FoundEvents {
     }
 }
 
-/// Encodes the events that have one of `keys`, one file per batch. The keys are sorted, and lie in `range`.
+/// Encodes the events that match `filter`, one file per batch. Its keys lie in `range`.
 #[derive(Serialize, Deserialize)]
 struct FindEvents {
     dataset_id: DatasetId,
     sequence: Sequence,
     range: HashRange,
-    keys: Vec<EventKey>,
+    filter: ReloadFilter,
     is_large: bool,
 }
 
@@ -91,19 +92,19 @@ impl EventLookupService {
     }
 
     async fn find_events(self: Arc<Self>, request: FindEvents) -> Result<Option<PinnedFileSet>> {
-        let FindEvents { dataset_id, sequence, range, keys, is_large } = request;
+        let FindEvents { dataset_id, sequence, range, filter, is_large } = request;
         let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, self.context.settings().rpc_timeout);
         let snapshots = snapshots.await.map_err(|refusal| {
             let message = format!("{} cannot read snapshot {sequence}: {refusal}", self.context.rpc.address());
             Error::new(ErrorCode::PartitionUnavailable, message)
         })?;
         let permit = if is_large { self.large_lookup_permits.clone().acquire_owned().await.ok() } else { None };
-        let max_byte_count = get_lookup_limit(&keys, is_large, BYTES_PER_KEY).min(MAX_RESPONSE_BYTES);
+        let max_byte_count = get_lookup_limit(&filter.list_keys(), is_large, BYTES_PER_KEY).min(MAX_RESPONSE_BYTES);
         let (sender, mut receiver) = mpsc::channel(1);
         let encode_events = move || -> Result<_> {
             let (mut files, mut byte_count) = (Vec::new(), 0);
             for (snapshot, range) in snapshots {
-                for batch in read_events(&snapshot, range, &keys, is_large)? {
+                for batch in read_events(&snapshot, range, &filter, is_large)? {
                     let bytes = frame::encode(&batch?);
                     byte_count += bytes.len();
                     if byte_count > max_byte_count {
@@ -140,28 +141,30 @@ fn create_size_error(limit: usize, unit: &str) -> Error {
     Error::new(ErrorCode::TooLarge, message)
 }
 
-/// Reads the events of `snapshot` in `range` that have one of `keys`. Blocks.
-fn read_events(
+/// Reads the events of `snapshot` in `range` that match `filter`. Blocks.
+fn read_events<'a>(
     snapshot: &Snapshot,
     range: HashRange,
-    keys: &[EventKey],
+    filter: &'a ReloadFilter,
     is_large: bool,
-) -> Result<impl Iterator<Item = Result<EventBatch>> + use<>> {
+) -> Result<impl Iterator<Item = Result<EventBatch>> + use<'a>> {
+    let keys = &filter.list_keys();
     let max_row_count = get_lookup_limit(keys, is_large, ROWS_PER_KEY);
     let selection =
         snapshot.select_keys(keys, max_row_count)?.ok_or_else(|| create_size_error(max_row_count, "rows"))?;
-    Ok(selection.read_batches(range).take_while(move |_| !selection.runs().is_empty()).map(|batch| Ok(batch?)))
+    let batches = selection.read_batches(range).take_while(move |_| !selection.runs().is_empty());
+    Ok(batches.filter_map(|batch| batch.map(|batch| filter.select_rows(batch)).map_err(Error::from).transpose()))
 }
 
 impl Node {
-    /// Returns the events that have one of `keys`, which must be sorted and distinct, of all commits that were
+    /// Returns the events that match `filter`, of all commits that were
     /// acknowledged before the call. An event that was sent twice may be returned twice. Other large lookups may wait until
     /// the result is dropped.
-    pub async fn find_events(&self, dataset_id: DatasetId, keys: &[EventKey]) -> Result<FoundEvents> {
-        if keys.is_empty() {
+    pub async fn find_events(&self, dataset_id: DatasetId, filter: &ReloadFilter) -> Result<FoundEvents> {
+        if filter.find_hash_range().is_none() {
             return Ok(FoundEvents::default());
         }
-        match self.fetch_events(dataset_id, keys, false).await {
+        match self.fetch_events(dataset_id, filter, false).await {
             Err(error) if error.code == ErrorCode::TooLarge => {}
             outcome => return Ok(FoundEvents { batches: outcome?, _permit: None }),
         }
@@ -170,10 +173,15 @@ impl Node {
             let message = format!("other writes have used this node's memory for duplicate checks for {timeout:?}");
             return Err(Error::new(ErrorCode::Overloaded, message));
         };
-        Ok(FoundEvents { batches: self.fetch_events(dataset_id, keys, true).await?, _permit: permit.ok() })
+        Ok(FoundEvents { batches: self.fetch_events(dataset_id, filter, true).await?, _permit: permit.ok() })
     }
 
-    async fn fetch_events(&self, dataset_id: DatasetId, keys: &[EventKey], is_large: bool) -> Result<Vec<EventBatch>> {
+    async fn fetch_events(
+        &self,
+        dataset_id: DatasetId,
+        filter: &ReloadFilter,
+        is_large: bool,
+    ) -> Result<Vec<EventBatch>> {
         let (catalog, mut step) = (&self.context.catalog, None);
         let last_sequence = catalog.read_linearizable().await?.last_sequence;
         let publication = catalog.wait_until(|state| {
@@ -183,8 +191,8 @@ impl Node {
         let state = tokio::time::timeout(self.context.settings().rpc_timeout, publication).await.ok();
         let (state, step) = state.zip(step).ok_or(ClusterError::ReplicaBehind(last_sequence))?;
         let (mut batches, unpublished_batches) = futures::try_join!(
-            self.find_published_events(&state, dataset_id, keys, is_large),
-            self.find_unpublished_events(&state, dataset_id, &step, keys, is_large)
+            self.find_published_events(&state, dataset_id, filter, is_large),
+            self.find_unpublished_events(&state, dataset_id, &step, filter, is_large)
         )?;
         batches.extend(unpublished_batches);
         Ok(batches)
@@ -195,17 +203,14 @@ impl Node {
         state: &CatalogState,
         dataset_id: DatasetId,
         step: &LiveStep,
-        keys: &[EventKey],
+        filter: &ReloadFilter,
         is_large: bool,
     ) -> Result<Vec<EventBatch>> {
-        if step.segments.is_empty() {
-            return Ok(Vec::new());
-        }
-        let range = HashRange::new(keys[0].user_hash, keys[keys.len() - 1].user_hash);
+        let Some(range) = filter.find_hash_range().filter(|_| !step.segments.is_empty()) else { return Ok(Vec::new()) };
         let inputs = self.replicas.log_reader.read_step_once(step, range).await?;
-        let (dataset, keys) = (state.get_dataset_by_id(dataset_id)?.clone(), keys.to_vec());
+        let (dataset, filter) = (state.get_dataset_by_id(dataset_id)?.clone(), filter.clone());
         let select_events = move || {
-            read_events(&Snapshot::from_live_inputs(&dataset.schema, &inputs)?, range, &keys, is_large)?.collect()
+            read_events(&Snapshot::from_live_inputs(&dataset.schema, &inputs)?, range, &filter, is_large)?.collect()
         };
         self.context.environment().run_blocking(select_events).await
     }
@@ -214,7 +219,7 @@ impl Node {
         &self,
         state: &CatalogState,
         dataset_id: DatasetId,
-        keys: &[EventKey],
+        filter: &ReloadFilter,
         is_large: bool,
     ) -> Result<Vec<EventBatch>> {
         let sequence = state.published.sequence;
@@ -223,9 +228,9 @@ impl Node {
         }
         let mut lookups = Vec::new();
         for partition in state.placement.find_partitions(HashRange::FULL) {
-            for keys in EventKey::find_range(keys, partition.range).chunks(MAX_REQUEST_KEY_COUNT) {
-                let range = HashRange::new(keys[0].user_hash, keys[keys.len() - 1].user_hash);
-                let request = FindEvents { dataset_id, sequence, range, keys: keys.to_vec(), is_large };
+            for filter in filter.split_range(partition.range, MAX_REQUEST_KEY_COUNT) {
+                let Some(range) = filter.find_hash_range() else { continue };
+                let request = FindEvents { dataset_id, sequence, range, filter, is_large };
                 lookups.push(request_events(&self.context, state, partition.replicas.to_vec(), request));
             }
         }

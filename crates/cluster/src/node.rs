@@ -270,6 +270,11 @@ impl Node {
         self.find_key_sequence(CommitKey::Plain(hash_body_key(dataset, text, body_hash))).await
     }
 
+    /// Returns the sequence of the batch that `dataset` has committed within the last hour with `key` and its events.
+    pub async fn find_repeated_sequence(&self, dataset: &Dataset, key: &BatchKey) -> Result<Option<Sequence>> {
+        self.find_key_sequence(CommitKey::bind(dataset, &key.text, key.fingerprint)).await
+    }
+
     /// Returns the sequence of the batch that a release up to 0.3.0 has committed to `dataset` within the last hour, with
     /// the client's key `text` and, if that is given, the `fingerprint` of its events.
     pub async fn find_legacy_batch_sequence(

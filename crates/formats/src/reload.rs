@@ -1,6 +1,8 @@
 //! Refuses a write that would duplicate events which the dataset has under another reading of the same rows.
 //!
-//! A writer fetches the stored events that have the keys of [`list_reload_keys`], and passes them to [`check_reload`].
+//! A writer fetches the stored events that match a [`ReloadFilter`], and passes them to [`check_reload`].
+
+mod filter;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
@@ -10,6 +12,7 @@ use userseq_model::query::parse_boolean;
 use userseq_model::{Amount, Error, EventBatch, EventKey, Id, OldValue, Respelling, Result, StoredDecimal, Value};
 use userseq_model::{IdentityPrecision, PrecisionMap, format_timestamp, parse_fixed_point};
 
+pub use self::filter::ReloadFilter;
 use crate::names::Reserved;
 use crate::parse::{NumberReadings, format_instant_key, is_null_marker, is_same_instant};
 
@@ -18,21 +21,6 @@ const IDENTITY_PLACE_COUNT: u32 = 6;
 
 /// The values that identify an event besides its timestamp and occurrence, as text and by column.
 type Identity<'a> = BTreeMap<&'a str, String>;
-
-/// Returns the sorted keys under which the respelled rows of `batches` may be stored, in any of their readings.
-pub fn list_reload_keys(batches: &[EventBatch]) -> Vec<EventKey> {
-    let list_keys = |batch: &EventBatch, keys: &mut Vec<EventKey>| {
-        for (row, respelling) in batch.iter_respelled_rows() {
-            keys.push(get_key(batch, row));
-            keys.extend(find_old_key(batch, row, respelling));
-        }
-    };
-    let mut keys = Vec::new();
-    batches.iter().for_each(|batch| list_keys(batch, &mut keys));
-    keys.sort_unstable();
-    keys.dedup();
-    keys
-}
 
 /// Fails if `stored_batches` have a row of `batches` in another reading, and lack it in the current one. `precision`
 /// is that of their dataset.
@@ -240,7 +228,7 @@ impl<'a> StoredEvents<'a> {
     fn add_rows(&mut self, rows: impl Iterator<Item = (EventKey, &'a EventBatch, usize)>) {
         for (key, batch, row) in rows {
             let identity = get_identity(batch, row, self.precision);
-            for (column, text) in identity.iter().filter(|(_, text)| text.contains('\t') && text.contains('\n')) {
+            for (column, text) in identity.iter().filter(|(_, text)| is_multiline_value(text)) {
                 self.multiline_values.entry(key).or_default().insert(column, text.clone());
             }
             self.former_string_properties
@@ -357,6 +345,10 @@ fn list_typed_readings(text: Option<&String>, precision: IdentityPrecision) -> V
         readings.extend(is_null_marker(text).then_some(None));
     }
     readings
+}
+
+fn is_multiline_value(text: &str) -> bool {
+    text.contains('\t') && text.contains('\n')
 }
 
 fn has_string(batch: &EventBatch, row: usize, property: &str) -> bool {

@@ -36,7 +36,7 @@ fn count_row_bytes(batch: &EventBatch, row: usize) -> usize {
     count_id_bytes(&batch.user_ids) + count_id_bytes(&batch.event_ids) + value_bytes
 }
 
-fn get_text(column: &PropertyColumn, row: usize) -> Option<&str> {
+pub(crate) fn get_text(column: &PropertyColumn, row: usize) -> Option<&str> {
     match column {
         PropertyColumn::String(texts) => texts.get(row),
         PropertyColumn::Sparse(sparse) => get_text(&sparse.values, sparse.find_row(row)?),
@@ -45,7 +45,7 @@ fn get_text(column: &PropertyColumn, row: usize) -> Option<&str> {
 }
 
 /// Returns `rows` of `batch`, with only the dictionary entries that they use.
-fn copy_rows(batch: &EventBatch, rows: Range<usize>) -> EventBatch {
+pub(crate) fn copy_values(batch: &EventBatch, rows: impl Iterator<Item = usize> + Clone) -> EventBatch {
     let copy_ids = |ids: &IdColumn| {
         let mut copy = IdColumn::default();
         rows.clone().for_each(|row| copy.push(ids.get(row)));
@@ -55,20 +55,28 @@ fn copy_rows(batch: &EventBatch, rows: Range<usize>) -> EventBatch {
         let values = Vec::from_iter(rows.clone().map(|row| column.get(row)));
         Some((name.clone(), PropertyColumn::from_values(column.property_type(), values.iter())?))
     };
+    EventBatch {
+        user_ids: copy_ids(&batch.user_ids),
+        timestamps: rows.clone().map(|row| batch.timestamps[row]).collect(),
+        event_types: rows.clone().map(|row| batch.event_types.get(row)).collect(),
+        event_ids: copy_ids(&batch.event_ids),
+        properties: batch.properties.iter().filter_map(copy_property).collect(),
+        ..EventBatch::default()
+    }
+}
+
+/// Like [`copy_values`], with what `batch` records about its input.
+fn copy_rows(batch: &EventBatch, rows: Range<usize>) -> EventBatch {
     let copy_respelling = |respelling: &Respelling| {
         let [start, end] =
             [respelling.rows.start, respelling.rows.end].map(|row| row.clamp(rows.start, rows.end) - rows.start);
         (start < end).then(|| Respelling { rows: start..end, ..respelling.clone() })
     };
     EventBatch {
-        user_ids: copy_ids(&batch.user_ids),
-        timestamps: batch.timestamps[rows.clone()].to_vec(),
-        event_types: rows.clone().map(|row| batch.event_types.get(row)).collect(),
-        event_ids: copy_ids(&batch.event_ids),
-        properties: batch.properties.iter().filter_map(copy_property).collect(),
         rounded_value_count: if rows.start == 0 { batch.rounded_value_count } else { 0 },
         source_columns: batch.source_columns.clone(),
         respellings: batch.respellings.iter().filter_map(copy_respelling).collect(),
+        ..copy_values(batch, rows.clone())
     }
 }
 

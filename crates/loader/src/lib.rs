@@ -10,8 +10,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::task::JoinError;
 use userseq_client::wire::{FinishedPart, LoadCommit, MAX_EVENT_BODY_BYTES, SLICE_CONTENT_TYPE, SliceAddress};
 use userseq_client::{Client, ClientError};
-use userseq_formats::{Format, Input, ReadOptions, infer_schema, list_reload_keys, take_slice_batches};
-use userseq_model::{ConflictPolicy, EventBatch, PrecisionMap, RESPELLING_COLUMN};
+use userseq_formats::{Format, Input, ReadOptions, ReloadFilter, infer_schema, take_slice_batches};
+use userseq_model::{ConflictPolicy, EventBatch, HashRange, PrecisionMap, RESPELLING_COLUMN};
 use userseq_storage::{Slice, StorageError};
 
 /// The most keys of one lookup of stored events.
@@ -84,10 +84,14 @@ pub async fn check_readings<T: Send + 'static>(
     if load_id.is_none() {
         batches.iter_mut().for_each(EventBatch::remove_shifted_timestamps);
     }
-    let (keys, batches) = tokio::task::spawn_blocking(move || (list_reload_keys(&batches), batches)).await?;
+    let encode_filters = move || {
+        let filters = ReloadFilter::new(&batches).split_range(HashRange::FULL, MAX_LOOKUP_KEY_COUNT);
+        (Vec::from_iter(filters.iter().map(ReloadFilter::encode)), batches)
+    };
+    let (filters, batches) = tokio::task::spawn_blocking(encode_filters).await?;
     let mut bodies = Vec::new();
-    for keys in keys.chunks(MAX_LOOKUP_KEY_COUNT) {
-        bodies.push(client.find_events(dataset, keys, load_id).await?);
+    for filter in filters {
+        bodies.push(client.find_events(dataset, filter.into(), load_id).await?);
     }
     bodies.retain(|body| !body.is_empty());
     if bodies.is_empty() {

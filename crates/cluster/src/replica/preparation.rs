@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Replacement, Sequence};
-use userseq_formats::{check_reload, format_instant_key, is_same_loaded_instant, list_reload_keys, may_be_instant};
+use userseq_formats::{ReloadFilter, check_reload, format_instant_key, is_same_loaded_instant, may_be_instant};
 use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{PreparedLoad, Snapshot, SpellingRules, StorageError};
@@ -252,11 +252,15 @@ impl LoadPreparer {
         let check = move |store: &OpenStore| {
             let has_duplicate = |batch: &EventBatch, snapshot: &Snapshot| {
                 let batches = std::slice::from_ref(batch);
-                let selection = snapshot.select_keys(&list_reload_keys(batches), usize::MAX)?;
+                let filter = ReloadFilter::new(batches);
+                let selection = snapshot.select_keys(&filter.list_keys(), usize::MAX)?;
                 let Some(selection) = selection.filter(|selection| !selection.runs().is_empty()) else {
                     return Ok(false);
                 };
-                let stored_batches = selection.read_batches(store.hash_range()).collect::<Result<Vec<_>, _>>()?;
+                let stored_batches = selection
+                    .read_batches(store.hash_range())
+                    .filter_map(|batch| batch.map(|batch| filter.select_rows(batch)).transpose())
+                    .collect::<Result<Vec<_>, _>>()?;
                 Ok(check_reload(batches, &stored_batches, precision.clone()).is_err())
             };
             let read_inputs = |range| {

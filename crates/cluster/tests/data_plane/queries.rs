@@ -7,7 +7,8 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 use userseq_cluster::{Answer, NodeConfig, TableDefinition};
-use userseq_model::{ErrorCode, Event, EventBatch, EventKey, OwnedId, Query, Result, compare_results};
+use userseq_formats::ReloadFilter;
+use userseq_model::{ErrorCode, Event, EventBatch, OldValue, OwnedId, Query, Respelling, Result, compare_results};
 use userseq_reference::Dataset;
 
 use crate::harness::{Cluster, DATASET, create_batch, create_config, create_schema, wait_until};
@@ -195,16 +196,17 @@ async fn a_call_that_hangs_on_a_responsive_replica_is_hedged() {
     cluster.shut_down().await;
 }
 
+/// Returns a filter that matches `events` under any `event_id`.
+fn create_reload_filter(events: &[Event]) -> ReloadFilter {
+    let respellings = vec![Respelling { rows: 0..events.len(), column: "event_id".into(), old_value: OldValue::Null }];
+    ReloadFilter::new(&[EventBatch { respellings, ..EventBatch::from_events(&create_schema(), events) }])
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_event_lookup_fails_over_from_silent_replicas() {
     let cluster = start_cluster(6).await;
     let events = Vec::from_iter(create_batch(0..600, 0).iter_events());
-    let mut keys = Vec::from_iter(
-        events
-            .iter()
-            .map(|event| EventKey { user_hash: event.user_id.as_id().hash_user(), timestamp: event.timestamp }),
-    );
-    keys.sort();
+    let filter = create_reload_filter(&events);
     let dataset_id = cluster.get_state().get_dataset(DATASET).unwrap().id;
     let replicas = find_first_replicas(&cluster);
     let coordinator = (0..6).find(|index| !replicas.contains(index)).unwrap();
@@ -214,7 +216,7 @@ async fn an_event_lookup_fails_over_from_silent_replicas() {
         for index in replicas.iter().filter(|index| *index != responsive_index) {
             block_link(&cluster, coordinator, *index);
         }
-        let lookup = timeout(Duration::from_millis(1500), cluster.node(coordinator).find_events(dataset_id, &keys));
+        let lookup = timeout(Duration::from_millis(1500), cluster.node(coordinator).find_events(dataset_id, &filter));
         let found_events = lookup.await.expect("the lookup waited for a silent replica").unwrap();
         assert_eq!(found_events.batches().iter().flat_map(|batch| batch.iter_events()).count(), events.len());
         cluster.network.unblock_links();
@@ -229,9 +231,9 @@ async fn an_event_lookup_finds_every_acknowledged_commit() {
     for index in 0..12 {
         let event_ids = index as i64 * 10..index as i64 * 10 + 10;
         let event = create_batch(event_ids.clone(), index as i64).get_event(3);
-        let keys = [EventKey { user_hash: event.user_id.as_id().hash_user(), timestamp: event.timestamp }];
+        let filter = create_reload_filter(std::slice::from_ref(&event));
         cluster.ingest(0, event_ids).await;
-        let found_events = cluster.node(index % 6).find_events(dataset_id, &keys).await.unwrap();
+        let found_events = cluster.node(index % 6).find_events(dataset_id, &filter).await.unwrap();
         assert_eq!(Vec::from_iter(found_events.batches().iter().flat_map(|batch| batch.iter_events())), [event]);
     }
     cluster.shut_down().await;
@@ -244,16 +246,15 @@ async fn a_large_event_lookup_waits_for_memory_and_a_small_one_does_not() {
     let events = [0, 1].map(|row| create_batch(0..2, 0).get_event(row));
     let copies = (1000..3000).map(|id| Event { event_id: OwnedId::parse(&id.to_string()), ..events[0].clone() });
     node.ingest(DATASET, vec![EventBatch::from_events(&create_schema(), &Vec::from_iter(copies))], None).await.unwrap();
-    let [large_keys, small_keys] =
-        events.map(|event| [EventKey { user_hash: event.user_id.as_id().hash_user(), timestamp: event.timestamp }]);
-    let find_events = |keys| timeout(Duration::from_secs(2), node.find_events(dataset_id, keys));
+    let [large_filter, small_filter] = events.map(|event| create_reload_filter(&[event]));
+    let find_events = |filter| timeout(Duration::from_secs(2), node.find_events(dataset_id, filter));
 
     // The copies are in the log at first, and then in the published snapshot.
     for _ in 0..3 {
-        let found_events = find_events(&large_keys).await.unwrap().unwrap();
+        let found_events = find_events(&large_filter).await.unwrap().unwrap();
         assert_eq!(found_events.batches().iter().map(EventBatch::len).sum::<usize>(), 2001);
-        assert!(find_events(&large_keys).await.is_err());
-        assert_eq!(find_events(&small_keys).await.unwrap().unwrap().batches()[0].len(), 1);
+        assert!(find_events(&large_filter).await.is_err());
+        assert_eq!(find_events(&small_filter).await.unwrap().unwrap().batches()[0].len(), 1);
     }
     cluster.shut_down().await;
 }

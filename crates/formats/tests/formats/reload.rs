@@ -7,8 +7,8 @@ use arrow_array::{
     ArrayRef, DictionaryArray, Float32Array, StringArray, TimestampNanosecondArray, TimestampSecondArray,
 };
 use arrow_schema::DataType;
-use userseq_formats::{ReadOptions, check_reload, list_reload_errors, list_reload_keys};
-use userseq_model::{Event, EventBatch, EventKey, IdentityPrecision, OwnedId, PropertyType, Schema, Value};
+use userseq_formats::{ReadOptions, ReloadFilter, check_reload, list_reload_errors};
+use userseq_model::{Event, EventBatch, IdentityPrecision, OwnedId, PropertyType, Schema, Value};
 
 use crate::readings::{MARCH_FIRST, create_schema, encode_arrow, read_files};
 use crate::support::*;
@@ -27,16 +27,22 @@ fn is_refused_at_precision(
     stored: &[Event],
     precision: IdentityPrecision,
 ) -> bool {
-    let keys = list_reload_keys(batches);
-    let is_found = |event: &&Event| {
-        keys.contains(&EventKey { user_hash: event.user_id.as_id().hash_user(), timestamp: event.timestamp })
+    let selected_batch = ReloadFilter::new(batches).select_rows(EventBatch::from_events(schema, stored));
+    check_reload(batches, selected_batch.as_slice(), precision).is_err()
+}
+
+#[test]
+fn a_filter_omits_the_other_events_of_a_key_and_most_repeats() {
+    let schema = Schema::with_properties([("day", PropertyType::String), ("url", PropertyType::String)]).unwrap();
+    let read_rows = |rows: &[&str]| {
+        let lines = String::from_iter(rows.iter().map(|row| format!("bot,1793520000,click,{row}\n")));
+        read_files(&[("0", &format!("user_id,timestamp,event_type,day,url\n{lines}"))], &schema).unwrap()
     };
-    check_reload(
-        batches,
-        &[EventBatch::from_events(schema, &Vec::from_iter(stored.iter().filter(is_found).cloned()))],
-        precision,
-    )
-    .is_err()
+    let filter = ReloadFilter::decode(&ReloadFilter::new(&read_rows(&["2026-11-01,/a"])).encode()).unwrap();
+    let count_matches = |rows: &[&str]| filter.select_rows(read_rows(rows).remove(0)).map_or(0, |batch| batch.len());
+    assert_eq!(count_matches(&["2026-11-01,/b", "2026-11-02,/a", "2026-11-01,"]), 0);
+    assert_eq!(count_matches(&["2026-11-01,/b", "2026-11-01T00:00:00Z,/a"]), 1);
+    assert_eq!(count_matches(&["2026-11-01,/a"; 100]), 2);
 }
 
 fn set_property(event: &Event, name: &str, value: Value) -> Event {
@@ -116,7 +122,7 @@ fn ordinary_rows_need_no_lookup() {
         "user_id,timestamp,event_type,event_id\nu,1800000000.123456,click,7\n".to_owned(),
         "user_id,timestamp,event_type\nu,1800000000.1234567,click\n".to_owned(),
     ] {
-        assert_eq!(list_reload_keys(&read_files(&[("0", &text)], &schema).unwrap()), [], "{text}");
+        assert_eq!(ReloadFilter::new(&read_files(&[("0", &text)], &schema).unwrap()).list_keys(), [], "{text}");
     }
 }
 

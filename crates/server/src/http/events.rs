@@ -114,12 +114,24 @@ async fn commit_batch(
         parse_with_schema(api, Arc::clone(&extended_dataset), None, batch.format, batch.bytes.clone(), inspect).await?;
     let (batches, _reservation) = check_body(api, &dataset, None, body).await?;
     let new_columns = new_columns::find_new_columns(api, &dataset, &extended_dataset, &batches).await?;
-    let (batches, _row_lock) = super::reload::check_live_readings(api, &dataset, batches).await?;
     let rounded_value_count = EventBatch::count_rounded_values(&batches);
-    let CommitReceipt { sequence, event_count } =
+    let create_reply = |CommitReceipt { sequence, event_count }| ReadReport {
+        outcome: Commit { sequence: sequence.0, event_count, conflict_count },
+        rounded_value_count,
+    };
+    let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
+    let (batches, _row_lock) = match (super::reload::check_live_readings(api, &dataset, batches).await, &key) {
+        // A later write may have stored another reading of a batch that is committed.
+        (Err(error), Some(key)) if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::TooLarge) => {
+            let sequence = api.node.find_repeated_sequence(&dataset, key).await?.ok_or(error)?;
+            return Ok(create_reply(CommitReceipt { sequence, event_count }));
+        }
+        (outcome, _) => outcome?,
+    };
+    let receipt =
         api.node.ingest_with_offsets(ticket, dataset, batches, key, batch.offsets.clone(), new_columns).await?;
-    api.metrics.record_live_events(event_count);
-    Ok(ReadReport { outcome: Commit { sequence: sequence.0, event_count, conflict_count }, rounded_value_count })
+    api.metrics.record_live_events(receipt.event_count);
+    Ok(create_reply(receipt))
 }
 
 /// Puts `definition`, without the properties that the dataset has under another spelling, even if a concurrent request

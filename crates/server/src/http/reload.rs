@@ -5,8 +5,8 @@ use axum::extract::State;
 use serde::Deserialize;
 use userseq_catalog::{Dataset, LoadId};
 use userseq_cluster::{FoundEvents, RowLockGuard, hash_respelled_rows};
-use userseq_formats::{encode_live_body, list_reload_keys};
-use userseq_model::{Error, EventBatch, EventKey, Result};
+use userseq_formats::{ReloadFilter, encode_live_body};
+use userseq_model::{Error, EventBatch, Result};
 use userseq_runtime::JobPriority;
 use utoipa::IntoParams;
 
@@ -26,7 +26,7 @@ pub(super) struct LookupParameters {
     load_id: Option<u64>,
 }
 
-/// Returns the events that have one of the keys in the body as an Arrow stream, or no bytes if there is none.
+/// Returns the events that match the filter in the body as an Arrow stream, or no bytes if there is none.
 /// It serves the command line, and is no stable interface.
 #[utoipa::path(
     post,
@@ -46,9 +46,10 @@ pub(super) async fn find_events(
         None => api.node.get_dataset(access.authorize(Role::Write)?).await?,
     };
     let (bytes, _reservation) = api.uploads.read_body(body).await?;
-    let keys = EventKey::decode_list(&bytes)
-        .ok_or_else(|| Error::invalid_request("expected sorted, distinct pairs of a user hash and a timestamp"))?;
-    let events = find_stored_events(&api, &dataset, load_id, keys).await?;
+    let filter = api.environment.run_blocking(move || ReloadFilter::decode(&bytes)).await;
+    let filter =
+        filter.ok_or_else(|| Error::invalid_request("expected the lookup filter of this release's command line"))?;
+    let events = find_stored_events(&api, &dataset, load_id, filter).await?;
     if events.batches().is_empty() {
         return Ok(Vec::new());
     }
@@ -93,9 +94,9 @@ async fn check_readings(
     if batches.iter().all(|batch| batch.respellings.is_empty()) {
         return Ok(batches);
     }
-    let list_keys = move || (list_reload_keys(&batches), batches);
-    let (keys, batches) = api.environment.run_blocking_at(JobPriority::Feed, list_keys).await;
-    let stored_events = find_stored_events(api, dataset, load_id, keys).await?;
+    let create_filter = move || (ReloadFilter::new(&batches), batches);
+    let (filter, batches) = api.environment.run_blocking_at(JobPriority::Feed, create_filter).await;
+    let stored_events = find_stored_events(api, dataset, load_id, filter).await?;
     let precision = api.node.catalog().get_state().get_identity_precision(dataset.id);
     let check = move || userseq_formats::check_reload(&batches, stored_events.batches(), precision).map(|()| batches);
     api.environment.run_blocking_at(JobPriority::Feed, check).await
@@ -105,11 +106,11 @@ async fn find_stored_events(
     api: &Api,
     dataset: &Dataset,
     load_id: Option<u64>,
-    mut keys: Vec<EventKey>,
+    mut filter: ReloadFilter,
 ) -> Result<FoundEvents> {
     let state = api.node.catalog().get_state();
     if let Some(replacement) = load_id.and_then(|load_id| state.find_replacement(LoadId(load_id))) {
-        keys.retain(|key| !replacement.range.contains(&key.timestamp));
+        filter.retain_keys(|key| !replacement.range.contains(&key.timestamp));
     }
-    api.node.find_events(dataset.id, &keys).await
+    api.node.find_events(dataset.id, &filter).await
 }
