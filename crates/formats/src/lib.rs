@@ -53,7 +53,7 @@ pub use naming::name_header_properties;
 pub use options::{DateOrder, DecimalSeparator, FloatLabels, Format, Quoting, ReadOptions};
 pub use parse::{format_instant_key, is_float_spelling, is_same_loaded_instant, may_be_instant};
 pub use rejected::RejectedRows;
-pub use reload::{check_reload, list_reload_errors, list_reload_keys};
+pub use reload::{ReloadFilter, check_reload, list_reload_errors};
 pub use table_key::find_table_key_type;
 pub use text::list_restyled_rows;
 pub use unit::{Batches, Unit, Units};
