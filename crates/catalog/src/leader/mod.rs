@@ -30,7 +30,10 @@ use self::targets::TargetProbes;
 use crate::context::Context;
 use crate::raft::RunningVoter;
 use crate::tree::ReportTable;
-use crate::{AbortLoad, CatalogState, Command, ExpireEvents, ExpireLoads, RecordBranch, RecordUpgrade, RetireMember};
+use crate::{
+    AbortIdleLoads, AbortLoad, CatalogState, Command, ExpireEvents, ExpireLoads, RecordBranch, RecordUpgrade,
+    RetireMember,
+};
 
 /// Planning reads every partition, so a larger cluster plans less often and spends the same share of a core on it.
 const PLANNED_PARTITIONS_PER_INTERVAL: usize = 512;
@@ -191,7 +194,7 @@ impl Leader<'_> {
             self.propose(RetireMember { node_id }).await;
         }
         if state.loads.values().any(|load| state.is_load_expired(load, timeout)) {
-            self.propose(ExpireLoads { timeout }).await;
+            self.propose(AbortIdleLoads(ExpireLoads { timeout })).await;
         }
     }
 }

@@ -144,4 +144,6 @@ define_commands![
     CommitWithSchema,
     AdmitLegacyMember,
     FreezePrecision,
+    CommitIncompleteLoad,
+    AbortIdleLoads,
 ];

@@ -13,7 +13,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, PropertyType, Schema};
 
-use super::{CatalogState, Dataset, LoadId, LoadStatus, PartAttempt, Proposal};
+use super::{CatalogState, Dataset, DatasetId, Load, LoadId, LoadStatus, PartAttempt, Proposal};
 use crate::Rejection;
 
 /// Arbitrary, so that an alias is as unlikely to equal another attempt as a random number is.
@@ -35,6 +35,8 @@ pub(super) struct LoadInputs {
     fingerprints: OrdMap<(Option<u32>, u32), u64>,
     /// The part number, attempt and index of each slice that is replicated under an alias. `None` if the load uses none.
     aliased_slices: Option<OrdSet<(u32, u64, u32)>>,
+    /// The owner of the table that the load wrote, once its storage dataset is dropped.
+    owner_id: Option<DatasetId>,
 }
 
 /// Identifies the content of a slice.
@@ -92,6 +94,20 @@ impl CatalogState {
         for load in self.loads.values().filter(|load| load.status == LoadStatus::Open) {
             let inputs = LoadInputs { aliased_slices: Some(OrdSet::new()), ..LoadInputs::default() };
             self.load_inputs.entry(load.id).or_insert(inputs);
+        }
+    }
+
+    /// Returns the dataset that `load` writes to, or that has or had its table.
+    pub fn get_load_owner_id(&self, load: &Load) -> DatasetId {
+        let recorded_id = self.load_inputs.get(&load.id).and_then(|inputs| inputs.owner_id);
+        recorded_id.unwrap_or_else(|| self.get_owner_id(load.dataset_id))
+    }
+
+    /// Records the owner of the load of `storage_id`, which is about to be dropped.
+    pub(super) fn record_load_owner(&mut self, storage_id: DatasetId) {
+        let owner_id = self.get_owner_id(storage_id);
+        if let Some(load) = self.loads.values().find(|load| load.dataset_id == storage_id) {
+            self.load_inputs.entry(load.id).or_default().owner_id = Some(owner_id);
         }
     }
 

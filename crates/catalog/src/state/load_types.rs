@@ -101,8 +101,7 @@ impl CatalogState {
             return Ok(());
         }
         if self.has_uncompared_properties(load_id) {
-            let message = format!("the dataset has gained properties since load {load_id} began; repeat the commit");
-            return Err(Error::new(ErrorCode::Conflict, message));
+            return Err(ExtendLoad::create_uncompared_error(load_id));
         }
         let dataset = self.get_load_dataset(self.get_load(load_id)?)?;
         self.check_table_prefixes(&dataset).map_err(|error| create_schema_conflict(load_id, &error.message))?;
@@ -197,6 +196,14 @@ pub struct ExtendLoad {
     pub properties: Vec<Property>,
     /// The names in the load's schema that the proposer saw. The command is stale if it has others.
     pub known_names: Vec<String>,
+}
+
+impl ExtendLoad {
+    /// Returns the rejection of a commit that needs this command first, as [`CatalogState::has_uncompared_properties`] holds.
+    pub fn create_uncompared_error(load_id: LoadId) -> Error {
+        let message = format!("the dataset has gained properties since load {load_id} began; repeat the commit");
+        Error::new(ErrorCode::Conflict, message)
+    }
 }
 
 impl Proposal for ExtendLoad {

@@ -11,7 +11,10 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, LoadReport, Timestamp};
 
-use super::{CatalogState, Dataset, DatasetId, IdempotencyKey, LogRecord, PartAttempt, Proposal, Sequence, define_id};
+use super::{
+    CatalogState, Dataset, DatasetId, IdempotencyKey, InheritLoss, LogRecord, PartAttempt, Proposal, Sequence,
+    define_id,
+};
 use crate::Rejection;
 
 /// How long a committed load answers retries with its idempotency key.
@@ -303,6 +306,19 @@ impl Proposal for CommitLoad {
     }
 }
 
+/// A [`CommitLoad`] with an [`InheritLoss`], so that a dataset gets both the rows and the warning, or neither.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CommitIncompleteLoad(pub CommitLoad);
+
+impl Proposal for CommitIncompleteLoad {
+    type Reply = Sequence;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Sequence, Rejection> {
+        InheritLoss { dataset_id: state.get_load(self.0.load_id)?.dataset_id }.apply(state)?;
+        self.0.apply(state)
+    }
+}
+
 /// Aborts an uncommitted load, which makes its staged slices garbage. A provisional dataset goes with its last load.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AbortLoad {
@@ -333,7 +349,7 @@ impl Proposal for AbortLoad {
     }
 }
 
-/// Aborts abandoned loads and forgets old committed ones.
+/// Removes abandoned loads and old committed ones. It drops no dataset, since old Raft logs must replay with the same sequences.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ExpireLoads {
     pub(crate) timeout: Duration,
@@ -354,5 +370,22 @@ impl Proposal for ExpireLoads {
         state.prune_load_types();
         state.prune_load_inputs();
         Ok(())
+    }
+}
+
+/// An [`ExpireLoads`] that applies [`AbortLoad`] to the uncommitted loads.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AbortIdleLoads(pub(crate) ExpireLoads);
+
+impl Proposal for AbortIdleLoads {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        for load in state.loads.clone().values() {
+            if !matches!(load.status, LoadStatus::Committed(_)) && state.is_load_expired(load, self.0.timeout) {
+                AbortLoad { load_id: load.id }.apply(state)?;
+            }
+        }
+        self.0.apply(state)
     }
 }

@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::USER_KEY;
+use userseq_model::{Timestamp, USER_KEY};
 
-use super::{CatalogState, Dataset, Deletion, DeletionKind, Load, LoadId, LoadStatus, LostCommits, Proposal, Sequence};
+use super::{
+    CatalogState, Dataset, DatasetId, Deletion, DeletionKind, Load, LoadId, LoadStatus, LostCommits, Proposal, Sequence,
+};
 use crate::Rejection;
 
 /// How long after a deletion an older snapshot can be pinned, and an older load can stay uncommitted. It is below
@@ -51,6 +53,15 @@ struct PurgeRecord {
     scope: PurgeScope,
 }
 
+/// Consecutive deletions of one dataset that are all expiries. It outlasts their records.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct ExpirySeries {
+    /// The deletion before the first expiry, or 0.
+    previous_sequence: Sequence,
+    last_sequence: Sequence,
+    max_cutoff: Timestamp,
+}
+
 /// The scopes of all deletions.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Purges {
@@ -58,6 +69,8 @@ pub(super) struct Purges {
     records: OrdMap<Sequence, PurgeRecord>,
     /// Covers the deletions without a record.
     earlier_scope: PurgeScope,
+    /// The latest series of each dataset.
+    expiry_series: OrdMap<DatasetId, ExpirySeries>,
 }
 
 impl CatalogState {
@@ -98,6 +111,31 @@ impl CatalogState {
             deleted_sequence = record.map_or(sequence, |record| record.previous_sequence);
         }
         deleted_sequence
+    }
+
+    /// Returns whether the records show that every deletion of `dataset` above `after` and up to `through` is an expiry
+    /// whose events the next one deletes again.
+    pub fn will_repeat_deletions(&self, dataset: &Dataset, after: Sequence, through: Sequence) -> bool {
+        let series = self.purges.as_ref().and_then(|purges| purges.expiry_series.get(&dataset.id));
+        let series = series.filter(|series| dataset.expiry.will_repeat(series.max_cutoff));
+        let is_repeated = |deletion: &Deletion| matches!(deletion.kind, DeletionKind::Expiry(cutoff) if dataset.expiry.will_repeat(cutoff));
+        let mut sequence = dataset.deleted_sequence;
+        while sequence > after {
+            if let Some(series) = series.filter(|series| series.last_sequence == sequence) {
+                sequence = series.previous_sequence;
+            } else if sequence <= through && !self.deletions.get(&sequence).is_some_and(is_repeated) {
+                return false;
+            } else if let Some(record) = self.find_purge_record(sequence) {
+                sequence = record.previous_sequence;
+            } else {
+                // The deletions of an earlier release are listed, but not linked.
+                let is_list_complete = self.clock <= super::DELETION_RETENTION
+                    || self.deletions.get_min().is_some_and(|(first_sequence, _)| *first_sequence <= after.next());
+                let mut deletions = self.deletions.range(after.next()..).take_while(|(listed, _)| **listed <= through);
+                return is_list_complete && deletions.all(|(_, it)| it.dataset_id != dataset.id || is_repeated(it));
+            }
+        }
+        true
     }
 
     /// Returns the deletion that the stores of `dataset` must have purged before they lack the events deleted up to
@@ -202,7 +240,11 @@ impl CatalogState {
 
     fn get_purges_mut(&mut self) -> &mut Purges {
         let earlier_scope = self.get_earlier_scope();
-        self.purges.get_or_insert_with(|| Purges { records: OrdMap::new(), earlier_scope })
+        self.purges.get_or_insert_with(|| Purges {
+            records: OrdMap::new(),
+            earlier_scope,
+            expiry_series: OrdMap::new(),
+        })
     }
 
     /// Records the scope of the deletion `sequence` in `dataset`, which does not show that deletion yet.
@@ -215,13 +257,29 @@ impl CatalogState {
             previous_sequence: dataset.deleted_sequence,
             scope: PurgeScope { last_sequence: sequence, last_id: self.last_id, redacted_index: 0 },
         };
-        self.get_purges_mut().records.insert(sequence, record);
+        let Purges { records, expiry_series, .. } = self.get_purges_mut();
+        records.insert(sequence, record);
+        if let DeletionKind::Expiry(cutoff) = kind {
+            let series = match expiry_series.get(&dataset.id) {
+                Some(series) if series.last_sequence == dataset.deleted_sequence => {
+                    ExpirySeries { last_sequence: sequence, max_cutoff: series.max_cutoff.max(cutoff), ..*series }
+                }
+                _ => ExpirySeries {
+                    previous_sequence: dataset.deleted_sequence,
+                    last_sequence: sequence,
+                    max_cutoff: cutoff,
+                },
+            };
+            expiry_series.insert(dataset.id, series);
+        } else if kind == DeletionKind::Drop {
+            expiry_series.remove(&dataset.id);
+        }
     }
 
     /// Makes the voters discard the Raft entries up to the current one, as part of the purge of the deletion `sequence`.
     pub(super) fn redact_entries(&mut self, sequence: Sequence) {
         let index = self.position.index;
-        let Purges { records, earlier_scope } = self.get_purges_mut();
+        let Purges { records, earlier_scope, .. } = self.get_purges_mut();
         records.get_mut(&sequence).map_or(earlier_scope, |record| &mut record.scope).redacted_index = index;
         self.redacted_index = index;
     }
@@ -235,7 +293,7 @@ impl CatalogState {
 
     /// Moves the scope of the deletion `sequence` into that of all earlier ones.
     pub(super) fn remove_purge_record(&mut self, sequence: Sequence) {
-        let Purges { records, earlier_scope } = self.get_purges_mut();
+        let Purges { records, earlier_scope, .. } = self.get_purges_mut();
         *earlier_scope = earlier_scope.merge(records.remove(&sequence).map(|record| record.scope).unwrap_or_default());
     }
 }
@@ -322,6 +380,61 @@ mod tests {
             state.apply(&AbortLoad { load_id }).unwrap();
         }
         assert_eq!(state.find_purge_blocker(sequence), None);
+    }
+
+    #[test]
+    fn only_expiries_are_repeated_after_the_deletions_have_left_the_list() {
+        const DAY_MICROS: i64 = 86_400_000_000;
+        let state = &mut CatalogState::default();
+        let dataset_id = create_dataset(state, "ads");
+        state.apply(&SetTimeToLive { dataset_id, version: 0, time_to_live: Some(90 * 24 * HOUR) }).unwrap();
+        let expire_events = |state: &mut CatalogState, day: i64| {
+            (0..2).for_each(|_| truncate_log(state, 25 * HOUR));
+            state.apply(&ExpireEvents { dataset_id, wall_time: (1000 + day) * DAY_MICROS }).unwrap();
+            state.last_sequence
+        };
+        let will_repeat = |state: &CatalogState, after, through| {
+            state.will_repeat_deletions(state.get_dataset_by_id(dataset_id).unwrap(), after, through)
+        };
+        let first_expiry = expire_events(state, 0);
+        let first_erasure = erase_user(state, dataset_id, "ana");
+        let [.., last_expiry] = [1, 2, 3].map(|day| expire_events(state, day));
+        let last_erasure = erase_user(state, dataset_id, "bob");
+        assert_eq!(Vec::from_iter(state.deletions.keys().copied()), [last_expiry, last_erasure]);
+        assert!(will_repeat(state, first_erasure, last_expiry));
+        assert!(!will_repeat(state, first_expiry, last_expiry));
+        assert!(!will_repeat(state, first_erasure, last_erasure));
+
+        state.apply(&SetTimeToLive { dataset_id, version: 1, time_to_live: Some(200 * 24 * HOUR) }).unwrap();
+        assert!(!will_repeat(state, first_erasure, last_expiry));
+        let short_expiry = expire_events(state, 4);
+        assert!(will_repeat(state, last_erasure, short_expiry));
+        state.apply(&SetTimeToLive { dataset_id, version: 2, time_to_live: Some(300 * 24 * HOUR) }).unwrap();
+        let long_expiry = expire_events(state, 5);
+        assert!(will_repeat(state, short_expiry, long_expiry) && !will_repeat(state, last_erasure, long_expiry));
+    }
+
+    #[test]
+    fn an_idle_load_is_aborted_with_the_dataset_that_it_created() {
+        let state = &mut CatalogState::default();
+        create_dataset(state, "existing");
+        let [_, _, shared_id] = ["created", "existing", "shared"].map(|name| {
+            let definition = PutDataset { name: name.into(), properties: Vec::new(), event_order: None };
+            let dataset_id = state.apply(&PutProvisionalDataset(definition)).unwrap().id;
+            begin_load(state, dataset_id);
+            begin_load(state, dataset_id);
+            dataset_id
+        });
+        truncate_log(state, 2 * HOUR);
+        let active_id = begin_load(state, shared_id);
+
+        let mut replayed_state = state.clone();
+        replayed_state.apply(&ExpireLoads { timeout: HOUR }).unwrap();
+        assert_eq!((replayed_state.datasets.len(), replayed_state.last_sequence), (3, state.last_sequence));
+
+        state.apply(&AbortIdleLoads(ExpireLoads { timeout: HOUR })).unwrap();
+        assert_eq!(Vec::from_iter(state.datasets.keys()), ["existing", "shared"]);
+        assert_eq!(Vec::from_iter(state.loads.keys()), [&active_id]);
     }
 
     #[test]

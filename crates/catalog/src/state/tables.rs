@@ -146,6 +146,7 @@ impl CatalogState {
                 None => self.loads.values().all(|load| load.dataset_id != storage_id),
             };
             if is_unused {
+                self.record_load_owner(storage_id);
                 self.drop_dataset(Dataset::clone(self.get_storage(storage_id)), None);
             }
         }

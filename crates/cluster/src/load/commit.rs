@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use userseq_catalog::{
-    AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitLoad, Load, LoadId, LoadStatus, Partition,
-    RecordLoadReport, Rejection, RequestedChange, SealLoad, Sequence, StoredTable,
+    AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitIncompleteLoad, CommitLoad, InheritLoss, Load, LoadId,
+    LoadStatus, Partition, RecordLoadReport, Rejection, RequestedChange, SealLoad, Sequence, StoredTable,
 };
 use userseq_model::{
     ConflictPolicy, DuplicateCounts, Error, ErrorCode, LoadReport, MAX_LOOKUP_KEY_COUNT, Result, Timestamp, TypeCounts,
@@ -53,11 +53,16 @@ pub(crate) async fn commit_load<F: Future<Output = Result<()>>>(
     loop {
         let poll_time = Instant::now();
         let state = context.catalog.get_state();
-        if let Some(receipt) = LoadReceipt::find(&state, state.get_load(load_id)?) {
+        let load = state.get_load(load_id)?;
+        if let Some(receipt) = LoadReceipt::find(&state, load) {
+            // The request that committed the load may have lacked the option.
+            if options.is_incomplete && state.get_dataset_by_id(load.dataset_id).is_ok() {
+                context.catalog.propose(InheritLoss { dataset_id: load.dataset_id }).await?;
+            }
             return Ok(receipt);
         }
         // No replica can prepare a load whose types conflict with the dataset's.
-        state.get_load_dataset(state.get_load(load_id)?)?;
+        state.get_load_dataset(load)?;
         let copies = copy_rows(context, &state, load_id).await;
         let polls = call_storing_nodes(context, PollLoad { load_id, needs_counts }).await;
         match assess_placement(&state, &polls, &copies) {
@@ -149,6 +154,7 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
             context.catalog.propose(ApplyOnce { key, change: RequestedChange::CommitNewTable(command) }).await
         }
         Some(key) => context.catalog.propose(ApplyOnce { key, change: RequestedChange::CommitLoad(command) }).await,
+        None if options.is_incomplete => context.catalog.propose(CommitIncompleteLoad(command)).await.map(Ok),
         None => context.catalog.propose(command).await.map(Ok),
     };
     match outcome {

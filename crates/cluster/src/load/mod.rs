@@ -101,6 +101,8 @@ pub struct CommitOptions {
     pub request_key: Option<IdempotencyKey>,
     /// Whether a load that would replace a table is a `conflict`.
     pub is_create_only: bool,
+    /// Whether the commit marks the dataset as restored from one that had lost events. It excludes the previous two fields.
+    pub is_incomplete: bool,
 }
 
 impl CommitOptions {
@@ -112,6 +114,7 @@ impl CommitOptions {
             on_conflict,
             request_key: None,
             is_create_only: false,
+            is_incomplete: false,
         }
     }
 }

@@ -6,9 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use userseq_catalog::{
-    CatalogState, Commit, DELETION_RETENTION, DatasetId, DeletionKind, LostInterval, SegmentId, Sequence,
-};
+use userseq_catalog::{CatalogState, Commit, DatasetId, LostInterval, SegmentId, Sequence};
 use userseq_model::Result;
 
 use super::Replicas;
@@ -281,12 +279,7 @@ fn lacks_replacement_base(
 fn may_lack_deletion(state: &CatalogState, dataset_id: DatasetId, interval: &LostInterval) -> bool {
     let &LostInterval { after, through, .. } = interval;
     let Ok(dataset) = state.get_dataset_by_id(dataset_id) else { return false };
-    if after == through || state.find_deleted_sequence(dataset, through) <= after {
-        return false;
-    }
-    let is_list_complete = state.clock <= DELETION_RETENTION
-        || state.deletions.get_min().is_some_and(|(sequence, _)| *sequence <= after.next());
-    let mut deletions = state.deletions.range(after.next()..=through).map(|(_, deletion)| deletion);
-    let is_repeated = |kind| matches!(kind, DeletionKind::Expiry(cutoff) if dataset.expiry.will_repeat(cutoff));
-    !is_list_complete || deletions.any(|deletion| deletion.dataset_id == dataset_id && !is_repeated(deletion.kind))
+    after != through
+        && state.find_deleted_sequence(dataset, through) > after
+        && !state.will_repeat_deletions(dataset, after, through)
 }

@@ -8,7 +8,7 @@ use userseq_catalog::{
 };
 use userseq_cluster::{CommitOptions, LoadReceipt};
 use userseq_formats::is_same_name;
-use userseq_model::{ErrorCode, Property, Result};
+use userseq_model::{Property, Result};
 
 use super::Api;
 use super::events::build_extension;
@@ -92,9 +92,10 @@ pub(super) async fn commit_with_columns(api: &Api, load_id: LoadId, options: Com
         // A load that already conflicts is not prepared.
         compare_names().await?;
         let outcome = api.node.commit_validated_load(load_id.0, options, compare_names).await;
-        let is_conflict = outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Conflict);
-        if !is_conflict || !api.node.catalog().read_linearizable().await?.has_uncompared_properties(load_id) {
+        // The current state cannot show the cause: another copy of the request may have compared the names since.
+        if outcome.as_ref().err() != Some(&ExtendLoad::create_uncompared_error(load_id)) {
             return outcome;
         }
+        api.node.catalog().read_linearizable().await?;
     }
 }

@@ -12,9 +12,7 @@ use userseq_api::{
     Empty, FinishedPart, Load, LoadCommit, LoadCounts, LoadList, LoadRequest, LoadSummary, ReadReport,
     SLICE_CONTENT_TYPE, StagedSlice, parse_range,
 };
-use userseq_catalog::{
-    CatalogState, Dataset, InheritLoss, LoadId, LoadPart, LoadStatus, PartAttempt, PutDataset, Replacement,
-};
+use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart, LoadStatus, PartAttempt, PutDataset, Replacement};
 use userseq_cluster::{CommitOptions, LoadReceipt, SliceAddress};
 use userseq_formats::limits::MAX_COLUMN_COUNT;
 use userseq_formats::{find_table_key_type, name_header_properties};
@@ -88,7 +86,7 @@ pub(super) struct SlicePath {
 pub(super) async fn list_loads(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<LoadList>> {
     let dataset = api.node.refresh_dataset(access.authorize(Role::Read)?).await?;
     let state = api.node.catalog().get_state();
-    let loads = state.loads.values().filter(|load| state.get_owner_id(load.dataset_id) == dataset.id).map(|load| {
+    let loads = state.loads.values().filter(|load| state.get_load_owner_id(load) == dataset.id).map(|load| {
         let (state, sequence) = match load.status {
             LoadStatus::Open => ("open", None),
             LoadStatus::Sealed => ("committing", None),
@@ -342,11 +340,12 @@ pub(super) async fn commit_load(
     }
     let complete_until = complete_until.as_deref().map_or(Ok(MAX_TIMESTAMP), parse_timestamp)?;
     let min_complete_until = min_complete_until.as_deref().map(parse_timestamp).transpose()?;
-    let options = CommitOptions { complete_until, min_complete_until, ..CommitOptions::new(on_conflict) };
-    if incomplete {
-        // First, so that no snapshot has the rows without the warning.
-        api.node.catalog().propose(InheritLoss { dataset_id: dataset.id }).await.map_err(Error::from)?;
-    }
+    let options = CommitOptions {
+        complete_until,
+        min_complete_until,
+        is_incomplete: incomplete,
+        ..CommitOptions::new(on_conflict)
+    };
     let receipt = commit_with_columns(&api, LoadId(load_id), options).await?;
     if let Some(Replacement { range, .. }) = replacement {
         let (caller, dataset, sequence) = (access.claims.name.as_str(), dataset.name.as_str(), receipt.sequence);
@@ -384,9 +383,10 @@ pub(super) async fn authorize_load(api: &Api, access: &DatasetAccess, load_id: u
     let (name, catalog) = (access.authorize(Role::Write)?, api.node.catalog());
     catalog.check_ready()?;
     let find_dataset = |state: &CatalogState| {
-        let owner_id = state.get_dataset(name)?.id;
-        let load = state.loads.get(&LoadId(load_id)).filter(|load| state.get_owner_id(load.dataset_id) == owner_id);
-        load.and_then(|load| state.get_dataset_by_id(load.dataset_id).ok().cloned()).ok_or_else(|| {
+        let owner = state.get_dataset(name)?;
+        let load = state.loads.get(&LoadId(load_id)).filter(|load| state.get_load_owner_id(load) == owner.id);
+        // A committed load outlasts the storage of a table that was replaced or dropped.
+        load.map(|load| Arc::clone(state.get_dataset_by_id(load.dataset_id).unwrap_or(owner))).ok_or_else(|| {
             Error::new(ErrorCode::NotFound, format!("the dataset has no load {load_id}; it may have been aborted"))
         })
     };
