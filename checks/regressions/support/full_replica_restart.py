@@ -34,12 +34,19 @@ def check_restart_beside_full_replica(restarts_all_nodes: bool) -> None:
         def list_states():
             return [node["state"] for node in send_request("GET", "/v1/cluster")[1]["nodes"]]
 
+        def has_down_voter():
+            nodes = send_request("GET", "/v1/cluster")[1]["nodes"]
+            return any(node["voter"] and node["state"] == "down" for node in nodes)
+
         for path in map(cluster.get_data_directory, replicas[:2]):
             (path / "other-file").write_bytes(bytes(shutil.disk_usage(path).free - FREE_BYTES))
         time.sleep(5)
         wait_until(lambda: send_batch(1) == 429, 30, "a refused batch")
         cluster.kill_nodes(replicas[0])
         wait_until(lambda: "down" in list_states(), 60, "a node that is down")
+        if restarts_all_nodes:
+            # Voters that restart together wait for a dead one (docs/guarantees.md).
+            wait_until(lambda: not has_down_voter(), 60, "the replacement of the dead voter")
         if not IS_CONTROL:
             indexes = set(range(6)) - {replicas[0]} if restarts_all_nodes else {entry_index}
             cluster.kill_nodes(*indexes)
