@@ -24,6 +24,9 @@ pub(super) fn advance(inputs: Inputs, placement: &mut Placement) {
     let anchors = inputs.state.find_anchors(&inputs.state.voters.list_node_ids()).unwrap_or_default();
     let mut throttle = Throttle::default();
     for partition in &mut placement.partitions {
+        if let Some(group_index) = find_alternative_group(inputs, partition, &placement.groups) {
+            partition.group_index = group_index;
+        }
         let group = &placement.groups[partition.group_index];
         partition.incoming.retain(|incoming| group.contains(&incoming.target));
         let pinned = &anchors.get(&partition.range).cloned().unwrap_or_default();
@@ -47,6 +50,36 @@ pub(super) fn advance(inputs: Inputs, placement: &mut Placement) {
             }
         }
     }
+}
+
+/// If `partition` must replace a lost or leaving replica and a target in its group lacks the disk space, returns the
+/// group that has the space and needs the fewest copies.
+fn find_alternative_group(inputs: Inputs, partition: &Partition, groups: &[Vec<NodeId>]) -> Option<usize> {
+    let (state, group) = (inputs.state, &groups[partition.group_index]);
+    let needs_replacement =
+        |node_id: &NodeId| !group.contains(node_id) && (!state.is_up(*node_id) || is_leaving(inputs, *node_id));
+    if partition.replicas.len() >= group.len() && !partition.replicas.iter().any(needs_replacement) {
+        return None;
+    }
+    let (_, byte_count) = estimate_size(inputs, partition)?;
+    let lacks_space = |&node_id: &NodeId| {
+        !partition.is_stored_on(node_id) && has_disk_space(inputs, node_id, byte_count) == Some(false)
+    };
+    if !group.iter().any(lacks_space) {
+        return None;
+    }
+    let can_store = |&node_id: &NodeId| {
+        state.is_up(node_id)
+            && (partition.is_stored_on(node_id) || has_disk_space(inputs, node_id, byte_count) == Some(true))
+    };
+    let count_copies = |index: &usize| groups[*index].iter().filter(|id| !partition.is_stored_on(**id)).count();
+    (0..groups.len()).filter(|index| groups[*index].iter().all(can_store)).min_by_key(count_copies)
+}
+
+/// Returns whether `target` can receive `byte_count` bytes, or `None` if it has not reported.
+fn has_disk_space(inputs: Inputs, target: NodeId, byte_count: f64) -> Option<bool> {
+    let progress = inputs.reports.get_progress(inputs.state, target)?;
+    Some(DISK_HEADROOM_FACTOR * byte_count < progress.available_bytes as f64)
 }
 
 fn is_caught_up(Inputs { state, reports, .. }: Inputs, partition: &Partition, node_id: NodeId) -> bool {
@@ -129,18 +162,16 @@ impl Throttle {
     }
 
     fn admits(&self, inputs: Inputs, partition: &Partition, target: NodeId) -> bool {
-        let Inputs { state, reports, config, .. } = inputs;
+        let Inputs { state, config, .. } = inputs;
         let get_traffic = |node_id: &NodeId| self.0.get(node_id).copied().unwrap_or_default();
-        let (Some((_, byte_count)), Some(progress)) =
-            (estimate_size(inputs, partition), reports.get_progress(state, target))
-        else {
+        let Some((_, byte_count)) = estimate_size(inputs, partition) else {
             return false;
         };
         let has_capacity =
             |source: &NodeId| get_traffic(source).outgoing_count < REPLICA_COUNT * config.max_moves_per_node;
         let traffic = get_traffic(&target);
         traffic.incoming_count < config.max_moves_per_node
-            && DISK_HEADROOM_FACTOR * (traffic.incoming_bytes + byte_count) < progress.available_bytes as f64
+            && has_disk_space(inputs, target, traffic.incoming_bytes + byte_count) == Some(true)
             && partition.replicas.iter().filter(|node_id| state.is_up(**node_id)).all(has_capacity)
     }
 }

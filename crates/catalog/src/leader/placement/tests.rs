@@ -17,6 +17,7 @@ struct Fixture {
     report_number: u64,
     config: CatalogConfig,
     available_bytes: u64,
+    full_node: Option<NodeId>,
     unreachable_node: Option<NodeId>,
     /// Returns the number of events in a range.
     count_events: fn(HashRange) -> u64,
@@ -51,6 +52,7 @@ impl Fixture {
             report_number: 0,
             config,
             available_bytes: u64::MAX,
+            full_node: None,
             unreachable_node: None,
             count_events,
         };
@@ -79,8 +81,8 @@ impl Fixture {
         };
         let ranges = self.state.placement.partitions.iter().filter(is_held).map(describe).collect();
         self.report_number += 1;
-        let progress =
-            Progress { placement_version, ranges, available_bytes: self.available_bytes, ..Progress::default() };
+        let available_bytes = if self.full_node == Some(node_id) { 0 } else { self.available_bytes };
+        let progress = Progress { placement_version, ranges, available_bytes, ..Progress::default() };
         self.reports.insert((node_id, BootId(1)), self.report_number, Arc::new(progress));
     }
 
@@ -212,6 +214,21 @@ fn repair_is_throttled_and_starts_with_last_copies() {
     assert_eq!(move_counts.values().collect::<Vec<_>>(), [&2; 3]);
     fixture.settle(true);
     assert_eq!(fixture.state.count_under_replicated_partitions(), 0);
+}
+
+#[test]
+fn repair_avoids_a_target_without_disk_space() {
+    for node_count in [7, 9, 12, 18, 24] {
+        for full_node in (3..node_count).step_by(3) {
+            let mut fixture = Fixture::with_zones(node_count);
+            fixture.settle(true);
+            fixture.full_node = Some(NodeId(full_node as _));
+            fixture.mark_down(NodeId(0));
+            fixture.settle(false);
+            fixture.settle(true);
+            assert_eq!(fixture.state.count_under_replicated_partitions(), 0, "node {full_node} of {node_count}");
+        }
+    }
 }
 
 #[test]
