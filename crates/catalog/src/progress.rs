@@ -12,7 +12,7 @@ pub struct Progress {
     pub placement_version: u64,
     /// Disjoint ranges. A partition counts as reported if one of them covers it.
     pub ranges: Vec<RangeProgress>,
-    /// The free space of the disk that a copy may use, which excludes the reserve of the node.
+    /// The free space of the node's disk. Reports to the leader exclude the reserve, which no move may use.
     pub available_bytes: u64,
     /// The partitions for which the node has yet to copy finished parts of an open load. Only the status reads it.
     pub incomplete_ranges: Vec<HashRange>,

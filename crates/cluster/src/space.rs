@@ -2,7 +2,7 @@
 //!
 //! The steps that add bytes stop in this order: long jobs (merges, loads, copies), then new segments, which makes
 //! ingest answer `overloaded`, and last the replicas' application of the log. Flushes always have room. A rewrite
-//! that frees space may use most of the reserve, or a nearly full disk could never get rid of deleted events.
+//! or a copy that frees space may use most of the reserve, or a nearly full disk could never get rid of deleted events.
 
 mod full_partitions;
 
@@ -13,6 +13,7 @@ use userseq_model::{Error, ErrorCode, Result};
 use userseq_storage::{StoreStatistics, WithPath};
 
 use self::full_partitions::Shortages;
+use crate::Node;
 use crate::context::Context;
 
 /// The free bytes of the disk, and those that the node is about to write.
@@ -24,6 +25,8 @@ pub(crate) struct DiskSpace {
     unflushed: AtomicU64,
     /// The largest possible output of the long jobs in progress.
     reserved: AtomicU64,
+    /// The free bytes for lack of which the node went out of service, or 0.
+    required: AtomicU64,
     shortages: Shortages,
 }
 
@@ -36,6 +39,13 @@ pub(crate) struct Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.context.space.reserved.fetch_sub(self.byte_count, Ordering::Relaxed);
+    }
+}
+
+impl Node {
+    /// Returns the free bytes for lack of which the node went out of service, or 0 if it did not.
+    pub fn get_required_disk_bytes(&self) -> u64 {
+        self.context.space.required.load(Ordering::Relaxed)
     }
 }
 
@@ -106,21 +116,39 @@ impl Context {
             let margin_bytes = self.get_flush_bytes() * if is_purge { 1 } else { 2 };
             return self.reserve_with_margin(disk_bytes, margin_bytes).await;
         }
-        let unflushed_bytes = self.space.unflushed.load(Ordering::Relaxed);
-        self.reserve_with_margin(output_bytes, unflushed_bytes + self.settings().reserved_disk_bytes / 8).await
+        self.reserve_with_margin(output_bytes, self.get_min_margin_bytes()).await
     }
 
-    async fn reserve_with_margin(self: &Arc<Self>, byte_count: u64, margin_bytes: u64) -> Result<Reservation> {
+    /// Returns the bytes that must stay free beside a copy of `byte_count` bytes that supersedes `stale_bytes`.
+    pub fn get_copy_margin_bytes(&self, byte_count: u64, stale_bytes: u64) -> u64 {
+        if byte_count < stale_bytes { self.get_min_margin_bytes() } else { 2 * self.get_flush_bytes() }
+    }
+
+    /// Returns the margin of a job that frees more than it writes.
+    fn get_min_margin_bytes(&self) -> u64 {
+        self.space.unflushed.load(Ordering::Relaxed) + self.settings().reserved_disk_bytes / 8
+    }
+
+    /// Takes the node out of service because fewer than `required_bytes` are free.
+    pub fn stop_for_disk_space(&self, required_bytes: u64, reason: &str) {
+        self.space.required.store(required_bytes, Ordering::Relaxed);
+        self.catalog.take_out_of_service(reason);
+    }
+
+    /// Reserves `byte_count` bytes if `margin_bytes` stay free beside all reservations, or fails with `overloaded`.
+    pub async fn reserve_with_margin(self: &Arc<Self>, byte_count: u64, margin_bytes: u64) -> Result<Reservation> {
         let reserved_bytes = self.space.reserved.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
         let reservation = Reservation { context: self.clone(), byte_count };
         self.require_free_bytes(self.read_available_bytes().await?, reserved_bytes + margin_bytes).map(|()| reservation)
     }
 
-    fn get_flush_bytes(&self) -> u64 {
+    /// Returns the free bytes that the replicas need to apply the log.
+    pub fn get_flush_bytes(&self) -> u64 {
         self.space.unflushed.load(Ordering::Relaxed) + self.settings().reserved_disk_bytes / 2
     }
 
-    fn require_free_bytes(&self, available_bytes: u64, required_bytes: u64) -> Result<()> {
+    /// Fails with `overloaded` if `available_bytes` is below `required_bytes`.
+    pub fn require_free_bytes(&self, available_bytes: u64, required_bytes: u64) -> Result<()> {
         if available_bytes < required_bytes {
             let address = self.rpc.address();
             let message = format!("the disk of {address} has {available_bytes} free bytes and needs {required_bytes}");

@@ -16,6 +16,12 @@ const TEST_PATH: &str = "write-test";
 const TEST_BYTES: usize = 1 << 20;
 /// The free space that a node needs to start. It is also the gain that shows that someone has made room.
 const MIN_AVAILABLE_BYTES: u64 = 16 << 20;
+/// A node that still lacks the space for which it stopped restarts only after delays up to this one. Those first
+/// restarts remove its unused files.
+const MAX_SHORT_DELAY: Duration = Duration::from_secs(4);
+/// Replaces the longer delays of such a node. A restart renews its hold on the log floor and cancels the repair of its
+/// partitions, so this is twice the repair delay.
+const SHORTAGE_DELAY: Duration = Duration::from_mins(10);
 
 /// Returns once `node` is out of service and `disk` accepts writes again, and either has gained space or `delay` has
 /// passed. No operation of `counters` may still hang: each restart would renew the node's hold on the log floor.
@@ -33,6 +39,8 @@ pub(crate) async fn wait_until_restart_is_due(
         let available_bytes = disk.available_bytes().unwrap_or(0);
         lowest_bytes = lowest_bytes.min(available_bytes);
         let has_gained_space = available_bytes - lowest_bytes >= MIN_AVAILABLE_BYTES;
+        let is_lasting_shortage = delay > MAX_SHORT_DELAY && available_bytes < node.get_required_disk_bytes();
+        let delay = if is_lasting_shortage { SHORTAGE_DELAY } else { delay };
         let is_due = has_gained_space || start_time.elapsed() >= delay;
         if is_due && available_bytes >= MIN_AVAILABLE_BYTES && counters.is_idle() {
             let disk = disk.clone();

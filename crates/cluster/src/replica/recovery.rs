@@ -9,12 +9,14 @@ mod unassigned;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use userseq_catalog::{CatalogState, DatasetId, HistoryId, LoadId, LoadStatus, Sequence};
 use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
@@ -29,11 +31,16 @@ use crate::context::{Context, wait_for};
 use crate::download::{Download, FileServer, PinnedFileSet, Throttle};
 use crate::error::ClusterError;
 use crate::load::FetchError;
+use crate::space::Reservation;
 
 /// The number of stores that one node copies at a time.
 const CONCURRENT_COPY_COUNT: usize = 4;
 /// The search for unassigned stores calls every node, so it follows only one in this many failed attempts.
 const ATTEMPTS_PER_SEARCH: u32 = 4;
+/// A copy waits this long for disk space after the last progress of other copies, whose stale stores are then removed.
+const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each attempt makes a peer flush its store, so attempts are rarer during a shortage.
+const SHORTAGE_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Pins the files of a store that covers `range`, has `history_id` and has applied `min_sequence`.
 #[derive(Serialize, Deserialize)]
@@ -66,6 +73,8 @@ pub(super) struct Recovery {
     file_server: Arc<FileServer>,
     throttle: Arc<Throttle>,
     copies: CopyQueue,
+    /// When a copy first lacked disk space since any copy last advanced.
+    shortage_start_time: Mutex<Option<Instant>>,
 }
 
 impl Recovery {
@@ -85,6 +94,7 @@ impl Recovery {
             file_server,
             throttle,
             copies: CopyQueue::default(),
+            shortage_start_time: Mutex::default(),
         });
         context.register(&recovery, Self::serve_copy);
         recovery.register_unassigned_services();
@@ -115,6 +125,9 @@ impl Recovery {
                 && let Err(error) = self.collect_unassigned_stores(replica).await
             {
                 tracing::warn!("the unassigned stores of {} are not copied: {error}", replica.key);
+            }
+            if self.shortage_start_time.lock().is_some() {
+                tokio::time::sleep(SHORTAGE_RETRY_DELAY).await;
             }
             self.context.sleep_before_retry().await;
         }
@@ -232,10 +245,7 @@ impl Recovery {
         PinnedStore { sequence, manifest, file_names, file_set }: PinnedStore,
     ) -> Result<Arc<OpenStore>> {
         let (context, download) = (&self.context, Download::new(&self.context, source, file_set));
-        // A recovering replica holds the log floor. One that can never finish would fill the disks of the others.
-        let room = context.check_disk_space(download.count_bytes()).await;
-        room.inspect_err(|error| context.catalog.take_out_of_service(&format!("{key} cannot be copied: {error}")))?;
-        let _reservation = context.reserve_disk_space(download.count_bytes()).await?;
+        let _reservation = self.reserve_copy_space(key, download.count_bytes()).await?;
 
         // Every job carries the directory with the installer, because it may outlive this task.
         let directory = self.directories.allocate(context, key, history_id);
@@ -245,6 +255,7 @@ impl Recovery {
             let mut chunks = download.read_chunks(file_index);
             while let Some(chunk) = chunks.try_next().await? {
                 self.throttle.wait_for_budget(chunk.len()).await;
+                *self.shortage_start_time.lock() = None;
                 let file_name = file_name.clone();
                 let append = move |_: &Context| installation.0.append(&file_name, &chunk).map(|()| installation);
                 installation = context.run_storage_job_at(JobPriority::Low, append).await?;
@@ -257,6 +268,30 @@ impl Recovery {
         let store = context.run_storage_job_at(JobPriority::Low, finish).await?;
         tracing::info!("copied {key} at sequence {sequence} from node {source} ({} bytes)", download.count_bytes());
         Ok(store)
+    }
+
+    /// Reserves `byte_count` bytes for a copy of `key`. A lasting shortage takes the node out of service, because a
+    /// recovering replica holds the log floor and would fill the disks of the others.
+    async fn reserve_copy_space(&self, key: ReplicaKey, byte_count: u64) -> Result<Reservation> {
+        let context = &self.context;
+        let margin_bytes = context.get_copy_margin_bytes(byte_count, self.count_stale_bytes(key));
+        let required_bytes = byte_count + margin_bytes;
+        context.require_free_bytes(context.read_available_bytes().await?, required_bytes).inspect_err(|error| {
+            if self.shortage_start_time.lock().get_or_insert_with(Instant::now).elapsed() >= SHORTAGE_TIMEOUT {
+                context.stop_for_disk_space(required_bytes, &format!("{key} cannot be copied: {error}"));
+            }
+        })?;
+        context.reserve_with_margin(byte_count, margin_bytes).await
+    }
+
+    /// Returns the share of `key` in the files of the stale stores of its replica.
+    fn count_stale_bytes(&self, key: ReplicaKey) -> u64 {
+        let count_bytes = |store: &Arc<OpenStore>| {
+            let shared_width = store.hash_range().intersect(key.range).map_or(0, |range| range.width());
+            (u128::from(store.statistics().disk_bytes) * shared_width / store.hash_range().width()) as u64
+        };
+        let table = self.replicas.get_table();
+        table.replicas.get(&key).map_or(0, |replica| replica.get_all_stores().1.iter().map(count_bytes).sum())
     }
 
     async fn serve_copy(self: Arc<Self>, request: BeginCopy) -> Result<PinnedStore> {

@@ -40,6 +40,7 @@ pub(super) async fn report_progress(replicas: Arc<Replicas>) {
                 Err(_) => return,
             },
         };
+        let available_bytes = replicas.context.subtract_disk_reserve(available_bytes);
         let (is_started, (progress, totals)) = (replicas.is_started(), describe_progress(&replicas, available_bytes));
         if is_started {
             replicas.context.catalog.report_progress(progress);
@@ -81,7 +82,6 @@ fn describe_progress(replicas: &Replicas, available_bytes: u64) -> (Progress, St
             add_replica(&state, dataset, replica.map(Arc::as_ref), progress, &mut totals);
         }
     }
-    let available_bytes = replicas.context.subtract_disk_reserve(available_bytes);
     let incomplete_ranges = replicas.context.incomplete_ranges.lock().clone();
     (Progress { placement_version: table.placement.version, ranges, available_bytes, incomplete_ranges }, totals)
 }

@@ -308,7 +308,7 @@ impl OpenStore {
     /// because it would hold the log floor until their disks are full too. While they wait as well, it still answers.
     pub fn handle_full_disk(&self, context: &Context, error: &Error) {
         if self.applied_sequence() < context.catalog.get_state().published.sequence {
-            context.catalog.take_out_of_service(&error.message);
+            context.stop_for_disk_space(context.get_flush_bytes(), &error.message);
         }
     }
 

@@ -56,6 +56,44 @@ async fn a_node_with_an_old_disk_copies_its_replicas_from_a_peer() {
     cluster.check_events().await;
 }
 
+/// Restarts node 1 on a disk that has 3/8 of its reserve free and predates a truncated change of the events.
+async fn restart_on_full_disk(cluster: &mut Cluster, old_disk: MemoryDisk) {
+    cluster.wait_until_log_is_truncated().await;
+    sleep(Duration::from_secs(60)).await;
+    old_disk.set_capacity(Some(old_disk.used_bytes() + create_config().settings.reserved_disk_bytes * 3 / 8));
+    cluster.restart_on_disk(1, old_disk).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_is_smaller_than_its_stale_store_may_use_the_reserve() {
+    let mut cluster = start_truncated_cluster(3).await;
+    let (old_disk, directories) = (cluster.disks[1].fork(), list_store_directories(&cluster, 1));
+    let filter = DeletionFilter::Before(1_700_000_000_000_000 + 450 * 1_000_000);
+    let sequence = retry(async || cluster.node(0).delete_events(DATASET, filter.clone(), Some("key")).await).await;
+    cluster.commits.push(Commit { sequence: sequence.0, kind: CommitKind::Deletion(filter), batches: Vec::new() });
+    restart_on_full_disk(&mut cluster, old_disk).await;
+    wait_until_stores_are_replaced(&cluster, 1, &directories).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_without_space_for_a_larger_copy_stops_and_records_the_required_bytes() {
+    let mut cluster = start_truncated_cluster(3).await;
+    let old_disk = cluster.disks[1].fork();
+    cluster.load(0, 500..3000).await;
+    restart_on_full_disk(&mut cluster, old_disk).await;
+    wait_until("the node stops", async || cluster.node(1).catalog().get_out_of_service_reason().is_some()).await;
+    assert!(cluster.node(1).get_required_disk_bytes() > create_config().settings.reserved_disk_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_local_progress_counts_the_reserve_as_available() {
+    let cluster = start_truncated_cluster(1).await;
+    let disk = &cluster.disks[0];
+    disk.set_capacity(Some(disk.used_bytes() + create_config().settings.reserved_disk_bytes * 3 / 4));
+    assert!(cluster.node(0).read_progress().await.unwrap().available_bytes > 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_data_survives_emptying_every_disk_in_turn() {
     let mut cluster = start_truncated_cluster(3).await;
