@@ -10,6 +10,8 @@ repeated slice with `NA` or `007`.
 **Fix.** It reads the body with `has_legacy_numbers`, which accepts such exponents and detects the separator by the rule of 0.3.0. Only the
 fingerprint of that reading is used. Trying both separators on every body was not chosen, since a reused key could then pass with other numbers.
 
-**Open.** Float ties (`legacy_batch_with_float_tie_is_refused`), and the repeated slice, which has no script. No fix was tried for either.
+That reading also gives a float with two shortest spellings the one that 0.3.0 read (`ArrowColumn::with_legacy_ties`).
 
-**Test.** `legacy_batch_with_other_reading_is_refused`.
+**Open.** The repeated slice, which has no script. No fix was tried.
+
+**Tests.** `legacy_batch_with_other_reading_is_refused`, `legacy_batch_with_float_tie_is_refused` and `legacy_float_ties_are_read_as_by_release_0_3_0`.

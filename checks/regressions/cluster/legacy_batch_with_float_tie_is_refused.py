@@ -3,7 +3,7 @@
 Steps: release 0.3.0 (USERSEQ_RELEASED_BIN) commits a batch with the float32 2097152.25. Upgrade, and repeat it with its key.
 Got: 400, although it is stored.
 Expected: the first reply (docs/http-api.md: Live batches).
-Cause: 0.3.0 read 2097152.3, and this release reads 2097152.2 even with `has_legacy_numbers`.
+Cause: 0.3.0 read 2097152.3, and this release read 2097152.2 even with `has_legacy_numbers`.
 Control: the value is 2097152.5.
 """
 

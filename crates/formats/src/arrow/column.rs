@@ -97,6 +97,22 @@ impl ArrowColumn {
         })
     }
 
+    /// Gives each float that has two shortest spellings the one that release 0.3.0 read. `array` is the source of `self`.
+    pub(crate) fn with_legacy_ties(self, array: &ArrayRef) -> Result<Self, ArrowError> {
+        let ties = list_float_respellings(array, false)?;
+        if ties.is_empty() {
+            return Ok(self);
+        }
+        let mut texts = Vec::from_iter((0..array.len()).map(|row| self.get_cell(row).format_value()));
+        for (row, old_value) in ties {
+            if let OldValue::Text(text) = old_value {
+                texts[row] = Some(text.into());
+            }
+        }
+        let texts = StringArray::from_iter(texts);
+        Ok(if matches!(self, Self::NarrowFloat(_)) { Self::NarrowFloat(texts) } else { Self::Number(texts) })
+    }
+
     /// Converts decimals that a property holds exactly: as integers if they have no places.
     fn convert_decimals(array: &ArrayRef) -> Option<Self> {
         let decimals = array.as_primitive_opt::<Decimal128Type>()?;

@@ -35,7 +35,11 @@ pub(crate) fn convert_record_batch(
             return Err(Error::from_input(&binding.input, format!("column {:?}: {problem}", field.name())));
         }
         let column = if target == Target::Dropped { Ok(ArrowColumn::Null) } else { ArrowColumn::new(field, array) };
-        columns.push(column.map_err(|cause| Error::from_input(&binding.input, cause))?);
+        let mut column = column.map_err(|cause| Error::from_input(&binding.input, cause))?;
+        if binding.conventions.options.has_legacy_numbers && target != Target::Dropped {
+            column = column.with_legacy_ties(array).map_err(|cause| Error::from_input(&binding.input, cause))?;
+        }
+        columns.push(column);
     }
     let mut array_respellings = Vec::new();
     for (column_index, array) in
