@@ -2,7 +2,7 @@
 //!
 //! A topic that was recreated or truncated reuses its offsets. So whenever reading starts or was interrupted, it starts
 //! one message early, and that message must have the checksum that was stored with the offset. If it is not
-//! delivered, compaction must have removed it.
+//! delivered, compaction must have removed it. The checksum of a transaction marker refers to the last message before it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,6 +28,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// The checksum of an offset that holds no message, but the end of a transaction, in a topic without an id.
 const NO_MESSAGE_CHECKSUM: u32 = 0;
+/// The first byte of a result of [`link_marker`]. The checksum of a message may begin with it too.
+const LINK_TAG: u8 = 0xFF;
 pub(super) const NEW_SOURCE_ADVICE: &str = "to read the topic from its oldest message, pass a new --source";
 
 /// How far a partition has been read.
@@ -46,6 +48,8 @@ pub(super) struct TopicReader {
     partitions: BTreeSet<u32>,
     /// The positions after all batches so far. A partition without one starts at its oldest message.
     positions: Positions,
+    /// The position after the last message that each partition has delivered.
+    message_positions: Positions,
     /// The partitions in which the message before the position has been requested, and has not arrived.
     unverified_partitions: BTreeSet<u32>,
     /// The partitions that have been read to their end since they were assigned.
@@ -63,14 +67,29 @@ fn hash_bytes(bytes: &[u8], seed: u64) -> u32 {
     (xxh3_64_with_seed(bytes, seed) as u32).max(NO_MESSAGE_CHECKSUM + 1)
 }
 
+fn compute_position(message: &OwnedMessage) -> Position {
+    Position { next_offset: message.offset().cast_unsigned() + 1, checksum: Some(compute_checksum(message)) }
+}
+
+/// Returns a checksum for the marker before `next_offset`: [`LINK_TAG`], its distance from the message before
+/// `message_position`, and 16 bits of that message's checksum. Returns `None` if the distance exceeds one byte.
+fn link_marker(next_offset: u64, message_position: Position) -> Option<u32> {
+    let distance = u8::try_from(next_offset.checked_sub(message_position.next_offset)?).ok()?;
+    let [.., high_byte, low_byte] = message_position.checksum?.to_be_bytes();
+    Some(u32::from_be_bytes([LINK_TAG, distance, high_byte, low_byte]))
+}
+
+/// Returns the offset of the message that the checksum of `position` refers to, if it may be a result of [`link_marker`].
+fn find_linked_offset(position: Position) -> Option<u64> {
+    let [LINK_TAG, distance, ..] = position.checksum?.to_be_bytes() else { return None };
+    position.next_offset.checked_sub(u64::from(distance) + 1)
+}
+
 /// Returns the position after the last of `messages` in each of their partitions.
 pub(super) fn compute_positions(messages: &[OwnedMessage]) -> Positions {
     let mut positions = Positions::new();
     for message in messages.iter().rev() {
-        positions.entry(message.partition().cast_unsigned()).or_insert_with(|| Position {
-            next_offset: message.offset().cast_unsigned() + 1,
-            checksum: Some(compute_checksum(message)),
-        });
+        positions.entry(message.partition().cast_unsigned()).or_insert_with(|| compute_position(message));
     }
     positions
 }
@@ -83,6 +102,7 @@ impl TopicReader {
             topic: topic.clone(),
             partitions,
             positions,
+            message_positions: Positions::new(),
             unverified_partitions: BTreeSet::new(),
             ended_partitions: BTreeSet::new(),
             last_poll_time: None,
@@ -134,7 +154,7 @@ impl TopicReader {
                     byte_count += message.payload().map_or(0, <[u8]>::len);
                     messages.push(message);
                 }
-                Ok(_) => {}
+                Ok(message) => self.message_positions.extend(compute_positions(&[message])),
                 Err(error) => self.handle_error(error)?,
             }
             let has_capacity = messages.len() < BATCH_MESSAGE_COUNT
@@ -142,7 +162,9 @@ impl TopicReader {
                 && batch_partitions.len() < OffsetUpdate::MAX_PARTITION_COUNT;
             next_event = has_capacity.then(|| self.receive().now_or_never()).flatten();
         }
-        self.positions.extend(compute_positions(&messages));
+        let batch_positions = compute_positions(&messages);
+        self.message_positions.extend(&batch_positions);
+        self.positions.extend(batch_positions);
         if self.connection.consumer.context().has_new_topic_id() {
             self.last_poll_time = None;
         }
@@ -166,16 +188,29 @@ impl TopicReader {
         if !self.unverified_partitions.remove(&partition) {
             return Ok(());
         }
-        let Position { next_offset, checksum } = self.positions[&partition];
+        let position @ Position { next_offset, checksum } = self.positions[&partition];
         let offset = next_offset - 1;
+        if let Ok(message) = event
+            && delivered_offset < Some(offset)
+        {
+            if link_marker(next_offset, compute_position(message)) != checksum {
+                self.unverified_partitions.insert(partition);
+            }
+            return Ok(());
+        }
         if delivered_offset == Some(offset) || checksum == Some(self.compute_marker_checksum()) {
             return Ok(());
         }
-        match is_offset_occupied(&self.topic, partition, offset).await {
+        let mut is_replaced = is_offset_occupied(&self.topic, partition, offset).await;
+        let mut difference = "not the record that was read".to_owned();
+        if let (Ok(true), Some(linked_offset)) = (&is_replaced, find_linked_offset(position)) {
+            is_replaced = is_offset_occupied(&self.topic, partition, linked_offset).await;
+            difference = format!("but offsets {linked_offset} to {offset} are not the records that were read");
+        }
+        match is_replaced {
             Ok(true) => {
-                let evidence = format!(
-                    "offset {offset} holds a transaction marker or an aborted message, not the record that was read"
-                );
+                let evidence =
+                    format!("offset {offset} holds a transaction marker or an aborted message, {difference}");
                 return Err(self.describe_replacement(partition, evidence));
             }
             Ok(false) => drop(self.positions.insert(partition, Position { next_offset, checksum: None })),
@@ -187,19 +222,23 @@ impl TopicReader {
         Ok(())
     }
 
-    /// Returns whether `message` is past its partition's position. Otherwise it must be the one that was read before.
+    /// Returns whether `message` is past its partition's position. One just before it must have its checksum.
     fn is_new(&self, message: &OwnedMessage) -> Result<bool> {
         let (partition, offset) = (message.partition().cast_unsigned(), message.offset().cast_unsigned());
         match self.positions.get(&partition).filter(|position| offset < position.next_offset) {
-            Some(position) if position.checksum != Some(compute_checksum(message)) => Err(self.describe_replacement(
-                partition,
-                format!("offset {offset} holds another message than the one that was read"),
-            )),
+            Some(position)
+                if offset + 1 == position.next_offset && position.checksum != Some(compute_checksum(message)) =>
+            {
+                Err(self.describe_replacement(
+                    partition,
+                    format!("offset {offset} holds another message than the one that was read"),
+                ))
+            }
             position => Ok(position.is_none()),
         }
     }
 
-    /// The content of a marker is not delivered, so the id of the topic tells it from that of a recreated topic.
+    /// Returns the checksum of a marker that refers to no message. The id of the topic tells it from that of a recreated topic.
     fn compute_marker_checksum(&self) -> u32 {
         self.hash_topic_id().unwrap_or(NO_MESSAGE_CHECKSUM)
     }
@@ -209,8 +248,10 @@ impl TopicReader {
         for (partition, next_offset) in read_offsets(&self.connection.consumer.position()?) {
             if self.positions[&partition].next_offset < next_offset && !self.unverified_partitions.contains(&partition)
             {
-                self.positions
-                    .insert(partition, Position { next_offset, checksum: Some(self.compute_marker_checksum()) });
+                let link =
+                    self.message_positions.get(&partition).and_then(|position| link_marker(next_offset, *position));
+                let checksum = Some(link.unwrap_or_else(|| self.compute_marker_checksum()));
+                self.positions.insert(partition, Position { next_offset, checksum });
             }
         }
         Ok(())
@@ -256,7 +297,7 @@ impl TopicReader {
     /// Returns where to start in `partition`, which holds the offsets `range`.
     fn choose_first_offset(&mut self, partition: u32, range: Range<u64>) -> Result<u64> {
         let first_position = Position { next_offset: range.start, checksum: None };
-        let Position { next_offset, checksum } = *self.positions.entry(partition).or_insert(first_position);
+        let position @ Position { next_offset, checksum } = *self.positions.entry(partition).or_insert(first_position);
         if next_offset > range.end {
             return Err(
                 self.describe_replacement(partition, format!("it ends at offset {}, before {next_offset}", range.end))
@@ -274,10 +315,14 @@ impl TopicReader {
             eprintln!("warning: {loss}");
             self.positions.insert(partition, first_position);
         }
-        if next_offset > range.start && checksum.is_some_and(|checksum| checksum != NO_MESSAGE_CHECKSUM) {
+        let first_offset =
+            find_linked_offset(position).unwrap_or(next_offset.saturating_sub(checksum.is_some().into()));
+        if (range.start..next_offset).contains(&first_offset)
+            && checksum.is_some_and(|checksum| checksum != NO_MESSAGE_CHECKSUM)
+        {
             self.unverified_partitions.insert(partition);
         }
-        Ok(next_offset.saturating_sub(checksum.is_some().into()).max(range.start))
+        Ok(first_offset.max(range.start))
     }
 
     fn describe_replacement(&self, partition: u32, evidence: String) -> anyhow::Error {

@@ -66,7 +66,10 @@ fn a_marker_of_another_topic_is_an_error() {
     }
     [10..15, 15..20].into_iter().for_each(|ids| recreated_broker.produce_transaction(ids));
     let error = shell.run_failing(&recreated_broker.format_command("--until-end"));
-    assert_contains(&error, &["recreated or truncated", "offset 5 holds a transaction marker"]);
+    // Both the topic's id and the message before the marker differ, and either may be compared first.
+    assert_contains(&error, &["\"events\" was recreated", "--source"]);
+    assert_eq!(shell.run_json(&broker.format_command("--until-end"))["event_count"], 0);
+    assert_eq!(shell.count_events("ads"), 5);
 }
 
 #[test]
