@@ -11,7 +11,10 @@ its own load is open. No release has ranges, so a released Raft log replays as b
 **Not chosen.** Giving no ranges to a declared dataset. A reload then doubles the rounded events, without any fault.
 
 **Open** (`first_write_keeps_ranges_of_failed_load`). The ranges stay if another write commits before that abort, since its rows were compared with them.
-No fix was built. Removing them at that write would take them from every load that succeeds beside a feed. Removing them at the abort needs a scan
-for the rows that depend on them.
+Removing them at that write would take them from every load that succeeds beside a feed.
+
+**Failed attempt.** The abort of the last load removed the ranges although live batches had committed. The script passed. But a batch of the two clicks that
+committed before the abort, and was sent again after it, gave 3 events instead of 2, since its stored rows were numbered under the ranges. A sound removal
+needs a scan for such rows while writes are held back. That was not built.
 
 **Tests.** `aborted_export_load_leaves_rounded_ranges` and `the_abort_of_the_last_load_removes_the_ranges_of_a_dataset_without_a_commit`.

@@ -25,5 +25,9 @@ columns each time. Runs with over 512 get no read-ahead, and do not pass their c
 adds 115 to 126 MB under a budget of 50 MB. The restore's excess did not repeat with a release build. After a bulk load of 1.15 million types,
 their restore under a limit of 500 MB peaked at 461 MB on one node, and at 484 MB on three.
 
+**Failed attempt at the remainder.** A scan charged 2,000 bytes for each section of a run with over 16,384 in a block. The count of 1.05 million types in
+`stored_event_types_exhaust_memory` then got 413 under its budget of 125 MB. The open script still added 113 MB: its 16 runs have about 12,500 sections
+each, so their descriptors go through the cache. Charging those too would refuse more queries. A fix has to scan a block's sections a page at a time.
+
 **Test.** `a_long_list_of_sections_stays_compressed_and_is_stored_unchanged`, `events_of_unique_types_are_merged_replaced_and_reopened` and
 `a_restore_has_a_higher_limit`.
