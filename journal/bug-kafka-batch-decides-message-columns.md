@@ -16,7 +16,6 @@ order, which decides the type of an `unknown` property and the winner of two dup
 | all with `user_id` | 0.33 to 0.40 | 0.31 to 0.37 |
 | `userId` and `user_id` in turn | 6.4 to 9.4 | 6.6 to 9.4 |
 
-Such a mixed feed was already parsed in small groups, since a group that began with `user_id` failed and was halved. It is now
-[two streams](bug-kafka-two-naming-styles-slow-consumer.md).
+Such a mixed feed was already parsed in small groups, since a group that began with `user_id` failed and was halved.
 
 **Tests.** `kafka_batch_decides_message_columns` and `each_json_row_is_restyled_by_its_own_keys`.
