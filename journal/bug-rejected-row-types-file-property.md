@@ -1,6 +1,6 @@
-# A rejected row of a file decided the types of its valid rows
+# A rejected row of a file decides the types of its valid rows
 
-**Found by** the search for other cases of [the same fault in streams](bug-rejected-row-types-stream-property.md), and
+Open. **Found by** the search for other cases of [the same fault in streams](bug-rejected-row-types-stream-property.md), and
 reproduced in a model review. 0.3.0 has it too.
 
 **How it showed.** With `load --rejected-rows`, a repeated header line or a total such as `4 EUR` made a new numeric property a `string`.
@@ -8,19 +8,17 @@ Beside such a line, the date `13/03/2026` in a property kept its text, without a
 
 **Cause.** The survey observed each cell without validating its row.
 
-**Fix.** With that option, the survey of a text file recognises the rows that are invalid in every reading (`row_validator.rs`): by a reserved
-column, a list, an oversized value, or a value that the dataset's type cannot hold. Their cells give no type, do not make dates text,
-and add no NDJSON column. The error of such a row names that cause, and not the column that it has left without a type.
+**Failed attempt** (6ee82199, undone). The survey recognised the rows that are invalid in every reading, and took no type from them. It
+could not ignore them, since a skipped row usually has the same writer: without its `3,5`, that writer's `1.250` is a fraction. An independent
+model test of that fix found four regressions, three of them worse than the bug:
 
-**What a skipped row still proves.** It usually has the same writer, as a row without a user does. Ignoring its `3,5` would silently read
-that writer's `1.250` as a fraction, so it gives the separator where no valid row does. It also counts for floats as ids and labels, and
-for the date order: another order would move timestamps, which the reload check cannot find.
+| script | effect of the fix |
+|---|---|
+| `skipped_address_decides_decimal_separator` | An IP address in a skipped row turned `1.125` into 1125. |
+| `other_column_outranks_skipped_separator` | A latitude in another column turned `1.250` into 1.25. |
+| `repeated_header_file_loses_rows_after_upgrade` | An unchanged nightly job skipped every row, whose dates had become ambiguous. |
+| `corrected_rejected_row_is_refused` | A skipped row with the only `02134` could not be loaded once it was corrected. |
 
-**Limits.** A row still counts if it is skipped only for an ambiguous value, a label that has lost digits, or an unknown or repeated NDJSON key.
-Parquet and Arrow declare their types.
+It also refused 112 of 300 random files with a skipped row that 0.3.0 had loaded.
 
-**Cost.** The survey validates each row, which was not measured. A file without ids whose dates 0.3.0 kept as text is refused when it is loaded
-again. Of 300 random files with a skipped row and mostly dates and ambiguous numbers, which 0.3.0 had loaded, 112 were refused and none duplicated an event.
-One gained rows that 0.3.0 had skipped as ambiguous. A date such as `01/02/2026` beside a repeated header needs a proof of its order, as in a clean file.
-
-**Tests.** `crates/formats/tests/formats/skipped_rows.rs`, `rejected_row_types_file_property` and `skipped_row_reload_after_upgrade`.
+**Tests.** `rejected_row_types_file_property` is expected to fail. Those four and `skipped_row_reload_after_upgrade` pass.

@@ -14,7 +14,7 @@ if the row is valid.
 **Cost.** A stream parses a text number with a separator twice. An Arrow stream is converted by row if it has an `unknown`
 property, or strings in a numeric one. Neither was measured.
 
-Files had [the same fault](bug-rejected-row-types-file-property.md).
+**Limit.** A file is surveyed before its rows are validated, so there a rejected row [still counts as evidence](bug-rejected-row-types-file-property.md).
 
 **Tests.** `a_rejected_row_changes_no_other_row_of_a_stream`, `a_rejected_row_of_an_arrow_stream_proves_no_separator`, and
 `checks/regressions/input/rejected_row_types_stream_property.py`.

@@ -125,7 +125,7 @@ impl<'a> BatchBuilder<'a> {
         self.attempt_count += 1;
         self.pending_values.clear();
         let (mut reserved_cells, mut former_id) = (ReservedCells::default(), None);
-        let (mut text_numbers, mut deferred_problem) = (Vec::new(), None);
+        let mut text_numbers = Vec::new();
         for (column_index, cell) in cells {
             let column = header[column_index].as_str();
             let result = match self.targets[column_index] {
@@ -146,16 +146,9 @@ impl<'a> BatchBuilder<'a> {
                 Err(_) if matches!(cell, Cell::Null) => Ok(()),
                 Err(ref problem) => Err(problem.clone()),
             };
-            if let Err(problem) = result {
-                let describe = |problem| describe_cell(column, cell, problem);
-                if !self.may_have_other_cause(column_index) {
-                    return Err(describe(problem));
-                }
-                cell.to_text().map_err(describe)?;
-                deferred_problem.get_or_insert_with(|| describe(problem));
-            }
+            result.map_err(|problem| describe_cell(column, cell, problem))?;
         }
-        self.append_reserved_columns(header, &reserved_cells, &text_numbers, deferred_problem)?;
+        self.append_reserved_columns(header, &reserved_cells, &text_numbers)?;
         self.append_properties();
         let row = self.batch.len() - 1;
         if let Some((index, column, cell)) = former_id
@@ -164,18 +157,6 @@ impl<'a> BatchBuilder<'a> {
             self.respellings.add_former_id(self.binding, Target::Property(index), row, column, cell);
         }
         Ok(())
-    }
-
-    /// Returns whether a cell may be invalid only because its row is skipped for another value, and so has given the
-    /// column at `column_index` no property or type.
-    #[cold]
-    fn may_have_other_cause(&self, column_index: usize) -> bool {
-        self.binding.conventions.options.rejected_rows.is_some()
-            && self.binding.inferred_schema.is_some()
-            && match self.targets[column_index] {
-                Ok(Target::Property(index)) => self.properties[index].numbers.property_type == PropertyType::Unknown,
-                ref target => target.is_err(),
-            }
     }
 
     /// Returns which of two `cells` of one reserved column counts, each with the name of its column.
@@ -269,7 +250,6 @@ impl<'a> BatchBuilder<'a> {
         header: &[String],
         cells: &ReservedCells<'_>,
         text_numbers: &[(&str, &str)],
-        deferred_problem: Option<Box<RowProblem>>,
     ) -> Result<(), Box<RowProblem>> {
         let binding = self.binding;
         let get_cell = |reserved: Reserved| match cells[reserved as usize] {
@@ -325,7 +305,6 @@ impl<'a> BatchBuilder<'a> {
         let event_type = get_key(Reserved::EventType)?.to_event_type().map_err(describe(Reserved::EventType))?;
         let event_id = get_key(Reserved::EventId)?.to_id().map_err(describe(Reserved::EventId))?;
         let occurrence = get_cell(Reserved::Occurrence).to_occurrence().map_err(describe(Reserved::Occurrence))?;
-        deferred_problem.map_or(Ok(()), Err)?;
         // This is the last check, so that an invalid row is no evidence.
         if let Some(evidence) = &binding.conventions.stream_evidence {
             let ids = [Reserved::UserId, Reserved::EventId].into_iter().filter_map(|reserved| {

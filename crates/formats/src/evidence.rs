@@ -34,9 +34,6 @@ impl Evidence {
     const AMBIGUOUS_NUMBER: Self = Self(1 << 11);
     /// A text such as `12.750.000`. It makes a new property a `string`, but proves a decimal comma in a numeric one.
     const POINT_GROUPS: Self = Self(1 << 12);
-    /// A number of a skipped row that is valid under one separator only. It counts where no valid row proves one.
-    const SKIPPED_POINT: Self = Self(1 << 13);
-    const SKIPPED_COMMA: Self = Self(1 << 14);
 
     pub(crate) fn from_type(property_type: PropertyType) -> Self {
         match property_type {
@@ -152,19 +149,6 @@ impl Evidence {
         Self(self.0 & Self::POINT_GROUPS.0)
     }
 
-    /// Returns what a value proves if its row is skipped: no type, but the separator of its writer.
-    pub(crate) fn mark_skipped(self) -> Self {
-        match self {
-            _ if self.proves_separator(DecimalSeparator::Point) => Self::SKIPPED_POINT,
-            _ if self.proves_separator(DecimalSeparator::Comma) => Self::SKIPPED_COMMA,
-            _ => Self::default(),
-        }
-    }
-
-    fn has_separator_in_valid_row(self) -> bool {
-        self.has(Self::POINT_ONLY | Self::COMMA_ONLY | Self::POINT_GROUPS)
-    }
-
     fn proves_any_separator(self) -> bool {
         self.proves_separator(DecimalSeparator::Point) || self.proves_separator(DecimalSeparator::Comma)
     }
@@ -172,11 +156,8 @@ impl Evidence {
     /// Returns the separator that the column's values prove, else the one that `file` (the evidence of all
     /// numeric columns) proves, else a point where that is the only usual reading. `file` never overrides that point.
     pub(crate) fn get_decimal_separator(self, file: Self, is_semicolon_delimited: bool) -> Option<DecimalSeparator> {
-        let fallback = if self.proves_any_separator() { self } else { file };
-        let decisive =
-            [self, file].into_iter().find(|evidence| evidence.has_separator_in_valid_row()).unwrap_or(fallback);
-        let is_point_usual =
-            !is_semicolon_delimited && !self.has(Self::COMMA_CHARACTER | Self::POINT_GROUPS | Self::SKIPPED_COMMA);
+        let decisive = if self.proves_any_separator() { self } else { file };
+        let is_point_usual = !is_semicolon_delimited && !self.has(Self::COMMA_CHARACTER | Self::POINT_GROUPS);
         match (decisive.proves_separator(DecimalSeparator::Point), decisive.proves_separator(DecimalSeparator::Comma)) {
             (true, false) => Some(DecimalSeparator::Point),
             (false, true) if !is_point_usual => Some(DecimalSeparator::Comma),
@@ -204,17 +185,15 @@ impl Evidence {
         self.has(Self::AMBIGUOUS_NUMBER)
     }
 
-    /// Returns whether the column has an ambiguous number, and no valid row that proves a separator.
+    /// Returns whether the column has an ambiguous number, and no value that proves a separator.
     pub(crate) fn needs_decimal_separator(self) -> bool {
-        self.has_ambiguous_number() && !self.has_separator_in_valid_row()
+        self.has_ambiguous_number() && !self.proves_any_separator()
     }
 
     pub(crate) fn proves_separator(self, separator: DecimalSeparator) -> bool {
-        self.has(match (separator, self.has_separator_in_valid_row()) {
-            (DecimalSeparator::Point, true) => Self::POINT_ONLY,
-            (DecimalSeparator::Comma, true) => Self::COMMA_ONLY | Self::POINT_GROUPS,
-            (DecimalSeparator::Point, false) => Self::SKIPPED_POINT,
-            (DecimalSeparator::Comma, false) => Self::SKIPPED_COMMA,
+        self.has(match separator {
+            DecimalSeparator::Point => Self::POINT_ONLY,
+            DecimalSeparator::Comma => Self::COMMA_ONLY | Self::POINT_GROUPS,
         })
     }
 

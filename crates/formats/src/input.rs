@@ -89,7 +89,7 @@ impl Input {
         }
         let mut inputs =
             Vec::from_iter(inputs.iter().cloned().map(|Self { mut descriptor, source, byte_count, .. }| {
-                descriptor.options.requires_exact_event_id = true;
+                descriptor.options = descriptor.options.adapt_to_schema(schema);
                 Self::from_descriptor(descriptor, source, byte_count)
             }));
         Self::join_load(&mut inputs);

@@ -31,7 +31,6 @@ mod reader;
 mod rejected;
 mod reload;
 mod respellings;
-mod row_validator;
 mod source;
 mod splitting;
 mod survey;

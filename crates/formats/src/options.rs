@@ -177,8 +177,6 @@ pub struct ReadOptions {
     pub null_text_partitions: Vec<String>,
     /// Whether only `event_id` itself is the id, so that a similar name is a property even if the header lacks that.
     pub requires_exact_event_id: bool,
-    /// With `rejected_rows`, the dataset's schema. A row with a value that it cannot hold decides no inferred type.
-    pub existing_schema: Option<Arc<Schema>>,
     /// The time zone of timestamps that have no offset; by default UTC.
     pub timezone: Option<TimeZone>,
     /// The time range that the load replaces. A row outside it is invalid.
@@ -198,11 +196,9 @@ pub struct ReadOptions {
 impl ReadOptions {
     /// Sets [`Self::requires_exact_event_id`] if `schema` has a property such as `eventId`. Every read does so; an input
     /// that is opened with the result also infers the type and the readings of that column as those of a property.
-    /// Also sets [`Self::existing_schema`].
     pub fn adapt_to_schema(mut self, schema: &Schema) -> Self {
         self.requires_exact_event_id |=
             schema.properties.iter().any(|property| is_same_name(&property.name, Reserved::EventId.name()));
-        self.existing_schema = self.rejected_rows.is_some().then(|| Arc::new(schema.clone()));
         self
     }
 }

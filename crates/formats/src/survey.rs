@@ -18,7 +18,6 @@ use crate::names::{ColumnNames, Reserved, Role, fold_name};
 use crate::parallel::map_in_parallel;
 use crate::parse::{Cell, DateReadings, LabelEvidence, MAX_NUMBER_LENGTH, is_null_key, parse_plain_date};
 use crate::reader::{Block, BlockReader, Descriptor, Layout};
-use crate::row_validator::RowValidator;
 use crate::source::Source;
 use crate::unit::stop_after_error;
 use crate::{DateOrder, DecimalSeparator, Error, Input, Result};
@@ -91,9 +90,6 @@ pub(crate) struct ColumnSurvey {
     /// Whether a key is a [`Cell::String`].
     #[serde(skip)]
     pub has_string_key: bool,
-    /// If invalid rows are skipped, whether another row of text has the column.
-    #[serde(skip)]
-    has_valid_row: bool,
 }
 
 impl ColumnSurvey {
@@ -154,7 +150,7 @@ impl Survey {
         let new_survey = || Self { delimiter, has_property_key, ..Self::default() };
         let parts = map_in_parallel(stop_after_error(reader.blocks), |block| {
             let mut part = new_survey();
-            part.add_block(descriptor, &names, block?.0)?;
+            part.add_block(&descriptor.name, &names, block?.0)?;
             Ok(part)
         })?;
         let mut survey = new_survey();
@@ -165,9 +161,6 @@ impl Survey {
                 let message = format!("the rows exceed the limit of {MAX_COLUMN_COUNT} columns");
                 return Err(Error::TooLarge { input: descriptor.name.clone(), message });
             }
-        }
-        if descriptor.options.rejected_rows.is_some() && !reader.layout.is_fixed() {
-            survey.columns.retain(|column| column.has_valid_row || !matches!(column.role, Role::Property { .. }));
         }
         Ok(survey)
     }
@@ -229,26 +222,15 @@ impl Survey {
         self.find_column(column)?.evidence.get_decimal_separator(number_evidence, self.delimiter == Some(b';'))
     }
 
-    fn add_block(&mut self, descriptor: &Descriptor, names: &ColumnNames, block: Block) -> Result<()> {
-        let (input, mut validator) = (&descriptor.name, RowValidator::new(&descriptor.options));
+    fn add_block(&mut self, input: &str, names: &ColumnNames, block: Block) -> Result<()> {
         match block {
             Block::Text { syntax, chunk } => syntax.visit_records(&chunk, |record| {
                 if let Ok(row) = record.row {
-                    let column_count = self.columns.len();
                     self.add_columns(names, row.header);
-                    let is_skipped = validator.as_mut().is_some_and(|validator| {
-                        self.columns[column_count..].iter().for_each(|column| validator.add_column(&column.role));
-                        !validator.may_be_valid(row.cells())
-                    });
                     let is_timestamp = |index: usize| self.columns[index].role == Role::Reserved(Reserved::Timestamp);
                     let timestamp = row.cells().find(|(column_index, _)| is_timestamp(*column_index));
                     let has_quoted_timestamp = matches!(timestamp, Some((_, Cell::Quoted(_))));
                     for (column_index, cell) in row.cells() {
-                        if is_skipped && matches!(self.columns[column_index].role, Role::Property { .. }) {
-                            self.add_skipped_cell(column_index, cell);
-                            continue;
-                        }
-                        self.columns[column_index].has_valid_row |= !is_skipped;
                         // In such a row, `BatchBuilder` reads a quoted id like an unquoted one.
                         let is_unquoted = has_quoted_timestamp
                             && matches!(
@@ -296,7 +278,6 @@ impl Survey {
                 has_repeated_date: false,
                 has_untrimmed_key: false,
                 has_string_key: false,
-                has_valid_row: false,
             });
         }
     }
@@ -343,16 +324,6 @@ impl Survey {
         }
     }
 
-    /// Adds a property's cell of a row that the load skips. It decides no type, but shows the conventions of its writer.
-    fn add_skipped_cell(&mut self, column_index: usize, cell: Cell<'_>) {
-        let column = &mut self.columns[column_index];
-        column.evidence |= Evidence::observe(cell, self.delimiter == Some(b';')).mark_skipped();
-        column.label_evidence.observe_skipped(cell);
-        if let Cell::Bare(text) = cell {
-            self.add_date(parse_plain_date(text.trim_ascii()), column_index);
-        }
-    }
-
     #[inline]
     fn add_date(&mut self, readings: Option<DateReadings>, column_index: usize) {
         let column = &mut self.columns[column_index];
@@ -383,7 +354,6 @@ impl Survey {
             match self.columns.iter_mut().find(|column| column.name == later_column.name) {
                 Some(column) => {
                     column.merge_evidence(&later_column);
-                    column.has_valid_row |= later_column.has_valid_row;
                     column.first_text = column.first_text.take().or(later_column.first_text);
                 }
                 None => self.columns.push(later_column),

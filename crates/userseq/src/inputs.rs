@@ -81,7 +81,6 @@ impl InputArguments {
             partition_values: Vec::new(),
             null_text_partitions: Vec::new(),
             requires_exact_event_id: false,
-            existing_schema: None,
             timezone: self.timezone.clone(),
             replaced_range: None,
             table_key: None,

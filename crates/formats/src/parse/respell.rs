@@ -58,13 +58,6 @@ impl LabelEvidence {
         }
     }
 
-    /// Observes a cell of a skipped row, which shows how its writer spells floats, but not whether the column has dates.
-    pub(crate) fn observe_skipped(&mut self, cell: Cell<'_>) {
-        let date_evidence = (self.has_respelled_date, self.has_non_date);
-        self.observe(cell);
-        (self.has_respelled_date, self.has_non_date) = date_evidence;
-    }
-
     #[inline]
     pub(crate) fn observe_id(&mut self, cell: Cell<'_>) {
         let Cell::Bare(text) = cell else { return };

@@ -11,7 +11,6 @@ mod ndjson;
 mod readings;
 mod reload;
 mod round_trip;
-mod skipped_rows;
 mod support;
 mod table_csv;
 mod timestamps;
