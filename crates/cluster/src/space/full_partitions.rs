@@ -39,6 +39,15 @@ impl Request for ReportDiskSpace {
     type Response = ();
 }
 
+/// Asks whether the recipient has room for segments.
+#[derive(Serialize, Deserialize)]
+struct CheckDiskSpace;
+
+impl Request for CheckDiskSpace {
+    const SERVICE: &'static str = "space.check";
+    type Response = Result<()>;
+}
+
 /// The last report of each node that lacks room, with the start of its lifetime.
 #[derive(Default)]
 pub(super) struct Shortages(Mutex<BTreeMap<NodeId, (Instant, Error)>>);
@@ -122,9 +131,23 @@ impl Context {
         let stored_errors = self.environment().run_blocking(read_errors).await.unwrap_or_default();
         self.space.shortages.insert_errors(stored_errors.clone());
         self.register(&self, |context, report| async move { context.space.shortages.record_report(&report) });
+        self.register(&self, |context, CheckDiskSpace| async move { context.check_disk_space(0).await });
         self.catalog.wait_until_ready().await;
         self.space.shortages.restart_lifetimes();
+        self.remove_withdrawn_reports().await;
         join(self.report_shortages(), self.store_shortages(stored_errors)).await;
+    }
+
+    /// A node withdraws its report only once, which this one has missed if it was down.
+    async fn remove_withdrawn_reports(&self) {
+        let (state, errors) = (self.catalog.get_state(), self.space.shortages.list_errors());
+        let peers = errors.keys().filter_map(|node_id| Some(&state.members.get(node_id)?.peer));
+        let checks = peers.filter(|peer| peer.id != self.node_id()).map(|peer| async move {
+            if let Ok(Ok(())) = self.rpc.call(peer, &CheckDiskSpace, CHECK_INTERVAL).await {
+                self.space.shortages.record_report(&ReportDiskSpace { node_id: peer.id, shortage: None });
+            }
+        });
+        join_all(Vec::from_iter(checks)).await;
     }
 
     /// Rewrites the file, which has `stored_errors`, whenever the set of full nodes changes. A failure only delays that.
