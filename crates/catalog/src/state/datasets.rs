@@ -93,7 +93,7 @@ impl Proposal for PutDataset {
     type Reply = Arc<Dataset>;
 
     fn apply(&self, state: &mut CatalogState) -> Result<Arc<Dataset>, Rejection> {
-        self.update_dataset(state, false)
+        self.apply_command(state, false)
     }
 }
 
@@ -105,7 +105,7 @@ impl Proposal for PutProvisionalDataset {
     type Reply = Arc<Dataset>;
 
     fn apply(&self, state: &mut CatalogState) -> Result<Arc<Dataset>, Rejection> {
-        self.0.update_dataset(state, true)
+        self.0.apply_command(state, true)
     }
 }
 
@@ -131,7 +131,18 @@ impl Proposal for WidenDataset {
 }
 
 impl PutDataset {
-    fn update_dataset(&self, state: &mut CatalogState, is_provisional: bool) -> Result<Arc<Dataset>, Rejection> {
+    /// Uncommitted tables reserve their prefixes, since an old Raft log must replay with the same rejections.
+    fn apply_command(&self, state: &mut CatalogState, is_provisional: bool) -> Result<Arc<Dataset>, Rejection> {
+        let dataset = self.update_dataset(state, is_provisional)?;
+        state.check_table_prefixes(&dataset, |_| true)?;
+        Ok(dataset)
+    }
+
+    pub(super) fn update_dataset(
+        &self,
+        state: &mut CatalogState,
+        is_provisional: bool,
+    ) -> Result<Arc<Dataset>, Rejection> {
         let mut dataset = match state.datasets.get(&self.name) {
             Some(dataset) => Dataset::clone(dataset),
             None => self.create_dataset(state)?,
@@ -151,7 +162,7 @@ impl PutDataset {
             }
             dataset.schema.add_property(name, *property_type)?;
         }
-        state.check_table_prefixes(&dataset)?;
+        state.check_table_prefixes(&dataset, |_| false)?;
         let dataset = Arc::new(dataset);
         state.datasets.insert(self.name.clone(), dataset.clone());
         Ok(dataset)

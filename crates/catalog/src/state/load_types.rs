@@ -104,7 +104,8 @@ impl CatalogState {
             return Err(ExtendLoad::create_uncompared_error(load_id));
         }
         let dataset = self.get_load_dataset(self.get_load(load_id)?)?;
-        self.check_table_prefixes(&dataset).map_err(|error| create_schema_conflict(load_id, &error.message))?;
+        self.check_table_prefixes(&dataset, |_| false)
+            .map_err(|error| create_schema_conflict(load_id, &error.message))?;
         self.datasets.insert(dataset.name.clone(), dataset);
         self.load_types.remove(&load_id);
         Ok(())

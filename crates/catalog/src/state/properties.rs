@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Property, PropertyType};
 
-use super::{CatalogState, Dataset, DatasetId, Proposal, PutDataset, PutProvisionalDataset, WidenDataset};
+use super::{CatalogState, Dataset, DatasetId, Proposal, PutDataset, WidenDataset};
 use crate::Rejection;
 
 /// A [`PutDataset`] that widens the properties that the dataset has, and accepts narrower types for them. A dataset that it
@@ -38,8 +38,7 @@ impl Proposal for ExtendDataset {
             WidenDataset { dataset_id: dataset.id, properties: existing.collect() }.apply(state)?;
         }
         let new_properties = definition.properties.clone();
-        let dataset =
-            if self.is_provisional { PutProvisionalDataset(definition).apply(state) } else { definition.apply(state) }?;
+        let dataset = definition.update_dataset(state, self.is_provisional)?;
         if is_new {
             state.exact_datasets.insert(dataset.id, false);
         }

@@ -6,7 +6,7 @@
 //! Invariants:
 //! - At most one content of a table is visible in a snapshot, and it is dropped only once no readable snapshot has it.
 //! - After its load, a storage dataset changes only by the erasures of its owner, and only if its key is the user.
-//! - No property of a dataset has the prefix of one of its tables.
+//! - No property of a dataset has the prefix of one of its current tables.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -91,10 +91,17 @@ impl CatalogState {
         tables.map(|(storage_id, _)| Dataset::clone(self.get_storage(storage_id))).collect()
     }
 
-    /// Fails if a property of `dataset` has the prefix of one of its tables.
-    pub(super) fn check_table_prefixes(&self, dataset: &Dataset) -> Result<(), Error> {
-        let is_dropped = |table: &StoredTable| table.sequences.is_some() && !table.is_visible_at(self.last_sequence);
-        for (_, StoredTable { name, .. }) in self.iter_tables(dataset.id).filter(|(_, table)| !is_dropped(table)) {
+    /// Fails if a property of `dataset` has the prefix of one of its current tables, or of an uncommitted one for whose storage
+    /// `is_included` holds.
+    pub(super) fn check_table_prefixes(
+        &self,
+        dataset: &Dataset,
+        is_included: impl Fn(DatasetId) -> bool,
+    ) -> Result<(), Error> {
+        let tables = self.iter_tables(dataset.id).filter(|(storage_id, table)| {
+            table.is_visible_at(self.last_sequence) || table.sequences.is_none() && is_included(*storage_id)
+        });
+        for (_, StoredTable { name, .. }) in tables {
             let mut properties = dataset.schema.properties.iter().map(|property| &property.name);
             if let Some(property) = properties.find(|property| Table::strip_prefix(name, property).is_some()) {
                 let message = format!("table {name:?} and property {property:?} clash: a query could mean either");
@@ -112,6 +119,8 @@ impl CatalogState {
             let message = "users were erased after the snapshot of the audience's query; save it from a newer one";
             return Err(Error::new(ErrorCode::Conflict, message));
         }
+        self.check_table_prefixes(self.get_dataset_by_id(table.owner_id)?, |id| id == storage_id)
+            .map_err(|error| Error::new(ErrorCode::Conflict, error.message))?;
         let previous =
             self.iter_tables(table.owner_id).find(|(_, it)| it.name == table.name && it.is_visible_at(sequence));
         if let Some((previous_id, _)) = previous {
@@ -203,7 +212,7 @@ impl Proposal for BeginTableLoad {
         state
             .tables
             .insert(id, StoredTable { owner_id, name, key: self.key.clone(), sequences: None, source_sequence });
-        state.check_table_prefixes(&owner)?;
+        state.check_table_prefixes(&owner, |storage_id| storage_id == id)?;
         BeginLoad { dataset_id: id, key }.apply(state)
     }
 }
