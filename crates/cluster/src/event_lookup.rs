@@ -164,7 +164,9 @@ impl Node {
         if filter.find_hash_range().is_none() {
             return Ok(FoundEvents::default());
         }
-        match self.fetch_events(dataset_id, filter, false).await {
+        // Both attempts read through this commit, so the second does not wait for a snapshot while it holds a permit.
+        let last_sequence = self.context.catalog.read_linearizable().await?.last_sequence;
+        match self.fetch_events(dataset_id, last_sequence, filter, false).await {
             Err(error) if error.code == ErrorCode::TooLarge => {}
             outcome => return Ok(FoundEvents { batches: outcome?, _permit: None }),
         }
@@ -173,17 +175,20 @@ impl Node {
             let message = format!("other writes have used this node's memory for duplicate checks for {timeout:?}");
             return Err(Error::new(ErrorCode::Overloaded, message));
         };
-        Ok(FoundEvents { batches: self.fetch_events(dataset_id, filter, true).await?, _permit: permit.ok() })
+        Ok(FoundEvents {
+            batches: self.fetch_events(dataset_id, last_sequence, filter, true).await?,
+            _permit: permit.ok(),
+        })
     }
 
     async fn fetch_events(
         &self,
         dataset_id: DatasetId,
+        last_sequence: Sequence,
         filter: &ReloadFilter,
         is_large: bool,
     ) -> Result<Vec<EventBatch>> {
         let (catalog, mut step) = (&self.context.catalog, None);
-        let last_sequence = catalog.read_linearizable().await?.last_sequence;
         let publication = catalog.wait_until(|state| {
             step = plan_unpublished_step(state, dataset_id, last_sequence);
             step.is_some()

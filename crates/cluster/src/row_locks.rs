@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
-use userseq_catalog::DatasetId;
+use userseq_catalog::{DatasetId, LoadId};
 use userseq_model::Result;
 use userseq_runtime::{JobPriority, NodeId, Request};
 
@@ -21,9 +21,11 @@ use crate::{Node, RowHashes};
 /// A lock expires unless it is renewed within an RPC timeout, in which its owner renews it this many times.
 const RENEWALS_PER_TIMEOUT: u32 = 5;
 
-/// Every lock has this row. That of all rows also has `EXCLUSIVE_ROW`, so it conflicts with every other.
+/// Every lock of rows has this one. That of all rows also has `EXCLUSIVE_ROW`, so it conflicts with every other.
 const COMMON_ROW: RowHashes = RowHashes { shared_hash: 0, reading_hash: 0 };
 const EXCLUSIVE_ROW: RowHashes = RowHashes { shared_hash: 0, reading_hash: 1 };
+/// The `shared_hash` of the only row of [`lock_load_commits`], whose `reading_hash` is the load id.
+const LOAD_COMMIT_HASH: u64 = 1;
 
 /// Queues a lock, and continues like [`RenewLock`].
 #[derive(Serialize, Deserialize)]
@@ -144,20 +146,27 @@ pub struct RowLockGuard {
 
 impl Node {
     /// Waits until no earlier lock in the cluster has another reading of one of `rows`, which must be sorted and distinct.
-    pub async fn lock_rows(&self, dataset_id: DatasetId, rows: Vec<RowHashes>) -> RowLockGuard {
+    pub async fn lock_rows(&self, dataset_id: DatasetId, mut rows: Vec<RowHashes>) -> RowLockGuard {
+        if !rows.is_empty() {
+            rows.insert(0, COMMON_ROW);
+        }
         lock_rows(&self.context, dataset_id, rows).await
     }
 }
 
 /// Waits for every earlier lock of `dataset_id`, and makes every later one wait.
 pub(crate) async fn lock_all_rows(context: &Arc<Context>, dataset_id: DatasetId) -> RowLockGuard {
-    lock_rows(context, dataset_id, vec![EXCLUSIVE_ROW]).await
+    lock_rows(context, dataset_id, vec![COMMON_ROW, EXCLUSIVE_ROW]).await
 }
 
-async fn lock_rows(context: &Arc<Context>, dataset_id: DatasetId, mut rows: Vec<RowHashes>) -> RowLockGuard {
+/// Waits for the earlier such locks of other loads of `dataset_id`. It delays no live batch.
+pub(crate) async fn lock_load_commits(context: &Arc<Context>, dataset_id: DatasetId, load_id: LoadId) -> RowLockGuard {
+    lock_rows(context, dataset_id, vec![RowHashes { shared_hash: LOAD_COMMIT_HASH, reading_hash: load_id.0 }]).await
+}
+
+async fn lock_rows(context: &Arc<Context>, dataset_id: DatasetId, rows: Vec<RowHashes>) -> RowLockGuard {
     let (release, released) = oneshot::channel();
     if let Some(leader_id) = context.catalog.get_state().leader.filter(|_| !rows.is_empty()) {
-        rows.insert(0, COMMON_ROW);
         let (context, (grant, granted)) = (context.clone(), oneshot::channel());
         let lock_id = context.environment().generate_random();
         context.clone().environment().spawn(async move {

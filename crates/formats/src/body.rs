@@ -25,6 +25,8 @@ const STEP_BYTES: u64 = 1 << 20;
 const BATCH_COPY_COUNT: usize = 2;
 /// The memory that numbering identical rows, and later sorting them by user, takes for each row.
 const WORKING_ROW_BYTES: usize = 64;
+/// The memory of a second reading, with its column's name and its text.
+const RESPELLING_BYTES: usize = 150;
 
 /// The events of a request body.
 #[derive(Debug)]
@@ -159,13 +161,17 @@ fn read_input(input: &Input, bytes: Bytes, schema: &Schema, mut reservation: Bod
     let (mut batches, mut cell_count, mut text_byte_count) = (Vec::new(), 0, 0);
     for unit in &mut units {
         for batch in unit?.read_batches() {
-            let batch = batch?;
+            let mut batch = batch?;
+            if batch.iter_respelled_rows().next().is_none() {
+                batch.respellings = Vec::new();
+            }
             cell_count += (batch.len() * (batch.properties.len() + Reserved::ALL.len())) as u64;
             check_limit(cell_count, MAX_BODY_CELL_COUNT, "values")?;
             text_byte_count += count_text_bytes(&batch) as u64;
             check_byte_count(text_byte_count)?;
             reservation
                 .grow((BATCH_COPY_COUNT * count_batch_bytes(&batch) + batch.len() * WORKING_ROW_BYTES) as u64)?;
+            reservation.grow((batch.respellings.len() * RESPELLING_BYTES) as u64)?;
             batches.push(batch);
         }
     }

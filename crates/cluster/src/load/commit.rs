@@ -24,7 +24,7 @@ use crate::error::ClusterError;
 use crate::load::FetchError;
 use crate::multicast::{Outcomes, call_storing_nodes};
 use crate::replica::{PollLoad, PreparationSummary};
-use crate::row_locks::{RowLockGuard, lock_all_rows};
+use crate::row_locks::{RowLockGuard, lock_all_rows, lock_load_commits};
 
 type Polls = Outcomes<PollLoad>;
 type Copies = Outcomes<CopyRows>;
@@ -139,10 +139,11 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         placement_version: state.placement.version,
         latest_timestamp: find_latest_timestamp(polls).max(min_timestamp).min(Some(options.complete_until)),
     };
-    let mut _row_lock = None;
+    let (mut _commit_lock, mut _row_lock) = (None, None);
     if state.find_stored_table(load.dataset_id).is_none()
         && iter_summaries(polls).any(|summary| summary.needs_spelling_check)
     {
+        _commit_lock = Some(lock_load_commits(context, load.dataset_id, load_id).await);
         // The timeout bounds the pause of a feed. The load then commits with the comparisons made so far.
         let comparison = tokio::time::timeout(context.settings().rpc_timeout, compare_last_commits(context, load));
         _row_lock = comparison.await.ok().transpose()?;

@@ -215,7 +215,11 @@ pub(super) async fn add_slice(
         // The reload check still needs the batches as they are.
         let mut batches = Cow::Borrowed(&body.batches[..]);
         if batches.iter().any(|batch| batch.iter_respelled_rows().next().is_some()) {
-            batches.to_mut().iter_mut().for_each(EventBatch::encode_respellings);
+            let encode_batch = |mut batch: EventBatch| {
+                batch.encode_respellings();
+                batch
+            };
+            batches = body.batches.iter().cloned().map(encode_batch).collect();
         }
         (Slice::from_batches(&batches), EventBatch::count_rounded_values(&body.batches))
     };
