@@ -144,6 +144,7 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         && iter_summaries(polls).any(|summary| summary.needs_spelling_check)
     {
         _commit_lock = Some(lock_load_commits(context, load.dataset_id, load_id).await);
+        compare_earlier_loads(context, load).await?;
         // The timeout bounds the pause of a feed. The load then commits with the comparisons made so far.
         let comparison = tokio::time::timeout(context.settings().rpc_timeout, compare_last_commits(context, load));
         _row_lock = comparison.await.ok().transpose()?;
@@ -164,11 +165,33 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
     }
 }
 
+/// Repeats [`check_spellings`] until it covers the committed loads. No feed pauses for that, so its timeout is long.
+async fn compare_earlier_loads(context: &Arc<Context>, load: &Load) -> Result<()> {
+    let state = context.catalog.read_linearizable().await?;
+    let sequences = state.loads.values().filter_map(|other| match other.status {
+        LoadStatus::Committed(sequence) if other.dataset_id == load.dataset_id => Some(sequence),
+        _ => None,
+    });
+    let Some(sequence) = sequences.max() else { return Ok(()) };
+    let timeout = context.settings().bulk_rpc_timeout / 4;
+    tokio::time::timeout(timeout, compare_commits_through(context, &state, load, sequence)).await.unwrap_or(Ok(()))
+}
+
 /// Excludes the batches with respelled rows, and repeats [`check_spellings`] until it covers every commit so far.
 async fn compare_last_commits(context: &Arc<Context>, load: &Load) -> Result<RowLockGuard> {
     let lock = lock_all_rows(context, load.dataset_id).await;
     let state = context.catalog.read_linearizable().await?;
     let sequence = PreparationSummary::find_required_sequence(&state, state.log_floor, load);
+    compare_commits_through(context, &state, load, sequence).await?;
+    Ok(lock)
+}
+
+async fn compare_commits_through(
+    context: &Arc<Context>,
+    state: &CatalogState,
+    load: &Load,
+    sequence: Sequence,
+) -> Result<()> {
     let is_current = |summary: &PreparationSummary| {
         summary.is_exact() && (!summary.needs_spelling_check || summary.counted_sequence >= sequence)
     };
@@ -185,7 +208,7 @@ async fn compare_last_commits(context: &Arc<Context>, load: &Load) -> Result<Row
         }
         tokio::time::sleep(context.settings().retry_interval / 10).await;
     }
-    Ok(lock)
+    Ok(())
 }
 
 /// Fails if a replica has found a duplicate that the lookup before each slice could not, because it was committed later.
