@@ -14,7 +14,8 @@ from pathlib import Path
 
 from harness import IS_CONTROL, Cluster, check, run_case
 
-ROW_COUNT = 600_000
+# live_event_slows_commit_of_large_bot.py sets another count.
+ROW_COUNT = globals().get("ROW_COUNT", 600_000)
 MAX_CPU_SECONDS = 6
 HEADER = "user_id,timestamp,event_type,signup_date,item\n"
 
