@@ -30,9 +30,10 @@ term campaigns in a later one. So equal committed positions of two histories nee
 
 **Cost.**
 
-- A start without a restart record adds a synced write on each voter, and a second round of requests if the disk is old. Each Raft request has
+- A start without a restart record adds a synced write on each voter, and a second round of requests. Each Raft request has
   about 30 more bytes for each voter.
-- A voter that cannot write `catalog/generations` counts as dead for another voter's start without a record.
+- A voter that cannot overwrite `catalog/generations-*` counts as dead for another voter's start without a record. For full disks, see
+  `bug-full-voter-blocks-restart.md`.
 - If both processes keep running, they supersede each other, with the growing delay of a restart. In 45 s each went out of service four times.
   The other two nodes acknowledged 738 batches, the slowest in 1.5 s, and all of them counted.
 

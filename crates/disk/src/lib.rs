@@ -127,6 +127,14 @@ pub trait Disk: Debug + Send + Sync {
         self.rename(&temporary_path, path)?;
         self.sync_directory(split_path(path).0)
     }
+
+    /// Durably sets the content of `path`, reusing the space of an existing file. A crash may leave any content.
+    fn overwrite_file(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut file = self.create_file(path)?;
+        file.append(bytes)?;
+        file.sync()?;
+        self.sync_directory(split_path(path).0)
+    }
 }
 
 /// Returns whether `error` of a read shows damage to the file, and not a limit of the machine.

@@ -133,6 +133,16 @@ impl Disk for LocalDisk {
         }))
     }
 
+    fn overwrite_file(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        self.counters.count_transfer(bytes.len(), || {
+            let mut file = File::options().create(true).truncate(false).write(true).open(self.root.join(path))?;
+            file.write_all(bytes)?;
+            file.set_len(bytes.len() as u64)?;
+            file.sync_data()
+        })?;
+        self.sync_directory(split_path(path).0)
+    }
+
     fn lock_file(&self, path: &str) -> io::Result<Box<dyn Send>> {
         let file = File::options().create(true).append(true).open(self.root.join(path))?;
         file.try_lock()?;

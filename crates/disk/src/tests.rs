@@ -15,6 +15,10 @@ fn check_file_operations(disk: &dyn Disk) -> io::Result<()> {
     disk.create_file("a/b/first")?.append(b"new")?;
     assert_eq!(disk.read("a/b/first")?, &b"new"[..]);
     assert_eq!(disk.read("a/second")?, content);
+    for bytes in [&b"created"[..], b"short", b"longer again"] {
+        disk.overwrite_file("a/third", bytes)?;
+        assert_eq!(disk.read("a/third")?, bytes);
+    }
     disk.remove_directory("a")?;
     for reader in readers {
         assert_eq!(reader.read_range(0..reader.byte_count())?, content);

@@ -1,4 +1,4 @@
-//! The file `catalog/generations`: orders the lineages of each voter, so that of two processes with one voter id, such as a
+//! The files `catalog/generations-*` order the lineages of each voter, so that of two processes with one voter id, such as a
 //! paused one and a copy of its disk, only the later one counts.
 //!
 //! Invariants:
@@ -8,6 +8,8 @@
 //!   that the earlier process can have committed with it, or that it can commit with that process.
 //! - Every Raft request carries the sender's generations, and the recipient saves them first. A voter that is promoted
 //!   later therefore knows them too.
+//! - The two files are preallocated, so that a full disk can save a generation. A write overwrites the one with the lower
+//!   version, so a crash leaves the other intact.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,6 +17,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
+use userseq_disk::Disk;
 use userseq_runtime::frame;
 
 use super::machine::to_io_error;
@@ -23,7 +26,9 @@ use super::restart_record::Lineage;
 use crate::context::Context;
 use crate::{Position, VoterId};
 
-const PATH: &str = "catalog/generations";
+const PATHS: [&str; 2] = ["catalog/generations-0", "catalog/generations-1"];
+/// The size to which the content of a file is padded. With the length of the padding, it fits one 4 KiB block.
+const PADDED_SIZE: usize = 4000;
 
 /// The rank of a lineage among those of its voter. The lineage that created the log has none, which ranks lowest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,17 +67,46 @@ impl GenerationFile {
     }
 }
 
-/// Reads the file. A damaged one counts as empty, since the other voters supply its content.
+/// Returns the version and the content of the file `path`, unless it is missing or damaged.
+fn read_version(disk: &dyn Disk, path: &str) -> io::Result<Option<(u64, Generations)>> {
+    let decode = |bytes: &[u8]| frame::decode::<(_, _, Vec<u8>)>(bytes).map_err(|error| to_io_error(path, error));
+    match read_file(disk, path).and_then(|bytes| decode(&bytes)) {
+        Ok((version, generations, _padding)) => Ok(Some((version, generations))),
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns the highest intact version and its content. The other voters supply the content of a damaged file.
+fn read_newest_version(disk: &dyn Disk) -> io::Result<(u64, Generations)> {
+    Ok(read_version(disk, PATHS[0])?.max(read_version(disk, PATHS[1])?).unwrap_or_default())
+}
+
+fn write_version(disk: &dyn Disk, path: &str, version: u64, generations: &Generations) -> io::Result<()> {
+    let padding = vec![0u8; PADDED_SIZE.saturating_sub(frame::encode(&(version, generations)).len())];
+    disk.overwrite_file(path, &frame::encode(&(version, generations, padding)))
+}
+
 pub(super) async fn load_generations(context: &Context) -> io::Result<()> {
     let disk = context.disk.clone();
-    let read = move || frame::decode(&read_file(&*disk, PATH)?).map_err(|error| to_io_error(PATH, error));
-    match context.environment().run_blocking(read).await {
-        Ok(generations) => drop(context.voter.generations.durable.send_replace(generations)),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => tracing::warn!(%error, "ignoring a corrupt file"),
-        Err(error) => return Err(error),
-    }
+    let (_, generations) = context.environment().run_blocking(move || read_newest_version(&*disk)).await?;
+    context.voter.generations.durable.send_replace(generations);
     Ok(())
+}
+
+/// Writes an empty version 0 to each file that is missing or damaged. A voter must report its log even if that fails.
+pub(super) async fn preallocate_files(context: &Context) {
+    let (disk, guard) = (context.disk.clone(), context.voter.generations.write_lock.clone().lock_owned().await);
+    let write = move || {
+        let _guard = guard;
+        PATHS.into_iter().try_for_each(|path| match read_version(&*disk, path)? {
+            Some(_) => Ok(()),
+            None => write_version(&*disk, path, 0, &Generations::new()),
+        })
+    };
+    if let Err(error) = context.environment().run_blocking(write).await {
+        tracing::warn!(%error, "the files {PATHS:?} cannot be preallocated");
+    }
 }
 
 /// Saves and returns a generation for `lineage` of this node's voter `id`, above every one that the node knows.
@@ -103,7 +137,9 @@ pub(super) async fn save_generations(context: &Context, generations: &Generation
     let (disk, durable) = (context.disk.clone(), file.durable.clone());
     let write = move || {
         let _guard = guard;
-        disk.write_atomic(PATH, &frame::encode(&content)).map(|()| drop(durable.send_replace(content)))
+        let version = read_newest_version(&*disk)?.0 + 1;
+        write_version(&*disk, PATHS[version as usize % 2], version, &content)
+            .map(|()| drop(durable.send_replace(content)))
     };
     let result = context.environment().run_blocking(write).await;
     result.inspect_err(|error| context.take_out_of_service(&format!("catalog storage failed: {error}")))

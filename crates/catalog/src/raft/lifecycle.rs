@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use userseq_runtime::{ClusterId, Environment, NodeId};
 
-use super::generations::{Generation, GenerationFile, create_generation, load_generations};
+use super::generations::{Generation, GenerationFile, create_generation, load_generations, preallocate_files};
 use super::log_file::{self, Operation};
 use super::log_store::LogStore;
 use super::machine::StateMachine;
@@ -221,6 +221,8 @@ async fn delete_log(context: &Context) -> io::Result<()> {
     }
     context.identity.update(|identity| identity.voter = None).await?;
     *context.voter.override_id.lock() = None;
+    // A former voter learns no later lineage, so its entries would contradict valid restart records.
+    context.voter.lineages.clear();
     remove_log_directory(context).await
 }
 
@@ -238,6 +240,7 @@ pub(super) async fn remove_record(context: &Context, id: VoterId) -> io::Result<
 pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) -> io::Result<()> {
     sole_voter::check_divergence_file(context).await?;
     context.voter.has_record_lock.get_or_init(|| lock_records(context));
+    preallocate_files(context).await;
     let environment = context.environment().create_child();
     let machine = StateMachine::open(environment.clone(), context.disk.clone(), context.feed.clone()).await?;
     let log = LogStore::open(&environment, context.disk.clone()).await?;
@@ -336,6 +339,8 @@ async fn announce_generation(
     id: VoterId,
     lineage: Lineage,
 ) -> io::Result<(Generation, VoterStatuses)> {
+    // A generation stops any other process of this voter, so none is created while a voter is unreachable.
+    collect_all_statuses(context, id).await.save_generations(context).await?;
     loop {
         let generation = create_generation(context, id, lineage).await?;
         let statuses = collect_all_statuses(context, id).await;

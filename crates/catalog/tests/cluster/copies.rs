@@ -112,3 +112,30 @@ async fn superseded_voter_votes_again_after_its_restart() {
     cluster.kill(leader);
     assert_eq!(cluster.commit(original, "second").await, Ok(2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_awaits_a_dead_voter_leaves_the_original_in_service() {
+    let mut cluster = start_cluster(3, 63).await;
+    let [leader, original, dead] = [0, 1, 2].map(|offset| (cluster.find_leader() + offset) % 3);
+    cluster.kill(dead);
+    let disk = cluster.nodes[original].disk.fork();
+    let copy = start_copy(&mut cluster, disk).await;
+    sleep(from_seconds(3)).await;
+    cluster.kill(copy);
+    sleep(from_seconds(10)).await;
+    assert!(!is_superseded(&cluster, original));
+    assert_eq!(cluster.commit(leader, "second").await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn voter_with_a_full_disk_saves_the_generation_of_a_restarted_voter() {
+    let mut cluster = Cluster::start(3, 64).await;
+    let [leader, restarted, full] = [0, 1, 2].map(|offset| (cluster.find_leader() + offset) % 3);
+    let disk = &cluster.nodes[full].disk;
+    disk.set_capacity(Some(disk.used_bytes()));
+    for sequence in 1..=3 {
+        cluster.restart(restarted).await;
+        sleep(from_seconds(10)).await;
+        assert_eq!(cluster.commit(leader, &sequence.to_string()).await, Ok(sequence));
+    }
+}

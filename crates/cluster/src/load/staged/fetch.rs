@@ -72,7 +72,8 @@ fn list_displacement_failures(state: &CatalogState) -> Vec<(NodeId, Error)> {
     let create_failure = |Peer { id, address }: &Peer| {
         (*id, ClusterError::TooFewNodes(format!("node {id}, formerly at {address}, is down")).into())
     };
-    state.iter_displaced_peers().filter(|peer| state.is_displaced(peer.id)).map(create_failure).collect()
+    let may_have_rows = |peer: &&Peer| state.is_displaced(peer.id) && state.refers_to(peer.id);
+    state.iter_displaced_peers().filter(may_have_rows).map(create_failure).collect()
 }
 
 impl StagedLoads {
