@@ -87,16 +87,6 @@ impl Context {
         self.require_free_bytes(available_bytes, flush_bytes - waived_bytes)
     }
 
-    /// Reserves room for `byte_count` bytes of acknowledged events beside the node's `unflushed_bytes`, or fails
-    /// with `overloaded`. It is for a full partition whose reserve other files have taken, so it keeps only what the
-    /// manifests and the catalog need.
-    pub async fn reserve_step_space(self: &Arc<Self>, byte_count: u64, unflushed_bytes: u64) -> Result<Reservation> {
-        // The merge of a flush may widen columns and add indexes.
-        let growth_bytes = (byte_count + unflushed_bytes) / 2;
-        self.reserve_with_margin(byte_count, unflushed_bytes + growth_bytes + self.settings().reserved_disk_bytes / 32)
-            .await
-    }
-
     /// Reserves room for a long job that writes at most `byte_count` bytes, or fails with `overloaded`.
     pub async fn reserve_disk_space(self: &Arc<Self>, byte_count: u64) -> Result<Reservation> {
         self.reserve_with_margin(byte_count, 2 * self.get_flush_bytes()).await

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tokio::sync::{Mutex, MutexGuard, Semaphore};
+use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Dataset, DatasetId, Deletion, LoadId, Replacement, Sequence};
 use userseq_model::{DeletionFilter, HashRange, Result};
 use userseq_runtime::JobPriority;
@@ -18,20 +18,9 @@ use super::state::{Interruption, OpenStore, Replica, ReplicaKey};
 use crate::NodeConfig;
 use crate::context::{Context, wait_for};
 use crate::log::{LiveStep, LogCursor, LogReader, Step, get_dataset_id, plan_step};
-use crate::space::Reservation;
 
 /// The most deletions that a store applies in one job.
 const MAX_DELETIONS_PER_JOB: usize = 64;
-
-/// The room for one step on a disk without a reserve. No other store applies such a step until it is dropped.
-type StepSpace<'a> = (Reservation, MutexGuard<'a, ()>);
-
-/// What a store keeps between its attempts to apply a step.
-struct StepCache {
-    cursor: LogCursor,
-    /// The end of the last step that was measured, and the size of its runs.
-    measurement: Option<(Sequence, u64)>,
-}
 
 /// What a store applies next.
 enum Action {
@@ -63,7 +52,6 @@ pub(super) struct Follower {
     log_reader: Arc<LogReader>,
     maintenance: Arc<Maintenance>,
     permits: Semaphore,
-    step_space_lock: Mutex<()>,
     /// The snapshot that was published when the node started.
     initial_sequence: OnceLock<Sequence>,
 }
@@ -77,15 +65,13 @@ impl Follower {
             log_reader,
             maintenance,
             permits: Semaphore::new(2 * context.config.get_job_limit()),
-            step_space_lock: Mutex::new(()),
             initial_sequence: OnceLock::new(),
         }
     }
 
     pub async fn follow_log(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<Infallible, Interruption> {
         self.get_initial_sequence();
-        let mut cache =
-            StepCache { cursor: LogCursor::new(replica.key.dataset_id, replica.key.range), measurement: None };
+        let mut cursor = LogCursor::new(replica.key.dataset_id, replica.key.range);
         loop {
             let change = store.catalog_change.notified();
             let (state, history_check) = read_state_and_check_history(store, || self.context.catalog.get_state());
@@ -104,7 +90,7 @@ impl Follower {
                     store.run_job(&self.context, skip).await?;
                     self.replicas.notify_change();
                 }
-                Some(Action::Live(step)) => self.apply_segments(state, dataset, store, step, &mut cache).await?,
+                Some(Action::Live(step)) => self.apply_segments(state, dataset, store, step, &mut cursor).await?,
                 Some(Action::Load { sequence, load_id }) => self.apply_load(state, store, sequence, load_id).await?,
                 Some(Action::LostReplacement { sequence, replacement }) => {
                     self.apply_lost_replacement(state, dataset, store, sequence, replacement).await?
@@ -114,7 +100,7 @@ impl Follower {
                 }
                 None => {
                     drop(state);
-                    cache.cursor.release_window();
+                    cursor.release_window();
                     change.await;
                 }
             }
@@ -133,11 +119,10 @@ impl Follower {
         dataset: Arc<Dataset>,
         store: &Arc<OpenStore>,
         step: LiveStep,
-        cache: &mut StepCache,
+        cursor: &mut LogCursor,
     ) -> Result<(), StorageError> {
-        let inputs = self.read_step(&state, store, &step, cache).await;
-        let Ok((inputs, space)) =
-            inputs.inspect_err(|error| tracing::debug!("{} cannot follow the log: {error}", store.key()))
+        let inputs = self.read_step(&state, store, &step, cursor).await;
+        let Ok(inputs) = inputs.inspect_err(|error| tracing::debug!("{} cannot follow the log: {error}", store.key()))
         else {
             self.context.sleep_before_retry().await;
             return Ok(());
@@ -163,7 +148,7 @@ impl Follower {
         };
         let permit = self.permits.acquire().await;
         store.run_job_at(&self.context, JobPriority::Feed, apply).await?;
-        drop((permit, space));
+        drop(permit);
         self.replicas.notify_change();
         if store.is_memory_merge_due() {
             store.memory_merge_request.notify_one();
@@ -174,16 +159,13 @@ impl Follower {
     async fn read_step(
         &self,
         state: &CatalogState,
-        store: &Arc<OpenStore>,
+        store: &OpenStore,
         step: &LiveStep,
-        cache: &mut StepCache,
-    ) -> Result<(Vec<MergeInput>, Option<StepSpace<'_>>)> {
+        cursor: &mut LogCursor,
+    ) -> Result<Vec<MergeInput>> {
         // A restart loses the unflushed commits of that snapshot. If all disks are nearly full, no replica could serve it.
-        let is_replay = store.applied_sequence() < self.get_initial_sequence();
-        let space_check = if is_replay { Ok(()) } else { self.context.check_flush_space() };
-        let needs_step_space = space_check.is_err() && self.context.has_full_partition();
-        if !needs_step_space {
-            space_check.inspect_err(|error| store.handle_full_disk(&self.context, error))?;
+        if store.applied_sequence() >= self.get_initial_sequence() {
+            self.context.check_flush_space().inspect_err(|error| store.handle_full_disk(&self.context, error))?;
         }
         let list_ranges = |applied_sequences: Range<Sequence>| {
             let table = self.replicas.get_table();
@@ -192,42 +174,7 @@ impl Follower {
             let stores = stores.filter(|store| applied_sequences.contains(&store.applied_sequence()));
             stores.map(|store| store.hash_range()).collect()
         };
-        let inputs = self.log_reader.read_step(state, step, &mut cache.cursor, list_ranges).await?;
-        if !needs_step_space {
-            return Ok((inputs, None));
-        }
-        let byte_count = match cache.measurement {
-            Some((sequence, byte_count)) if sequence == step.through => byte_count,
-            _ => self.measure_step(state, store, step.through, inputs.clone()).await?,
-        };
-        cache.measurement = Some((step.through, byte_count));
-        let space = self.reserve_step_space(byte_count).await;
-        Ok((inputs, Some(space.inspect_err(|error| store.handle_full_disk(&self.context, error))?)))
-    }
-
-    /// Returns the size of the runs of the step that ends at `sequence`, which that of its compressed `inputs` does not bound.
-    async fn measure_step(
-        &self,
-        state: &CatalogState,
-        store: &Arc<OpenStore>,
-        sequence: Sequence,
-        inputs: Vec<MergeInput>,
-    ) -> Result<u64> {
-        let dataset = state.get_dataset_by_id(store.key().dataset_id)?.clone();
-        let precision = state.get_commit_precision(dataset.id, sequence);
-        let measure = move |store: &OpenStore| store.measure_live_inputs(&dataset.schema, precision, &inputs);
-        let _permit = self.permits.acquire().await;
-        Ok(store.run_job_at(&self.context, JobPriority::Feed, measure).await?)
-    }
-
-    /// Fails with `overloaded` unless runs of `byte_count` more bytes can be flushed.
-    async fn reserve_step_space(&self, byte_count: u64) -> Result<StepSpace<'_>> {
-        let guard = self.step_space_lock.lock().await;
-        // The total of the last progress report may lack the previous step.
-        let table = self.replicas.get_table();
-        let stores = table.replicas.values().filter_map(|replica| replica.get_store());
-        let unflushed_bytes = stores.map(|store| store.statistics().memory_bytes).sum();
-        Ok((self.context.reserve_step_space(byte_count, unflushed_bytes).await?, guard))
+        self.log_reader.read_step(state, step, cursor, list_ranges).await
     }
 
     /// Applies a committed load, or waits briefly and applies nothing if it is not prepared yet.

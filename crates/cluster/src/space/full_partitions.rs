@@ -116,7 +116,7 @@ impl Context {
     }
 
     /// Returns whether this node is a replica of a full partition.
-    pub fn has_full_partition(&self) -> bool {
+    pub(super) fn has_full_partition(&self) -> bool {
         let is_local = |partition: &Partition| partition.replicas.contains(&self.node_id());
         self.space.shortages.find_full_partition(&self.catalog.get_state(), is_local).is_some()
     }

@@ -210,16 +210,11 @@ async fn nodes_with_nearly_full_disks_replay_the_published_snapshot() {
 
 /// Returns six nodes, of which the replicas of one partition have just under half of their reserve free.
 async fn start_cluster_with_full_group() -> Cluster {
-    start_cluster_with_group_space(create_config().settings.reserved_disk_bytes * 15 / 32).await
-}
-
-/// Returns six nodes, of which the replicas of one partition have `free_bytes` free.
-async fn start_cluster_with_group_space(free_bytes: u64) -> Cluster {
     let cluster = start_truncated_cluster(6).await;
     let replicas = cluster.get_state().placement.partitions[0].replicas.clone();
     for index in (0..6).filter(|&index| replicas.contains(&cluster.node(index).catalog().node_id())) {
         let disk = &cluster.disks[index];
-        disk.set_capacity(Some(disk.used_bytes() + free_bytes));
+        disk.set_capacity(Some(disk.used_bytes() + create_config().settings.reserved_disk_bytes * 15 / 32));
     }
     cluster
 }
@@ -298,17 +293,6 @@ async fn a_node_that_restarts_with_more_space_withdraws_its_report() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_group_applies_acknowledged_batches_and_a_later_deletion() {
-    check_deletion_after_batches(start_cluster_with_full_group().await).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_group_without_a_reserve_applies_the_acknowledged_batches_that_fit() {
-    let free_bytes = create_config().settings.reserved_disk_bytes * 7 / 32;
-    check_deletion_after_batches(start_cluster_with_group_space(free_bytes).await).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_full_group_stays_in_service_when_nodes_join() {
     let mut cluster = start_cluster_with_full_group().await;
     sleep(Duration::from_secs(3)).await;
@@ -320,7 +304,9 @@ async fn a_full_group_stays_in_service_when_nodes_join() {
     cluster.check_events().await;
 }
 
-async fn check_deletion_after_batches(mut cluster: Cluster) {
+#[tokio::test(start_paused = true)]
+async fn a_full_group_applies_acknowledged_batches_and_a_later_deletion() {
+    let mut cluster = start_cluster_with_full_group().await;
     for first_id in (500..1500).step_by(20) {
         let batches = vec![create_batch(first_id..first_id + 20, 0)];
         if let Ok(receipt) = cluster.node(0).ingest(DATASET, batches.clone(), None).await {

@@ -2,18 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use userseq_model::{PrecisionMap, Schema, Sequence};
+use userseq_model::Sequence;
 
 use bytes::Bytes;
 
 use super::deletion::find_purged_sequence;
 use super::directory::MANIFEST_NAME;
-use super::layer::{Layer, LayerRun};
+use super::layer::Layer;
 use super::manifest::Manifest;
 use super::merge::{Destination, Merge};
 use super::{RunFile, Store};
-use crate::build::BuildPlan;
-use crate::{MergeInput, Result, Run};
+use crate::{Result, Run};
 
 /// A manifest and its files, which stay on disk while the checkpoint exists.
 #[derive(Clone, Debug)]
@@ -37,18 +36,6 @@ impl Store {
     /// which is at least the sequence that was applied before the call.
     pub fn flush(&self) -> Result<Sequence> {
         self.write_checkpoint().map(|_| self.durable_sequence())
-    }
-
-    /// Returns the bytes that [`Self::apply_live_inputs`] would add to the next flush. It builds the runs and drops them.
-    pub fn measure_live_inputs(
-        &self,
-        schema: &Schema,
-        precision: impl Into<PrecisionMap>,
-        inputs: &[MergeInput],
-    ) -> Result<u64> {
-        let plan = BuildPlan::for_live_commits(schema, precision.into(), inputs);
-        let runs = plan.build_runs(self.hash_range, &self.options, None)?;
-        Ok(runs.into_iter().map(|run| LayerRun::new(run).run.byte_count() as u64).sum())
     }
 
     /// Returns whether a flush would delete files that no retained snapshot reads any more.
