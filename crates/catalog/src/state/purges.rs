@@ -85,7 +85,11 @@ impl CatalogState {
     /// Describes what the catalog retains for now that may have rows deleted up to `sequence`, if anything.
     pub fn find_purge_blocker(&self, sequence: Sequence) -> Option<String> {
         if let Some(table) = self.find_ended_table(sequence) {
-            return Some(format!("older snapshots still have the earlier rows of table {:?}", table.name));
+            let dataset_name = self.get_dataset_by_id(table.owner_id).map_or("", |dataset| &dataset.name);
+            return Some(format!(
+                "older or pinned snapshots of dataset {dataset_name:?} still have the earlier rows of table {:?}",
+                table.name
+            ));
         }
         let is_blocking =
             |load: &Load| self.iter_later_deletions(load).next().is_some_and(|(first, _)| first <= sequence);
