@@ -60,6 +60,9 @@ pub struct Dataset {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub rounded_ranges: Option<Arc<RoundedRanges>>,
+    /// Present while the scan for `rounded_ranges` runs. It serves backups, and is no stable interface.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_scanning_ranges: bool,
 }
 
 impl Dataset {
@@ -74,6 +77,7 @@ impl Dataset {
             warning: None,
             has_rounded_identities: false,
             rounded_ranges: None,
+            is_scanning_ranges: false,
         }
     }
 

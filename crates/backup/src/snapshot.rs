@@ -1,7 +1,7 @@
 //! Pins a snapshot and downloads its parts in parallel.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,6 +15,9 @@ use userseq_model::{QueryResponse, QueryResult, Timestamp};
 use crate::{BackupError, ReportProgress, Result};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
+const RANGE_SCAN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// After this time a plan omits the rounded ranges, so that a stalled scan does not prevent a backup.
+const RANGE_SCAN_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// Which snapshot to read, and how.
 #[derive(Clone, Copy, Debug)]
@@ -121,8 +124,16 @@ impl SnapshotPlan {
             count_events(client, dataset, &filter, Some(snapshot)).await?;
         let part_count = options.count_parts(event_count);
         // Read after the snapshot, so that the schema has every property of its events.
+        let mut description = client.get_dataset(dataset).await?;
+        // Without the scan's ranges, a restore derives wider ones from all rows.
+        let deadline = Instant::now() + RANGE_SCAN_TIMEOUT;
+        while description.is_scanning_ranges && Instant::now() < deadline {
+            client.renew_pin(dataset, pin_id, pin_duration).await?;
+            tokio::time::sleep(RANGE_SCAN_POLL_INTERVAL).await;
+            description = client.get_dataset(dataset).await?;
+        }
         Ok(Self {
-            dataset: client.get_dataset(dataset).await?,
+            dataset: description,
             snapshot,
             event_count,
             part_count,

@@ -165,7 +165,7 @@ pub struct ReadOptions {
     /// The decimal separator; by default the one that the file's other numbers prove.
     pub decimal_separator: Option<DecimalSeparator>,
     /// Whether numbers are read as by a release up to 0.3.0, to recognise a body that it stored: a spreadsheet's exponent
-    /// is an integer, `12.750.000` proves no decimal separator, and a float with two shortest spellings has Rust's.
+    /// or `007` is an integer, `12.750.000` proves no decimal separator, and a float with two shortest spellings has Rust's.
     pub has_legacy_numbers: bool,
     /// The quoting of a CSV file; by default the only one under which its rows are well-formed.
     pub quoting: Option<Quoting>,

@@ -205,7 +205,10 @@ impl<'a> Cell<'a> {
                 return parse_boolean(text).map(|flag| Some(Number::from_integer(flag.into()))).ok_or(wrong_type);
             }
             Self::Number(_) | Self::InexactNumber(_) | Self::Float(_) | Self::Decimal(_) => Some(text.into()),
-            _ if is_numeric_code(text) && conventions.options.decimal_separator.is_none() => {
+            _ if is_numeric_code(text)
+                && conventions.options.decimal_separator.is_none()
+                && !conventions.options.has_legacy_numbers =>
+            {
                 return Err(Problem::NumericCode);
             }
             _ => choose_reading(text, column, conventions)?,

@@ -59,6 +59,7 @@ fn legacy_numbers_are_read_as_by_release_0_3_0() {
         get_values(&collect_events(batches).unwrap())
     };
     assert_eq!(read_values(&["1.23457E+11"]), [Value::Integer(123_457_000_000)]);
+    assert_eq!(read_values(&["01067"]), [Value::Integer(1067)]);
     assert_eq!(read_values(&["2.000", "12.750.000"]), [2, 12_750_000].map(Value::Integer));
 }
 

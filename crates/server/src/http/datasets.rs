@@ -145,6 +145,7 @@ pub(super) fn describe_dataset(api: &Api, dataset: &userseq_catalog::Dataset) ->
         warning,
         has_rounded_identities,
         rounded_ranges,
+        is_scanning_ranges: state.range_scans.contains_key(&dataset.id),
         ..Dataset::from_schema(&dataset.name, &dataset.schema)
     }
 }

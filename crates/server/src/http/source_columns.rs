@@ -112,7 +112,7 @@ pub(super) fn list_new_columns(
                 || (load_id.is_none() && is_same_name(strip_sdk_prefix(left), strip_sdk_prefix(right)))
         };
         let check_names = |other: &str, column: &str| {
-            if is_same_column(other, column) {
+            if is_same_name(other, column) {
                 return Ok(());
             }
             Err(Error::invalid_request(format!(
