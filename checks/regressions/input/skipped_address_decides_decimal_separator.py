@@ -25,8 +25,10 @@ FILES = {
         {1.125, 2.5},
     ),
     "anonymous": (
-        'user_id,timestamp,event_type,price,client_ip\n1,2026-11-01,buy,"1,250",\n2,2026-11-01,buy,"2,500",\n'
-        f",2026-11-01,view,,{ADDRESS}\n",
+        (
+            'user_id,timestamp,event_type,price,client_ip\n1,2026-11-01,buy,"1,250",\n2,2026-11-01,buy,"2,500",\n'
+            f",2026-11-01,view,,{ADDRESS}\n"
+        ),
         {1250, 2500},
     ),
 }
