@@ -12,4 +12,4 @@ the seventh decimal place counted once.
 **Limit.** The wait ends after an hour, so that a stalled scan prevents no backup. An export over HTTP does not wait. Such a copy still gets
 its ranges from all rows; no fix was tried for that.
 
-**Test.** `backup_during_range_scan_merges_events`.
+**Tests.** `backup_during_range_scan_merges_events`, and the expected failure `http_export_during_range_scan_merges_events`.
