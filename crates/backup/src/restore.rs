@@ -67,15 +67,6 @@ pub async fn restore_backup(
         client
             .put_dataset(dataset, &DatasetDefinition { event_order, ..DatasetDefinition::from_schema(&schema) })
             .await?;
-        // The events may predate the types. This changes no type, and keeps the reload check of words such as `NA`.
-        let mut untyped_schema = schema.clone();
-        untyped_schema.properties.iter_mut().for_each(|property| property.property_type = PropertyType::Unknown);
-        client
-            .put_dataset(
-                dataset,
-                &DatasetDefinition { event_order: None, ..DatasetDefinition::from_schema(&untyped_schema) },
-            )
-            .await?;
         ranges = restore_identity_precision(client, dataset, (location, manifest), concurrency).await?;
         // Before the events, so that a consumer that starts meanwhile does not read the topic from its beginning.
         if let Some(offsets) = &manifest.plan.offsets {

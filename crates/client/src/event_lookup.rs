@@ -7,7 +7,6 @@ use crate::{Client, ClientError};
 
 impl Client {
     /// Returns an Arrow stream of the events that match the encoded `filter` of a reload check, or no bytes if there is none.
-    /// A line of JSON precedes it, with the properties that have always been strings.
     /// The events that the load `load_id` replaces are left out.
     pub async fn find_events(&self, dataset: &str, filter: Bytes, load_id: Option<u64>) -> Result<Bytes, ClientError> {
         let customize = |request: RequestBuilder| request.query(&[("load_id", load_id)]).body(filter.clone());

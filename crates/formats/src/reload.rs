@@ -190,7 +190,7 @@ impl<'a> StoredEvents<'a> {
         let old_text = match &respelling.old_value {
             OldValue::SameInstant | OldValue::ShiftedTimestamp(_) => return,
             OldValue::Instant(text) => Some(text.clone()),
-            OldValue::Null | OldValue::UntypedNull => None,
+            OldValue::Null => None,
             OldValue::InProperty(other) => {
                 self.former_properties.insert(other);
                 for reading in list_typed_readings(format_value(value.clone(), self.precision).as_ref(), self.precision)
@@ -378,7 +378,7 @@ fn is_old_value(
     precision: IdentityPrecision,
 ) -> bool {
     match (old_value, stored_text) {
-        (OldValue::Null | OldValue::UntypedNull, stored_text) => stored_text.is_none(),
+        (OldValue::Null, stored_text) => stored_text.is_none(),
         (OldValue::InProperty(_) | OldValue::ShiftedTimestamp(_), _) | (_, None) => false,
         (OldValue::Text(text), Some(_)) => format_old_text(text, is_number, precision).as_ref() == stored_text,
         (OldValue::Instant(text), Some(stored_text)) => is_same_instant(text, stored_text),

@@ -72,7 +72,7 @@ impl RespellingLog {
             }
             // Such a word was null while the property had no type.
             Cell::Bare(text) if is_property && text.len() <= "<NA>".len() && is_null_marker(text) => {
-                add(OldValue::UntypedNull)
+                add(OldValue::Null)
             }
             _ => {}
         }

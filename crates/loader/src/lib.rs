@@ -11,7 +11,7 @@ use tokio::task::JoinError;
 use userseq_client::wire::{FinishedPart, LoadCommit, MAX_EVENT_BODY_BYTES, SLICE_CONTENT_TYPE, SliceAddress};
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, Input, ReadOptions, ReloadFilter, infer_schema, take_slice_batches};
-use userseq_model::{ConflictPolicy, ErrorCode, EventBatch, HashRange, PrecisionMap, RESPELLING_COLUMN};
+use userseq_model::{ConflictPolicy, EventBatch, HashRange, PrecisionMap, RESPELLING_COLUMN};
 use userseq_storage::{Slice, StorageError};
 
 /// The most keys of one lookup of stored events.
@@ -100,12 +100,7 @@ pub async fn check_readings<T: Send + 'static>(
     let precision = client.get_dataset(dataset).await?.get_identity_precision();
     let check = move || -> userseq_model::Result<_> {
         let mut stored_batches = Vec::new();
-        for mut body in bodies {
-            let header = body.split_to(body.iter().position(|byte| *byte == b'\n').map_or(0, |index| index + 1));
-            let declared_strings = serde_json::from_slice(&header).map_err(|error| {
-                userseq_model::Error::new(ErrorCode::Internal, format!("invalid header of the stored events: {error}"))
-            })?;
-            batches.iter_mut().for_each(|batch| batch.remove_untyped_nulls(&declared_strings));
+        for body in bodies {
             let input = Input::from_bytes("stored events", body, Some(Format::Arrow), &ReadOptions::default())?;
             for batch in input.read_batches(&infer_schema(std::slice::from_ref(&input))?)? {
                 stored_batches.push(batch?);

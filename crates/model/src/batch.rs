@@ -58,8 +58,6 @@ pub enum OldValue {
     /// The event's timestamp plus this many microseconds. It applies only to a row with an `event_id`, since equal rows
     /// without one can be distinct events of adjacent microseconds.
     ShiftedTimestamp(i64),
-    /// No value, which a word such as `NA` is while its property has no type.
-    UntypedNull,
 }
 
 impl EventBatch {
@@ -67,12 +65,6 @@ impl EventBatch {
     /// and cannot afford their lookups.
     pub fn remove_shifted_timestamps(&mut self) {
         self.respellings.retain(|respelling| !matches!(respelling.old_value, OldValue::ShiftedTimestamp(_)));
-    }
-
-    /// Removes each [`OldValue::UntypedNull`] of `declared_strings`, the properties that have always had a type.
-    pub fn remove_untyped_nulls(&mut self, declared_strings: &BTreeSet<String>) {
-        self.respellings
-            .retain(|entry| entry.old_value != OldValue::UntypedNull || !declared_strings.contains(&entry.column));
     }
 
     /// Returns the distinct [`Self::source_columns`] of `batches`.

@@ -188,7 +188,6 @@ impl CatalogState {
         self.losses.remove(&dataset.id);
         self.record_predecessor(&dataset);
         self.exact_datasets.remove(&dataset.id);
-        self.declared_strings.remove(&dataset.id);
         self.rounded_ranges.remove(&dataset.id);
         self.range_scans.remove(&dataset.id);
         self.last_provisional_sequences.remove(&dataset.id);

@@ -237,9 +237,6 @@ pub struct CatalogState {
     /// The replaced entries of `displaced_members` whose disks may still exist. Read them with [`Self::iter_unpurged_peers`].
     #[serde(default)]
     unpurged_member_ids: OrdSet<NodeId>,
-    /// Read them with [`Self::get_declared_strings`].
-    #[serde(default)]
-    declared_strings: OrdMap<DatasetId, Arc<std::collections::BTreeSet<String>>>,
 }
 
 impl CatalogState {

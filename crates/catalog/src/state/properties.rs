@@ -1,12 +1,10 @@
 //! Adds and widens the properties of a dataset in one step, so that concurrent writers agree on names and types.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Property, PropertyType};
 
-use super::{CatalogState, Dataset, DatasetId, Proposal, PutDataset, WidenDataset};
+use super::{CatalogState, Dataset, Proposal, PutDataset, WidenDataset};
 use crate::Rejection;
 
 /// A [`PutDataset`] that widens the properties that the dataset has, and accepts narrower types for them. A dataset that it
@@ -43,32 +41,14 @@ impl Proposal for ExtendDataset {
             state.exact_datasets.insert(dataset.id, false);
         }
         state.track_source_columns(dataset.id, &new_properties);
-        if !self.is_provisional {
-            state.record_declared_strings(dataset.id, &new_properties, &self.definition.properties);
-        }
         Ok(dataset)
-    }
-}
-
-impl CatalogState {
-    /// Returns the properties that were declared as `string` when they were added, and never as `unknown`, so that no event
-    /// has null for a word such as `NA`. Those that a load added are not among them, since its input may be an export.
-    pub fn get_declared_strings(&self, dataset_id: DatasetId) -> Arc<BTreeSet<String>> {
-        self.declared_strings.get(&dataset_id).cloned().unwrap_or_default()
-    }
-
-    fn record_declared_strings(&mut self, dataset_id: DatasetId, new_properties: &[Property], properties: &[Property]) {
-        let names = Arc::make_mut(self.declared_strings.entry(dataset_id).or_default());
-        let new_strings = new_properties.iter().filter(|property| property.property_type == PropertyType::String);
-        names.extend(new_strings.map(|property| property.name.clone()));
-        for property in properties.iter().filter(|property| property.property_type == PropertyType::Unknown) {
-            names.remove(&property.name);
-        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use userseq_model::{Property, PropertyType};
+
     use super::*;
 
     fn create_command(name: &str, property_type: PropertyType, known_names: Option<Vec<String>>) -> ExtendDataset {

@@ -246,15 +246,12 @@ impl LoadPreparer {
             Err(error) => return Ok(Err(error)),
         };
         let (staged, precision) = (self.staged.clone(), state.get_identity_precision(dataset.id));
-        let declared_strings = state.get_declared_strings(dataset.id);
         // A replacement deletes the other readings that its range had when it began.
         let is_replacement = state.find_replacement(load_id).is_some();
         let catalog = self.context.catalog.clone();
         let check = move |store: &OpenStore| {
             let has_duplicate = |batch: &EventBatch, snapshot: &Snapshot| {
-                let mut batch = batch.clone();
-                batch.remove_untyped_nulls(&declared_strings);
-                let batches = std::slice::from_ref(&batch);
+                let batches = std::slice::from_ref(batch);
                 let filter = ReloadFilter::new(batches);
                 let selection = snapshot.select_keys(&filter.list_keys(), usize::MAX)?;
                 let Some(selection) = selection.filter(|selection| !selection.runs().is_empty()) else {

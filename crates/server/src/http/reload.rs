@@ -27,7 +27,6 @@ pub(super) struct LookupParameters {
 }
 
 /// Returns the events that match the filter in the body as an Arrow stream, or no bytes if there is none.
-/// A line of JSON precedes them, with the properties that have always been strings.
 /// It serves the command line, and is no stable interface.
 #[utoipa::path(
     post,
@@ -54,9 +53,7 @@ pub(super) async fn find_events(
     if events.batches().is_empty() {
         return Ok(Vec::new());
     }
-    let header = format!("{}\n", serde_json::json!(*api.node.catalog().get_state().get_declared_strings(dataset.id)));
-    let encode = move || encode_live_body(events.batches()).map(|stream| [header.into_bytes(), stream].concat());
-    Ok(api.environment.run_blocking(encode).await.map_err(Error::from)?)
+    Ok(api.environment.run_blocking(move || encode_live_body(events.batches())).await.map_err(Error::from)?)
 }
 
 /// Returns `batches`, unless they would duplicate events of `dataset` or merge two columns in one property.
@@ -92,10 +89,8 @@ async fn check_readings(
     api: &Api,
     dataset: &Dataset,
     load_id: Option<u64>,
-    mut batches: Vec<EventBatch>,
+    batches: Vec<EventBatch>,
 ) -> Result<Vec<EventBatch>> {
-    let declared_strings = api.node.catalog().get_state().get_declared_strings(dataset.id);
-    batches.iter_mut().for_each(|batch| batch.remove_untyped_nulls(&declared_strings));
     if batches.iter().all(|batch| batch.respellings.is_empty()) {
         return Ok(batches);
     }

@@ -103,17 +103,14 @@ async fn a_commit_is_refused_only_if_its_slice_would_now_be_refused_for_another_
     let cluster = TestCluster::start_single_node().await;
     let path = format!("/v1/datasets/{DATASET}");
     let build_body = |values| &*format!("timestamp,event_type,user_id,price,label\n2026-11-01,buy,{values}\n").leak();
-    for (first_type, slice, batch, status) in [
-        ("unknown", "ana,1.250,\n2026-11-01,buy,bo,0.5,", "ana,1250,", 409),
-        ("unknown", "ana,1.25,\n2026-11-01,buy,bo,1.250,", "ana,1250,", 200),
-        ("unknown", "ana,1.250,\n2026-11-01,buy,bo,0.5,", "ana,1250,\n2026-11-01,buy,ana,1.25,", 200),
-        ("unknown", "ana,1,NA", "ana,1,", 409),
-        ("unknown", "ana,1,NA", "ana,2,", 200),
-        ("string", "ana,1,NA", "ana,1,", 200),
+    for (slice, batch, status) in [
+        ("ana,1.250,\n2026-11-01,buy,bo,0.5,", "ana,1250,", 409),
+        ("ana,1.25,\n2026-11-01,buy,bo,1.250,", "ana,1250,", 200),
+        ("ana,1.250,\n2026-11-01,buy,bo,0.5,", "ana,1250,\n2026-11-01,buy,ana,1.25,", 200),
+        ("ana,1,NA", "ana,1,", 409),
+        ("ana,1,NA", "ana,2,", 200),
     ] {
         cluster.send(Method::DELETE, &path, "").await.expect_json();
-        let definition = &*format!(r#"{{"properties": {{"label": "{first_type}"}}}}"#).leak();
-        cluster.send(Method::PUT, &path, definition).await.expect_json();
         cluster
             .send(Method::PUT, &path, r#"{"properties": {"price": "decimal", "label": "string"}}"#)
             .await
