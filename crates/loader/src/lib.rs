@@ -88,7 +88,7 @@ pub async fn check_readings<T: Send + 'static>(
         let filters = ReloadFilter::new(&batches).split_range(HashRange::FULL, MAX_LOOKUP_KEY_COUNT);
         (Vec::from_iter(filters.iter().map(ReloadFilter::encode)), batches)
     };
-    let (filters, mut batches) = tokio::task::spawn_blocking(encode_filters).await?;
+    let (filters, batches) = tokio::task::spawn_blocking(encode_filters).await?;
     let mut bodies = Vec::new();
     for filter in filters {
         bodies.push(client.find_events(dataset, filter.into(), load_id).await?);

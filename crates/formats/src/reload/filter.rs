@@ -13,6 +13,9 @@ use crate::names::Reserved;
 use crate::parse::format_instant_key;
 use crate::splitting::{copy_values, get_text};
 
+/// An encoded entry takes about 80 bytes.
+const MAX_ENTRY_COUNT: usize = 1 << 18;
+
 /// Matches every stored event that is a respelled row of some batches, in any of its readings, and few others.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReloadFilter {
@@ -77,17 +80,19 @@ impl ReloadFilter {
         self.entries.retain(|(key, _)| predicate(key));
     }
 
-    /// Splits the part of the filter for the users in `range` into filters of at most `max_key_count` keys.
+    /// Splits the part of the filter for the users in `range` into filters of at most `max_key_count` keys, each of
+    /// which fits a request. A key with many rows can be in several.
     pub fn split_range(&self, range: HashRange, max_key_count: usize) -> Vec<Self> {
         let entries = &self.entries[self.entries.partition_point(|(key, _)| key.user_hash < range.first)..];
         let entries = &entries[..entries.partition_point(|(key, _)| key.user_hash <= range.last)];
-        let create_filter = |groups: &[&[_]]| Self {
+        let create_filter = |entries: &[_]| Self {
             ignored_columns: self.ignored_columns.clone(),
             time_columns: self.time_columns.clone(),
-            entries: groups.concat(),
+            entries: entries.to_vec(),
         };
         let groups = Vec::from_iter(entries.chunk_by(|left, right| left.0 == right.0));
-        groups.chunks(max_key_count).map(create_filter).collect()
+        let split_groups = |groups: &[&[_]]| Vec::from_iter(groups.concat().chunks(MAX_ENTRY_COUNT).map(create_filter));
+        groups.chunks(max_key_count).flat_map(split_groups).collect()
     }
 
     /// Returns the matching rows of `stored_batch`, if any. It omits most repeats of a row without an `event_id`.
