@@ -9,32 +9,19 @@ Cause: each such number has a second reading, which the budget of decoded bodies
 Control: the numbers have four decimal places.
 """
 
-import random
 import re
 from pathlib import Path
 
+from decimal_slice import stage_decimal_slice
+
 from harness import IS_CONTROL, Cluster, check, run_case
 
-ROW_COUNT = 600_000
-COLUMN_COUNT = 10
-PLACE_COUNT = 4 if IS_CONTROL else 3
 MAX_PEAK_MIB = 1100
-LOADS_PATH = "/v1/datasets/ads/loads"
 
 
 def case():
-    header = "user_id,timestamp,event_type," + ",".join(f"value_{index}" for index in range(COLUMN_COUNT))
-    first_lines = f"{header}\n0,1793520000,view{',0.5' * COLUMN_COUNT}\n"
-    values, generator = [f"{index / 1000:.{PLACE_COUNT}f}" for index in range(1000, 200_000)], random.Random(1)
-    body = first_lines + "".join(
-        f"{index},{1793520000 + index},view,{','.join(generator.choices(values, k=COLUMN_COUNT))}\n"
-        for index in range(ROW_COUNT)
-    )
     with Cluster(1, node_options=["--memory-limit", "1GiB"]) as cluster:
-        cluster.run_command("load", "ads", cluster.write_file("first.csv", first_lines), check=True)
-        path = f"{LOADS_PATH}/{cluster.request('POST', LOADS_PATH)[1]['load_id']}/parts/0/attempts/1/slices/0"
-        status, reply = cluster.request("PUT", path, body, {"Content-Type": "text/csv"}, timeout=120)
-        assert status in (200, 413), reply
+        status, _reply = stage_decimal_slice(cluster, scale=4 if IS_CONTROL else 3)
         peak_mib = int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{cluster.pids[0]}/status").read_text())[1]) >> 10
         print(f"status {status}, peak {peak_mib} MiB")
         check(peak_mib <= MAX_PEAK_MIB, f"expected a peak of at most {MAX_PEAK_MIB} MiB, got {peak_mib}")
