@@ -75,5 +75,5 @@ duplicate only if it is one both among all stored events and among those that th
 |---|---|---|
 | The other write follows the replicas' check of a load, in a reading that is not of a time. | `prepared_load_misses_other_reading` | That check reads the whole load, so it is not repeated for each epoch. |
 | The reading is of a `user_id`, and the load is open. | `open_load_misses_other_user_id` | The column first carried these too, and the replicas found nothing: the other id lies in another partition. |
-| Simultaneous writes meet a change of leader, a node that cannot reach it, or replicas that are 5 s behind. | None; it follows from the design. | The locks are advisory, so that they stop no feed. |
-| Simultaneous batches of `ingest` or `consume` differ in a reading that is not of a time. | None; it follows from the code. | The client looks those up before the node takes the lock. |
+| Simultaneous writes meet a change of leader, a node that cannot reach it, or replicas that are 5 s behind. | `leader_change_loses_row_locks` | The locks are advisory, so that they stop no feed. |
+| Simultaneous batches of `ingest` or `consume` differ in a reading that is not of a time. | `simultaneous_ingests_miss_other_reading` | The client looks those up before the node takes the lock. |

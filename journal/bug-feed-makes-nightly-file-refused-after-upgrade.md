@@ -13,3 +13,5 @@ has the property's own name, its entry refuses nothing: the same two files are a
 distinguishes it from a new file.
 
 **Tests.** `feed_makes_nightly_file_refused_after_upgrade` and `a_feed_that_may_predate_a_source_column_is_accepted`.
+
+**Open.** `second_punctuated_file_is_refused_after_upgrade` shows the refusal of the second file, and is expected to fail.

@@ -10,7 +10,7 @@
 lower version in place (`Disk::overwrite_file`). Counting a voter that has not saved the generation was not built: it would forget the
 generation in a restart, and could then form a quorum with the superseded process.
 
-**What remains** (from the code; not run). The wait still occurs if the overwrite fails: on a read-only disk, a full copy-on-write file system,
-or a disk that has had no free block since before the upgrade to 0.4.0.
+**What remains.** The wait still occurs if the overwrite fails: on a read-only disk, a full copy-on-write file system,
+or a disk that has had no free block since before the upgrade to 0.4.0. `full_voter_blocks_upgrade` shows the last; the others follow from the code.
 
 **Tests.** `full_voter_blocks_restart`, and `voter_with_a_full_disk_saves_the_generation_of_a_restarted_voter`.

@@ -12,6 +12,6 @@ fingerprint of that reading is used. Trying both separators on every body was no
 
 That reading also gives a float with two shortest spellings the one that 0.3.0 read (`ArrowColumn::with_legacy_ties`).
 
-**Open.** The repeated slice, which has no script. No fix was tried.
+**Open.** The repeated slice (`legacy_slice_with_other_reading_is_refused`). No fix was tried.
 
 **Tests.** `legacy_batch_with_other_reading_is_refused`, `legacy_batch_with_float_tie_is_refused` and `legacy_float_ties_are_read_as_by_release_0_3_0`.

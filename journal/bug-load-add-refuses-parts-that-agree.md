@@ -10,3 +10,5 @@ After parts with the versions `17.1` and `13.0`, one with an empty column was re
 **Limit.** If both other parts come first, the second is refused, since the load is ambiguous until the part with `17.1` is added.
 
 **Test.** `load_add_refuses_parts_that_agree`.
+
+**Open.** `load_add_depends_on_part_order` shows the limit, and is expected to fail.

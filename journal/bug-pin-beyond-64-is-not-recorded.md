@@ -10,3 +10,5 @@ that race past that check still get a pin in memory, as without a quorum, and th
 **Cost.** Each store reads up to 1,024 records for its snapshot floor.
 
 **Test.** `pin_beyond_64_is_not_recorded`. The two tests of late requests take their number of other pins from the constant.
+
+**Open.** `concurrent_pins_exceed_limit` shows the race, and is expected to fail.

@@ -15,3 +15,5 @@ as the message's fault: the alternative would stop the partition for good.
 
 **Tests.** `bot_refuses_later_load_of_its_hours`, `kafka_dead_letters_valid_event_of_bot`, `small_load_beside_bot_exceeds_memory`,
 `shared_id_slows_feed_quadratically`; `a_filter_omits_the_other_events_of_a_key_and_most_repeats`.
+
+**Open.** `kafka_large_lookup_dead_letters_valid_event` shows the remaining dead letter, and is expected to fail.

@@ -22,3 +22,5 @@ rest of the loads that are open then, and a few seconds.
 **Cost.** While a drained node remains, each load causes a flush of every store with unflushed events, at most once in 4 s.
 
 **Tests.** `removal_waits_for_flush_interval` and `a_removal_after_a_load_does_not_wait_for_the_flush_interval`.
+
+**Open.** The 409 still names any open load. `removal_names_unrelated_load` shows that, and is expected to fail.

@@ -14,3 +14,5 @@ replacement does, so that this sequence is a snapshot.
 earlier one whose files it retains. A replica that starts its scan after that reads a later snapshot.
 
 **Test.** `restart_during_range_scan_merges_events`.
+
+**Open.** `purge_deadline_widens_rounded_ranges` shows the limit, and is expected to fail.

@@ -9,3 +9,5 @@
 **Cost.** That slice exceeds the budget of such a node and must be split. dad39a8, which had no such reading, took it in 291 MiB.
 
 **Test.** `slice_with_three_decimals_exceeds_memory`.
+
+**Open.** `slice_with_three_decimals_is_refused` shows the cost, and is expected to fail.
