@@ -1,6 +1,6 @@
 # A blank file replaced a table
 
-**Found by** an independent model tester. An empty UTF-16 file gave a table without rows and columns.
+**Found by** an independent model test. An empty UTF-16 file gave a table without rows and columns.
 
 **Cause.** The HTTP endpoint tested the bytes before decoding them, and the command line tested only for zero bytes.
 

@@ -1,6 +1,6 @@
 # CSV exports had live formulas and lost values
 
-**Found by** an independent model tester. The export of events had `=1+1` as it stood, and its empty strings came back as null.
+**Found by** an independent model test. The export of events had `=1+1` as it stood, and its empty strings came back as null.
 
 **Cause.** A reader could not tell an export from another file. Removing the escape or keeping `""` in all files would change the
 events of other writers, and so duplicate stored ones.

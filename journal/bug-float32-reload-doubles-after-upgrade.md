@@ -1,6 +1,6 @@
 # A reload doubled float32 events of 0.2.0
 
-**Found by** an independent model tester. 200,000 rows gave 200,015 events.
+**Found by** an independent model test. 200,000 rows gave 200,015 events.
 
 **Cause.** Release 0.2.0 rounded ties to even, and 0.3.0 did not.
 

@@ -1,6 +1,6 @@
 # The reload check missed an acknowledged batch
 
-**Found by** an independent model tester. A row that was sent again in another spelling within a second counted twice.
+**Found by** an independent model test. A row that was sent again in another spelling within a second counted twice.
 
 **Cause.** The lookup read only the published snapshot.
 

@@ -1,6 +1,6 @@
 # The reload check refused a new event
 
-**Found by** an independent model tester. A click was refused because another click of the same second had no `country`.
+**Found by** an independent model test. A click was refused because another click of the same second had no `country`.
 
 **Cause.** The check compared one column, and not the rest of the identity.
 

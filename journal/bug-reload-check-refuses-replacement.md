@@ -1,6 +1,6 @@
 # The reload check refused a replacement
 
-**Found by** an independent model tester. A load that replaced a misread day was refused as a duplication.
+**Found by** an independent model test. A load that replaced a misread day was refused as a duplication.
 
 **Cause.** The check counted events that the commit deletes.
 

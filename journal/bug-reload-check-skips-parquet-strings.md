@@ -1,6 +1,6 @@
 # The reload check missed times in Arrow strings and spreadsheets
 
-**Found by** an independent model tester. A row whose property was a Parquet timestamp counted twice when it came again as a
+**Found by** an independent model test. A row whose property was a Parquet timestamp counted twice when it came again as a
 Parquet string, or as `3/13/2026 10:00`.
 
 **Cause.** The bulk copy of Arrow strings recorded no other reading, and text had one only if it began with an ISO date.

@@ -1,6 +1,6 @@
 # A second S3 load doubled events
 
-**Found by** an independent model tester. Once a property was declared, loading the same objects again gave 100 events
+**Found by** an independent model test. Once a property was declared, loading the same objects again gave 100 events
 for 50 rows.
 
 **Cause.** A node checked only datasets of release 0.2.0, although a new type changes readings in any.

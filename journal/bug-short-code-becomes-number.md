@@ -1,6 +1,6 @@
 # `007` became a number, and `0930` was refused
 
-**Found by** an independent model tester. `007` was stored as 7 in an `integer`. The time `0930`, which release 0.3.0 accepted, got 400.
+**Found by** an independent model test. `007` was stored as 7 in an `integer`. The time `0930`, which release 0.3.0 accepted, got 400.
 
 **Cause.** The [check for codes](bug-leading-zero-lost-in-later-load.md) began at four digits.
 

@@ -1,6 +1,6 @@
 # The mark of a table's export depended on its names
 
-**Found by** an independent model tester. With the column `Version, major`, the export's `1.10` came back as a decimal. Conversely,
+**Found by** an independent model test. With the column `Version, major`, the export's `1.10` came back as a decimal. Conversely,
 another writer's `user_id,"Total Spend"` passed for an export, so its quoted numbers became strings, unlike in release 0.3.0.
 
 **Cause.** The mark was any quoted name without a comma. Many writers quote a name with a space.

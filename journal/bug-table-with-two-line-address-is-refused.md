@@ -1,6 +1,6 @@
 # A table with a two-line address was refused
 
-**Found by** an independent model tester. Release 0.3.0 stored it.
+**Found by** an independent model test. Release 0.3.0 stored it.
 
 **Cause.** The [check for stray quotes](bug-table-unpaired-quote-drops-rows.md) counted every delimiter, so `Berlin, DE` looked like a row.
 

@@ -1,6 +1,6 @@
 # A column of only `NA` became null
 
-**Found by** an independent model tester. The region `NA` was null if its file had no other region, and text otherwise.
+**Found by** an independent model test. The region `NA` was null if its file had no other region, and text otherwise.
 
 **Cause.** A word for null proves no type, and an untyped column can hold only null.
 

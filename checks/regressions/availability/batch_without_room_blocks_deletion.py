@@ -8,8 +8,8 @@ Expected: the deletion becomes visible.
 
 Got: the batch and the deletion are acknowledged, and neither is visible after 130 s.
 
-Cause: batches are refused only once the full nodes have reported, and a replica applies only what it can flush
-(`reserve_step_space` in crates/cluster/src/space.rs).
+Cause: batches are refused only once the full nodes have reported, and no replica applies one below 16 MiB of free space
+(`check_flush_space` in crates/cluster/src/space.rs).
 """
 
 import os

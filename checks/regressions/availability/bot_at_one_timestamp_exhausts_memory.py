@@ -1,6 +1,6 @@
 """Merges decode all of a user's events that share a timestamp at once, so a bot with a stuck clock ends the node repeatedly.
 
-Promises: the brief's bots of ten million events; docs/storage-format.md: a build's "memory depends neither on
+Promises: bots of ten million events; docs/storage-format.md: a build's "memory depends neither on
     the size of the input nor on that of a user".
 Steps: one node with `--memory-limit 400MB`. A watchdog stands in for the kernel's OOM killer: it kills the node if its anonymous
     memory exceeds 1.5 times the limit. Send ten million events of one user with one timestamp and distinct ids, in live

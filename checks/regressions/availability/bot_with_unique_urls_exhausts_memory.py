@@ -1,6 +1,6 @@
 """Merges hold all distinct strings of one user in memory, so a bot in the live feed ends every replica, also after restarts.
 
-Promises: the brief's bots of ten million events, data may exceed memory; docs/storage-format.md: a build's
+Promises: bots of ten million events, data may exceed memory; docs/storage-format.md: a build's
     "memory depends neither on the size of the input nor on that of a user".
 Steps: three nodes with `--memory-limit 500MB`. A watchdog stands in for the kernel's OOM killer: it kills a node whose
     anonymous memory exceeds 1.5 times the limit. Send up to ten million events of one user in live batches of 25,000, each event

@@ -4,7 +4,7 @@ Steps, on three nodes: fill the disks of nodes 0 and 1 until batches get 429. St
 Start node 2, wait until it is ready, and send it batches. With --control, node 2 stops after the space is freed.
 
 Got: 429 "the disk of ... has ... free bytes" for about 15 s, with figures from before the clean-up. Every disk is almost empty.
-Expected: 200, as before 695716ef. docs/operations.md gives that 429 only "if most replicas of a partition are full".
+Expected: 200. docs/operations.md gives that 429 only "if most replicas of a partition are full".
 
 Cause: `exchange_reports` (crates/cluster/src/space/full_partitions.rs) gives each report in the file `full-nodes` a new
 lifetime, whatever its age. A node withdraws its report once, so a peer that is down then never learns of it.

@@ -3,7 +3,7 @@
 Steps: send 300 batches of 1,000 new events of one minute, to which their timestamps are truncated. A third have the all-zero
 advertising id. Each has the property `day`. Compare the shortest times of the first and the last 20 batches.
 Got: the last take many times as long. With dad39a8 they take the same time.
-Expected: a constant time. "Bots and shared devices can each carry ten million events", at the full live rate (the brief).
+Expected: a constant time. A bot or a shared device can have ten million events, at the full live rate.
 Cause: any text that may be a time has a second reading (crates/formats/src/respellings.rs, `add_text`), so each batch fetches, decodes and
 hashes every stored event of that user and timestamp (`check_reload` in crates/formats/src/reload.rs).
 Control: `day` is no date.

@@ -4,7 +4,7 @@ Steps: 0.3.0 loads a million events without ids, half with a decimal. After the 
 the scan lasts as long as that of a larger dataset. 40 HTTP loaders each send one slice of 4 MB, with ids and no decimal, to
 a node with a memory limit of 1 GiB. Ten seconds later, send three batches of 4 MB to another, new dataset.
 Got: each gets 429 "this node has too many uploads in progress", until the scan ends.
-Expected: 200, as before 6ee8f1a6. "Bulk loads ... do not delay live events" (W11).
+Expected: 200, as before 6ee8f1a6. "Bulk loads ... do not delay live events".
 Cause: `add_slice` (crates/server/src/http/loads.rs:208) holds its `UploadBudget` reservation, and the overdraft, while
 `parse_events` (crates/server/src/http/events.rs:192) waits for the whole scan.
 Control: the disk is not slow, so the scan ends at once.

@@ -4,7 +4,7 @@ Steps: a producer stamps two impressions without an id with `time.time()`: 17900
 stored as .123456 and .123457. They are consumed in two batches.
 Got: the second is a dead letter, since "loading it again would duplicate it"; without that topic the consumer stops.
 dad39a8 counts both.
-Expected: two events (W4). The stored one came from the same format, so it cannot be a truncated reading of the second.
+Expected: two events. The stored one came from the same format, so it cannot be a truncated reading of the second.
 Cause: `find_text_shift` (crates/formats/src/parse/timestamp.rs) offers the adjacent microsecond as another reading, and
 `remove_csv_respellings` (crates/model/src/batch.rs) keeps `ShiftedTimestamp` for live batches.
 Control: the second is another microsecond later.

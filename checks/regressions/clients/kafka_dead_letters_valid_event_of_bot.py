@@ -3,7 +3,7 @@
 Steps: timestamps are dates. Load three million events of a shared id on one day, with unique URLs, the property `day` and no
 `event_id`. Consume one more event of that id and day.
 Got: the message goes to the dead-letter topic, and is never counted. dad39a8 stores it.
-Expected: it is stored. "Bots and shared devices can each carry ten million events" (the brief).
+Expected: it is stored. A bot or a shared device can have ten million events.
 Cause: the date in `day` makes the reload check fetch every event of that user and timestamp, which exceeds `MAX_RESPONSE_BYTES`
 (crates/cluster/src/event_lookup.rs:69). `commit_messages` (crates/userseq/src/kafka/worker.rs) takes that 413 as a fault of the
 message.

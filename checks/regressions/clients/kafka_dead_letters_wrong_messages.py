@@ -4,10 +4,9 @@ Steps: load 100 events without an `event_id` from Parquet, with the timestamp pr
 as JSON, and then 900 new events. Every second message has `userId` in place of `user_id`. Run `consume` with
 `--dead-letter-topic`.
 Got: valid new events go to the dead-letter topic with the error of another user's event, and are never stored.
-Expected: only the 100 overlapping messages go there. "`consume` commits each message exactly once" (K1, K2).
-Cause: `find_refused_messages` (crates/userseq/src/kafka/refusals.rs) zips the decoded rows with the messages, but
-`decode_messages` (decode.rs, `parse_by_naming`) returns all plain rows before all restyled rows. `commit_messages` repeats that
-until the refused messages happen to be hit.
+Expected: only the 100 overlapping messages go there. "`consume` commits each message exactly once".
+Cause: `find_refused_messages` (crates/userseq/src/kafka/refusals.rs) zips the decoded rows with the messages, but an undone fix
+(journal/bug-kafka-two-naming-styles-slow-consumer.md) made `decode_messages` return all plain rows before all restyled rows.
 Control: every message has `user_id`.
 Needs: pyarrow, a build with `--features kafka`, and kafka_broker.py.
 """

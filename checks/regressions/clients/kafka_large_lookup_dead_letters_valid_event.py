@@ -3,7 +3,7 @@
 Steps: timestamps are dates. Load 300,000 events of a shared id on one day, with unique URLs of 1 KB and no `event_id`. Consume one
 more event of that id and day, whose `url` is the number `101.0`.
 Got: the message goes to the dead-letter topic, and is never counted.
-Expected: it is stored. "Bots and shared devices can each carry ten million events" (the brief).
+Expected: it is stored. A bot or a shared device can have ten million events.
 Cause: `ReloadFilter` ignores a column with a second reading, so all stored events match, which exceeds `MAX_RESPONSE_BYTES`
 (crates/cluster/src/event_lookup.rs). `commit_messages` (crates/userseq/src/kafka/worker.rs) takes that 413 as a fault of the message.
 Control: its `url` is `/checkout`.

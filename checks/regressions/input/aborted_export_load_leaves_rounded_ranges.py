@@ -6,7 +6,7 @@ bid of the same user and time, with the revenues 0.0000121 and 0.0000122. With -
 
 Got: both batches are acknowledged, and the dataset has one event. It has `has_rounded_identities` for good, although it has
 never had a row of an earlier release.
-Expected: two events, as in b00414c. "Aborted loads and unfinished attempts never appear" (G9), and a failed `load` is discarded (L1).
+Expected: two events, as in b00414c. "Aborted loads and unfinished attempts never appear", and a failed `load` is discarded.
 
 Cause: `offer_rounded_ranges` (crates/userseq/src/commands/load.rs) proposes `RoundIdentities` before the upload, and now also
 for a dataset that the load has not created. The abort neither drops that dataset nor removes its ranges.

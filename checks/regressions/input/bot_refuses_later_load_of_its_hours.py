@@ -4,7 +4,7 @@ Steps: load `server=a`, in which a bot has 200 page views a second for four hour
 load `server=b`, in which it has one other page view in each of those seconds.
 Got: "the stored events with the same user_id and timestamp exceed 268435456 bytes", and nothing is committed, although only 200
 events share a timestamp. dad39a8 loads the file.
-Expected: the load commits. "Bots and shared devices can each carry ten million events" (the brief), and "Files and datasets have
+Expected: the load commits. A bot or a shared device can have ten million events, and "Files and datasets have
 no size limit" (docs/limits.md, which does not list this one).
 Cause: a directory value, like a date property, makes the reload check look up every row. `find_published_events`
 (crates/cluster/src/event_lookup.rs:141) sends 16,384 keys in one request, and `MAX_RESPONSE_BYTES` (line 69) applies to all

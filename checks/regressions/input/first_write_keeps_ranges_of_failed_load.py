@@ -3,7 +3,7 @@
 Steps: declare a dataset, and fail a load of an export of release 0.2.0's events. While another load is still open, commit one live batch.
 Abort that load. Then send two batches, each with one click in the ranges, which differ only in the seventh decimal place.
 Got: both are acknowledged, and they count once.
-Expected: two clicks. "Aborted loads and unfinished attempts never appear" (G9).
+Expected: two clicks. "Aborted loads and unfinished attempts never appear".
 Cause: `load` sets the ranges before its upload, and the dataset's first commit makes them permanent.
 Control: the first batch follows the abort.
 """

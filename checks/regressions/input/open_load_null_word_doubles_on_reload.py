@@ -3,9 +3,9 @@
 Steps: a load over HTTP stages a CSV with the new column `coupon`, which is only `NULL` and so is read as null. A live batch with
 `?add_columns=true` adds `coupon` as a `string`. The load commits. The same file is loaded again.
 Got: the second load succeeds, and the dataset has 3 events.
-Expected: 2 events; the second load is refused or adds nothing (W5; docs/loading.md, Rows that were read in another way).
-Cause: `CommitWithSchema` (crates/catalog/src/state/batch_types.rs) applies `ExtendDataset`, whose `record_declared_strings`
-takes the inferred type for a declaration and ignores the open load that has the property as `unknown`.
+Expected: 2 events; the second load is refused or adds nothing (docs/loading.md, Rows that were read in another way).
+Cause: an undone fix (journal/bug-batch-with-none-is-refused-beside-null.md) took the batch's inferred type for a declaration, and
+ignored the open load that has the property as `unknown`.
 Control: the live batch follows the commit.
 """
 

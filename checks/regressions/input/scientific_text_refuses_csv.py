@@ -3,7 +3,7 @@
 Steps: declare `term` a `string`, and load a CSV file with the terms `shoes`, `6.022e23` and `hat`.
 Got: "may have lost digits; export the column as text", although it is text, which pandas and `csv` do not quote. So do `1e+100`
 and sentinels such as `3.4028235e+38`. dad39a8 and b00414c store all of them as they are written.
-Expected: the file loads, as the same rows in NDJSON do. The column's other values show that it has no floats (L7).
+Expected: the file loads, as the same rows in NDJSON do. The column's other values show that it has no floats.
 Cause: `has_lost_digits` (crates/formats/src/parse/exponent.rs) covers exponents up to 308, in place of 19, the largest
 of a 64-bit id, and `respell_label` applies it whatever the column's other values are. `--float-labels text` avoids it,
 but the error does not name that option.

@@ -1,8 +1,7 @@
 """A file with a skipped row, which release 0.3.0 loaded, adds no events when it is loaded again after the upgrade.
 
 Steps: with USERSEQ_RELEASED_BIN, load files with a repeated header line and `--rejected-rows`. Upgrade, and load them again.
-Expected: one event each. That release stored numbers and dates beside such a line as text. The number keeps that type, and the
-file with the date is refused (docs/loading.md: Rows that were read in another way).
+Expected: one event each, without a refusal. Both releases store numbers and dates beside such a line as text.
 Control: no upgrade.
 """
 
@@ -30,7 +29,7 @@ def case():
         for dataset in VALUES:
             for command in ("load", "ingest"):
                 result = write_events(command, dataset)
-                assert result.returncode == 0 or (dataset == "dates" and "duplicate" in result.stderr), result.stderr
+                assert result.returncode == 0, result.stderr
             event_count = cluster.query(dataset, {"type": "count"})[1]["rows"][0]["events"]
             check(event_count == 1, f"dataset {dataset} has {event_count} events after the reload")
 
