@@ -318,15 +318,24 @@ fn a_topic_that_is_recreated_under_a_running_consumer_is_an_error() {
 }
 
 /// `broker_down` closes the listener and binds its port again, and aborts the process if that fails. A child that another
-/// test is spawning holds the old listener until its `exec`, so this test runs in a process of its own.
+/// test is spawning holds the old listener until its `exec`, so a test that calls it needs a process of its own.
+/// Returns `false` in that process, and `true` once the test has passed there.
+fn run_in_own_process(test_name: &str) -> bool {
+    const ISOLATION_VARIABLE: &str = "USERSEQ_TEST_IS_ISOLATED";
+    if std::env::var_os(ISOLATION_VARIABLE).is_some() {
+        return false;
+    }
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(["--exact", test_name]).env(ISOLATION_VARIABLE, "1");
+    let output = command.stderr(Stdio::inherit()).output().unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stdout), &["ok. 1 passed"]);
+    true
+}
+
 #[test]
 fn a_consumer_outlasts_an_outage_of_the_broker() {
-    const ISOLATION_VARIABLE: &str = "USERSEQ_TEST_IS_ISOLATED";
-    if std::env::var_os(ISOLATION_VARIABLE).is_none() {
-        let mut command = Command::new(std::env::current_exe().unwrap());
-        command.args(["--exact", "consume::a_consumer_outlasts_an_outage_of_the_broker"]).env(ISOLATION_VARIABLE, "1");
-        let output = command.stderr(Stdio::inherit()).output().unwrap();
-        return assert_contains(&String::from_utf8_lossy(&output.stdout), &["ok. 1 passed"]);
+    if run_in_own_process("consume::a_consumer_outlasts_an_outage_of_the_broker") {
+        return;
     }
     let (shell, broker) = (start_cluster(1), Broker::start());
     let _consumer = Background::discard_log(shell.spawn(&broker.format_command("")));

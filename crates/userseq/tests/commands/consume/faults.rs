@@ -254,6 +254,9 @@ fn a_worker_does_not_return_to_a_failed_node() {
 
 #[test]
 fn an_unreachable_group_coordinator_causes_no_reconnection() {
+    if run_in_own_process("consume::faults::an_unreachable_group_coordinator_causes_no_reconnection") {
+        return;
+    }
     let (shell, broker) = (start_cluster(1), Broker::start_brokers(2, TOPICS));
     let mock = broker.get_mock();
     (0..PARTITION_COUNT).for_each(|partition| mock.partition_leader("events", partition, Some(1)).unwrap());
