@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use arrow_array::{ArrayRef, RecordBatch};
 use arrow_schema::SchemaRef;
 
-use crate::arrow::{EVENT_ORDER_KEY, FILE_MAGIC, IpcReader, ParquetFile, check_range_index, get_header};
+use crate::arrow::{EVENT_ORDER_KEY, FILE_MAGIC, IpcReader, ParquetFile, get_header};
 use crate::names::Reserved;
 use crate::source::{self, Content, Source};
 use crate::text::{Chunk, Syntax, TextReader};
@@ -129,7 +129,6 @@ impl BlockReader {
                 } else {
                     IpcReader::open_stream(name, content.reader)?
                 };
-                check_range_index(descriptor, &reader.schema)?;
                 let layout = Layout::Arrow(reader.schema.clone());
                 Ok(Self {
                     layout,
@@ -152,7 +151,6 @@ impl BlockReader {
         let name = &descriptor.name;
         let (source, byte_count) = content.into_source(source).map_err(|cause| Error::from_read(name, cause))?;
         let file = ParquetFile::open(name, source)?;
-        check_range_index(descriptor, &file.schema())?;
         let (layout, batch_row_count) = (Layout::Arrow(file.schema()), get_batch_row_count(&file.schema()));
         let parquet_file = Some(file.clone());
         let (group_count, mut next_row) = (file.row_groups().len() as u64, 1_u64);

@@ -7,7 +7,6 @@ mod ipc;
 mod page_limit;
 mod panic_guard;
 mod parquet;
-mod range_index;
 mod rounded_ranges;
 mod strings;
 
@@ -15,7 +14,6 @@ pub(crate) use column::{ArrowColumn, get_dictionary_type, infer_property_type};
 pub(crate) use convert::convert_record_batch;
 pub(crate) use ipc::{FILE_MAGIC, IpcReader, count_decompressed_ipc_bytes};
 pub(crate) use parquet::ParquetFile;
-pub(crate) use range_index::check_range_index;
 pub(crate) use rounded_ranges::ROUNDED_RANGES_KEY;
 
 /// The key of the schema metadata in which a written file keeps its dataset's `event_order`, as a JSON list.
