@@ -52,6 +52,8 @@ pub(super) struct TopicReader {
     message_positions: Positions,
     /// The partitions in which the message before the position has been requested, and has not arrived.
     unverified_partitions: BTreeSet<u32>,
+    /// The partitions that have delivered the message that their marker refers to. None may follow it before the position.
+    linked_partitions: BTreeSet<u32>,
     /// The partitions that have been read to their end since they were assigned.
     ended_partitions: BTreeSet<u32>,
     /// `None` while nothing is being fetched.
@@ -104,6 +106,7 @@ impl TopicReader {
             positions,
             message_positions: Positions::new(),
             unverified_partitions: BTreeSet::new(),
+            linked_partitions: BTreeSet::new(),
             ended_partitions: BTreeSet::new(),
             last_poll_time: None,
         })
@@ -195,6 +198,8 @@ impl TopicReader {
         {
             if link_marker(next_offset, compute_position(message)) != checksum {
                 self.unverified_partitions.insert(partition);
+            } else {
+                self.linked_partitions.insert(partition);
             }
             return Ok(());
         }
@@ -233,6 +238,13 @@ impl TopicReader {
                     partition,
                     format!("offset {offset} holds another message than the one that was read"),
                 ))
+            }
+            Some(position)
+                if self.linked_partitions.contains(&partition)
+                    && find_linked_offset(*position) < Some(offset)
+                    && offset + 1 < position.next_offset =>
+            {
+                Err(self.describe_replacement(partition, format!("offset {offset} holds a message, but held none")))
             }
             position => Ok(position.is_none()),
         }
@@ -281,6 +293,7 @@ impl TopicReader {
         }
         self.ended_partitions.clear();
         self.unverified_partitions.clear();
+        self.linked_partitions.clear();
         let ranges = self.connection.fetch_offset_ranges(&self.partitions);
         let Ok(ranges) = ranges.inspect_err(|error| eprintln!("warning: {error:#}; retrying")) else {
             return Ok(false);
