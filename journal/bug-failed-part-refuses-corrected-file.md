@@ -5,9 +5,9 @@ A part failed on a repeated header, which had made a column of dates text. The c
 
 **Cause.** `load-add` recorded its readings before it had validated every row.
 
-**Fix.** It records them after staging the last slice, and before finishing the part. Only the reading of words such as `NULL` is still
-recorded first: staged slices give an `unknown` property its type, with which a repeated attempt would no longer find the conflict.
+**Failed attempt.** It recorded them after staging the last slice. The script passed, but a part that was refused for its readings
+[left its types in the load](bug-refused-part-leaves-its-types.md). A lasting wrong type is worse than a refusal, so the change was undone.
 
-**Cost.** A part that contradicts another is refused after its upload instead of before it.
+**Open.** Abort the load and begin it again, as the error says. Keeping the readings per attempt was not tried.
 
-**Test.** `failed_part_refuses_corrected_file`.
+**Test.** `failed_part_refuses_corrected_file`, an expected failure.

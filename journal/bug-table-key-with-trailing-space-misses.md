@@ -6,8 +6,8 @@ The CSV keys `Spring Sale ` and `"'+red, +shoes"` gave null columns for events w
 **Cause.** A put [read the key like a CSV label](bug-lookup-key-differs-from-property.md), which is trimmed, and removed the `'` as the
 escape of a formula. Events from other formats keep the spaces, and all but those of an export keep the `'`.
 
-**Fix.** The file cannot show which spelling the events have, so both match. An unquoted key keeps its spaces, and the marker column
-`_key_has_spaces` matches it without them too. A key still loses its `'`, since flat results and exports without a `string` column have
+**Fix.** The file cannot show which spelling the events have, so both match. An unquoted key [loses its spaces](bug-padded-keys-escape-conflict-check.md), and the marker column
+`_key_has_spaces` matches it with any spaces too. A key still loses its `'`, since flat results and exports without a `string` column have
 no mark in their header, and `_key_was_escaped` matches it with the `'` too. Keys of `event_type` get the same markers.
 
 Matching without a marker was not built: it would change the answers of tables from NDJSON and Parquet, whose keys are exact.

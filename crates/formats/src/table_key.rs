@@ -79,14 +79,10 @@ pub(crate) fn format_table_key<'a>(
             conventions.proves_date_order(column)
                 || cell.format_value().is_some_and(|key| KeyReading::UnorderedDate.format_key(&key).is_some())
         };
-        // Events from other formats than CSV keep the spaces around a value.
-        let verbatim_cell = if let Cell::Bare(text) = cell { Cell::String(text) } else { cell };
         return match cell.respell_label(column, conventions)? {
             // Two spellings of a date become one key, so that the put compares their rows.
-            Some(Cell::Date(_)) if has_date_reading() && !conventions.has_repeated_date(column) => {
-                verbatim_cell.to_text()
-            }
-            respelled => respelled.unwrap_or(verbatim_cell).to_text(),
+            Some(Cell::Date(_)) if has_date_reading() && !conventions.has_repeated_date(column) => cell.to_text(),
+            respelled => respelled.unwrap_or(cell).to_text(),
         };
     }
     match cell.to_number(key_type, column, conventions) {

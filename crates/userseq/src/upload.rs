@@ -65,19 +65,6 @@ impl Part {
         fingerprint: Option<u64>,
         before_finishing: impl FnOnce() -> Result<()>,
     ) -> Result<ReadReport<FinishedPart>> {
-        let report = self.stage_slices(loader, number, fingerprint).await?;
-        before_finishing()?;
-        loader.finish_part(number, report.outcome).await?;
-        Ok(report)
-    }
-
-    /// Stages every slice as a new attempt of part `number`, which counts only after [`Loader::finish_part`].
-    pub async fn stage_slices(
-        self,
-        loader: &Loader<'_>,
-        number: u32,
-        fingerprint: Option<u64>,
-    ) -> Result<ReadReport<FinishedPart>> {
         let report_progress = |event_count| self.progress.set_message(format!("{} events", format_count(event_count)));
         let mut rounded_value_count = 0;
         let groups = self.groups.inspect_ok(|batches| rounded_value_count += EventBatch::count_rounded_values(batches));
@@ -91,7 +78,10 @@ impl Part {
             )
             .await;
         self.progress.finish_and_clear();
-        Ok(ReadReport { outcome: totals?, rounded_value_count })
+        let totals = totals?;
+        before_finishing()?;
+        loader.finish_part(number, totals).await?;
+        Ok(ReadReport { outcome: totals, rounded_value_count })
     }
 }
 

@@ -20,7 +20,6 @@ use crate::{DateOrder, DecimalSeparator, Error, FloatLabels, Input, ReadOptions,
 
 const SURVEY_NAME: &str = "load_survey";
 const FLOAT_LABELS_FIX: &str = "pass --float-labels with every part";
-const NULL_WORDS_PREFIX: &str = "words such as NULL in column";
 /// The columns that settle a number whose own column proves no separator.
 const ALL_NUMBERS: &str = "the numeric columns";
 
@@ -87,11 +86,6 @@ impl Input {
             ReadingCollector { survey, options, readings: &mut readings }.add_survey(schema);
         }
         Ok(readings)
-    }
-
-    /// Returns whether the reading of `key` follows from the type that its part gives an `unknown` property.
-    pub fn is_type_reading(key: &str) -> bool {
-        key.starts_with(NULL_WORDS_PREFIX)
     }
 
     /// Returns false for Parquet and Arrow, unless a timestamp, a number or an untyped property is stored as a string.
@@ -165,7 +159,7 @@ impl ReadingCollector<'_> {
         };
         if let Some(reading) = null_word_reading {
             // The files of every format decide the type together.
-            let key = format!("{NULL_WORDS_PREFIX} {name:?}; declare the type of the property");
+            let key = format!("words such as NULL in column {name:?}; declare the type of the property");
             self.readings.insert(key, reading.to_owned());
         }
         if property_type == PropertyType::String {

@@ -463,7 +463,7 @@ fn a_lookup_key_is_read_like_its_property() {
         (PropertyType::String, "code,label\n01/03/2026,a\n13/03/2026,b", "01/03/2026"),
         (PropertyType::String, "code,last_day\n01/03/2026,31/03/2026", "2026-03-01"),
         (PropertyType::String, "code,label\n2.0,a\n2.1.3,b", "2.0"),
-        (PropertyType::String, "code,label\n spring ,a", " spring "),
+        (PropertyType::String, "code,label\n spring ,a", "spring"),
         (PropertyType::String, "code,label\nNA,a", "NA"),
         (PropertyType::String, "\"code\"\t\"label\"\n\"north\"\t\"a\"", "north"),
     ];

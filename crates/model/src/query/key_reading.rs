@@ -24,7 +24,7 @@ pub enum KeyReading {
     WholeFloat,
     /// The key `120` may have been `120.0`. A key that still has such a spelling was quoted, and is exact.
     ConvertedFloat,
-    /// A key with spaces around it is also the `string` without them, as an unquoted CSV field of an event is.
+    /// An unquoted CSV key had spaces around it. That of a property has lost them, and that of `event_type` has not.
     TrimmedText,
     /// The key `+red` may have been `'+red`, whose apostrophe was read as the escape of a formula.
     UnescapedFormula,
@@ -49,7 +49,7 @@ impl KeyReading {
 
     /// Returns whether a put with this recorded reading may have converted keys. A value then also matches the key that it is read as.
     pub fn may_have_converted(self) -> bool {
-        !matches!(self, Self::WholeFloat | Self::TrimmedText)
+        self != Self::WholeFloat
     }
 
     /// Returns whether such a put may have kept the text of unquoted keys. A key then also matches the value that it is read as.

@@ -2,7 +2,6 @@
 //!
 //! A load is named by its idempotency key, so that machines can agree on a name beforehand, such as the date.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -119,19 +118,11 @@ impl AddArguments {
         ensure!(load.committed.is_none(), "load {:?} is already committed", self.name.key);
         let part = self.source.read_part(inputs.clone(), &schema).await?;
         let readings = Input::list_part_readings(&inputs, &schema)?;
-        let record_readings = async |readings: BTreeMap<String, String>| match readings.is_empty() {
-            true => Ok(()),
-            false => client.record_load_readings(loader.dataset, loader.load_id, &readings).await,
-        };
-        // Later attempts read with the types of staged slices, and so would not find these readings again.
-        let (type_readings, value_readings) = readings.into_iter().partition(|(key, _)| Input::is_type_reading(key));
-        record_readings(type_readings).await?;
+        if !readings.is_empty() {
+            client.record_load_readings(loader.dataset, loader.load_id, &readings).await?;
+        }
         let ReadReport { outcome: totals, rounded_value_count } =
-            part.stage_slices(&loader, self.part, Some(fingerprint)).await?;
-        self.input.report_rejected_rows(&options)?;
-        // An attempt that fails on a row must not bind the other parts.
-        record_readings(value_readings).await?;
-        loader.finish_part(self.part, totals).await?;
+            part.upload(&loader, self.part, Some(fingerprint), || self.input.report_rejected_rows(&options)).await?;
         // The first attempt to finish counts, and that of another process may have had other files.
         let (_, load) = self.name.open_load(&client).await?;
         ensure!(self.is_part_finished(&load, fingerprint)?, "load {:?} was discarded and begun again", self.name.key);

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde::Deserialize;
 use userseq_client::wire::{DatasetDefinition, DeletionRequest, TableDefinition};
-use userseq_formats::{Input, ReadOptions, open_inputs};
+use userseq_formats::{Input, ReadOptions, find_table_key_type, open_inputs};
 use userseq_model::query::Scope;
 use userseq_model::{EventBatch, MIN_TIMESTAMP, Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp};
 use userseq_reference::{Commit, CommitKind, Dataset, TableContent, is_response_open};
@@ -83,7 +83,8 @@ impl ReferenceArguments {
         let options = declared_schema.iter().fold(self.input.create_read_options()?, ReadOptions::adapt_to_schema);
         let inputs = entries.iter().map(|entry| open_inputs(&entry.files, &options)).collect::<Result<Vec<_>, _>>()?;
         let mut schema = declared_schema.map_or_else(|| infer_schema(&inputs.concat()), Ok)?;
-        let contents = self.table.iter().map(|argument| read_table(argument)).collect::<Result<Vec<_>>>()?;
+        let contents =
+            self.table.iter().map(|argument| read_table(argument, &schema, &options)).collect::<Result<Vec<_>>>()?;
         let tables = Vec::from_iter(contents.iter().map(|content| content.table.clone()));
         let watermark = self.watermark.unwrap_or_else(|| jiff::Timestamp::now().as_microsecond());
         let parse_query = |schema: &Schema| {
@@ -124,13 +125,29 @@ fn read_schema(path: &Path) -> Result<Schema> {
     Ok(schema)
 }
 
-/// Reads the table that a value of `--table` names. Of two rows with one key, the first counts.
-fn read_table(argument: &str) -> Result<TableContent> {
+/// Reads the table that a value of `--table` names.
+fn read_table(argument: &str, event_schema: &Schema, event_options: &ReadOptions) -> Result<TableContent> {
     let [name, key, path] = argument.splitn(3, '=').collect::<Vec<_>>()[..] else {
         bail!("--table: expected NAME=KEY=FILE, found {argument:?}");
     };
-    let inputs =
-        open_inputs(&[path.into()], &ReadOptions { table_key: Some(key.to_owned()), ..ReadOptions::default() })?;
+    let options = ReadOptions {
+        table_key: Some(key.to_owned()),
+        table_key_type: find_table_key_type(event_schema, key),
+        ..ReadOptions::default()
+    };
+    match read_table_file(name, key, path, &options) {
+        // `event_options` describe other files, so they apply only to a table that is invalid without them. A pipe cannot be reread.
+        Err(_) if Path::new(path).is_file() => {
+            let ReadOptions { date_order, decimal_separator, float_labels, .. } = *event_options;
+            read_table_file(name, key, path, &ReadOptions { date_order, decimal_separator, float_labels, ..options })
+        }
+        outcome => outcome,
+    }
+}
+
+/// Of two rows with one key, the first counts.
+fn read_table_file(name: &str, key: &str, path: &str, options: &ReadOptions) -> Result<TableContent> {
+    let inputs = open_inputs(&[path.into()], options)?;
     let (mut schema, progress) = (infer_schema(&inputs)?, start_input_bar("Reading", &inputs));
     let batches = parse_inputs(inputs, schema.clone(), count_cores(), progress.clone()).collect::<Result<_>>()?;
     progress.finish_and_clear();
