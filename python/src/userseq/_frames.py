@@ -213,15 +213,15 @@ def encode_table(table: pa.Table, survey: str | None = None) -> bytes:
     return bytes(sink.getvalue())
 
 
-def split_table(table: pa.Table, first_row: int = 0) -> Iterator[tuple[int, pa.Table]]:
-    """Yield slices that each fit one request, with the index of their first row."""
+def split_table(table: pa.Table, first_row: int = 0, divisor: int = 1) -> Iterator[tuple[int, pa.Table]]:
+    """Yield slices that each fit one request, with the index of their first row. `divisor` shortens them."""
     is_small = table.nbytes <= MAX_SLICE_BYTES and table.num_rows * table.num_columns <= MAX_SLICE_CELL_COUNT
     middle = table.num_rows // 2
-    if (is_small and table.num_rows <= MAX_SLICE_ROW_COUNT) or table.num_rows <= 256:
+    if (is_small and table.num_rows * divisor <= MAX_SLICE_ROW_COUNT) or table.num_rows <= 256:
         yield first_row, table
     else:
-        yield from split_table(_trim_dictionaries(table.slice(0, middle)), first_row)
-        yield from split_table(_trim_dictionaries(table.slice(middle)), first_row + middle)
+        yield from split_table(_trim_dictionaries(table.slice(0, middle)), first_row, divisor)
+        yield from split_table(_trim_dictionaries(table.slice(middle)), first_row + middle, divisor)
 
 
 def _trim_dictionaries(table: pa.Table) -> pa.Table:

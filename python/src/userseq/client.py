@@ -30,6 +30,7 @@ from userseq.queries import Count, Query
 from userseq.result import Result
 
 # A commit returns only when the replicas have sorted the whole load.
+_SLICE_DIVISORS = (1, 8, 64)
 LOAD_COMMIT_TIMEOUT_SECONDS = 3600.0
 # The replicas get this long to find the events of a deletion before it commits.
 DELETION_TIMEOUT_SECONDS = 120.0
@@ -483,7 +484,17 @@ class Client:
         return self._request(method, path, _frames.encode_table(rows, survey), headers=headers)
 
     def _stage_table(self, load_path: str, table: pa.Table) -> None:
-        part_path, attempt, slices = f"{load_path}/parts/0", secrets.randbits(63), list(_frames.split_table(table))
+        # Only a node knows which values have a second reading, which counts against its memory for one slice.
+        for divisor in _SLICE_DIVISORS:
+            try:
+                return self._stage_attempt(load_path, table, divisor)
+            except RequestError as error:
+                if error.code != "too_large" or divisor == _SLICE_DIVISORS[-1]:
+                    raise
+
+    def _stage_attempt(self, load_path: str, table: pa.Table, divisor: int) -> None:
+        part_path, attempt = f"{load_path}/parts/0", secrets.randbits(63)
+        slices = list(_frames.split_table(table, divisor=divisor))
         survey = self._survey_slices(load_path, [rows for _, rows in slices]) if len(slices) > 1 else None
         for index, (first_row, rows) in enumerate(slices):
             path = f"{part_path}/attempts/{attempt}/slices/{index}"
