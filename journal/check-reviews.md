@@ -146,24 +146,27 @@ Sixteen scripts that had lost their expected failure were run. `directory_replac
 An independent model review of 6a24bde..0637e08 found only the undo of the `eventId` rule weaker: its Rust test was deleted, and its
 script is an expected failure.
 
-The table is an independent model review of the commits from 0637e08 to c70c76a. Only the cases marked "run" were run, with a build of 4416dd1.
+The table is an independent model review of the commits from 0637e08 to e631f09. Only the cases marked "run" were run, with a build of 4416dd1.
 
 | change | as strict? | reason and outcome |
 |---|---|---|
 | `a_commit_is_refused_only_if_its_slice_would_now_be_refused_for_another_reading` expected 200 instead of 409 for `NA` beside null in a declared `string` (5d06003, df791a2). | No; restored (c9a348f). | A reload that 0.3.0 refused counted twice (run), so the fix was undone. `moved_null_word_doubles_on_reload` keeps the case. |
 | The same test lost its two cases of a `user_id` (c49604c). | No; not restored. | They were new since 0637e08. `open_load_misses_other_user_id` keeps the bug as an expected failure. |
 | `a_marker_of_another_topic_is_an_error` accepts either of two errors (7a92bed). | Weaker for the cause, stricter for the outcome. | The comparison of topic ids alone satisfies it, and it now counts the events. `kafka_marker_hides_truncated_partition` requires the marker's error (run). |
-| `a_lookup_key_is_read_like_its_property` expects a key to keep its spaces (e35e581). | No; restored in a script. | Nothing else required that a put of a padded CSV key matches a CSV event. `table_key_with_trailing_space_misses` now does (run). |
+| `a_lookup_key_is_read_like_its_property` expected a key to keep its spaces (e35e581). | No; restored (b594a6c). | `table_key_with_trailing_space_misses` now also requires that such a key matches a CSV event. |
 | `do_readings_conflict` ignores an empty reading (5fc8f22). | Stricter. | It follows the catalog's rule. The expected conflicts are unchanged, and the property test still compares every accepted pair with one load. |
 | `a_scan_keeps_the_first_sequence_without_an_uncommitted_load` expects 2 instead of 1 (21e42a0). | Yes. | Sequence 2 is a gap without rows, and a second command must still not move it. |
 | The tests of late pin requests create 1,024 other pins instead of 64 (68decc8). | Yes. | They still reach the pin that the catalog does not record. |
 | The test of a buffered HTTP/1.0 body has no free disk space (5baa1f2). | Yes. | Its sizes, waits and errors are unchanged. Another test covers the file. |
 | `restarted_node_forgets_full_replica` moved to `full_replica_restart.py` (695716e, b21eca1). | Stricter. | It has the same sizes and waits, and no batch may be accepted. Only the new script awaits the voter's replacement. |
 | The tests of event lookups and reloads use `ReloadFilter` instead of keys. | Yes. | They have the same inputs, timeouts and results, and now cover the filter. |
+| `a_range_index_is_refused_only_if_it_has_the_event_ids` is deleted (6c93a9a). | No; not restored. | Its fix, which was new since 0637e08, is undone. `parquet_range_index_loses_event_ids` is an expected failure. |
+| A second test that stops a mock broker runs in its own process (e30b266). | Yes. | Its body is unchanged, it is not retried, and the parent requires that exactly one test passes. |
+| `userseq reference` reads table keys as `table put` does (b594a6c). | Justified, but not independent. | It would repeat a mistake of the put, so only tests with literal results check that reading. |
 | Two scripts moved their setup to `slow_range_scan.py` and `decimal_slice.py`. | Yes. | No size, delay or assertion changed. |
 | `skipped_row_reload_after_upgrade` accepted a refusal that only the undone 6ee8219 caused. | No; corrected. | It now requires that each reload succeeds (run). |
 
-The checker and the reference engine are unchanged, and no existing script became an expected failure or was excluded from CI.
+The checker and the reference engine are unchanged, and no script of 0637e08 became an expected failure or was excluded from CI.
 Commands and checkpoint fields are appended, and no release has the changed nested types. From the code, the commands of 0.3.0 replay
 with the same sequences and rejections. Data directories of earlier builds of 0.4.0 may not open.
 
@@ -174,6 +177,7 @@ These behaviours, among others in the README, are worse than in 0.3.0 and are do
 - `docs/limits.md` counts 150 bytes per second reading, so [a slice gets 413](bug-slice-with-three-decimals-exceeds-memory.md) that 0.3.0 took in 291 MiB.
 - A live batch with `none` [is refused](bug-batch-with-none-is-refused-beside-null.md) beside an equal row with null.
 - Two naming styles [slow a Kafka consumer](bug-kafka-two-naming-styles-slow-consumer.md).
+- A load of CSV [takes twice as long](cost-of-fixes.md), from files that are 9% larger.
 - A dataset refuses its 1,025th pin.
 
 ## Arguments that no fix exists

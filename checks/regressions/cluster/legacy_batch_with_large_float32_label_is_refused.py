@@ -2,7 +2,7 @@
 
 Steps: 0.3.0 commits a keyed Parquet batch whose `campaign` is the float32 123456792. Upgrade, and repeat the batch.
 Got: 400, "may have lost digits", although the batch is stored.
-Expected: the first `sequence` (W2, W3).
+Expected: the first `sequence`.
 Cause: under `has_legacy_numbers`, `ArrowColumn::NarrowFloat` (crates/formats/src/arrow/column.rs) still yields
 `Cell::InexactNumber`, so `list_legacy_readings` finds no valid reading.
 Control: the value is 123456.

@@ -4,7 +4,7 @@ Steps: put the table while `code` is `unknown`, load an event with the code 7, a
 Result: 400, `the keys " 07" and " 7" are one value of type integer`.
 Expected: the row of 7, since "beside the key `7`, the key `07` matches no number" (docs/tables.md), as before commit
 e35e5810.
-Cause: `format_table_key` keeps the spaces, and the exception in `LookupTable::index_aliases` needs the exact key `7`
+Cause: an undone fix kept the spaces, and the exception in `LookupTable::index_aliases` needs the exact key `7`
 and a key that starts with `0`.
 Control: the keys have no padding.
 """

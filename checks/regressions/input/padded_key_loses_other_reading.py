@@ -4,7 +4,7 @@ Steps: events have the `string` values `120.0` and `02/03/2026`. Put a table wit
 one with `2026-03-02 ` and `01/03/2026` under `--date-order dmy`.
 Result: both events get null, although the tables have `_key_was_float` and `_key_is_dmy`.
 Expected: they match the padded keys (docs/tables.md: Keys with two spellings), as before commit e35e5810.
-Cause: `format_table_key` keeps the space, and `LookupTable::find_respelled_row` looks up the converted value only
+Cause: an undone fix kept the space, and `LookupTable::find_respelled_row` looks up the converted value only
 among the exact keys, not among the trimmed aliases.
 Control: the keys have no padding.
 """

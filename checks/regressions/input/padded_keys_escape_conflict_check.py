@@ -5,7 +5,7 @@ and `spring`, whose rows differ. If that is refused, put it with `--on-conflict 
 Result: the first put succeeds. `fall` has no advertiser, and `spring` that of the later row, although the cells of both
 events equal those of the first rows. `--on-conflict keep-first` gives the same answer.
 Expected: a refusal, and then the first row of each key (docs/tables.md: Files), as before commit e35e5810.
-Cause: `format_table_key` keeps the spaces, so the put compares no rows. CSV events lose them, and
+Cause: an undone fix kept the spaces, so the put compares no rows. CSV events lose them, and
 `LookupTable::remove_conflicts` silently removes the trimmed alias.
 Control: the repeated keys have no padding.
 """

@@ -1,11 +1,11 @@
-"""The documented way to reload a file with a `RangeIndex` doubles the events of the other files of its directory.
+"""The formerly documented way to reload a file with a `RangeIndex` doubles the events of the other files of its directory.
 
 Steps: pandas writes two days with the index `event_id`. The ids of one are consecutive, and a `RangeIndex`; the other has
 a gap, and so a column. Release 0.3.0 loads the directory. Upgrade, and load it again, with `--rename event_id=` if the
 error advises that "as release 0.3.0 did".
 Result: 9 events. The option also drops the ids of the second file, which 0.3.0 kept.
 Expected: 6, since loading a file twice adds nothing (docs/loading.md: Columns; CHANGELOG.md), or a refusal.
-Cause: `check_range_index` advises an option that applies to every file of the load.
+Cause: an undone fix (journal/bug-parquet-range-index-loses-event-ids.md) advised an option that applies to every file of the load.
 Control: both files have a `RangeIndex`.
 """
 

@@ -4,7 +4,7 @@ Steps: declare `price` as `unknown`. Part 0 has day-first dates. Part 1 gets a w
 price `free`, and is refused. Add the right file, with the price 5, as part 1, and commit.
 Result: `price` is a `string` for good, and cannot be summed.
 Expected: an `integer`, since nothing of refused input is committed (docs/limits.md), as before commit 5fc8f227.
-Cause: `AddArguments::run` compares the readings only after `stage_slices`, which makes every such refusal a trigger of
+Cause: an undone fix compared the readings only after staging, which made every such refusal a trigger of
 `other_part_keeps_type_of_unfinished_attempt`.
 Control: the wrong file is left out.
 """

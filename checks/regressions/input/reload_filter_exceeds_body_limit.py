@@ -2,7 +2,7 @@
 
 Steps: `load` a CSV of a million rows for 25,000 users on one date, whose `user_id` pandas wrote as `101.0`, into a new dataset.
 Got: exit status 1, since a request body is too large. Nothing is loaded.
-Expected: a million events (L1, L12).
+Expected: a million events.
 Cause: `ReloadFilter::split_range` (crates/formats/src/reload/filter.rs) limits the keys of a request, but the filter has an entry
 of about 85 bytes of JSON for each reading of each row, so it exceeds `MAX_EVENT_BODY_BYTES`.
 Control: the ids are written as `101`.

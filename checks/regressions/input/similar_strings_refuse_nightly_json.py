@@ -4,7 +4,7 @@ Steps: a user searches for "red" and then "red " within one second, without ids.
 Load the night's NDJSON file, which has both.
 Got: the whole load fails with "loading it again would duplicate it". The same holds for a missing value beside "".
 dad39a8 loads it.
-Expected: two events (B5, W5). The file has the stored row itself, so that row is no other reading of the second one.
+Expected: two events. The file has the stored row itself, so that row is no other reading of the second one.
 Cause: `check_row` (crates/formats/src/reload.rs) matches `CsvText` and `NullForBlank` against every stored row, also one
 that another row of the same write equals exactly.
 Control: the second search is "red s".

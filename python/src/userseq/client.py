@@ -29,8 +29,8 @@ from userseq.producer import Producer
 from userseq.queries import Count, Query
 from userseq.result import Result
 
-# A commit returns only when the replicas have sorted the whole load.
 _SLICE_DIVISORS = (1, 8, 64)
+# A commit returns only when the replicas have sorted the whole load.
 LOAD_COMMIT_TIMEOUT_SECONDS = 3600.0
 # The replicas get this long to find the events of a deletion before it commits.
 DELETION_TIMEOUT_SECONDS = 120.0
