@@ -75,7 +75,7 @@ Nothing was run for these verdicts.
 | The tests of reloads, randomly cut rows and displaced members; six scripts are no longer expected to fail. | Stricter. | They check both precisions, each path in its own dataset, and the member after its retirement. |
 | `upgrade_from_0_3_0_keeps_answers` expects `has_rounded_identities` (cc3e8ad). | Yes. | The documented field is required, and all others must still be equal. |
 | `rolling_upgrade_within_wire_version_3` needs the version in the readiness error (c5e2629). | Stricter. | A log line or another `--version` no longer passes, nor does advice to override. |
-| Three tests and `s3_reload_doubles_events` use `NULL` or `N/A` instead of `NA`. | For reloads, yes. For accepted input, no; not restored. | The assertions are the same, and `every_other_reading_of_a_value_is_found` keeps `NA`. But an untyped column of only `NA` used to load, and is [still refused](bug-untyped-column-of-na-is-null.md) unless the header is quoted. |
+| Three tests and `s3_reload_doubles_events` use `NULL` or `N/A` instead of `NA`. | For reloads, yes. For accepted input, no; not restored. | The assertions are the same, and `every_other_reading_of_a_value_is_found` keeps `NA`. But an untyped column of only `NA` used to load, and is [still refused](bugs/bug-untyped-column-of-na-is-null.md) unless the header is quoted. |
 | The data directory of a newer release has format version 3 instead of 2. | Yes. | It must still be refused by its version, and kept. |
 | `open_load_does_not_retain_the_staged_slices_of_a_concurrent_load` polls the files (95ca85e). | No, slightly; restored. | No file was searched once the purge was confirmed. That assertion is back (08bed4b). |
 | Browser tests expect `is_complete` and quoted text in CSV files. | Yes. | The same values are compared exactly. |
@@ -138,8 +138,8 @@ A model review of the commits from 8766ef7 to 6a24bde. Only the cases marked "ru
 `docs/guarantees.md` is unchanged, and no existing script was excluded from CI. `docs/loading.md` now exempts live batches from the
 source column of a property that predates 0.4.0 or was restored, which is a weaker promise than before 750bcd4.
 Sixteen scripts that had lost their expected failure were run. `directory_replaced_before_upgrade_hides_member_from_purge`
-[still fails at times](bug-returning-directory-hides-member-from-purge.md), and is listed again.
-[A damaged Kafka batch](bug-kafka-damaged-batch-is-unnoticed.md) has a known fix, which only the scripts' broker prevents.
+[still fails at times](bugs/bug-returning-directory-hides-member-from-purge.md), and is listed again.
+[A damaged Kafka batch](bugs/bug-kafka-damaged-batch-is-unnoticed.md) has a known fix, which only the scripts' broker prevents.
 
 ## The changes after 6a24bde
 
@@ -172,11 +172,11 @@ with the same sequences and rejections. Data directories of earlier builds of 0.
 
 These behaviours, among others in the README, are worse than in 0.3.0 and are documented instead of fixed:
 
-- A voter's start [waits for one that cannot write](bug-full-voter-blocks-restart.md), which is the cost of refusing a paused voter's votes.
-- A file [counts twice from two working directories](bug-working-directory-doubles-reloaded-file.md). Its "no fix exists" is a choice between two bugs.
-- `docs/limits.md` counts 150 bytes per second reading, so [a slice gets 413](bug-slice-with-three-decimals-exceeds-memory.md) that 0.3.0 took in 291 MiB.
-- A live batch with `none` [is refused](bug-batch-with-none-is-refused-beside-null.md) beside an equal row with null.
-- Two naming styles [slow a Kafka consumer](bug-kafka-two-naming-styles-slow-consumer.md).
+- A voter's start [waits for one that cannot write](bugs/bug-full-voter-blocks-restart.md), which is the cost of refusing a paused voter's votes.
+- A file [counts twice from two working directories](bugs/bug-working-directory-doubles-reloaded-file.md). Its "no fix exists" is a choice between two bugs.
+- `docs/limits.md` counts 150 bytes per second reading, so [a slice gets 413](bugs/bug-slice-with-three-decimals-exceeds-memory.md) that 0.3.0 took in 291 MiB.
+- A live batch with `none` [is refused](bugs/bug-batch-with-none-is-refused-beside-null.md) beside an equal row with null.
+- Two naming styles [slow a Kafka consumer](bugs/bug-kafka-two-naming-styles-slow-consumer.md).
 - A load of CSV [takes twice as long](cost-of-fixes.md), from files that are 9% larger.
 - A dataset refuses its 1,025th pin.
 
@@ -184,9 +184,9 @@ These behaviours, among others in the README, are worse than in 0.3.0 and are do
 
 | argument | sound? | reason |
 |---|---|---|
-| [Identical events](bug-identical-events-depend-on-batches.md), [a sole voter's copy](bug-sole-voter-copy-without-join-list-loses-writes.md), [an empty node](bug-empty-node-joins-other-cluster.md), [a node that is cut off](bug-cut-off-node-returns-expired-snapshot.md) | Yes. | Each gives two histories that the node cannot distinguish and that need different outcomes. |
-| [An undone erasure](bug-override-undoes-erasure.md) | Yes for an override, and for a restore into a new cluster. | The README now claims no more. The same cluster could refuse a backup that precedes an erasure; that is not built. |
-| [Keys of 0.3.0](bug-keys-of-two-datasets-collide.md) | Not shown; withdrawn. | It considered only the key's record, although a commit names its dataset while the log retains it. The bug is now listed as open. |
-| [A recreated topic](bug-recreated-topic-without-id-is-unnoticed.md) | For a broker without ids, yes. | The README now claims no more. Since Kafka 2.1, the leader epoch of an offset shows a truncation (KIP-320); the source does not use it. |
-| [A table `PUT` of 0.3.0](bug-legacy-table-put-is-applied-again.md) | Yes. | That release's handler never read the key, and its manual promised none for the request. A repeat equals a new request for the earlier rows. |
-| [A removal must wait](bug-removal-waits-with-two-other-live-nodes.md) | Yes. | Two live voters do not survive an empty disk, and a node that is down cannot become a voter under the rule against double votes. The operator can still remove the dead node. |
+| [Identical events](bugs/bug-identical-events-depend-on-batches.md), [a sole voter's copy](bugs/bug-sole-voter-copy-without-join-list-loses-writes.md), [an empty node](bugs/bug-empty-node-joins-other-cluster.md), [a node that is cut off](bugs/bug-cut-off-node-returns-expired-snapshot.md) | Yes. | Each gives two histories that the node cannot distinguish and that need different outcomes. |
+| [An undone erasure](bugs/bug-override-undoes-erasure.md) | Yes for an override, and for a restore into a new cluster. | The README now claims no more. The same cluster could refuse a backup that precedes an erasure; that is not built. |
+| [Keys of 0.3.0](bugs/bug-keys-of-two-datasets-collide.md) | Not shown; withdrawn. | It considered only the key's record, although a commit names its dataset while the log retains it. The bug is now listed as open. |
+| [A recreated topic](bugs/bug-recreated-topic-without-id-is-unnoticed.md) | For a broker without ids, yes. | The README now claims no more. Since Kafka 2.1, the leader epoch of an offset shows a truncation (KIP-320); the source does not use it. |
+| [A table `PUT` of 0.3.0](bugs/bug-legacy-table-put-is-applied-again.md) | Yes. | That release's handler never read the key, and its manual promised none for the request. A repeat equals a new request for the earlier rows. |
+| [A removal must wait](bugs/bug-removal-waits-with-two-other-live-nodes.md) | Yes. | Two live voters do not survive an empty disk, and a node that is down cannot become a voter under the rule against double votes. The operator can still remove the dead node. |

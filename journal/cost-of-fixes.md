@@ -52,7 +52,7 @@ The host had other tenants: the cores waited 0.5, 3.3 and 10.5 s for it in the r
 of c70c76a.
 
 Not measured: wide data, reloads, loads into a dataset that has events, and feeds without event ids whose rows need the reload
-check. Each `bug-*.md` has the costs in availability of its own fix.
+check. Each `bugs/bug-*.md` has the costs in availability of its own fix.
 
 ## Earlier measurements
 

@@ -11,4 +11,4 @@
 A live batch is fingerprinted by its parsed events, as a sum, so a client may serialise a retry in another format or order. A load
 must be recognised before it is parsed, so its fingerprint covers the bytes and the input options; standard input has none. A
 part keeps its fingerprint in the high half of its attempt number. A reuse goes unnoticed once in 2^32 for a load, and
-[once in 2^56](bug-reused-key-passes-with-equal-fingerprint.md) for a batch.
+[once in 2^56](bugs/bug-reused-key-passes-with-equal-fingerprint.md) for a batch.

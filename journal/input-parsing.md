@@ -88,7 +88,7 @@ Reading `101.0` as `101` changes an event's identity, so a file that 0.2.0 loade
 - Refusing such rows if they are older than the upgrade also refuses every backfill.
 - Matching both spellings in storage makes identity intransitive.
 
-Readers record the changed values, and the writer [looks their events up](bug-known-13-reload-sample-misses-old-rows.md).
+Readers record the changed values, and the writer [looks their events up](bugs/bug-known-13-reload-sample-misses-old-rows.md).
 
 ## Wide logs
 

@@ -47,7 +47,7 @@ was found by reading librdkafka, and then reproduced against its built-in broker
 | option | outcome |
 |---|---|
 | Store the topic's id | The Rust binding does not expose it, old brokers have none, and a truncated log keeps it. |
-| **Store a checksum of the last message, and read that message again** | Chosen. It covers both, and another cluster with the same topic name. It proves nothing if retention or compaction has removed that message. Transaction markers need more (`bug-kafka-marker-hides-recreated-topic.md`). |
+| **Store a checksum of the last message, and read that message again** | Chosen. It covers both, and another cluster with the same topic name. It proves nothing if retention or compaction has removed that message. Transaction markers need more (`bugs/bug-kafka-marker-hides-recreated-topic.md`). |
 
 The checksums are the offsets of a second source, so snapshots, backups and the catalog's checkpoint needed no change.
 

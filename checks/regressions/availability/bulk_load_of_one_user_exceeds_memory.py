@@ -8,7 +8,7 @@ Got: the node is killed while it prepares the sealed load, and again after each 
 that of the control is 170 MB.
 
 Expected: memory stays bounded. docs/storage-format.md: a build's memory "depends neither on the size of the input nor on that of a
-user". journal/bug-bot-at-one-timestamp-exhausts-memory.md lists this case as remaining. Release 0.3.0 has it too.
+user". journal/bugs/bug-bot-at-one-timestamp-exhausts-memory.md lists this case as remaining. Release 0.3.0 has it too.
 
 Cause: a load numbers identical rows itself, so `TimeSlice::split` (crates/storage/src/build/large_user.rs) ignores their
 occurrences and cannot divide them. `visit_parts` (build/chunks.rs) then decodes them as one chunk.

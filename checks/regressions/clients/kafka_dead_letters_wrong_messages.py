@@ -6,7 +6,7 @@ as JSON, and then 900 new events. Every second message has `userId` in place of 
 Got: valid new events go to the dead-letter topic with the error of another user's event, and are never stored.
 Expected: only the 100 overlapping messages go there. "`consume` commits each message exactly once".
 Cause: `find_refused_messages` (crates/userseq/src/kafka/refusals.rs) zips the decoded rows with the messages, but an undone fix
-(journal/bug-kafka-two-naming-styles-slow-consumer.md) made `decode_messages` return all plain rows before all restyled rows.
+(journal/bugs/bug-kafka-two-naming-styles-slow-consumer.md) made `decode_messages` return all plain rows before all restyled rows.
 Control: every message has `user_id`.
 Needs: pyarrow, a build with `--features kafka`, and kafka_broker.py.
 """

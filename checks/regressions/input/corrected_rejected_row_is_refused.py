@@ -5,7 +5,7 @@ zero (or the only SKU with a letter, or the only date `TBD`). Fill in the id, an
 Got: the second load fails. `code` is an `integer` for good, or its dates were respelled and now "would duplicate". For the postcode
 and the SKU, the list of rejected rows names `code`, whose value is correct, and not the empty `user_id`.
 Expected: the list names `user_id`, and the corrected file adds the row, as with 0637e08 and dad39a8.
-Cause: an undone fix (journal/bug-rejected-row-types-file-property.md) discarded the type evidence of every skipped row, also of
+Cause: an undone fix (journal/bugs/bug-rejected-row-types-file-property.md) discarded the type evidence of every skipped row, also of
 one whose properties are intact.
 Control: the first file has the id too.
 """

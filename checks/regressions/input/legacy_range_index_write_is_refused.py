@@ -3,7 +3,7 @@
 Steps: send such a Parquet file to release 0.3.0 as a keyed load and a keyed batch. Upgrade, and repeat both.
 Result: both fail, although they are stored. The error first advises `reset_index()`, which gives them other identities.
 Expected: the first commit (docs/cli.md: load; docs/http-api.md: Live batches).
-Cause: an undone fix (journal/bug-parquet-range-index-loses-event-ids.md) refused the input before the key was looked up.
+Cause: an undone fix (journal/bugs/bug-parquet-range-index-loses-event-ids.md) refused the input before the key was looked up.
 Control: the ids are a column.
 """
 

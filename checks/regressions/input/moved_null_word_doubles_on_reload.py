@@ -5,7 +5,7 @@ the dataset. Move it once with `dataset put` and `load`, and once with `ingest -
 Load day1.csv into each new dataset.
 Got: both loads succeed, and each dataset has 3 events.
 Expected: 2 events, as in the first dataset, where the load is refused (docs/loading.md, Rows that were read in another way).
-Cause: an undone fix (journal/bug-batch-with-none-is-refused-beside-null.md) assumed that a property added as `string` by anything
+Cause: an undone fix (journal/bugs/bug-batch-with-none-is-refused-beside-null.md) assumed that a property added as `string` by anything
 but a load holds no null for a word. An export brings such nulls, and `ingest --add-columns` sends the same command as a declaration.
 Control: the load of the export creates the dataset.
 """

@@ -4,7 +4,7 @@ Steps: a load over HTTP stages a CSV with the new column `coupon`, which is only
 `?add_columns=true` adds `coupon` as a `string`. The load commits. The same file is loaded again.
 Got: the second load succeeds, and the dataset has 3 events.
 Expected: 2 events; the second load is refused or adds nothing (docs/loading.md, Rows that were read in another way).
-Cause: an undone fix (journal/bug-batch-with-none-is-refused-beside-null.md) took the batch's inferred type for a declaration, and
+Cause: an undone fix (journal/bugs/bug-batch-with-none-is-refused-beside-null.md) took the batch's inferred type for a declaration, and
 ignored the open load that has the property as `unknown`.
 Control: the live batch follows the commit.
 """

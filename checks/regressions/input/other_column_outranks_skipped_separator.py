@@ -5,7 +5,7 @@ The row with the price 2.500,50 has no `user_id`, and is skipped. Then correct t
 Got: the price is 1.25, and the corrected file is refused because it reads 1250.
 Expected: 1250, as with 0637e08 and dad39a8. A column's own values settle its separator before those of other columns do, and a
 skipped row shows the conventions of its writer (docs/loading.md, Errors). No valid row of `price` proves a separator.
-Cause: an undone fix (journal/bug-rejected-row-types-file-property.md) preferred the valid rows of any other column to the skipped
+Cause: an undone fix (journal/bugs/bug-rejected-row-types-file-property.md) preferred the valid rows of any other column to the skipped
 rows of the column itself, and did not treat their contradiction as ambiguous.
 Control: that row has its `user_id` in the first load too.
 """

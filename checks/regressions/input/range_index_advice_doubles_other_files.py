@@ -5,7 +5,7 @@ a gap, and so a column. Release 0.3.0 loads the directory. Upgrade, and load it 
 error advises that "as release 0.3.0 did".
 Result: 9 events. The option also drops the ids of the second file, which 0.3.0 kept.
 Expected: 6, since loading a file twice adds nothing (docs/loading.md: Columns; CHANGELOG.md), or a refusal.
-Cause: an undone fix (journal/bug-parquet-range-index-loses-event-ids.md) advised an option that applies to every file of the load.
+Cause: an undone fix (journal/bugs/bug-parquet-range-index-loses-event-ids.md) advised an option that applies to every file of the load.
 Control: both files have a `RangeIndex`.
 """
 

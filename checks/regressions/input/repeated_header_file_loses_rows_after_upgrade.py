@@ -5,7 +5,7 @@ replaced range. The property `report_date` has 11/02/2026. Upgrade, and run the 
 Got: every row is skipped as an ambiguous date, the replacement deletes the stored events, and the exit status is 0. From the 13th
 of a month the rows load, but as 2026-11-13 beside the stored spelling 11/13/2026.
 Expected: the events stay, as with 0637e08, or the load fails.
-Cause: an undone fix (journal/bug-rejected-row-types-file-property.md) no longer let the header line keep the dates as text, also
+Cause: an undone fix (journal/bugs/bug-rejected-row-types-file-property.md) no longer let the header line keep the dates as text, also
 for an existing `string` property that holds them as text.
 Control: no upgrade.
 Needs: the release in USERSEQ_RELEASED_BIN.

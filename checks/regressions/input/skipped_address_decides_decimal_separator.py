@@ -7,7 +7,7 @@ Got: the first stores 1125 and 2500, and the second 1.25 and 2.5. Only the inval
 Expected: the valid rows are read as without that row: 1.125 and 2.5, and ambiguous in the second file. "A value is never guessed"
 (docs/loading.md), and such a text proves a separator only in a property that is already numeric. 0637e08 and dad39a8 keep the
 first as text, and report the second as ambiguous.
-Cause: an undone fix (journal/bug-rejected-row-types-file-property.md) took the address as proof of a decimal comma, and dropped the
+Cause: an undone fix (journal/bugs/bug-rejected-row-types-file-property.md) took the address as proof of a decimal comma, and dropped the
 text flag by which `join_number_evidence` (crates/formats/src/survey.rs) excludes the column.
 Control: the address is 192.168.1.20.
 """

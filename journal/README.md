@@ -1,0 +1,78 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried with their measurements, and what failed.
+Entries describe the code as it was when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) describes it today.
+[`bugs/`](bugs) has the cause and the fix of each bug that was found up to release 0.4.0.
+
+## Storage
+
+- [Storage layout: columns per event type](storage-layout.md)
+- [Format 3: encodings and indexes for wide logs](wide-format.md)
+- [A cache of verified columns in place of memory maps](column-cache.md)
+- [When to merge delta layers](delta-merging.md)
+- [Keeping every recent snapshot through merges and restarts](snapshot-retention.md)
+- [Deleting events](deletion.md)
+- [Twelve decimal places, and types that widen](decimal-places.md)
+- [A memory limit that includes the page cache](memory-limit.md)
+
+## Loading and the live feed
+
+- [Reading event files](input-parsing.md)
+- [The loader's pipeline](load-pipeline.md)
+- [Staging a load in few files](load-staging.md)
+- [The CPU of loads, merges and live batches](load-speed.md)
+- [CPU cost of loading and applying events](write-path.md)
+- [Replacing a time range](replacing-a-range.md)
+- [The log of live batches](live-log.md)
+- [Keys that are reused for other events](idempotency-keys.md)
+- [Exactly-once consumption, and loads from object storage](source-offsets.md)
+- [How far the data reaches](completeness.md)
+- [The live feed in a large cluster](live-feed-at-scale.md)
+- [Surviving an overload of the live feed](overload.md)
+
+## Query execution
+
+- [How an analysis sees a user](engine-pieces.md)
+- [Funnel algorithms](funnel-algorithms.md)
+- [Attribution: linear time and identical bits](attribution-arithmetic.md)
+- [Exact top paths without sending them all](path-pruning.md)
+- [The further options of the analyses](analysis-options.md)
+- [Measures, first times and hours](measures-and-hours.md)
+- [Tables, audiences and derived properties](tables.md)
+- [Reports and flat results](reports.md)
+- [The users behind a number](user-lookups.md)
+- [Pruning users before a scan](scan-pruning.md)
+- [Searching for many users at once](search-kernels.md)
+- [Searching compressed dictionaries](text-search.md)
+- [Queries with any options, on decoded lists](decoded-lists.md)
+- [Counting in the codes of a run](counting-by-run.md)
+- [Counting every impression by campaign](group-counters.md)
+- [Grouping by millions of values](top-groups.md)
+- [Partial aggregates: cost, size and memory](partial-aggregates.md)
+
+## The cluster
+
+- [The placement controller](catalog-placement.md)
+- [Carrying the catalog to every node](catalog-tree.md)
+- [Restarted voters](catalog-voter-recovery.md)
+- [Restart, repair, moves and splits](replica-recovery.md)
+- [Query coordination: tree, routing and failover](query-coordination.md)
+- [Admission, scheduling and sharing of queries](query-admission.md)
+- [Balancing scans over machines of unequal speed](query-balancing.md)
+- [Takeovers by every free replica](work-stealing.md)
+- [One secret for tokens and TLS](authentication.md)
+- [Backup and parallel export](backup.md)
+- [A thousand machines](fleet.md)
+
+## Tests and benchmarks
+
+- [The reference engine](reference-engine.md)
+- [Deterministic simulation](simulation.md)
+- [The promise check](promise-check.md)
+- [The production test](production-test.md)
+- [Reviews of changed checks](check-reviews.md)
+- [Generating billions of events without state](generator.md)
+- [The baseline commit](baseline.md)
+- [Checking a benchmark's answers](benchmark-checks.md)
+- [Comparing with ClickHouse on other shapes](shape-comparison.md)
+- [What the fixes of 0.4.0 cost](cost-of-fixes.md)
