@@ -22,7 +22,9 @@ const ERROR_DRAIN_TIME: Duration = Duration::from_millis(200);
 const UNKNOWN_TOPIC_ID: &str = "AAAAAAAAAAAAAAAAAAAAAA";
 /// How librdkafka begins the reason of an error about the coordinator of a consumer group.
 const GROUP_ERROR_PREFIXES: [&str; 2] = ["GroupCoordinator", "FindCoordinator"];
-const DEFAULT_PROPERTIES: [(&str, &str); 2] = [
+const DEFAULT_PROPERTIES: [(&str, &str); 3] = [
+    // A broker sends the bytes of its disk without verifying them.
+    ("check.crcs", "true"),
     // librdkafka would stop fetching for a second whenever its queue is full (`journal/source-offsets.md`).
     ("fetch.queue.backoff.ms", "10"),
     // Required, though no group is joined.
@@ -33,6 +35,10 @@ const DEFAULT_PROPERTIES: [(&str, &str); 2] = [
 pub fn create_client_config(brokers: &str, path: Option<&Path>) -> Result<ClientConfig> {
     let mut config = ClientConfig::new();
     config.set("bootstrap.servers", brokers).set("client.id", "userseq");
+    if cfg!(feature = "kafka-tls") {
+        // The vendored OpenSSL knows only `/usr/local/ssl`. This searches the paths that distributions use.
+        config.set("ssl.ca.location", "probe");
+    }
     let Some(path) = path else { return Ok(config) };
     for (index, line) in read_text_file(path)?.lines().map(str::trim).enumerate() {
         if !line.is_empty() && !line.starts_with('#') {
@@ -195,4 +201,33 @@ pub(super) fn read_offsets(list: &TopicPartitionList) -> BTreeMap<u32, u64> {
         _ => None,
     });
     entries.collect()
+}
+
+#[cfg(all(test, feature = "kafka-tls"))]
+mod tests {
+    use rdkafka::consumer::BaseConsumer;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct LogRecorder(Mutex<String>);
+
+    impl ClientContext for LogRecorder {
+        fn log(&self, _: RDKafkaLogLevel, _: &str, message: &str) {
+            self.0.lock().push_str(message);
+        }
+    }
+
+    impl ConsumerContext for LogRecorder {}
+
+    /// The client has no broker, so it opens no connection.
+    #[test]
+    fn tls_uses_the_system_certificates_by_default() {
+        let mut config = create_client_config("", None).unwrap();
+        config.set("security.protocol", "ssl").set("debug", "security").set_log_level(RDKafkaLogLevel::Debug);
+        let consumer: BaseConsumer<_> = config.create_with_context(LogRecorder::default()).unwrap();
+        consumer.poll(ERROR_DRAIN_TIME);
+        let log = consumer.context().0.lock().clone();
+        assert!(log.contains("Setting default CA certificate location"), "{log}");
+    }
 }
