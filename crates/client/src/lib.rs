@@ -7,7 +7,6 @@ mod client;
 mod connection;
 mod deletions;
 mod error;
-mod event_lookup;
 mod export;
 mod reports;
 mod revocations;

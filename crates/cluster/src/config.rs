@@ -27,8 +27,6 @@ const DEFAULT_SCAN_BYTES: u64 = 16 << 30;
 const MAX_EXPORT_PAGE_BYTES: u64 = 64 << 20;
 /// The memory for encoding a page, as a multiple of its size.
 const EXPORT_JOB_PAGE_COUNT: u64 = 3;
-/// A large event lookup holds up to 256 MiB of events on each side, and an index of them.
-const MEMORY_BYTES_PER_LARGE_LOOKUP: u64 = 2 << 30;
 /// The event types that a dataset may have under any memory limit.
 const MIN_EVENT_TYPE_LIMIT: u64 = 10_000;
 /// Each block of each store keeps 1 to 2 KB in memory for every event type that it has.
@@ -127,11 +125,6 @@ impl NodeConfig {
     pub(crate) fn get_export_job_limit(&self) -> usize {
         let job_bytes = self.get_export_page_bytes() as u64 * EXPORT_JOB_PAGE_COUNT;
         (self.get_scan_byte_limit() / 4 / job_bytes).max(1) as usize
-    }
-
-    /// Returns the number of large event lookups that this node makes at a time, and the number that it serves.
-    pub(crate) fn get_large_lookup_limit(&self) -> usize {
-        (self.memory_limit.unwrap_or(DEFAULT_SCAN_BYTES) / MEMORY_BYTES_PER_LARGE_LOOKUP).max(1) as usize
     }
 
     /// Returns the number of event types beyond which this node adds none to a dataset.

@@ -3,55 +3,44 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tokio::sync::Semaphore;
 use userseq_catalog::{
-    Catalog, CatalogState, CommitKey, Dataset, DrainMember, ExtendDataset, IdempotencyKey, KEY_CONFLICT, Lifecycle,
-    LoadStatus, OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, Sequence,
+    Catalog, CatalogState, CommitKey, Dataset, DrainMember, ExtendDataset, KEY_CONFLICT, Lifecycle, LoadStatus,
+    OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, Sequence,
 };
-use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, Result, fingerprint_events};
-use userseq_runtime::{Rpc, Traffic};
+use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, Result};
+use userseq_runtime::{Rpc, Traffic, frame};
 use userseq_storage::{CacheStatistics, Disk, StoreStatistics};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::context::Context;
 use crate::download::{FileServer, Throttle};
 use crate::error::ClusterError;
-use crate::event_lookup::EventLookupService;
 use crate::export::ExportService;
 use crate::load::StagedLoads;
 use crate::log::{AppendBatch, IngestTicket, Log};
 use crate::query::{Answer, Coordinator};
 use crate::replica::{Replicas, serve_progress};
-use crate::row_locks::RowLockService;
 use crate::slices::SliceFiles;
 use crate::status::ReadProgress;
 use crate::widening::NewColumns;
 use crate::{ClusterStatus, NodeConfig, log, status};
 
-const KEY_CONFLICT_MESSAGE: &str = "the Idempotency-Key was used for other events within the last hour, or in a dropped \
-                                    dataset of this name; use a new key";
+const KEY_CONFLICT_MESSAGE: &str = "the Idempotency-Key was used within the last hour for another body, before an upgrade, \
+                                    or in a dropped dataset of this name; use a new key for new events";
 
-/// The idempotency key of a live batch, bound to its events.
+/// The idempotency key of a live batch, bound to the bytes of its request.
 #[derive(Clone, Debug)]
 pub struct BatchKey {
-    text: String,
-    fingerprint: u128,
-    body_hashes: Option<[u128; 2]>,
+    /// The client's key.
+    pub text: String,
+    /// The hash of the body. Unlike the parsed events, it depends on no schema.
+    pub body_hash: u128,
 }
 
 impl BatchKey {
-    /// Binds the client's key `text` to `batches`. It reads every event.
-    pub fn new(text: &str, batches: &[EventBatch]) -> Self {
-        Self { text: text.to_owned(), fingerprint: fingerprint_events(batches), body_hashes: None }
+    fn bind(&self, dataset: &Dataset) -> CommitKey {
+        CommitKey::bind(dataset, &self.text, self.body_hash)
     }
-
-    /// Also binds the key to hashes of its body that depend on no schema, for [`Node::find_batch_sequence`].
-    pub fn with_body_hashes(self, body_hashes: Option<[u128; 2]>) -> Self {
-        Self { body_hashes, ..self }
-    }
-}
-
-fn hash_body_key(dataset: &Dataset, text: &str, body_hash: u128) -> IdempotencyKey {
-    IdempotencyKey::hash_request(&("body", dataset.id, text, body_hash))
 }
 
 /// The acknowledgement of a live batch.
@@ -72,7 +61,6 @@ pub struct Node {
     pub(crate) replicas: Arc<Replicas>,
     log: Arc<Log>,
     pub(crate) coordinator: Arc<Coordinator>,
-    pub(crate) large_lookup_permits: Arc<Semaphore>,
 }
 
 impl Node {
@@ -86,15 +74,13 @@ impl Node {
         let file_server = FileServer::start(&context);
         let throttle = Arc::new(Throttle::new(context.settings().repair_bytes_per_second));
         let replicas = Replicas::start(&context, files.clone(), staged.clone(), file_server.clone(), throttle.clone());
-        EventLookupService::register(&context, replicas.clone(), file_server.clone());
+        crate::rounded_ranges::register_service(&context, &replicas);
         ExportService { context: context.clone(), replicas: replicas.clone(), file_server }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
         crate::pins::register_services(&context, &replicas);
-        RowLockService::register(&context);
         let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
-        let large_lookup_permits = Arc::new(Semaphore::new(context.config.get_large_lookup_limit()));
-        let node = Self { context, files, staged, replicas, log, coordinator, large_lookup_permits };
+        let node = Self { context, files, staged, replicas, log, coordinator };
         node.register_purge_check();
         node.context.environment().spawn(node.clone().abort_orphaned_loads());
         node.context.environment().spawn(node.clone().run_range_scans());
@@ -254,58 +240,16 @@ impl Node {
         batches: Vec<EventBatch>,
         idempotency_key: Option<&str>,
     ) -> Result<CommitReceipt> {
-        let key = idempotency_key.map(|text| BatchKey::new(text, &batches));
+        let key = idempotency_key
+            .map(|text| BatchKey { text: text.to_owned(), body_hash: xxh3_128(&frame::encode(&batches)) });
         let ticket = self.issue_ingest_ticket()?;
         self.ingest_with_offsets(ticket, self.get_dataset(dataset_name).await?, batches, key, None, None).await
     }
 
-    /// Returns the sequence of the batch that `dataset` has committed within the last hour with the client's key `text` and
-    /// with `body_hash` among the arguments of [`BatchKey::with_body_hashes`].
-    pub async fn find_batch_sequence(
-        &self,
-        dataset: &Dataset,
-        text: &str,
-        body_hash: u128,
-    ) -> Result<Option<Sequence>> {
-        self.find_key_sequence(CommitKey::Plain(hash_body_key(dataset, text, body_hash))).await
-    }
-
-    /// Returns the sequence of the batch that `dataset` has committed within the last hour with `key` and its events.
-    pub async fn find_repeated_sequence(&self, dataset: &Dataset, key: &BatchKey) -> Result<Option<Sequence>> {
-        self.find_key_sequence(CommitKey::bind(dataset, &key.text, key.fingerprint)).await
-    }
-
-    /// Returns the sequence of the batch that a release up to 0.3.0 has committed to `dataset` within the last hour, with
-    /// the client's key `text` and, if that is given, the `fingerprint` of its events.
-    pub async fn find_legacy_batch_sequence(
-        &self,
-        dataset: &Dataset,
-        text: &str,
-        fingerprint: Option<u128>,
-    ) -> Result<Option<Sequence>> {
-        let sequence = self.find_key_sequence(CommitKey::for_legacy_lookup(dataset.id, text, fingerprint)).await?;
-        Ok(sequence.filter(|sequence| *sequence > dataset.created_sequence))
-    }
-
-    async fn find_key_sequence(&self, key: CommitKey) -> Result<Option<Sequence>> {
-        let reply = self.catalog().find_repeated_reply(key).await?;
+    /// Returns the sequence of the batch that `dataset` has committed with `key` and its body within the last hour.
+    pub async fn find_batch_sequence(&self, dataset: &Dataset, key: &BatchKey) -> Result<Option<Sequence>> {
+        let reply = self.catalog().find_repeated_reply(key.bind(dataset)).await?;
         Ok(reply.filter(|sequence| ![KEY_CONFLICT, OFFSET_CONFLICT].contains(sequence)))
-    }
-
-    /// Binds `key` to `dataset`. Fails with `conflict` if a release up to 0.3.0 has used it in a dropped dataset of that
-    /// name. No such use is recorded any more, so this check need not be atomic with the commit.
-    async fn bind_batch_key(&self, dataset: &Dataset, key: Option<BatchKey>) -> Result<CommitKey> {
-        let Some(BatchKey { text, fingerprint, body_hashes }) = key else { return Ok(CommitKey::None) };
-        let predecessor_ids = self.catalog().get_state().list_predecessor_ids(&dataset.name);
-        for dataset_id in predecessor_ids {
-            let sequence = self.find_key_sequence(CommitKey::for_legacy_lookup(dataset_id, &text, None)).await?;
-            if sequence.is_some_and(|sequence| sequence <= dataset.created_sequence) {
-                return Err(Error::new(ErrorCode::Conflict, KEY_CONFLICT_MESSAGE));
-            }
-        }
-        let key = CommitKey::bind(dataset, &text, fingerprint);
-        let body_keys = body_hashes.map(|hashes| hashes.map(|hash| hash_body_key(dataset, &text, hash)));
-        Ok(body_keys.map_or(key, |body_keys| key.with_body_keys(body_keys)))
     }
 
     /// Fails with `overloaded` if the next live batch must be refused. Ask before parsing it.
@@ -330,7 +274,7 @@ impl Node {
         self.context.check_in_service()?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
         self.begin_range_scan(dataset.id).await?;
-        let key = self.bind_batch_key(&dataset, key).await?;
+        let key = key.map_or(CommitKey::None, |key| key.bind(&dataset));
         let conflict = match self
             .log
             .append(

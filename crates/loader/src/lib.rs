@@ -8,14 +8,11 @@ use std::pin::pin;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::task::JoinError;
-use userseq_client::wire::{FinishedPart, LoadCommit, MAX_EVENT_BODY_BYTES, SLICE_CONTENT_TYPE, SliceAddress};
+use userseq_client::wire::{FinishedPart, LoadCommit, SLICE_CONTENT_TYPE, SliceAddress};
 use userseq_client::{Client, ClientError};
-use userseq_formats::{Format, Input, ReadOptions, ReloadFilter, infer_schema, take_slice_batches};
-use userseq_model::{ConflictPolicy, EventBatch, HashRange, PrecisionMap, RESPELLING_COLUMN};
+use userseq_formats::take_slice_batches;
+use userseq_model::{ConflictPolicy, EventBatch};
 use userseq_storage::{Slice, StorageError};
-
-/// The most keys of one lookup of stored events.
-const MAX_LOOKUP_KEY_COUNT: usize = 64 << 10;
 
 /// The reason that a part was not staged. The load stays open, and the part can be sent again.
 #[derive(Debug, thiserror::Error)]
@@ -26,9 +23,6 @@ pub enum LoadError {
     /// The cluster refused a slice or did not answer.
     #[error(transparent)]
     Request(#[from] ClientError),
-    /// The dataset has some of the events under another reading.
-    #[error(transparent)]
-    Reload(#[from] userseq_model::Error),
     /// A background task panicked.
     #[error(transparent)]
     Task(#[from] JoinError),
@@ -42,21 +36,6 @@ pub fn draw_attempt(fingerprint: Option<u32>) -> u64 {
 /// Returns the fingerprint that [`draw_attempt`] recorded in `attempt`.
 pub fn get_fingerprint(attempt: u64) -> u32 {
     (attempt >> u32::BITS) as u32
-}
-
-/// Returns `batches`, unless they would duplicate events that `dataset` has under another reading, or merge two
-/// columns in one property. `load_id` is their load, if they are not live.
-pub async fn check_reload(
-    client: &Client,
-    dataset: &str,
-    load_id: Option<u64>,
-    batches: Vec<EventBatch>,
-) -> Result<Vec<EventBatch>, LoadError> {
-    // The columns of refused batches are not recorded.
-    let (batches, outcome) = check_readings(client, dataset, load_id, batches, userseq_formats::check_reload).await?;
-    outcome.transpose()?;
-    record_source_columns(client, dataset, load_id, &EventBatch::list_source_columns(&batches)).await?;
-    Ok(batches)
 }
 
 /// Records the result of [`EventBatch::list_source_columns`], unless that would merge two columns in one property.
@@ -73,45 +52,6 @@ pub async fn record_source_columns(
     Ok(())
 }
 
-/// Returns `batches`, and the result of `compare` for them and the stored events that may be their other readings, if any.
-pub async fn check_readings<T: Send + 'static>(
-    client: &Client,
-    dataset: &str,
-    load_id: Option<u64>,
-    mut batches: Vec<EventBatch>,
-    compare: fn(&[EventBatch], &[EventBatch], PrecisionMap) -> T,
-) -> Result<(Vec<EventBatch>, Option<T>), LoadError> {
-    if load_id.is_none() {
-        batches.iter_mut().for_each(EventBatch::remove_shifted_timestamps);
-    }
-    let encode_filters = move || {
-        let filters = ReloadFilter::new(&batches).split_range(HashRange::FULL, MAX_LOOKUP_KEY_COUNT);
-        (Vec::from_iter(filters.iter().map(ReloadFilter::encode)), batches)
-    };
-    let (filters, batches) = tokio::task::spawn_blocking(encode_filters).await?;
-    let mut bodies = Vec::new();
-    for filter in filters {
-        bodies.push(client.find_events(dataset, filter.into(), load_id).await?);
-    }
-    bodies.retain(|body| !body.is_empty());
-    if bodies.is_empty() {
-        return Ok((batches, None));
-    }
-    let precision = client.get_dataset(dataset).await?.get_identity_precision();
-    let check = move || -> userseq_model::Result<_> {
-        let mut stored_batches = Vec::new();
-        for body in bodies {
-            let input = Input::from_bytes("stored events", body, Some(Format::Arrow), &ReadOptions::default())?;
-            for batch in input.read_batches(&infer_schema(std::slice::from_ref(&input))?)? {
-                stored_batches.push(batch?);
-            }
-        }
-        let outcome = compare(&batches, &stored_batches, precision);
-        Ok((batches, Some(outcome)))
-    };
-    Ok(tokio::task::spawn_blocking(check).await??)
-}
-
 /// Groups `batches`, which may block, into the contents of slices.
 pub fn group_into_slices<E: From<LoadError> + Send + 'static>(
     batches: impl Iterator<Item = Result<EventBatch, E>> + Send + 'static,
@@ -123,17 +63,6 @@ pub fn group_into_slices<E: From<LoadError> + Send + 'static>(
         });
         task.await.map_err(LoadError::from)?
     })
-}
-
-/// Encodes `batches` with their respellings, unless those of a very wide batch take the slice beyond the limit of a body.
-fn encode_slice(mut batches: Vec<EventBatch>) -> Result<Slice, StorageError> {
-    batches.iter_mut().for_each(EventBatch::encode_respellings);
-    let slice = Slice::from_load_batches(&batches)?;
-    if slice.as_bytes().len() <= MAX_EVENT_BODY_BYTES {
-        return Ok(slice);
-    }
-    batches.iter_mut().for_each(|batch| batch.properties.retain(|(name, _)| name != RESPELLING_COLUMN));
-    Slice::from_load_batches(&batches)
 }
 
 /// A bulk load that has been begun.
@@ -181,8 +110,9 @@ impl Loader<'_> {
         address: SliceAddress,
         batches: Vec<EventBatch>,
     ) -> Result<u64, LoadError> {
-        let batches = check_reload(client, self.dataset, Some(self.load_id), batches).await?;
-        let body = tokio::task::spawn_blocking(move || encode_slice(batches)).await??.as_bytes().clone();
+        record_source_columns(client, self.dataset, Some(self.load_id), &EventBatch::list_source_columns(&batches))
+            .await?;
+        let body = tokio::task::spawn_blocking(move || Slice::from_load_batches(&batches)).await??.as_bytes().clone();
         Ok(client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count)
     }
 

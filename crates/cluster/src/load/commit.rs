@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use userseq_catalog::{
-    AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitIncompleteLoad, CommitLoad, InheritLoss, Load, LoadId,
+    AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitIncompleteLoad, CommitLoad, InheritLoss, LoadId,
     LoadStatus, Partition, RecordLoadReport, Rejection, RequestedChange, SealLoad, Sequence, StoredTable,
 };
 use userseq_model::{
@@ -24,7 +24,6 @@ use crate::error::ClusterError;
 use crate::load::FetchError;
 use crate::multicast::{Outcomes, call_storing_nodes};
 use crate::replica::{PollLoad, PreparationSummary};
-use crate::row_locks::{RowLockGuard, lock_all_rows, lock_load_commits};
 
 type Polls = Outcomes<PollLoad>;
 type Copies = Outcomes<CopyRows>;
@@ -123,7 +122,6 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         );
         return Err(Error::new(ErrorCode::Conflict, message));
     }
-    check_spellings(load_id, polls)?;
     match state.find_stored_table(load.dataset_id) {
         Some(table) => check_table_rows(table, counts.sum_types(), options.on_conflict)?,
         None => counts.check_policy(options.on_conflict)?,
@@ -139,16 +137,6 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         placement_version: state.placement.version,
         latest_timestamp: find_latest_timestamp(polls).max(min_timestamp).min(Some(options.complete_until)),
     };
-    let (mut _commit_lock, mut _row_lock) = (None, None);
-    if state.find_stored_table(load.dataset_id).is_none()
-        && iter_summaries(polls).any(|summary| summary.needs_spelling_check)
-    {
-        _commit_lock = Some(lock_load_commits(context, load.dataset_id, load_id).await);
-        compare_earlier_loads(context, load).await?;
-        // The timeout bounds the pause of a feed. The load then commits with the comparisons made so far.
-        let comparison = tokio::time::timeout(context.settings().rpc_timeout, compare_last_commits(context, load));
-        _row_lock = comparison.await.ok().transpose()?;
-    }
     validate().await?;
     let outcome = match options.request_key {
         key if options.is_create_only => {
@@ -163,64 +151,6 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         Err(CatalogError::Rejected(Rejection::Stale(_))) => Ok(None),
         outcome => outcome?.map(Some),
     }
-}
-
-/// Repeats [`check_spellings`] until it covers the committed loads. No feed pauses for that, so its timeout is long.
-async fn compare_earlier_loads(context: &Arc<Context>, load: &Load) -> Result<()> {
-    let state = context.catalog.read_linearizable().await?;
-    let sequences = state.loads.values().filter_map(|other| match other.status {
-        LoadStatus::Committed(sequence) if other.dataset_id == load.dataset_id => Some(sequence),
-        _ => None,
-    });
-    let Some(sequence) = sequences.max() else { return Ok(()) };
-    let timeout = context.settings().bulk_rpc_timeout / 4;
-    tokio::time::timeout(timeout, compare_commits_through(context, &state, load, sequence)).await.unwrap_or(Ok(()))
-}
-
-/// Excludes the batches with respelled rows, and repeats [`check_spellings`] until it covers every commit so far.
-async fn compare_last_commits(context: &Arc<Context>, load: &Load) -> Result<RowLockGuard> {
-    let lock = lock_all_rows(context, load.dataset_id).await;
-    let state = context.catalog.read_linearizable().await?;
-    let sequence = PreparationSummary::find_required_sequence(&state, state.log_floor, load);
-    compare_commits_through(context, &state, load, sequence).await?;
-    Ok(lock)
-}
-
-async fn compare_commits_through(
-    context: &Arc<Context>,
-    state: &CatalogState,
-    load: &Load,
-    sequence: Sequence,
-) -> Result<()> {
-    let is_current = |summary: &PreparationSummary| {
-        summary.is_exact() && (!summary.needs_spelling_check || summary.counted_sequence >= sequence)
-    };
-    // Another request may commit or abort the load.
-    while context.catalog.get_state().get_load(load.id)?.status == LoadStatus::Sealed {
-        let polls = call_storing_nodes(context, PollLoad { load_id: load.id, needs_counts: false }).await;
-        check_spellings(load.id, &polls)?;
-        let is_compared = |partition: &Partition| {
-            let mut outcomes = partition.iter_nodes().filter_map(|node_id| polls.get(&node_id)).flatten().flatten();
-            outcomes.any(|(range, outcome)| range.covers(partition.range) && outcome.as_ref().is_ok_and(is_current))
-        };
-        if state.placement.partitions.iter().all(is_compared) {
-            break;
-        }
-        tokio::time::sleep(context.settings().retry_interval / 10).await;
-    }
-    Ok(())
-}
-
-/// Fails if a replica has found a duplicate that the lookup before each slice could not, because it was committed later.
-fn check_spellings(load_id: LoadId, polls: &Polls) -> Result<()> {
-    if iter_summaries(polls).all(|summary| summary.respelled_count == 0) {
-        return Ok(());
-    }
-    let message = format!(
-        "another write has stored events of load {load_id} in another spelling or reading, so the commit would duplicate \
-         them; abort the load and send it again to see which, or replace the time range with load --replace-from and --replace-to"
-    );
-    Err(Error::new(ErrorCode::Conflict, message))
 }
 
 /// Unlike events, no two rows of a table may conflict.

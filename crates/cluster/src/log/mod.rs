@@ -20,7 +20,6 @@ mod repair;
 mod router;
 mod sources;
 mod steps;
-mod unpublished;
 mod writer;
 
 use std::sync::Arc;
@@ -33,7 +32,6 @@ pub(crate) use self::reader::{LogCursor, LogReader};
 pub(crate) use self::repair::repair_segments;
 pub(crate) use self::router::{AppendBatch, Log};
 pub(crate) use self::steps::{LiveStep, Step, get_dataset_id, plan_step};
-pub(crate) use self::unpublished::plan_unpublished_step;
 
 /// Returns the segments above `after` and up to `through`.
 fn iter_segments(state: &CatalogState, after: Sequence, through: Sequence) -> impl Iterator<Item = &Arc<Segment>> {

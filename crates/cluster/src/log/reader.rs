@@ -17,7 +17,7 @@ use userseq_catalog::{CatalogState, DatasetId, SegmentId, Sequence};
 use userseq_model::{HashRange, Result};
 use userseq_storage::MergeInput;
 
-use super::parts::{Part, RangeSet, is_complete, iter_references};
+use super::parts::{Part, RangeSet, iter_references};
 use super::relay::Relay;
 use super::sources::{ReadClass, SegmentSources};
 use super::steps::{LiveStep, Step, get_read_byte_limit, plan_step};
@@ -118,17 +118,6 @@ impl LogReader {
         }
         cursor.window = Some(window);
         Ok(parts.flat_map(|part| part.inputs.iter().cloned()).collect())
-    }
-
-    /// Returns the rows of `step` in `range`, among rows of other hash ranges, without sharing the read with any store.
-    pub async fn read_step_once(&self, step: &LiveStep, range: HashRange) -> Result<Vec<MergeInput>> {
-        let (segments, ranges) = (iter_references(step).collect(), RangeSet::from_iter([range]));
-        let parts = self.sources.read_parts(segments, &ranges, ReadClass::CatchUp).await;
-        if !is_complete(&parts, step.segments.len()) {
-            let message = format!("no holder returned a segment above sequence {}", step.after);
-            return Err(ClusterError::MissingData(message).into());
-        }
-        Ok(parts.into_iter().flat_map(|part| part.inputs).collect())
     }
 
     fn find_or_start_window(

@@ -18,7 +18,6 @@ mod panics;
 mod purges;
 mod queries;
 mod repair;
-mod row_locks;
 mod scale;
 mod snapshots;
 mod staging;

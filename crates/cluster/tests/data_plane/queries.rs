@@ -7,8 +7,7 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
 use userseq_cluster::{Answer, NodeConfig, TableDefinition};
-use userseq_formats::ReloadFilter;
-use userseq_model::{ErrorCode, Event, EventBatch, OldValue, OwnedId, Query, Respelling, Result, compare_results};
+use userseq_model::{ErrorCode, Query, Result, compare_results};
 use userseq_reference::Dataset;
 
 use crate::harness::{Cluster, DATASET, create_batch, create_config, create_schema, wait_until};
@@ -193,69 +192,6 @@ async fn a_call_that_hangs_on_a_responsive_replica_is_hedged() {
     assert!(stats.critical_path.failover_seconds > 0.049, "{stats:?}");
     assert!((0.9..=1.0001).contains(&(stats.critical_path.sum_seconds() / stats.elapsed_seconds)), "{stats:?}");
     assert!([0, 1].map(Cluster::get_address).contains(&stats.critical_path.node), "{stats:?}");
-    cluster.shut_down().await;
-}
-
-/// Returns a filter that matches `events` under any `event_id`.
-fn create_reload_filter(events: &[Event]) -> ReloadFilter {
-    let respellings = vec![Respelling { rows: 0..events.len(), column: "event_id".into(), old_value: OldValue::Null }];
-    ReloadFilter::new(&[EventBatch { respellings, ..EventBatch::from_events(&create_schema(), events) }])
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_event_lookup_fails_over_from_silent_replicas() {
-    let cluster = start_cluster(6).await;
-    let events = Vec::from_iter(create_batch(0..600, 0).iter_events());
-    let filter = create_reload_filter(&events);
-    let dataset_id = cluster.get_state().get_dataset(DATASET).unwrap().id;
-    let replicas = find_first_replicas(&cluster);
-    let coordinator = (0..6).find(|index| !replicas.contains(index)).unwrap();
-
-    // The order of the replicas is random, so each in turn is the only one that answers.
-    for responsive_index in &replicas {
-        for index in replicas.iter().filter(|index| *index != responsive_index) {
-            block_link(&cluster, coordinator, *index);
-        }
-        let lookup = timeout(Duration::from_millis(1500), cluster.node(coordinator).find_events(dataset_id, &filter));
-        let found_events = lookup.await.expect("the lookup waited for a silent replica").unwrap();
-        assert_eq!(found_events.batches().iter().flat_map(|batch| batch.iter_events()).count(), events.len());
-        cluster.network.unblock_links();
-    }
-    cluster.shut_down().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_event_lookup_finds_every_acknowledged_commit() {
-    let mut cluster = Cluster::start(6, create_config()).await;
-    let dataset_id = cluster.get_state().get_dataset(DATASET).unwrap().id;
-    for index in 0..12 {
-        let event_ids = index as i64 * 10..index as i64 * 10 + 10;
-        let event = create_batch(event_ids.clone(), index as i64).get_event(3);
-        let filter = create_reload_filter(std::slice::from_ref(&event));
-        cluster.ingest(0, event_ids).await;
-        let found_events = cluster.node(index % 6).find_events(dataset_id, &filter).await.unwrap();
-        assert_eq!(Vec::from_iter(found_events.batches().iter().flat_map(|batch| batch.iter_events())), [event]);
-    }
-    cluster.shut_down().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_large_event_lookup_waits_for_memory_and_a_small_one_does_not() {
-    let cluster = start_cluster_with(3, NodeConfig { memory_limit: Some(1 << 30), ..create_config() }).await;
-    let (node, dataset_id) = (cluster.node(0), cluster.get_state().get_dataset(DATASET).unwrap().id);
-    let events = [0, 1].map(|row| create_batch(0..2, 0).get_event(row));
-    let copies = (1000..3000).map(|id| Event { event_id: OwnedId::parse(&id.to_string()), ..events[0].clone() });
-    node.ingest(DATASET, vec![EventBatch::from_events(&create_schema(), &Vec::from_iter(copies))], None).await.unwrap();
-    let [large_filter, small_filter] = events.map(|event| create_reload_filter(&[event]));
-    let find_events = |filter| timeout(Duration::from_secs(2), node.find_events(dataset_id, filter));
-
-    // The copies are in the log at first, and then in the published snapshot.
-    for _ in 0..3 {
-        let found_events = find_events(&large_filter).await.unwrap().unwrap();
-        assert_eq!(found_events.batches().iter().map(EventBatch::len).sum::<usize>(), 2001);
-        assert!(find_events(&large_filter).await.is_err());
-        assert_eq!(find_events(&small_filter).await.unwrap().unwrap().batches()[0].len(), 1);
-    }
     cluster.shut_down().await;
 }
 

@@ -1,7 +1,6 @@
 //! Parses bodies of events, and commits live batches.
 
 mod new_columns;
-mod repeats;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -15,11 +14,11 @@ use bytes::Bytes;
 use serde::Deserialize;
 use userseq_api::{Commit, ReadReport};
 use userseq_catalog::{CatalogError, CatalogState, Dataset, ExtendDataset, PartAttempt, PutDataset, Rejection};
-use userseq_cluster::{BatchKey, CommitReceipt};
+use userseq_cluster::BatchKey;
 use userseq_formats::{BodyReservation, Format, add_new_properties, find_table_key_type};
 use userseq_model::{
-    Error, ErrorCode, EventBatch, IdentityPrecision, OccurrenceCounter, OffsetUpdate, PrecisionMap, Result,
-    count_conflicts,
+    Error, ErrorCode, EventBatch, IdentityPrecision, OccurrenceCounter, OffsetUpdate, PrecisionMap, PropertyType,
+    Result, count_conflicts,
 };
 use userseq_runtime::JobPriority;
 use utoipa::IntoParams;
@@ -28,7 +27,7 @@ use super::access::DatasetAccess;
 use super::error::ApiResult;
 use super::extract::{IdempotencyKey, QueryString};
 use super::offsets::parse_offsets_header;
-use super::source_columns::check_new_properties;
+use super::source_columns::{check_new_properties, check_source_columns};
 use super::{Api, ApiState};
 use crate::security::Role;
 
@@ -78,7 +77,7 @@ pub(super) async fn commit_events(
     }
     Ok(Json(match outcome {
         Err(error) if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict) => {
-            repeats::find_first_reply(&api, &dataset.name, &batch).await?.ok_or(error)?
+            find_first_reply(&api, &dataset.name, &batch).await?.ok_or(error)?
         }
         outcome => outcome?,
     }))
@@ -100,38 +99,52 @@ async fn commit_batch(
     extended_dataset: Arc<Dataset>,
     batch: &LiveBatch,
 ) -> Result<ReadReport<Commit>> {
-    let (ticket, key) = (api.node.issue_ingest_ticket()?, batch.key.clone());
-    let (parsed_dataset, format) = (Arc::clone(&extended_dataset), batch.format);
-    let inspect = move |body: &userseq_formats::Body| {
-        let bind_key = |text: String| {
-            // Only such a body has other events under a later schema.
-            let hashes = body.has_provisional_column.then(|| repeats::hash_body(body, format, &parsed_dataset));
-            BatchKey::new(&text, &body.batches).with_body_hashes(hashes)
-        };
-        (count_conflicts(&body.batches), key.map(bind_key))
-    };
-    let (body, (conflict_count, key)) =
-        parse_with_schema(api, Arc::clone(&extended_dataset), None, batch.format, batch.bytes.clone(), inspect).await?;
+    let ticket = api.node.issue_ingest_ticket()?;
+    let (body, key, mut reply) = parse_batch(api, Arc::clone(&extended_dataset), batch).await?;
     let (batches, _reservation) = check_body(api, &dataset, None, body).await?;
     let new_columns = new_columns::find_new_columns(api, &dataset, &extended_dataset, &batches).await?;
-    let rounded_value_count = EventBatch::count_rounded_values(&batches);
-    let create_reply = |CommitReceipt { sequence, event_count }| ReadReport {
-        outcome: Commit { sequence: sequence.0, event_count, conflict_count },
-        rounded_value_count,
-    };
-    let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
-    let (batches, _row_lock) = match (super::reload::check_live_readings(api, &dataset, batches).await, &key) {
-        // A later write may have stored another reading of a batch that is committed.
-        (Err(error), Some(key)) if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::TooLarge) => {
-            let sequence = api.node.find_repeated_sequence(&dataset, key).await?.ok_or(error)?;
-            return Ok(create_reply(CommitReceipt { sequence, event_count }));
-        }
-        (outcome, _) => outcome?,
-    };
     let receipt =
         api.node.ingest_with_offsets(ticket, dataset, batches, key, batch.offsets.clone(), new_columns).await?;
     api.metrics.record_live_events(receipt.event_count);
-    Ok(create_reply(receipt))
+    reply.outcome.sequence = receipt.sequence.0;
+    Ok(reply)
+}
+
+/// Returns the events of `batch`, its bound key, and its reply without the sequence.
+async fn parse_batch(
+    api: &Api,
+    dataset: Arc<Dataset>,
+    batch: &LiveBatch,
+) -> Result<(userseq_formats::Body, Option<BatchKey>, ReadReport<Commit>)> {
+    let key = batch.key.clone();
+    let inspect = move |body: &userseq_formats::Body| {
+        let event_count = body.batches.iter().map(|batch| batch.len() as u64).sum();
+        let outcome = Commit { sequence: 0, event_count, conflict_count: count_conflicts(&body.batches) };
+        let reply = ReadReport { outcome, rounded_value_count: EventBatch::count_rounded_values(&body.batches) };
+        (key.map(|text| BatchKey { text, body_hash: body.hash_bytes() }), reply)
+    };
+    let (body, (key, reply)) =
+        parse_with_schema(api, dataset, None, batch.format, batch.bytes.clone(), inspect).await?;
+    Ok((body, key, reply))
+}
+
+/// Returns the first reply to a refused `batch`, if the dataset `name` has committed it under an earlier schema.
+async fn find_first_reply(api: &Api, name: &str, batch: &LiveBatch) -> Result<Option<ReadReport<Commit>>> {
+    if batch.key.is_none() {
+        return Ok(None);
+    }
+    // A `string` holds any value, so this schema gives the number of rows whatever types the properties have now.
+    let mut dataset = Arc::unwrap_or_clone(api.node.get_dataset(name).await?);
+    dataset.schema.properties.iter_mut().for_each(|property| property.property_type = PropertyType::String);
+    let dataset = Arc::new(dataset);
+    let (key, mut reply) = match parse_batch(api, Arc::clone(&dataset), batch).await {
+        Ok((_, Some(key), reply)) => (key, reply),
+        Err(error) if error.code != ErrorCode::InvalidRequest => return Err(error),
+        _ => return Ok(None),
+    };
+    let Some(sequence) = api.node.find_batch_sequence(&dataset, &key).await? else { return Ok(None) };
+    reply.outcome.sequence = sequence.0;
+    Ok(Some(reply))
 }
 
 /// Puts `definition`, without the properties that the dataset has under another spelling, even if a concurrent request
@@ -203,11 +216,9 @@ pub(super) async fn parse_events<T: Send + 'static>(
 ) -> Result<(Vec<EventBatch>, T, BodyReservation)> {
     let (body, findings) = parse_with_schema(api, Arc::clone(&dataset), part, format, bytes, inspect).await?;
     let (batches, reservation) = check_body(api, &dataset, part, body).await?;
-    Ok((
-        super::reload::check_reload(api, &dataset, part.map(|part| part.load_id.0), batches).await?,
-        findings,
-        reservation,
-    ))
+    let load_id = part.map(|part| part.load_id);
+    check_source_columns(api, &dataset, load_id, EventBatch::list_source_columns(&batches)).await?;
+    Ok((batches, findings, reservation))
 }
 
 /// Returns the events of `body`, unless `dataset` is out of date in a way that matters to them.

@@ -1,6 +1,5 @@
 //! Bulk loads: begin, stage slices, finish parts, and commit or abort.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use axum::Json;
@@ -212,16 +211,7 @@ pub(super) async fn add_slice(
     };
     let (api, bytes) = (&api, &bytes);
     let encode = |body: &userseq_formats::Body| {
-        // The reload check still needs the batches as they are.
-        let mut batches = Cow::Borrowed(&body.batches[..]);
-        if batches.iter().any(|batch| batch.iter_respelled_rows().next().is_some()) {
-            let encode_batch = |mut batch: EventBatch| {
-                batch.encode_respellings();
-                batch
-            };
-            batches = body.batches.iter().cloned().map(encode_batch).collect();
-        }
-        (Slice::from_batches(&batches), EventBatch::count_rounded_values(&body.batches))
+        (Slice::from_batches(&body.batches), EventBatch::count_rounded_values(&body.batches))
     };
     let stage = |dataset: Arc<Dataset>, slice: Slice, rounded_value_count| async move {
         let event_count =

@@ -23,7 +23,6 @@ mod offsets;
 mod openapi;
 mod queries;
 mod readings;
-mod reload;
 mod reports;
 mod response_file;
 mod response_length;
@@ -161,7 +160,6 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(deletions::set_time_to_live))
         .routes(routes!(deletions::get_purge_status))
         .routes(routes!(events::commit_events))
-        .routes(routes!(reload::find_events))
         .routes(routes!(offsets::list_offsets))
         .routes(routes!(offsets::get_offsets))
         .routes(routes!(loads::list_loads))

@@ -21,7 +21,7 @@ use super::datasets::read_dataset;
 use super::error::ApiResult;
 use super::extract::{JsonBody, Path, QueryString};
 use super::loads::{PartPath, authorize_load};
-use super::reload::check_reload;
+use super::source_columns::check_source_columns;
 use super::{Api, ApiState};
 use crate::security::Role;
 
@@ -150,12 +150,8 @@ async fn stage_object(
             break;
         }
         rounded_value_count += EventBatch::count_rounded_values(&group);
-        let mut group = check_reload(api, &dataset, Some(load_id), group).await?;
-        let encode_slice = move || {
-            group.iter_mut().for_each(EventBatch::encode_respellings);
-            Slice::from_batches(&group)
-        };
-        let slice = api.environment.run_blocking(encode_slice).await;
+        check_source_columns(api, &dataset, Some(LoadId(load_id)), EventBatch::list_source_columns(&group)).await?;
+        let slice = api.environment.run_blocking(move || Slice::from_batches(&group)).await;
         let slice = slice.map_err(Error::from)?.as_bytes().clone();
         let address = SliceAddress { part, attempt, slice_index: slice_count };
         event_count += api.node.add_load_slice(load_id, address, slice).await?;

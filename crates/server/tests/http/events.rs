@@ -27,13 +27,14 @@ async fn every_format_gives_the_same_identities() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_idempotency_key_is_bound_to_its_events() {
+async fn an_idempotency_key_is_bound_to_its_body() {
     let cluster = TestCluster::start_single_node().await;
     let send = async |csv: String| cluster.client.send_events(DATASET, "text/csv", csv.into(), Some("batch-1")).await;
     let commit = send(create_csv([1, 2])).await.unwrap();
-    assert_eq!(send(create_csv([2, 1])).await.unwrap(), commit);
-    for other_events in [create_csv([1, 3]), create_csv([1]), create_csv([1, 2]).replace("summer", "winter")] {
-        let error = send(other_events).await.unwrap_err();
+    for other_body in
+        [create_csv([2, 1]), create_csv([1, 3]), create_csv([1]), create_csv([1, 2]).replace("summer", "winter")]
+    {
+        let error = send(other_body).await.unwrap_err();
         assert_eq!(error.code(), Some(userseq_model::ErrorCode::Conflict));
         assert!(error.to_string().contains("Idempotency-Key"), "{error}");
     }

@@ -76,7 +76,7 @@ async fn a_null_word_in_a_string_differs_from_an_empty_cell_under_one_key() {
         put_properties(&cluster, name, first_type).await;
         send_batch("").await.expect_json();
         put_properties(&cluster, name, "string").await;
-        send_batch("NULL").await.expect_error(409, "conflict", "was used for other events");
+        send_batch("NULL").await.expect_error(409, "conflict", "for another body");
     }
 }
 
@@ -94,24 +94,26 @@ async fn a_batch_with_many_columns_of_null_words_can_be_repeated() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_batch_of_null_words_can_be_repeated_in_another_order_and_format() {
+async fn a_batch_key_is_bound_to_the_decompressed_bytes_of_its_body() {
     let cluster = TestCluster::start_single_node().await;
-    let send_batch = async |body: &str| send_csv(&cluster, (Method::POST, EVENTS_PATH), "key", body.to_owned()).await;
+    let send_batch = async |body: Vec<u8>| {
+        let request = cluster.build_request(0, Method::POST, EVENTS_PATH).header("idempotency-key", "key");
+        Reply::receive(request.header("content-type", "text/csv").body(body)).await
+    };
     put_properties(&cluster, "a,b", "unknown").await;
     let header = "user_id,timestamp,event_type,event_id,a,b";
-    let first_reply = send_batch(&format!("{header}\n1,1790000000,click,7,NULL,N/A\n2,1790000000,click,7,,\n")).await;
+    let rows = ["1,1790000000,click,7,NULL,N/A", "2,1790000000,click,7,,"];
+    let body = [header, rows[0], rows[1], ""].join("\n").into_bytes();
+    let first_reply = send_batch(body.clone()).await.expect_json();
     put_properties(&cluster, "a", "string").await;
     put_properties(&cluster, "b", "decimal").await;
-    let reordered = "b;a;user_id;timestamp;event_type;event_id\r\n\
-                     ;;2;1790000000000;click;7\r\nN/A;NULL;1;1790000000000;click;7\r\n";
-    assert_eq!(send_batch(reordered).await.expect_json(), first_reply.expect_json());
-    let ndjson = [1, 2]
-        .map(|id| json!({"user_id": id, "timestamp": 1790000000, "event_type": "click", "event_id": 7}).to_string());
-    let request = cluster.build_request(0, Method::POST, EVENTS_PATH).header("idempotency-key", "key");
-    let request = request.header("content-type", "application/x-ndjson").body(ndjson.join("\n"));
-    assert_eq!(Reply::receive(request).await.expect_json(), first_reply.expect_json());
-    let swapped = format!("{header}\n1,1790000000,click,7,,N/A\n2,1790000000,click,7,NULL,\n");
-    send_batch(&swapped).await.expect_error(409, "conflict", "was used for other events");
+    for copy in [zstd::encode_all(&body[..], 0).unwrap(), body] {
+        assert_eq!(send_batch(copy).await.expect_json(), first_reply);
+    }
+    let reordered_body = [header, rows[1], rows[0], ""].join("\n");
+    send_batch(reordered_body.into()).await.expect_error(409, "conflict", "for another body");
+    let query = json!({"type": "count", "min_snapshot": first_reply["sequence"]});
+    assert_eq!(cluster.query(query).await["stats"]["event_count"], 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

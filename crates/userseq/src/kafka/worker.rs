@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, encode_live_body};
-use userseq_loader::{LoadError, check_reload};
+use userseq_loader::record_source_columns;
 use userseq_model::{ErrorCode, EventBatch, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
 
 use super::Consumer;
@@ -200,7 +200,7 @@ impl Worker {
 
     async fn commit_events(&self, batches: Vec<EventBatch>, ranges: &[OffsetRange]) -> Result<()> {
         let Consumer { dataset, source, summary, .. } = &*self.consumer;
-        let batches = check_reload(&self.client, dataset, None, batches).await?;
+        record_source_columns(&self.client, dataset, None, &EventBatch::list_source_columns(&batches)).await?;
         // The explicit occurrence keeps an event's identity independent of where the batch was cut.
         let body = tokio::task::block_in_place(|| encode_live_body(&batches))?.into();
         let update = OffsetUpdate { source: source.clone(), partitions: ranges.to_vec() };
@@ -254,11 +254,7 @@ async fn read_batches(mut reader: TopicReader, stops_at_end: bool, sender: mpsc:
 }
 
 fn get_error_code(error: &anyhow::Error) -> Option<ErrorCode> {
-    match error.downcast_ref() {
-        Some(LoadError::Request(cause)) => cause.code(),
-        Some(LoadError::Reload(cause)) => Some(cause.code),
-        _ => error.downcast_ref().and_then(ClientError::code),
-    }
+    error.downcast_ref().and_then(ClientError::code)
 }
 
 /// Returns the size of the Arrow body of `batches` in cells. Each row has one for every property that any row uses.
