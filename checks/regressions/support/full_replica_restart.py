@@ -4,15 +4,16 @@ import os
 import shutil
 import time
 
-from tmpfs_cluster import TmpfsCluster
+from support.harness import wait_until
+from support.tmpfs_cluster import TmpfsCluster
 
-from harness import IS_CONTROL, check, wait_until
-
-FREE_BYTES, BATCH_COUNT, TIMEOUT_SECONDS = 30 << 20, 250, 60
+FREE_BYTES = 30 << 20
+BATCH_COUNT = 250
+TIMEOUT_SECONDS = 60
 
 
 def check_restart_beside_full_replica(restarts_all_nodes: bool) -> None:
-    """Unless IS_CONTROL, restart the entry node or, if `restarts_all_nodes`, every live node. Then offer batches and a deletion."""
+    """Restart the entry node or, if `restarts_all_nodes`, every live node. Then offer batches and a deletion."""
     with TmpfsCluster(6, disk_mebibytes=400, node_options=["--flush-interval", "5s"], thread_count=1) as cluster:
         for index in range(6):
             cluster.start_node(index)
@@ -47,15 +48,14 @@ def check_restart_beside_full_replica(restarts_all_nodes: bool) -> None:
         if restarts_all_nodes:
             # Voters that restart together wait for a dead one (docs/guarantees.md).
             wait_until(lambda: not has_down_voter(), 60, "the replacement of the dead voter")
-        if not IS_CONTROL:
-            indexes = set(range(6)) - {replicas[0]} if restarts_all_nodes else {entry_index}
-            cluster.kill_nodes(*indexes)
-            for index in indexes:
-                cluster.start_node(index)
-            wait_until(lambda: send_request("GET", "/v1/ready")[0] == 200, 60, "the entry node")
-            time.sleep(10)
+        indexes = set(range(6)) - {replicas[0]} if restarts_all_nodes else {entry_index}
+        cluster.kill_nodes(*indexes)
+        for index in indexes:
+            cluster.start_node(index)
+        wait_until(lambda: send_request("GET", "/v1/ready")[0] == 200, 60, "the entry node")
+        time.sleep(10)
         accepted_count = sum(send_batch(1000) == 200 for _ in range(BATCH_COUNT))
-        check(accepted_count == 0, f"{accepted_count} batches were accepted")
+        assert accepted_count == 0, f"{accepted_count} batches were accepted"
         cluster.start_node(replicas[0])
         time.sleep(20)
         cutoff = {"before": "2027-01-01T00:00:00Z"}
@@ -64,5 +64,5 @@ def check_restart_beside_full_replica(restarts_all_nodes: bool) -> None:
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while (snapshot := send_request("GET", "/v1/cluster/snapshot")[1])["snapshot"] < reply["sequence"]:
             description = f"the deletion {reply} is not visible"
-            check(time.monotonic() < deadline, f"{description}: {snapshot}, nodes {list_states()}")
+            assert time.monotonic() < deadline, f"{description}: {snapshot}, nodes {list_states()}"
             time.sleep(1)

@@ -1,7 +1,7 @@
 """Run a cluster under load and faults, record every request and reply, and check the record.
 
-    USERSEQ_BIN=... python history_check.py --seed 1 --duration 240 --nodes 6 --faults kill,pause,cut_zone
-    python history_check.py --check-only OUTPUT_DIRECTORY
+    USERSEQ_BIN=... python -m support.history_check --seed 1 --duration 240 --nodes 6 --faults kill,pause,cut_zone
+    python -m support.history_check --check-only OUTPUT_DIRECTORY
 
 Exit status: 0 without a violation, 1 with one. history_cluster.py lists the requirements, and history_model.py has the
 reference model and the checks.
@@ -25,8 +25,18 @@ import traceback
 import zlib
 from pathlib import Path
 
-from history_cluster import NamespaceCluster, enter_namespaces
-from history_model import BASE_TIME, HOUR, QUERY_NAMES, TYPES, HistoryChecker, build_query, check_history, format_time
+from support.history_cluster import NamespaceCluster
+from support.history_model import (
+    BASE_TIME,
+    HOUR,
+    QUERY_NAMES,
+    TYPES,
+    HistoryChecker,
+    build_query,
+    check_history,
+    format_time,
+)
+from support.namespaces import enter_private_namespaces
 
 SCHEMA = {"properties": {"c": "string", "v": "integer", "u": "unknown"}}
 USERS = [str(number) if number % 2 else f"user-{number}" for number in range(300)]
@@ -729,20 +739,22 @@ def main():
     options = parser.parse_args()
     workload_class, checker_class = Workload, HistoryChecker
     if options.workload == "large":
-        from history_large import LargeHistoryChecker as checker_class
-        from history_large import LargeWorkload as workload_class
+        from support.history_large import LargeHistoryChecker as checker_class
+        from support.history_large import LargeWorkload as workload_class
     if options.check_only:
         sys.exit(check_history(checker_class(pickle.loads((Path(options.check_only) / "record.pickle").read_bytes()))))
-    enter_namespaces()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     output_directory = Path(options.output_directory or tempfile.mkdtemp(prefix="userseq-history-"))
-    with NamespaceCluster(
-        output_directory,
-        options.nodes,
-        options.node_options.split(),
-        is_in_memory=options.data_in_memory,
-        zone_count=options.zones,
-    ) as cluster:
+    with (
+        enter_private_namespaces(),
+        NamespaceCluster(
+            output_directory,
+            options.nodes,
+            options.node_options.split(),
+            is_in_memory=options.data_in_memory,
+            zone_count=options.zones,
+        ) as cluster,
+    ):
         workload = workload_class(cluster, options)
         threads = workload.start_threads()
         FaultInjector(cluster, workload, options).inject_faults()

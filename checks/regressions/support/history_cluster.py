@@ -1,30 +1,22 @@
 """A cluster of userseq processes in private network and mount namespaces, with fault injection.
 
 Each node has its own group id, so that nftables can match its connections, and its own /dev/shm.
-Requires root, `unshare`, `setpriv`, `ip` and `nft` (NFT_BIN overrides the path).
+Requires root, `unshare`, `setpriv`, `ip` and `nft`.
 """
 
 import http.client
 import json
-import os
 import shutil
 import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
-FIRST_PORT = int(os.environ.get("PORT_RANGE", "12000-30000").split("-")[0])
+from support.harness import get_binary_path
+from support.namespaces import has_private_network
+
+FIRST_PORT = 12000
 FIRST_GROUP_ID = 50000
-
-
-def enter_namespaces():
-    """Restart this script in new network and mount namespaces, which end with its processes."""
-    if os.environ.get("HISTORY_IN_NAMESPACES") != "1":
-        os.environ["HISTORY_IN_NAMESPACES"] = "1"
-        os.execvp("unshare", ["unshare", "--net", "--mount", "--propagation", "private", sys.executable, *sys.argv])
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
 
 
 class Node:
@@ -58,7 +50,7 @@ class NamespaceCluster:
     def __init__(self, directory, node_count, node_options=(), thread_count=2, is_in_memory=False, zone_count=3):
         self.zone_count = zone_count
         self.directory, self.node_options, self.thread_count = Path(directory), list(node_options), thread_count
-        self.binary_path = os.path.abspath(os.environ["USERSEQ_BIN"])
+        self.binary_path = get_binary_path()
         self.directory.mkdir(parents=True, exist_ok=True)
         self.data_directory = self.directory / "data"
         self.data_directory.mkdir(exist_ok=True)
@@ -153,9 +145,10 @@ class NamespaceCluster:
 
     def set_rules(self, rules):
         """Replace the output rules of this network namespace."""
+        assert has_private_network(), "`flush ruleset` requires a private network namespace"
         text = "flush ruleset\ntable inet faults {\nchain output {\ntype filter hook output priority 0;\n"
         text += "".join(rule + "\n" for rule in rules) + "}\n}\n"
-        subprocess.run([os.environ.get("NFT_BIN", "nft"), "-f", "-"], input=text, text=True, check=True)
+        subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
 
     @staticmethod
     def build_cut_rules(sources, targets, verdict="drop"):

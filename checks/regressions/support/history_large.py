@@ -9,10 +9,13 @@ import threading
 
 import numpy as np
 import pyarrow as pa
-from history_check import Workload
-from history_model import BASE_TIME, DAY, TYPES, HistoryChecker, format_time
 
-USER_COUNT, EVENTS_PER_USER, HEAVY_USER_SIZES = 100_000, 20, [1_500_000, 400_000, 100_000]
+from support.history_check import Workload
+from support.history_model import BASE_TIME, DAY, TYPES, HistoryChecker, format_time
+
+USER_COUNT = 100_000
+EVENTS_PER_USER = 20
+HEAVY_USER_SIZES = [1_500_000, 400_000, 100_000]
 USER_SIZES = np.array(HEAVY_USER_SIZES + [EVENTS_PER_USER] * USER_COUNT)
 USER_STARTS = np.cumsum(USER_SIZES) - USER_SIZES
 USER_IDS = np.repeat(np.arange(len(USER_SIZES)), USER_SIZES)

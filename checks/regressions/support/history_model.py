@@ -8,7 +8,8 @@ import json
 import zlib
 from datetime import UTC, datetime
 
-HOUR, DAY = 3_600_000_000, 86_400_000_000
+HOUR = 3_600_000_000
+DAY = 86_400_000_000
 BASE_TIME = int(datetime(2026, 6, 1, tzinfo=UTC).timestamp()) * 1_000_000
 TYPES = ["impression", "click", "page_view", "purchase"]
 TYPE_RANKS = {name: rank for rank, name in enumerate(TYPES + ["ping"])}
@@ -433,10 +434,7 @@ class HistoryChecker:
                 status == 409 and entry["kind"] in ("reused_key", "audience")
             )
             self.expect(
-                "no 4xx or 500",
-                status in (0, 200, 410, 429, 503, 504) or is_expected,
-                entry,
-                lambda: entry["reply"],
+                "no 4xx or 500", status in (0, 200, 410, 429, 503, 504) or is_expected, entry, lambda: entry["reply"]
             )
             faults = [
                 fault

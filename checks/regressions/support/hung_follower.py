@@ -5,16 +5,14 @@ import shutil
 import subprocess
 import time
 
-from tmpfs_cluster import TmpfsCluster
-
-from harness import IS_CONTROL, check
+from support.tmpfs_cluster import TmpfsCluster
 
 DURATION_SECONDS = 500
 MAX_OUTAGE_SECONDS = 30
 
 
 def check_commits_beside_hung_follower(library_source: str) -> None:
-    """Make the disk of a follower hang, or kill that node if IS_CONTROL, and check that commits continue.
+    """Make the disk of a follower hang, and check that commits continue.
 
     `library_source` is the C source of a preloaded library that blocks while the file HUNG_DISK_FLAG_PATH exists.
     """
@@ -29,10 +27,7 @@ def check_commits_beside_hung_follower(library_source: str) -> None:
         assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"url": "string"}})[0] == 200
         leader_url = next(node["url"] for node in cluster.request("GET", "/v1/cluster")[1]["nodes"] if node["leader"])
         faulty_index = 1 if leader_url.rstrip("/") == cluster.urls[2] else 2
-        if IS_CONTROL:
-            cluster.kill_nodes(faulty_index)
-        else:
-            flag_paths[faulty_index].touch()
+        flag_paths[faulty_index].touch()
 
         rows = "".join(f"u{number},1790000000,click,{os.urandom(200).hex()}\n" for number in range(1200))
         body = "user_id,timestamp,event_type,url\n" + rows
@@ -50,4 +45,4 @@ def check_commits_beside_hung_follower(library_source: str) -> None:
                     f"{shutil.disk_usage(cluster.mount_points[0]).used >> 20} MiB used on a healthy node"
                 )
                 print(description, flush=True)
-                check(time.monotonic() - last_commit_time < MAX_OUTAGE_SECONDS, f"{description}; {status} {reply}")
+                assert time.monotonic() - last_commit_time < MAX_OUTAGE_SECONDS, f"{description}; {status} {reply}"

@@ -6,7 +6,6 @@ batches of format 2. Unlike librdkafka's mock cluster, it can add partitions and
 
 import bisect
 import json
-import os
 import socket
 import socketserver
 import struct
@@ -15,9 +14,16 @@ import threading
 import time
 from dataclasses import dataclass, field
 
-from harness import find_free_ports, get_binary_path
+import google_crc32c
 
-PRODUCE, FETCH, LIST_OFFSETS, METADATA, FIND_COORDINATOR, API_VERSIONS = 0, 1, 2, 3, 10, 18
+from support.harness import find_free_ports, get_binary_path
+
+PRODUCE = 0
+FETCH = 1
+LIST_OFFSETS = 2
+METADATA = 3
+FIND_COORDINATOR = 10
+API_VERSIONS = 18
 VERSION_RANGES = {
     PRODUCE: (3, 3),
     FETCH: (4, 4),
@@ -26,9 +32,12 @@ VERSION_RANGES = {
     FIND_COORDINATOR: (0, 0),
     API_VERSIONS: (0, 3),
 }
-OFFSET_OUT_OF_RANGE, UNKNOWN_TOPIC_OR_PARTITION, MESSAGE_TOO_LARGE = 1, 3, 10
+OFFSET_OUT_OF_RANGE = 1
+UNKNOWN_TOPIC_OR_PARTITION = 3
+MESSAGE_TOO_LARGE = 10
 BROKER_ID = 1
-TRANSACTIONAL_FLAG, CONTROL_FLAG = 0x10, 0x20
+TRANSACTIONAL_FLAG = 0x10
+CONTROL_FLAG = 0x20
 
 
 def encode_varint(value):
@@ -51,8 +60,12 @@ def encode_array(items):
     return struct.pack(">i", len(items)) + b"".join(items)
 
 
+def add_checksum(batch):
+    return batch[:17] + struct.pack(">I", google_crc32c.value(batch[21:])) + batch[21:]
+
+
 def encode_batch(base_offset, records, attributes=0, producer_id=-1):
-    """Encode (key, value) pairs. The CRC is 0, since librdkafka verifies it only with check.crcs=true."""
+    """Encode (key, value) pairs."""
     bodies = [
         b"\0\0" + encode_varint(index) + encode_field(key) + encode_field(value) + b"\0"
         for index, (key, value) in enumerate(records)
@@ -61,7 +74,7 @@ def encode_batch(base_offset, records, attributes=0, producer_id=-1):
     content = struct.pack(
         ">ibIhiqqqhii", 0, 2, 0, attributes, len(records) - 1, timestamp, timestamp, producer_id, 0, 0, len(records)
     ) + b"".join(encode_varint(len(body)) + body for body in bodies)
-    return struct.pack(">qi", base_offset, len(content)) + content
+    return add_checksum(struct.pack(">qi", base_offset, len(content)) + content)
 
 
 class Decoder:
@@ -306,10 +319,9 @@ class KafkaBroker:
 
 
 def build_consume_command(cluster, broker_address, *options):
-    """USERSEQ_KAFKA_BIN, or else USERSEQ_BIN, must be a build with `--features kafka`."""
-    binary_path = get_binary_path("USERSEQ_KAFKA_BIN" if "USERSEQ_KAFKA_BIN" in os.environ else "USERSEQ_BIN")
+    """USERSEQ_BIN must be a build with `--features kafka`."""
     return [
-        binary_path,
+        get_binary_path(),
         "consume",
         "ads",
         "--url",

@@ -6,9 +6,10 @@ import numpy
 import pyarrow
 import pyarrow.parquet
 
-from harness import Cluster
+from support.harness import Cluster
 
-EVENT_COUNT, USER_COUNT = 10_000_000, 100_000
+EVENT_COUNT = 10_000_000
+USER_COUNT = 100_000
 STEPS = [{"where": [{"property": "score", "op": "ge", "value": step}]} for step in range(32)]
 FUNNEL = {
     "type": "funnel",

@@ -1,6 +1,6 @@
-"""A cluster of `userseq node` processes that the script starts one by one, as on separate machines."""
+"""A cluster of `userseq node` processes that the test starts one by one, as on separate machines."""
 
-from harness import Cluster, wait_until
+from support.harness import Cluster, wait_until
 
 
 class ManualCluster(Cluster):

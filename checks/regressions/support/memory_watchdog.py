@@ -6,7 +6,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from harness import Cluster, check, has_exited
+from support.harness import Cluster, has_exited
 
 
 class MemoryWatchdog:
@@ -17,7 +17,7 @@ class MemoryWatchdog:
         threading.Thread(target=self.enforce_limit, daemon=True).start()
 
     def enforce_limit(self) -> None:
-        while True:
+        while self.cluster.directory.exists():
             for index, pid in list(self.cluster.pids.items()):
                 with suppress(OSError, KeyError):
                     match = re.search(r"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
@@ -30,7 +30,7 @@ class MemoryWatchdog:
     def check_nodes(self, step: str) -> None:
         """Print the peak since the last call, and fail if a node has exited."""
         print(f"{step}: peak memory of {self.peak_bytes} bytes", flush=True)
-        check(not any(map(has_exited, self.cluster.pids.values())), f"a node exceeded {self.max_bytes} bytes: {step}")
+        assert not any(map(has_exited, self.cluster.pids.values())), f"a node exceeded {self.max_bytes} bytes: {step}"
         self.peak_bytes = 0
 
     def run_command(self, *arguments: object, retry_timeout: str = "20s") -> str:
@@ -38,7 +38,7 @@ class MemoryWatchdog:
         start_time = time.monotonic()
         result = self.cluster.run_command(*arguments, "--retry-timeout", retry_timeout, timeout=900)
         self.check_nodes(f"{arguments[0]} {arguments[1]} in {time.monotonic() - start_time:.0f} s")
-        check(result.returncode == 0, f"{arguments[0]}: {result.stderr.strip()[:400]}")
+        assert result.returncode == 0, f"{arguments[0]}: {result.stderr.strip()[:400]}"
         return result.stdout
 
     def count_events(self, dataset_name: str) -> int:

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from harness import Cluster, check, wait_until
+from support.harness import Cluster, wait_until
 
 OBSERVATION_SECONDS = 30
 
@@ -32,5 +32,5 @@ def check_purge_stays_pending(cluster: Cluster, user_id: str, down_index: int) -
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while time.monotonic() < deadline:
         status = run_json_command(cluster, "purge-status", sequence)
-        check(not status["is_complete"], f"purge-status gave {status}, but the disk of node {down_index} has {user_id}")
+        assert not status["is_complete"], f"purge-status gave {status}, but the disk of node {down_index} has {user_id}"
         time.sleep(1)

@@ -12,7 +12,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, unquote, urlsplit
 from xml.sax.saxutils import escape
 
-from harness import find_free_ports
+from support.harness import find_free_ports
 
 BUCKET_URL = "s3://logs"
 

@@ -2,9 +2,10 @@
 
 import time
 
-from harness import Cluster
+from support.harness import Cluster
 
-BATCH_COUNT, BATCH_ROW_COUNT = 40, 50
+BATCH_COUNT = 40
+BATCH_ROW_COUNT = 50
 
 
 def send_short_feed(cluster: Cluster) -> int:

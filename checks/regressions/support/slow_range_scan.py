@@ -1,12 +1,13 @@
-"""A node whose scan for rounded ranges is prolonged by slow reads. Needs `cc`, and the release in USERSEQ_RELEASED_BIN."""
+"""A node whose scan for rounded ranges is prolonged by slow reads. Needs `cc`, and release 0.3.0."""
 
 import os
 import random
 import subprocess
 
-from manual_cluster import ManualCluster
+import pytest
 
-from harness import check, get_binary_path, wait_until
+from support.harness import get_binary_path, wait_until
+from support.manual_cluster import ManualCluster
 
 HEADER = "user_id,timestamp,event_type,cost\n"
 # The direct system call keeps the delay at 200 ms under libfaketime.
@@ -26,7 +27,7 @@ ssize_t pread64(int descriptor, void *buffer, size_t byte_count, off_t offset) {
 
 class SlowScanCluster(ManualCluster):
     def __init__(self):
-        binary_path = get_binary_path("USERSEQ_RELEASED_BIN")
+        binary_path = get_binary_path("0.3.0")
         super().__init__(1, node_options=["--flush-interval", "1s"], binary_path=binary_path)
 
     def upgrade_with_slow_reads(self, environment=os.environ):
@@ -77,4 +78,5 @@ class SlowScanCluster(ManualCluster):
         sequence = self.send_batch("alice,1796032803,purchase,0.0000012\n", dataset)
         query = {"type": "count", "events": {"event": "purchase"}, "min_snapshot": sequence}
         event_count = self.query(dataset, query)[1]["rows"][0]["events"]
-        check(event_count == stored_count + 2, f"{dataset}: expected {stored_count + 2} purchases, got {event_count}")
+        if event_count != stored_count + 2:
+            pytest.fail(f"{dataset}: expected {stored_count + 2} purchases, got {event_count}")

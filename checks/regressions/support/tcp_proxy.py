@@ -4,7 +4,7 @@ import socket
 import threading
 from urllib.parse import urlsplit
 
-from harness import find_free_ports
+from support.harness import find_free_ports
 
 CHUNK_BYTES = 64 << 10
 

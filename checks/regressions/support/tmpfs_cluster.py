@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from manual_cluster import ManualCluster
+from support.manual_cluster import ManualCluster
 
 
 class TmpfsCluster(ManualCluster):

@@ -1,0 +1,1 @@
+"""Clusters, mock servers and fault injection for the tests."""
