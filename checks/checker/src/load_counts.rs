@@ -14,7 +14,7 @@ pub fn check_load_counts(batches: &[EventBatch], counts: &LoadCounts, may_be_pur
     let mut values_by_identity: HashMap<Event, Vec<_>> = HashMap::new();
     // Each row without an id is an event of its own.
     for mut row in
-        batches.iter().flat_map(EventBatch::iter_events).filter(|row| !matches!(row.event_id, OwnedId::Derived(_)))
+        batches.iter().flat_map(EventBatch::iter_events).filter(|row| !matches!(row.event_id, OwnedId::Generated(_)))
     {
         let values = std::mem::take(&mut row.properties);
         let earlier_values = values_by_identity.entry(row).or_default();

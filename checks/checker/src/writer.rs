@@ -50,7 +50,7 @@ impl Session {
         let mut rows = dataset.domain.generate_rows(random, row_count, &sent_rows);
         // Release 0.2.0 rounds decimals to six places, and the datasets of earlier releases identify rows by as many.
         let is_rounded = |row: &&mut Event| {
-            let has_id = !matches!(row.event_id, userseq_model::OwnedId::Derived(_));
+            let has_id = !matches!(row.event_id, userseq_model::OwnedId::Generated(_));
             self.is_earlier_release() || (self.options.is_earlier_release && !has_id)
         };
         for value in rows.iter_mut().filter(is_rounded).flat_map(|row| row.properties.values_mut()) {

@@ -145,7 +145,10 @@ impl<'a> Dataset<'a> {
         self.iter_versions(snapshot).map(|version| {
             let event = version.event.to_event();
             match event.event_id {
-                OwnedId::Derived(_) => Event { event_id: OwnedId::Derived(version.occurrence), ..event },
+                OwnedId::Generated(_) => Event {
+                    event_id: OwnedId::Generated(userseq_model::GeneratedId::from_occurrence(version.occurrence)),
+                    ..event
+                },
                 _ => event,
             }
         })

@@ -41,7 +41,7 @@ impl<'a> EventRef<'a> {
 
     /// Returns the `event_id`, unless it is derived.
     pub fn event_id(self) -> Option<Id<'a>> {
-        Some(self.batch.event_ids.get(self.row)).filter(|id| !matches!(id, Id::Derived(_)))
+        Some(self.batch.event_ids.get(self.row)).filter(|id| !matches!(id, Id::Generated(_)))
     }
 
     pub fn get_value(self, field: &Field) -> Value {

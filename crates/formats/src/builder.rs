@@ -152,7 +152,7 @@ impl<'a> BatchBuilder<'a> {
         self.append_properties();
         let row = self.batch.len() - 1;
         if let Some((index, column, cell)) = former_id
-            && matches!(self.batch.event_ids.get(row), Id::Derived(_))
+            && matches!(self.batch.event_ids.get(row), Id::Generated(_))
         {
             self.respellings.add_former_id(self.binding, Target::Property(index), row, column, cell);
         }
@@ -321,7 +321,9 @@ impl<'a> BatchBuilder<'a> {
         user_id.append_to(&mut self.batch.user_ids);
         self.batch.timestamps.push(timestamp);
         self.batch.event_types.codes.push(self.event_types.intern(&event_type));
-        event_id.unwrap_or(IdValue::Parsed(Id::Derived(occurrence))).append_to(&mut self.batch.event_ids);
+        event_id
+            .unwrap_or(IdValue::Parsed(Id::Generated(userseq_model::GeneratedId::from_occurrence(occurrence))))
+            .append_to(&mut self.batch.event_ids);
         Ok(())
     }
 

@@ -51,7 +51,7 @@ pub(crate) struct HashedRows(Vec<(u32, Row)>);
 
 impl HashedRows {
     pub fn new(batch: &EventBatch, unit_number: u32) -> Self {
-        let has_id = |row: usize| !matches!(batch.event_ids.get(row), Id::Derived(_));
+        let has_id = |row: usize| !matches!(batch.event_ids.get(row), Id::Generated(_));
         if !(0..batch.len()).any(has_id) {
             return Self(Vec::new());
         }

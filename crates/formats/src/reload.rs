@@ -128,7 +128,7 @@ fn get_identity(batch: &EventBatch, row: usize, precision: IdentityPrecision) ->
         (Reserved::EventType.name(), batch.event_types.get(row).unwrap_or_default().to_owned()),
     ]);
     match batch.event_ids.get(row) {
-        Id::Derived(_) => identity.extend(
+        Id::Generated(_) => identity.extend(
             batch
                 .properties
                 .iter()

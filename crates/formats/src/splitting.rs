@@ -94,7 +94,7 @@ mod tests {
             user_id: OwnedId::parse(&format!("user{index}")),
             timestamp: index.into(),
             event_type: "view".into(),
-            event_id: OwnedId::Derived(index % 3),
+            event_id: OwnedId::Generated(userseq_model::GeneratedId::from_occurrence(index % 3)),
             properties: [
                 ("page".into(), format!("{index:0100}").as_str().into()),
                 ("cost".into(), Value::Decimal(Amount(i128::from(index) * 1_000_001))),

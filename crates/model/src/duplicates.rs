@@ -199,7 +199,7 @@ pub fn count_conflicts(batches: &[EventBatch]) -> u64 {
     let mut conflict_count = 0;
     for batch in batches {
         first_rows.reserve(batch.len());
-        for row in (0..batch.len()).filter(|&row| !matches!(batch.event_ids.get(row), Id::Derived(_))) {
+        for row in (0..batch.len()).filter(|&row| !matches!(batch.event_ids.get(row), Id::Generated(_))) {
             match first_rows.entry(hash_identity(batch, row)) {
                 Entry::Vacant(entry) => _ = entry.insert((batch, row)),
                 Entry::Occupied(entry) => {

@@ -6,17 +6,17 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::TextColumn;
+use crate::{GeneratedId, SourceId, TextColumn};
 
 const INTEGER_HASH_SEED: u64 = 1;
 const TEXT_HASH_SEED: u64 = 2;
 
-/// A canonical id. Derived ids come first; the others are ordered by length, then bytewise.
+/// A canonical id. Generated ids come first; the others are ordered by length, then bytewise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Id<'a> {
-    /// The event has no `event_id`. It is identified, and ordered, by its non-null properties as (name, value)
-    /// pairs sorted by name, and then by this occurrence number among identical rows.
-    Derived(u32),
+    /// The event has no `event_id`. Such events are ordered by their non-null properties, as (name, value) pairs
+    /// sorted by name.
+    Generated(GeneratedId),
     /// A decimal number below 2^63 without a sign or leading zeros.
     Integer(u64),
     /// Any other text. Construct it with [`Id::parse`].
@@ -24,6 +24,15 @@ pub enum Id<'a> {
 }
 
 impl<'a> Id<'a> {
+    /// The id of a row without an `event_id`, until its writer [assigns](IdColumn::assign_missing) one.
+    pub const MISSING: Self = Self::Generated(GeneratedId::MISSING);
+
+    /// Returns whether the event has no `event_id`.
+    #[inline]
+    pub fn is_generated(self) -> bool {
+        matches!(self, Self::Generated(_))
+    }
+
     /// Returns the canonical form of `text`.
     #[inline]
     pub fn parse(text: &'a str) -> Self {
@@ -40,7 +49,7 @@ impl<'a> Id<'a> {
         match self {
             Self::Integer(value) => xxh3_64_with_seed(&value.to_le_bytes(), INTEGER_HASH_SEED),
             Self::Text(text) => xxh3_64_with_seed(text.as_bytes(), TEXT_HASH_SEED),
-            Self::Derived(_) => panic!("a user id cannot be derived"),
+            Self::Generated(_) => panic!("a user id cannot be generated"),
         }
     }
 
@@ -52,7 +61,7 @@ impl<'a> Id<'a> {
 
     fn format_text(self, buffer: &'a mut itoa::Buffer) -> &'a str {
         match self {
-            Self::Derived(_) => "",
+            Self::Generated(_) => "",
             Self::Integer(value) => buffer.format(value),
             Self::Text(text) => text,
         }
@@ -64,9 +73,9 @@ impl Ord for Id<'_> {
     fn cmp(&self, other: &Self) -> Ordering {
         match (*self, *other) {
             (Self::Integer(left), Self::Integer(right)) => left.cmp(&right),
-            (Self::Derived(left), Self::Derived(right)) => left.cmp(&right),
-            (Self::Derived(_), _) => Ordering::Less,
-            (_, Self::Derived(_)) => Ordering::Greater,
+            (Self::Generated(left), Self::Generated(right)) => left.cmp(&right),
+            (Self::Generated(_), _) => Ordering::Less,
+            (_, Self::Generated(_)) => Ordering::Greater,
             (left, right) => left.compare_spellings(right),
         }
     }
@@ -79,7 +88,7 @@ impl PartialOrd for Id<'_> {
     }
 }
 
-/// Writes the id's spelling; a derived id has an empty one.
+/// Writes the id's spelling; a generated id has an empty one.
 impl fmt::Display for Id<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(self.format_text(&mut itoa::Buffer::new()))
@@ -89,8 +98,8 @@ impl fmt::Display for Id<'_> {
 /// An [`Id`] that owns its text.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum OwnedId {
-    /// See [`Id::Derived`].
-    Derived(u32),
+    /// See [`Id::Generated`].
+    Generated(GeneratedId),
     /// See [`Id::Integer`].
     Integer(u64),
     /// See [`Id::Text`].
@@ -98,6 +107,9 @@ pub enum OwnedId {
 }
 
 impl OwnedId {
+    /// See [`Id::MISSING`].
+    pub const MISSING: Self = Self::Generated(GeneratedId::MISSING);
+
     /// Returns the canonical form of `text`.
     pub fn parse(text: &str) -> Self {
         Id::parse(text).into()
@@ -106,7 +118,7 @@ impl OwnedId {
     /// Borrows the id.
     pub fn as_id(&self) -> Id<'_> {
         match self {
-            Self::Derived(occurrence) => Id::Derived(*occurrence),
+            Self::Generated(id) => Id::Generated(*id),
             Self::Integer(value) => Id::Integer(*value),
             Self::Text(text) => Id::Text(text),
         }
@@ -116,7 +128,7 @@ impl OwnedId {
 impl From<Id<'_>> for OwnedId {
     fn from(id: Id<'_>) -> Self {
         match id {
-            Id::Derived(occurrence) => Self::Derived(occurrence),
+            Id::Generated(id) => Self::Generated(id),
             Id::Integer(value) => Self::Integer(value),
             Id::Text(text) => Self::Text(text.into()),
         }
@@ -138,32 +150,63 @@ impl PartialOrd for OwnedId {
 /// A column of ids, one tagged word per row, so that integer ids cost no more than an integer column.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct IdColumn {
-    /// An integer below [`Self::TEXT_TAG`]; that tag plus an index into `texts`; or [`Self::DERIVED_TAG`] plus an
-    /// occurrence number.
+    /// An integer below [`Self::TEXT_TAG`]; that tag plus an index into `texts`; [`Self::GENERATED_TAG`] plus an
+    /// [occurrence number](GeneratedId::from_occurrence); or [`Self::ASSIGNED_TAG`] plus an index into `generated_ids`.
     pub words: Vec<u64>,
     /// The ids that are not canonical integers.
     pub texts: TextColumn,
+    /// The generated ids that do not fit a word.
+    pub generated_ids: Vec<GeneratedId>,
 }
 
 impl IdColumn {
     /// Marks a word that holds an index into the texts.
     pub const TEXT_TAG: u64 = 0b10 << 62;
-    /// Marks a word that holds an occurrence number.
-    pub const DERIVED_TAG: u64 = 0b11 << 62;
+    /// The least word of a generated id, which is that of [`Id::MISSING`].
+    pub const GENERATED_TAG: u64 = 0b11 << 62;
+    /// Marks a word that holds an index into the generated ids.
+    pub const ASSIGNED_TAG: u64 = 0b111 << 61;
     /// Marks an occurrence number that a bulk load keeps. It numbers the other identical rows itself, from 0.
     pub const KEPT_OCCURRENCE_FLAG: u64 = 1 << 31;
 
     /// Makes a bulk load keep the occurrence numbers of these rows.
     pub fn keep_occurrences(&mut self) {
-        let derived_words = self.words.iter_mut().filter(|word| **word >= Self::DERIVED_TAG);
+        let derived_words = self.words.iter_mut().filter(|word| **word >= Self::GENERATED_TAG);
         derived_words.for_each(|word| *word |= Self::KEPT_OCCURRENCE_FLAG);
     }
 
     /// Returns `word` with the least occurrence number that a bulk load may give its row.
     #[inline]
     pub fn reset_occurrence(word: u64) -> u64 {
-        const KEPT_TAG: u64 = IdColumn::DERIVED_TAG | IdColumn::KEPT_OCCURRENCE_FLAG;
-        if word & KEPT_TAG == KEPT_TAG { word ^ Self::KEPT_OCCURRENCE_FLAG } else { word.min(Self::DERIVED_TAG) }
+        const KEPT_TAG: u64 = IdColumn::GENERATED_TAG | IdColumn::KEPT_OCCURRENCE_FLAG;
+        if word & KEPT_TAG == KEPT_TAG { word ^ Self::KEPT_OCCURRENCE_FLAG } else { word.min(Self::GENERATED_TAG) }
+    }
+
+    /// Gives each row whose id is [`Id::MISSING`] the id that `create_id` returns for its index.
+    pub fn assign_missing(&mut self, mut create_id: impl FnMut(usize) -> GeneratedId) {
+        for (row, word) in self.words.iter_mut().enumerate().filter(|(_, word)| **word == Self::GENERATED_TAG) {
+            *word = Self::encode_generated_id(create_id(row), &mut self.generated_ids);
+        }
+    }
+
+    /// Numbers the rows of a live batch from `first_number`, and gives those without an id that number in `source`.
+    pub fn assign_numbers(&mut self, source: SourceId, first_number: u64) {
+        self.assign_missing(|row| GeneratedId { source, number: first_number + row as u64 });
+    }
+
+    /// Like [`Self::assign_numbers`], for a bulk load that has all rows of `source`. See [`GeneratedId::from_position`].
+    pub fn assign_positions(&mut self, source: SourceId, first_position: u64) {
+        self.assign_missing(|row| GeneratedId::from_position(source, first_position + row as u64));
+    }
+
+    /// Returns the word of `id`, which it appends to `generated_ids` if necessary.
+    #[inline]
+    pub fn encode_generated_id(id: GeneratedId, generated_ids: &mut Vec<GeneratedId>) -> u64 {
+        if id == GeneratedId::from_occurrence(id.number as u32) {
+            return Self::GENERATED_TAG | id.number;
+        }
+        generated_ids.push(id);
+        Self::ASSIGNED_TAG | (generated_ids.len() - 1) as u64
     }
 
     /// Returns the number of rows.
@@ -181,7 +224,7 @@ impl IdColumn {
     pub fn push(&mut self, id: Id<'_>) {
         let word = match id {
             Id::Integer(value) => value,
-            Id::Derived(occurrence) => Self::DERIVED_TAG | u64::from(occurrence),
+            Id::Generated(id) => Self::encode_generated_id(id, &mut self.generated_ids),
             Id::Text(text) => {
                 self.texts.push(text);
                 Self::TEXT_TAG | (self.texts.len() - 1) as u64
@@ -204,16 +247,19 @@ impl IdColumn {
     /// Returns the id of `row`.
     #[inline]
     pub fn get(&self, row: usize) -> Id<'_> {
-        Self::decode_word(self.words[row], |index| self.texts.get(index))
+        match self.words[row] {
+            word @ Self::ASSIGNED_TAG.. => Id::Generated(self.generated_ids[(word - Self::ASSIGNED_TAG) as usize]),
+            word => Self::decode_word(word, |index| self.texts.get(index)),
+        }
     }
 
-    /// Decodes a tagged word, calling `get_text` with the index of a text id.
+    /// Decodes a word below [`Self::ASSIGNED_TAG`], calling `get_text` with the index of a text id.
     #[inline]
     pub fn decode_word<'a>(word: u64, get_text: impl FnOnce(usize) -> &'a str) -> Id<'a> {
         match word {
             ..Self::TEXT_TAG => Id::Integer(word),
-            Self::TEXT_TAG..Self::DERIVED_TAG => Id::Text(get_text((word - Self::TEXT_TAG) as usize)),
-            Self::DERIVED_TAG.. => Id::Derived(word as u32),
+            Self::TEXT_TAG..Self::GENERATED_TAG => Id::Text(get_text((word - Self::TEXT_TAG) as usize)),
+            Self::GENERATED_TAG.. => Id::Generated(GeneratedId::from_occurrence(word as u32)),
         }
     }
 }
@@ -233,7 +279,7 @@ mod tests {
 
     #[test]
     fn ids_are_ordered_by_length_then_bytewise() {
-        let mut ids = vec![Id::Derived(0), Id::Derived(1)];
+        let mut ids = vec![Id::MISSING, Id::Generated(GeneratedId { source: SourceId(u64::MAX), number: 1 })];
         ids.extend(["9", "a", "-1", "07", "10", "aa", "100"].map(Id::parse));
         assert!(ids.windows(2).all(|pair| pair[0] < pair[1]));
     }

@@ -46,13 +46,13 @@ pub fn assign_occurrences<E>(
     precision: &PrecisionMap,
     mut add_row: impl FnMut(u128) -> Result<u32, E>,
 ) -> Result<(), E> {
-    let is_derived = |word: &u64| *word >= IdColumn::DERIVED_TAG;
+    let is_derived = |word: &u64| *word >= IdColumn::GENERATED_TAG;
     if !batch.event_ids.words.iter().any(is_derived) {
         return Ok(());
     }
     let fingerprints = hash_rows(batch, false, precision);
     for (word, fingerprint) in batch.event_ids.words.iter_mut().zip(fingerprints).filter(|pair| is_derived(pair.0)) {
-        *word = IdColumn::DERIVED_TAG | u64::from(add_row(fingerprint)?);
+        *word = IdColumn::GENERATED_TAG | u64::from(add_row(fingerprint)?);
     }
     Ok(())
 }
@@ -188,14 +188,17 @@ mod tests {
             user_id: OwnedId::parse("user"),
             timestamp: 0,
             event_type: "page_view".into(),
-            event_id: OwnedId::Derived(0),
+            event_id: OwnedId::MISSING,
             properties: [("page".into(), page.into())].into(),
         });
         let mut counter = OccurrenceCounter::default();
         for expected in [[0, 0, 1], [2, 1, 3]] {
             let mut batch = EventBatch::from_events(&schema, &events);
             counter.assign(&mut batch);
-            assert_eq!([0, 1, 2].map(|row| batch.event_ids.get(row)), expected.map(Id::Derived));
+            assert_eq!(
+                [0, 1, 2].map(|row| batch.event_ids.get(row)),
+                expected.map(crate::GeneratedId::from_occurrence).map(Id::Generated)
+            );
         }
     }
 }

@@ -84,7 +84,7 @@ impl RoundedRanges {
     pub fn add_batch(&mut self, batch: &EventBatch, schema: &Schema) {
         let is_decimal = |name: &str| matches!(schema.find_property(name), Some((_, PropertyType::Decimal)));
         let columns = Vec::from_iter(batch.properties.iter().filter(|(name, _)| is_decimal(name)));
-        for row in (0..batch.len()).filter(|&row| matches!(batch.event_ids.get(row), Id::Derived(_))) {
+        for row in (0..batch.len()).filter(|&row| matches!(batch.event_ids.get(row), Id::Generated(_))) {
             if columns.iter().any(|(_, column)| column.get(row).to_amount().is_some()) {
                 let type_hash = Self::hash_type(batch.event_types.get(row).unwrap_or_default());
                 self.add_range(type_hash, (batch.timestamps[row], batch.timestamps[row]));
@@ -97,7 +97,7 @@ impl RoundedRanges {
         let has_seventh_place = |amount: Amount| amount.0 % Amount::from_millionths(1).0 != 0;
         let is_rounded = |&row: &usize| {
             let type_hash = Self::hash_type(batch.event_types.get(row).unwrap_or_default());
-            matches!(batch.event_ids.get(row), Id::Derived(_))
+            matches!(batch.event_ids.get(row), Id::Generated(_))
                 && self.contains(type_hash, (batch.timestamps[row], batch.timestamps[row]))
                 && batch.properties.iter().any(|(_, column)| column.get(row).to_amount().is_some_and(has_seventh_place))
         };
@@ -159,7 +159,7 @@ impl PrecisionMap {
         }
         let depends_on_precision = |batch: &EventBatch| {
             batch.properties.iter().any(|(_, column)| has_extension(column))
-                && (0..batch.len()).any(|row| matches!(batch.event_ids.get(row), Id::Derived(_)))
+                && (0..batch.len()).any(|row| matches!(batch.event_ids.get(row), Id::Generated(_)))
         };
         self.is_provisional() && batches.iter().any(depends_on_precision)
     }

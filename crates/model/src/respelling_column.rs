@@ -26,7 +26,7 @@ impl EventBatch {
             let is_reserved = RESERVED_COLUMNS.contains(&respelling.column.as_str());
             let needs_event_id = matches!(respelling.old_value, OldValue::ShiftedTimestamp(_));
             let is_in_identity = move |&row: &usize| {
-                if let Id::Derived(_) = self.event_ids.get(row) { !needs_event_id } else { is_reserved }
+                if let Id::Generated(_) = self.event_ids.get(row) { !needs_event_id } else { is_reserved }
             };
             respelling.rows.clone().filter(is_in_identity).map(move |row| (row, respelling))
         })

@@ -53,7 +53,7 @@ impl IdKey {
         precision: IdentityPrecision,
     ) -> Result<Self> {
         let occurrence = match columns.read_event_id(container, row)? {
-            StoredId::Plain(Id::Derived(occurrence)) => occurrence,
+            StoredId::Plain(Id::Generated(id)) => id.number as u32,
             id => return Ok(Self::Explicit(id.into())),
         };
         let mut pairs = Vec::new();
@@ -81,7 +81,7 @@ impl IdKey {
 pub fn compare_event_ids(left: (Section, usize), right: (Section, usize)) -> Result<Ordering> {
     let (left_id, right_id) = (left.0.read_event_id(left.1)?, right.0.read_event_id(right.1)?);
     match (left_id, right_id) {
-        (StoredId::Plain(Id::Derived(_)), StoredId::Plain(Id::Derived(_))) => {
+        (StoredId::Plain(Id::Generated(_)), StoredId::Plain(Id::Generated(_))) => {
             Ok(compare_values(left, right)?.then(left_id.cmp(&right_id)))
         }
         _ => Ok(left_id.cmp(&right_id)),

@@ -38,7 +38,7 @@ fn add_section(view: &RunView, section: Section, schema: &Schema, ranges: &mut R
         for row in rows.clone().filter(|&row| has_decimal[row]) {
             let time = timestamps.get(row);
             if last_range.is_some_and(|(first, last)| first <= time && time <= last)
-                || (words.get(row - rows.start) as u64) < IdColumn::DERIVED_TAG
+                || (words.get(row - rows.start) as u64) < IdColumn::GENERATED_TAG
                 || view.first_hidden_origin.is_some_and(|origin| origins.get(row) as usize >= origin)
             {
                 continue;

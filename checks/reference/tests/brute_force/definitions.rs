@@ -17,7 +17,7 @@ pub fn list_users(schema: &Schema, query: &Query, events: &[Event], tables: &Tab
         // The spelling of a derived id is empty, so it comes first.
         let id = event.event_id.as_id().to_string();
         let derived_order = match event.event_id {
-            OwnedId::Derived(occurrence) => Some((round_properties(event), occurrence)),
+            OwnedId::Generated(occurrence) => Some((round_properties(event), occurrence)),
             _ => None,
         };
         (event.user_id.clone(), event.timestamp, type_rank, event.event_type.clone(), id.len(), id, derived_order)

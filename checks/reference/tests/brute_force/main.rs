@@ -28,7 +28,7 @@ struct BruteForce {
 /// Returns what identifies `event`: its properties count only if its id is derived.
 fn get_identity(event: &Event) -> Event {
     let mut identity = Event { properties: definitions::round_properties(event), ..event.clone() };
-    if !matches!(event.event_id, OwnedId::Derived(_)) {
+    if !matches!(event.event_id, OwnedId::Generated(_)) {
         identity.properties.clear();
     }
     identity
@@ -59,9 +59,9 @@ impl TestDataset for BruteForce {
         let mut identities_in_commit = HashSet::new();
         for (index, row) in rows.iter().enumerate() {
             let mut event = row.clone();
-            if let OwnedId::Derived(occurrence) = &mut event.event_id {
-                *occurrence =
-                    rows[..index].iter().filter(|earlier| get_identity(earlier) == get_identity(row)).count() as u32;
+            if let OwnedId::Generated(id) = &mut event.event_id {
+                id.number =
+                    rows[..index].iter().filter(|earlier| get_identity(earlier) == get_identity(row)).count() as u64;
             }
             let identity = get_identity(&event);
             let is_first_copy = identities_in_commit.insert(identity.clone());

@@ -20,8 +20,8 @@ fn check_events(dataset: &Dataset, export: &Export) -> Result<()> {
     let actual = export.batches.iter().flat_map(EventBatch::iter_events).map(|event| (event, 1));
     let mut surplus_counts: HashMap<Event, i64> = HashMap::new();
     for (mut event, count) in expected.chain(actual) {
-        if let (OwnedId::Derived(occurrence), false) = (&mut event.event_id, export.has_occurrences) {
-            *occurrence = 0;
+        if let (OwnedId::Generated(id), false) = (&mut event.event_id, export.has_occurrences) {
+            *id = userseq_model::GeneratedId::MISSING;
         }
         *surplus_counts.entry(event).or_default() += count;
     }

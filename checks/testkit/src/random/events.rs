@@ -93,7 +93,7 @@ impl Domain {
 
     pub(super) fn generate_event_id(&self, random: &mut Random, id_count: u32) -> OwnedId {
         if random.random_bool(self.derived_id_share) {
-            OwnedId::Derived(0)
+            OwnedId::MISSING
         } else if !random.random_bool(self.text_id_share) {
             OwnedId::Integer(random.random_range(0..u64::from(id_count)))
         } else if random.random_bool(0.5) {

@@ -146,7 +146,7 @@ fn decode_event(event: &EventRef, schema: &Schema) -> Result<DecodedEvent, Stora
         values.push((index, encoded));
     }
     let id_buffer = &mut Default::default();
-    let event_id = Some(section.read_event_id(row)?.spell(id_buffer)).filter(|id| !matches!(id, Id::Derived(_)));
+    let event_id = Some(section.read_event_id(row)?.spell(id_buffer)).filter(|id| !matches!(id, Id::Generated(_)));
     Ok(DecodedEvent {
         time: event.time,
         event_type: section.run().event_types()[section.type_code() as usize].clone(),

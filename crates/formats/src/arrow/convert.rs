@@ -171,7 +171,7 @@ impl Converter<'_> {
 
     fn convert_event_ids(&self) -> Result<IdColumn, Problem> {
         if let ArrowColumn::Null = self.get_column(Reserved::Occurrence) {
-            return self.convert_ids(Reserved::EventId, |_| Ok(Id::Derived(0)));
+            return self.convert_ids(Reserved::EventId, |_| Ok(Id::MISSING));
         }
         let mut occurrences = Vec::with_capacity(self.row_count);
         self.get_column(Reserved::Occurrence).visit_cells(
@@ -179,7 +179,9 @@ impl Converter<'_> {
             #[inline(always)]
             |cell| cell.to_occurrence().map(|occurrence| occurrences.push(occurrence)),
         )?;
-        self.convert_ids(Reserved::EventId, |row| Ok(Id::Derived(occurrences[row])))
+        self.convert_ids(Reserved::EventId, |row| {
+            Ok(Id::Generated(userseq_model::GeneratedId::from_occurrence(occurrences[row])))
+        })
     }
 
     /// `get_default` returns the id of a row that has none.

@@ -30,7 +30,7 @@ fn copy_views(array: &StringViewArray, min_length: usize, max_length: usize) -> 
 /// Returns the ids of `array`, if their lengths show that all are text.
 pub(super) fn copy_text_ids(array: &StringViewArray) -> Option<IdColumn> {
     let texts = (array.null_count() == 0).then(|| copy_views(array, MIN_TEXT_ID_BYTES, MAX_KEY_BYTES))??;
-    Some(IdColumn { words: (IdColumn::TEXT_TAG..).take(array.len()).collect(), texts })
+    Some(IdColumn { words: (IdColumn::TEXT_TAG..).take(array.len()).collect(), texts, ..IdColumn::default() })
 }
 
 /// Returns a column with one entry for each value of `array`, unless many of them repeat.

@@ -134,7 +134,7 @@ impl ReloadFilter {
             }
             for (row, hash) in hashes.iter_mut().enumerate() {
                 match batch.event_ids.get(row) {
-                    Id::Derived(_) => {}
+                    Id::Generated(_) => {}
                     event_id => *hash = xxh3_64(event_id.to_string().as_bytes()),
                 }
             }

@@ -156,7 +156,7 @@ fn encode_ids(ids: &IdColumn) -> ArrayRef {
     let (mut builder, mut buffer) = (StringBuilder::with_capacity(ids.len(), ids.len() * 16), itoa::Buffer::new());
     for row in 0..ids.len() {
         match ids.get(row) {
-            Id::Derived(_) => builder.append_null(),
+            Id::Generated(_) => builder.append_null(),
             Id::Integer(value) => builder.append_value(buffer.format(value)),
             Id::Text(text) => builder.append_value(text),
         }

@@ -103,7 +103,7 @@ pub fn encode_live_body(batches: &[EventBatch]) -> Result<Vec<u8>> {
 /// Returns the value of the column `_occurrence`: 0 for an event that has an `event_id`.
 fn get_occurrence(batch: &EventBatch, row: usize) -> u32 {
     match batch.event_ids.get(row) {
-        userseq_model::Id::Derived(occurrence) => occurrence,
+        userseq_model::Id::Generated(id) => id.number as u32,
         _ => 0,
     }
 }

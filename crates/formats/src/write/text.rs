@@ -141,7 +141,7 @@ impl<W: Write> TextWriter<W> {
 
 fn get_id_field(id: Id<'_>) -> Option<Field<'_>> {
     match id {
-        Id::Derived(_) => None,
+        Id::Generated(_) => None,
         Id::Integer(value) => Some(Field::IntegerId(value)),
         Id::Text(text) => Some(Field::Text(text)),
     }

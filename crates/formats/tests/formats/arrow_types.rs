@@ -78,7 +78,7 @@ fn strings_convert_from_every_encoding() {
 fn ids_equal_their_spelling() {
     let get_ids = |events: Vec<Event>| Vec::from_iter(events.into_iter().map(|event| event.event_id));
     let events = load_column("event_id", Int64Array::from(vec![Some(-1), Some(5), None])).unwrap();
-    assert_eq!(get_ids(events), [OwnedId::parse("-1"), OwnedId::Integer(5), OwnedId::Derived(0)]);
+    assert_eq!(get_ids(events), [OwnedId::parse("-1"), OwnedId::Integer(5), OwnedId::MISSING]);
     assert_eq!(get_ids(load_column("event_id", Float64Array::from(vec![5.0])).unwrap()), [OwnedId::Integer(5)]);
     assert_error(load_column("user_id", Float64Array::from(vec![1e17])), &["row 1", "lost digits"]);
 }

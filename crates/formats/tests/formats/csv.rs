@@ -16,7 +16,7 @@ fn clean_file_keeps_ids_and_types() {
     assert_eq!(events[0].user_id, OwnedId::Text("007".into()));
     assert_eq!(events[0].properties, [("ad_group".to_owned(), "Café".into())].into());
     assert_eq!(events[1].user_id, OwnedId::Integer(9_007_199_254_740_993));
-    assert_eq!(events[1].event_id, OwnedId::Derived(0));
+    assert_eq!(events[1].event_id, OwnedId::MISSING);
     assert_eq!(events[1].properties["revenue"], Value::from_millionths(1_234_500_000));
 }
 

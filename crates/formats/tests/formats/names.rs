@@ -36,7 +36,7 @@ fn a_declared_property_is_not_the_event_id() {
         for (bytes, format) in encode_event_id_rows("concert") {
             let batches = read_body_batches(&bytes, format, &create_string_schema(&[property]));
             let event = batches[0].iter_events().next().unwrap();
-            assert_eq!((event.event_id.as_id(), &event.properties[property]), (Id::Derived(0), &"concert".into()));
+            assert_eq!((event.event_id.as_id(), &event.properties[property]), (Id::MISSING, &"concert".into()));
         }
     }
 }

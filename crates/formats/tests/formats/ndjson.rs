@@ -21,7 +21,7 @@ fn numbers_keep_every_digit() {
         r#","event_id":"""#,
     ]);
     let (_, events) = load(text).unwrap();
-    let expected_ids = [OwnedId::parse("18446744073709551617"), OwnedId::Integer(7), OwnedId::Derived(0)];
+    let expected_ids = [OwnedId::parse("18446744073709551617"), OwnedId::Integer(7), OwnedId::MISSING];
     assert_eq!(Vec::from_iter(events.iter().map(|event| event.event_id.clone())), expected_ids);
     assert_eq!(events[0].properties["value"], Value::from_millionths(9_007_199_254_740_993));
 }

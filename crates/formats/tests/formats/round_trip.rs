@@ -37,7 +37,10 @@ pub fn generate_events(max_count: usize) -> impl Strategy<Value = Vec<Event>> {
     };
     let values =
         (prop::option::of(prop_oneof![text(), Just(String::new())]), number(), number(), any::<Option<bool>>());
-    let event_id = prop_oneof![id(), any::<u32>().prop_map(OwnedId::Derived)];
+    let event_id = prop_oneof![
+        id(),
+        any::<u32>().prop_map(userseq_model::GeneratedId::from_occurrence).prop_map(OwnedId::Generated)
+    ];
     let event = (id(), MIN_TIMESTAMP..=MAX_TIMESTAMP, text(), event_id, values).prop_map(
         |(user_id, timestamp, event_type, event_id, values)| {
             let values = [

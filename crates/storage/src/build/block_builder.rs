@@ -129,9 +129,9 @@ fn resolve_ties(
             let (previous_row, row) = (keys[kept_count - 1].1, keys[index].1);
             if compare_rows(table, previous_row, row, policy).is_eq() {
                 match (policy, table.get_event_id(previous_row)) {
-                    (DuplicatePolicy::RenumberDerived, StoredId::Plain(Id::Derived(occurrence))) => {
+                    (DuplicatePolicy::RenumberDerived, StoredId::Plain(Id::Generated(id))) => {
                         let word = &mut table.event_ids[row as usize];
-                        *word = (*word).max(IdColumn::DERIVED_TAG | u64::from(occurrence + 1));
+                        *word = (*word).max(IdColumn::GENERATED_TAG | (id.number + 1));
                     }
                     (DuplicatePolicy::RenumberDerived, _) => {
                         record_drop(table, previous_row, row);
@@ -150,7 +150,7 @@ fn resolve_ties(
 
 fn compare_rows(table: &Table, left_row: u32, right_row: u32, policy: DuplicatePolicy) -> Ordering {
     match (table.get_event_id(left_row), table.get_event_id(right_row)) {
-        (StoredId::Plain(Id::Derived(left)), StoredId::Plain(Id::Derived(right))) => {
+        (StoredId::Plain(Id::Generated(left)), StoredId::Plain(Id::Generated(right))) => {
             table.compare_values(left_row, right_row).then(match policy {
                 DuplicatePolicy::KeepFirst => left.cmp(&right),
                 DuplicatePolicy::RenumberDerived => Ordering::Equal,

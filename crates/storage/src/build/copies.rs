@@ -147,8 +147,8 @@ impl<'a> TimeSlice<'a> {
                 while row_index < part.count_rows() && part.get_row(row_index) < first_row + indexes.end {
                     let row = part.get_row(row_index);
                     let min_occurrence = match ids.get(row - first_row) {
-                        StoredId::Plain(Id::Derived(occurrence)) => {
-                            IdColumn::reset_occurrence(IdColumn::DERIVED_TAG | u64::from(occurrence)) as u32
+                        StoredId::Plain(Id::Generated(id)) => {
+                            IdColumn::reset_occurrence(IdColumn::GENERATED_TAG | u64::from(id.number as u32)) as u32
                         }
                         _ => 0,
                     };

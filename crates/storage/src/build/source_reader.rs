@@ -133,7 +133,7 @@ impl<'a> SourceReader<'a> {
         self.read_rows(part.get_group(&container), part.read_type_codes(&container)?, &rows[..], table)?;
         let occurrences = rows.iter().map_while(|&row| part.find_occurrence(row));
         for (word, occurrence) in table.event_ids[first_row..].iter_mut().zip(occurrences) {
-            *word = IdColumn::DERIVED_TAG | IdColumn::KEPT_OCCURRENCE_FLAG | u64::from(occurrence);
+            *word = IdColumn::GENERATED_TAG | IdColumn::KEPT_OCCURRENCE_FLAG | u64::from(occurrence);
         }
         // A time slice may have rows of every slice of a load, which together exceed memory.
         self.last_container = matches!(self.source, Source::Run { .. }).then_some(container);
@@ -215,7 +215,7 @@ fn read_event_ids(group: RowGroup, rows: &impl Rows, table: &mut Table) -> Resul
             IdColumns::Words(words) if end - start == indexes.len() => {
                 // A malformed column may refer to a text that does not exist.
                 let drop_text_tag =
-                    |word: u64| if word & IdColumn::DERIVED_TAG == IdColumn::TEXT_TAG { 0 } else { word };
+                    |word: u64| if word & IdColumn::GENERATED_TAG == IdColumn::TEXT_TAG { 0 } else { word };
                 indexes.append_values(words, output, |word| drop_text_tag(word as u64));
             }
             _ => output.extend(rows.iter_indexes().take(end).skip(start).map(|row| pool.add(ids.get(row - first_row)))),

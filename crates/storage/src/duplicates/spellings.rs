@@ -111,7 +111,7 @@ fn match_spellings(
     };
     let mut candidates = BTreeMap::<u64, Vec<usize>>::new();
     for row in outer_rows {
-        if matches!(outer.read_event_id(row)?, StoredId::Plain(Id::Derived(_)))
+        if matches!(outer.read_event_id(row)?, StoredId::Plain(Id::Generated(_)))
             && !find_event_id(pair.outer, row, pair.inner, inner_rows.clone())?.is_ok_and(is_visible)
             && let Some(values) = read_values(outer, row)?
         {

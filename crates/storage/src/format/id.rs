@@ -120,7 +120,7 @@ impl IdPool {
     pub fn add(&mut self, id: StoredId) -> u64 {
         match id {
             StoredId::Plain(Id::Integer(value)) => value,
-            StoredId::Plain(Id::Derived(occurrence)) => IdColumn::DERIVED_TAG | u64::from(occurrence),
+            StoredId::Plain(Id::Generated(id)) => IdColumn::GENERATED_TAG | u64::from(id.number as u32),
             StoredId::Plain(Id::Text(text)) => {
                 self.texts.push(text);
                 IdColumn::TEXT_TAG | (self.texts.len() - 1) as u64
@@ -135,12 +135,12 @@ impl IdPool {
     /// Returns whether `word` is that of a text id, in either variant.
     #[inline]
     pub fn is_text(word: u64) -> bool {
-        (IdColumn::TEXT_TAG..IdColumn::DERIVED_TAG).contains(&word)
+        (IdColumn::TEXT_TAG..IdColumn::GENERATED_TAG).contains(&word)
     }
 
     /// Returns the UUIDs of `words`, if they all refer to one. The loop has no other branch, so its cache misses overlap.
     pub fn gather_uuids(&self, words: &[u64]) -> Option<Vec<StyledUuid>> {
-        let are_uuids = words.iter().all(|word| (Self::UUID_TAG..IdColumn::DERIVED_TAG).contains(word));
+        let are_uuids = words.iter().all(|word| (Self::UUID_TAG..IdColumn::GENERATED_TAG).contains(word));
         are_uuids.then(|| words.iter().map(|word| self.uuids[(word - Self::UUID_TAG) as usize]).collect())
     }
 
@@ -161,7 +161,7 @@ impl IdPool {
     #[inline]
     pub fn get(&self, word: u64) -> StoredId<'_> {
         match word {
-            Self::UUID_TAG..IdColumn::DERIVED_TAG => StoredId::Uuid(self.uuids[(word - Self::UUID_TAG) as usize]),
+            Self::UUID_TAG..IdColumn::GENERATED_TAG => StoredId::Uuid(self.uuids[(word - Self::UUID_TAG) as usize]),
             _ => StoredId::Plain(IdColumn::decode_word(word, |index| self.texts.get(index))),
         }
     }

@@ -78,7 +78,7 @@ impl IdsDescriptor {
     pub fn find_derived_words(&self) -> Option<&ColumnDescriptor> {
         // As signed numbers, the words of derived ids lie between those of texts and 0.
         let packing = self.words.packing;
-        let has_only_texts = packing.get_bounds().is_some_and(|bounds| *bounds.end() < IdColumn::DERIVED_TAG as i64);
+        let has_only_texts = packing.get_bounds().is_some_and(|bounds| *bounds.end() < IdColumn::GENERATED_TAG as i64);
         (packing.base < 0 && !has_only_texts).then_some(&self.words)
     }
 

@@ -67,7 +67,7 @@ fn check_batches(batches: &[EventBatch]) -> Result<Schema> {
     let (mut schema, mut added_properties) = (Schema::default(), HashSet::new());
     for batch in batches {
         let max_user_word = batch.user_ids.words.iter().fold(0, |max, &word| max.max(word));
-        if batch.event_types.codes.contains(&0) || max_user_word >= IdColumn::DERIVED_TAG {
+        if batch.event_types.codes.contains(&0) || max_user_word >= IdColumn::GENERATED_TAG {
             return Err(StorageError::Invalid("an event has no event_type or no user_id".into()));
         }
         // A schema finds a name by a linear search.

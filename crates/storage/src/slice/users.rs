@@ -40,7 +40,7 @@ impl<'a> SliceUsers<'a> {
         match self.ids.get(user) {
             id if !self.stored_hashes.is_empty() => (self.stored_hashes.get(user) as u64, id),
             // Only a malformed slice has such a user.
-            id @ StoredId::Plain(Id::Derived(_)) => (0, id),
+            id @ StoredId::Plain(Id::Generated(_)) => (0, id),
             id => (id.spell(&mut IdBuffer::default()).hash_user(), id),
         }
     }

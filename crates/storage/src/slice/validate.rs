@@ -77,7 +77,7 @@ impl Slice {
         require([0, users.count()].contains(&stored_hash_count), "user hashes")?;
         let is_hash_valid = |(hash, id): (u64, StoredId)| {
             let buffer = &mut IdBuffer::default();
-            !matches!(id, StoredId::Plain(Id::Derived(_) | Id::Text("")))
+            !matches!(id, StoredId::Plain(Id::Generated(_) | Id::Text("")))
                 && (stored_hash_count == 0 || id.spell(buffer).hash_user() == hash)
                 && self.hash_range().contains(hash)
         };

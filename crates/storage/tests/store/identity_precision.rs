@@ -25,7 +25,7 @@ fn commit_costs(precision: IdentityPrecision, commits: &[(bool, Vec<i64>)]) -> R
             user_id: OwnedId::parse("ana"),
             timestamp: 0,
             event_type: "impression".into(),
-            event_id: OwnedId::Derived(0),
+            event_id: OwnedId::MISSING,
             properties: [("cost".into(), Value::Decimal(userseq_model::Amount(cost.into())))].into(),
         };
         let mut batch = EventBatch::from_events(&schema, &Vec::from_iter(costs.iter().map(create_event)));
@@ -93,7 +93,7 @@ fn only_the_events_beside_those_of_an_earlier_release_stay_rounded() -> Result<(
             user_id: OwnedId::parse("ana"),
             timestamp,
             event_type: event_type.into(),
-            event_id: OwnedId::Derived(0),
+            event_id: OwnedId::MISSING,
             properties: [("cost".into(), Value::Decimal(userseq_model::Amount(cost)))].into(),
         };
         let events = Vec::from_iter(keys.iter().flat_map(|key| costs.iter().map(|cost| create_event(key, *cost))));
@@ -149,7 +149,7 @@ fn the_scan_covers_exactly_the_rows_of_its_snapshot_with_a_decimal_and_no_id() -
             timestamp: (index / 8 * 2) as i64 * MICROS_PER_DAY + index as i64,
             event_type: "bid".into(),
             event_id: match ids[index % ids.len()] {
-                "" => OwnedId::Derived(0),
+                "" => OwnedId::MISSING,
                 id => OwnedId::parse(id),
             },
             properties: match index % period {

@@ -24,7 +24,7 @@ const KEY_FUNCTIONS: [KeyFunction; 4] = [
     |index| (index as i64, OwnedId::Integer(index)),
     |index| (5, OwnedId::Integer(index)),
     |index| ((index % 3) as i64, OwnedId::parse(&format!("id-{index}"))),
-    |_| (5, OwnedId::Derived(0)),
+    |_| (5, OwnedId::MISSING),
 ];
 
 fn create_schema() -> Result<Schema> {
@@ -103,8 +103,11 @@ fn loads_bound_the_blocks_and_dictionaries_of_one_user() -> Result<()> {
         let store = open_store(&MemoryDisk::new(), MAX_DICTIONARY_BYTES)?;
         let slices = create_slices(&[&events[..], &events].concat())?;
         store.apply_load(Sequence(1), store.prepare_load(&create_schema()?, &slices)?)?;
-        let repeats = events.iter().filter(|event| event.event_id == OwnedId::Derived(0));
-        let repeats = repeats.map(|event| Event { event_id: OwnedId::Derived(1), ..event.clone() });
+        let repeats = events.iter().filter(|event| event.event_id == OwnedId::MISSING);
+        let repeats = repeats.map(|event| Event {
+            event_id: OwnedId::Generated(userseq_model::GeneratedId::from_occurrence(1)),
+            ..event.clone()
+        });
         assert_bounded_runs(&store, MAX_DICTIONARY_BYTES, &Vec::from_iter(events.iter().cloned().chain(repeats)))?;
     }
     Ok(())
@@ -153,7 +156,7 @@ fn assert_same_load_as_one_block(slices: &[Slice]) -> Result<()> {
 
 #[test]
 fn loads_divide_the_copies_of_one_event() -> Result<()> {
-    for event_id in [OwnedId::Derived(0), OwnedId::Integer(7), OwnedId::parse("id")] {
+    for event_id in [OwnedId::MISSING, OwnedId::Integer(7), OwnedId::parse("id")] {
         for url_count in [1, EVENT_COUNT] {
             assert_same_load_as_one_block(&create_slices(&create_copies(&event_id, url_count))?)?;
         }
@@ -163,8 +166,10 @@ fn loads_divide_the_copies_of_one_event() -> Result<()> {
 
 #[test]
 fn loads_divide_the_copies_that_keep_their_occurrences() -> Result<()> {
-    let mut events = create_copies(&OwnedId::Derived(0), 1);
-    events.iter_mut().zip(0..).for_each(|(event, index)| event.event_id = OwnedId::Derived(index * 7919 % 4000 * 2));
+    let mut events = create_copies(&OwnedId::MISSING, 1);
+    events.iter_mut().zip(0..).for_each(|(event, index)| {
+        event.event_id = OwnedId::Generated(userseq_model::GeneratedId::from_occurrence(index * 7919 % 4000 * 2))
+    });
     let create_slice = |(events, index): (&[Event], u32)| {
         let mut batch = EventBatch::from_events(&create_schema()?, events);
         if !index.is_multiple_of(5) {

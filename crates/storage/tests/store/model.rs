@@ -68,7 +68,7 @@ fn generate_event(rng: &mut impl Rng, schema: &Schema) -> Event {
         _ => rng.random_range(0..12).to_string(),
     };
     let event_id = match rng.random_range(0..3) {
-        0 => OwnedId::Derived(rng.random_range(0..2)),
+        0 => OwnedId::Generated(userseq_model::GeneratedId::from_occurrence(rng.random_range(0..2))),
         _ => OwnedId::parse(["1", "10", "9223372036854775807", "a", "07"].choose(rng).unwrap()),
     };
     let mut properties = BTreeMap::new();
@@ -91,7 +91,7 @@ fn generate_event(rng: &mut impl Rng, schema: &Schema) -> Event {
 pub type Identity = (u64, OwnedId, String, i64, bool, BTreeMap<String, Value>, OwnedId);
 
 pub fn get_identity(event: &Event) -> Identity {
-    let is_derived = matches!(event.event_id, OwnedId::Derived(_));
+    let is_derived = matches!(event.event_id, OwnedId::Generated(_));
     let values = if is_derived { event.properties.clone() } else { BTreeMap::new() };
     let Event { user_id, timestamp, event_type, event_id, .. } = event.clone();
     (user_id.as_id().hash_user(), user_id, event_type, timestamp, !is_derived, values, event_id)
@@ -162,9 +162,11 @@ impl Model {
         let mut events = self.snapshots[&self.last_sequence()].clone();
         let mut committed = BTreeMap::new();
         for mut event in commit.batches.iter().flatten().cloned() {
-            if commit.is_bulk && matches!(event.event_id, OwnedId::Derived(_)) {
-                let mut copies =
-                    (0..).map(|occurrence| Event { event_id: OwnedId::Derived(occurrence), ..event.clone() });
+            if commit.is_bulk && matches!(event.event_id, OwnedId::Generated(_)) {
+                let mut copies = (0..).map(|occurrence| Event {
+                    event_id: OwnedId::Generated(userseq_model::GeneratedId::from_occurrence(occurrence)),
+                    ..event.clone()
+                });
                 event = copies.find(|copy| !committed.contains_key(&get_identity(copy))).unwrap();
             }
             committed.entry(get_identity(&event)).or_insert(event);

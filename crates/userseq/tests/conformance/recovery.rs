@@ -58,7 +58,7 @@ fn a_retry_after_many_batches_and_a_swap_counts_once() -> Result<()> {
     let (dataset, schema) = (&mut ClusterDataset::create(get_shared_cluster()?, 0)?, create_schema());
     dataset.put_schema(&schema)?;
     let mut events = parse_events("user", "V@1 V@2");
-    events[1].event_id = OwnedId::Derived(0);
+    events[1].event_id = OwnedId::MISSING;
     let body = encode_events(&schema, &events, Format::Ndjson)?;
     let lost_reply = dataset.send_body(Format::Ndjson, body.clone(), Some("first"))?;
 

@@ -1,0 +1,118 @@
+//! The ids of events that have no `event_id`: where the row came from, and which of that source's rows it is.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::Error;
+
+/// The column in which exports and backups carry a [`GeneratedId`].
+pub const GENERATED_ID_COLUMN: &str = "_generated_id";
+
+/// A hash of what rows were read from, such as the content of a file, the key of a batch or a Kafka partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SourceId(pub u64);
+
+impl SourceId {
+    /// Set in every source that a writer names. The others are reserved for migrated rows.
+    pub(crate) const WRITER_FLAG: u64 = 1 << 63;
+
+    /// Hashes `parts`, the first of which should name the kind of source. The result is stored, and must never change.
+    pub fn from_parts(parts: &[&[u8]]) -> Self {
+        let mut hasher = Xxh3Default::new();
+        for part in parts {
+            hasher.update(&(part.len() as u64).to_le_bytes());
+            hasher.update(part);
+        }
+        Self(hasher.digest() | Self::WRITER_FLAG)
+    }
+}
+
+/// Tells an event without an `event_id` from the others of its user, timestamp and type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GeneratedId {
+    /// What the row was read from.
+    pub source: SourceId,
+    /// Distinct among the rows of `source` that share a user, a timestamp and a type. It is below 2^62 once stored.
+    pub number: u64,
+}
+
+impl GeneratedId {
+    /// See [`Id::MISSING`](crate::Id::MISSING).
+    pub const MISSING: Self = Self::from_occurrence(0);
+    const POSITION_FLAG: u64 = 1 << 62;
+
+    /// Returns the provisional id of the row of a bulk load at `position` in `source`. The load replaces the position by
+    /// its rank among the source's rows of the same user, timestamp and type, which is mostly 0 and so takes no space.
+    #[inline]
+    pub fn from_position(source: SourceId, position: u64) -> Self {
+        Self { source, number: position | Self::POSITION_FLAG }
+    }
+
+    /// Returns whether the id is from [`Self::from_position`].
+    #[inline]
+    pub fn is_position(self) -> bool {
+        self.number >= Self::POSITION_FLAG
+    }
+
+    /// Returns the id that formats 1 to 4 store: the index of a row among those with the same values.
+    #[inline]
+    pub const fn from_occurrence(occurrence: u32) -> Self {
+        Self { source: SourceId(0), number: occurrence as u64 }
+    }
+}
+
+impl fmt::Display for GeneratedId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}-{}", self.source.0, self.number)
+    }
+}
+
+impl FromStr for GeneratedId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let parse_id = || {
+            let (source, number) = text.split_once('-').filter(|(source, _)| source.len() == 16)?;
+            Some(Self { source: SourceId(u64::from_str_radix(source, 16).ok()?), number: number.parse().ok()? })
+        };
+        parse_id().filter(|id| !id.is_position()).ok_or_else(|| {
+            Error::invalid_request(format!(
+                "{text:?} is not a generated id, which has 16 hexadecimal digits, a hyphen and a number below 2^62"
+            ))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Id, IdColumn};
+
+    #[test]
+    fn an_id_equals_its_parsed_spelling() {
+        let id = GeneratedId { source: SourceId::from_parts(&[b"file", b"content"]), number: 12 };
+        assert_eq!(id.to_string().parse::<GeneratedId>().unwrap(), id);
+        for text in ["", "12", "ab-1", "800000000000000g-1", "8000000000000000-4611686018427387904"] {
+            assert!(text.parse::<GeneratedId>().is_err(), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_source_depends_on_the_boundaries_of_its_parts() {
+        assert_ne!(SourceId::from_parts(&[b"topic1", b"1"]), SourceId::from_parts(&[b"topic", b"11"]));
+    }
+
+    #[test]
+    fn only_missing_ids_are_assigned() {
+        let [exported, source] = [b"a", b"b"].map(|name| SourceId::from_parts(&[name]));
+        let create_id = |source, number| Id::Generated(GeneratedId { source, number });
+        let mut column = IdColumn::default();
+        [Id::Integer(7), create_id(exported, 0), Id::MISSING].into_iter().for_each(|id| column.push(id));
+        column.assign_numbers(source, 10);
+        let expected = [Id::Integer(7), create_id(exported, 0), create_id(source, 12)];
+        assert_eq!([0, 1, 2].map(|row| column.get(row)), expected);
+    }
+}
