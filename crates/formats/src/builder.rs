@@ -304,7 +304,7 @@ impl<'a> BatchBuilder<'a> {
         let timestamp = timestamp.map_err(describe(Reserved::Timestamp))?;
         let event_type = get_key(Reserved::EventType)?.to_event_type().map_err(describe(Reserved::EventType))?;
         let event_id = get_key(Reserved::EventId)?.to_id().map_err(describe(Reserved::EventId))?;
-        let occurrence = get_cell(Reserved::Occurrence).to_occurrence().map_err(describe(Reserved::Occurrence))?;
+        let generated_id = get_cell(Reserved::Occurrence).to_generated_id().map_err(describe(Reserved::Occurrence))?;
         // This is the last check, so that an invalid row is no evidence.
         if let Some(evidence) = &binding.conventions.stream_evidence {
             let ids = [Reserved::UserId, Reserved::EventId].into_iter().filter_map(|reserved| {
@@ -321,9 +321,7 @@ impl<'a> BatchBuilder<'a> {
         user_id.append_to(&mut self.batch.user_ids);
         self.batch.timestamps.push(timestamp);
         self.batch.event_types.codes.push(self.event_types.intern(&event_type));
-        event_id
-            .unwrap_or(IdValue::Parsed(Id::Generated(userseq_model::GeneratedId::from_occurrence(occurrence))))
-            .append_to(&mut self.batch.event_ids);
+        event_id.unwrap_or(IdValue::Parsed(Id::Generated(generated_id))).append_to(&mut self.batch.event_ids);
         Ok(())
     }
 

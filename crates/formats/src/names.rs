@@ -15,6 +15,7 @@ pub(crate) enum Reserved {
     Timestamp,
     EventType,
     EventId,
+    /// A generated id or, under the name `_occurrence`, the index of a row among identical ones.
     Occurrence,
 }
 
@@ -29,12 +30,15 @@ impl Reserved {
             Self::Timestamp => "timestamp",
             Self::EventType => "event_type",
             Self::EventId => "event_id",
-            Self::Occurrence => "_occurrence",
+            Self::Occurrence => userseq_model::GENERATED_ID_COLUMN,
         }
     }
 
     pub(crate) fn find_exact(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|reserved| reserved.name() == name)
+        Self::ALL
+            .into_iter()
+            .find(|reserved| reserved.name() == name)
+            .or((name == "_occurrence").then_some(Self::Occurrence))
     }
 
     fn find_similar(name: &str) -> Option<Self> {

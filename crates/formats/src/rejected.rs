@@ -40,10 +40,10 @@ impl RejectedRows {
         Ok(Self(Mutex::new(State { output: Some(BufWriter::new(file)), ..State::default() })))
     }
 
-    /// Flushes the file and returns the number of rows in it. Call it before committing the other rows.
+    /// Closes the file and returns the number of rows in it. Call it before committing the other rows.
     pub fn finish(&self) -> Result<u64> {
         let mut state = self.0.lock();
-        state.output.as_mut().map_or(Ok(()), Write::flush).map_err(Error::from_write)?;
+        state.output.take().as_mut().map_or(Ok(()), Write::flush).map_err(Error::from_write)?;
         Ok(state.row_count)
     }
 

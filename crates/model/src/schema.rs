@@ -10,7 +10,8 @@ use crate::{Error, ErrorCode, Result};
 /// The order of events that share a timestamp, unless the dataset declares its own.
 pub const DEFAULT_EVENT_ORDER: [&str; 4] = ["impression", "click", "page_view", "purchase"];
 /// Column names that no property can have.
-pub const RESERVED_COLUMNS: [&str; 5] = ["user_id", "timestamp", "event_type", "event_id", "_occurrence"];
+pub const RESERVED_COLUMNS: [&str; 6] =
+    ["user_id", "timestamp", "event_type", "event_id", "_occurrence", crate::GENERATED_ID_COLUMN];
 /// The most properties that a dataset can have.
 pub const MAX_PROPERTY_COUNT: usize = 1_000;
 const MAX_PROPERTY_NAME_BYTES: usize = 256;

@@ -173,15 +173,13 @@ impl Converter<'_> {
         if let ArrowColumn::Null = self.get_column(Reserved::Occurrence) {
             return self.convert_ids(Reserved::EventId, |_| Ok(Id::MISSING));
         }
-        let mut occurrences = Vec::with_capacity(self.row_count);
+        let mut generated_ids = Vec::with_capacity(self.row_count);
         self.get_column(Reserved::Occurrence).visit_cells(
             0..self.row_count,
             #[inline(always)]
-            |cell| cell.to_occurrence().map(|occurrence| occurrences.push(occurrence)),
+            |cell| cell.to_generated_id().map(|id| generated_ids.push(id)),
         )?;
-        self.convert_ids(Reserved::EventId, |row| {
-            Ok(Id::Generated(userseq_model::GeneratedId::from_occurrence(occurrences[row])))
-        })
+        self.convert_ids(Reserved::EventId, |row| Ok(Id::Generated(generated_ids[row])))
     }
 
     /// `get_default` returns the id of a row that has none.

@@ -126,13 +126,16 @@ impl<'a> Cell<'a> {
     }
 
     #[inline(always)]
-    pub(crate) fn to_occurrence(self) -> Result<u32, Problem> {
-        let occurrence = match self {
-            Self::Null => Some(0),
-            Self::Integer(value) => value.try_into().ok(),
-            _ => self.format_value().and_then(|text| text.parse().ok()),
+    pub(crate) fn to_generated_id(self) -> Result<userseq_model::GeneratedId, Problem> {
+        let from_occurrence = userseq_model::GeneratedId::from_occurrence;
+        let id = match self {
+            Self::Null => Some(from_occurrence(0)),
+            Self::Integer(value) => value.try_into().ok().map(from_occurrence),
+            _ => self
+                .format_value()
+                .and_then(|text| text.parse().ok().map(from_occurrence).or_else(|| text.parse().ok())),
         };
-        occurrence.ok_or(Problem::NotOccurrence)
+        id.ok_or(Problem::NotOccurrence)
     }
 
     /// Converts to the value of a `string` property.

@@ -71,7 +71,7 @@ pub(crate) enum Problem {
         "a quoted field spans lines that look like rows; pass --quoting none if quotes are ordinary characters, else --quoting standard"
     )]
     QuotedRows,
-    #[error("expected an occurrence number from 0 to {}", u32::MAX)]
+    #[error("expected the generated id of an export, or an occurrence number from 0 to {}", u32::MAX)]
     NotOccurrence,
     #[error("expected a timestamp, such as 2026-11-01T09:30:00Z, or an epoch number")]
     NotTimestamp,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow_array::builder::StringBuilder;
 use arrow_array::{
     ArrayRef, BooleanArray, Decimal128Array, DictionaryArray, Int32Array, Int64Array, RecordBatch, StringArray,
-    TimestampMicrosecondArray, UInt32Array, new_null_array,
+    TimestampMicrosecondArray, new_null_array,
 };
 use arrow_buffer::{BooleanBuffer, NullBuffer};
 use arrow_ipc::writer::StreamWriter;
@@ -105,9 +105,7 @@ impl RecordBatchEncoder {
             Field::new(Reserved::EventType.name(), get_dictionary_type(), false),
             Field::new(Reserved::EventId.name(), DataType::Utf8, true),
         ];
-        fields.extend(
-            options.occurrence_column.then(|| Field::new(Reserved::Occurrence.name(), DataType::UInt32, false)),
-        );
+        fields.extend(options.occurrence_column.then(|| Field::new(Reserved::Occurrence.name(), DataType::Utf8, true)));
         fields.extend(schema.properties.iter().map(|property| {
             let data_type = match property.property_type {
                 PropertyType::String => get_dictionary_type(),
@@ -139,8 +137,8 @@ impl RecordBatchEncoder {
             encode_ids(&batch.event_ids),
         ];
         if self.options.occurrence_column {
-            let occurrences = (0..batch.len()).map(|row| super::get_occurrence(batch, row));
-            arrays.push(Arc::new(UInt32Array::from_iter_values(occurrences)));
+            let texts = super::format_generated_ids(batch);
+            arrays.push(Arc::new(StringArray::from_iter(texts.iter().map(|text| (!text.is_empty()).then_some(text)))));
         }
         for field in &self.arrow_schema.fields()[arrays.len()..] {
             let column = batch.find_property(field.name());

@@ -6,7 +6,7 @@ mod text;
 
 use std::io::Write;
 
-use userseq_model::{EventBatch, RoundedRanges, Schema};
+use userseq_model::{EventBatch, Id, RoundedRanges, Schema, TextColumn};
 
 use self::arrow::{BinaryWriter, RecordBatchEncoder};
 pub use self::rows::RowWriter;
@@ -16,7 +16,7 @@ use crate::{Error, Format, Result};
 /// What to write besides the events.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WriteOptions {
-    /// Whether to add the column `_occurrence`, so that the reader keeps the occurrence numbers of derived ids.
+    /// Whether to add the column `_generated_id`, so that the reader keeps the ids of rows without an `event_id`.
     pub occurrence_column: bool,
 }
 
@@ -91,7 +91,7 @@ pub fn encode_batches(
     writer.finish()
 }
 
-/// Returns the Arrow body of a live batch. It has only the properties that `batches` use, and their occurrence numbers.
+/// Returns the Arrow body of a live batch. It has only the properties that `batches` use, and their generated ids.
 pub fn encode_live_body(batches: &[EventBatch]) -> Result<Vec<u8>> {
     let mut schema = Schema::default();
     for property in batches.iter().flat_map(EventBatch::iter_properties) {
@@ -100,10 +100,18 @@ pub fn encode_live_body(batches: &[EventBatch]) -> Result<Vec<u8>> {
     encode_batches(batches, Format::Arrow, &schema, WriteOptions { occurrence_column: true })
 }
 
-/// Returns the value of the column `_occurrence`: 0 for an event that has an `event_id`.
-fn get_occurrence(batch: &EventBatch, row: usize) -> u32 {
-    match batch.event_ids.get(row) {
-        userseq_model::Id::Generated(id) => id.number as u32,
-        _ => 0,
+/// Returns the values of the column `_generated_id`, with an empty text for null.
+fn format_generated_ids(batch: &EventBatch) -> TextColumn {
+    let (mut texts, mut last_id, mut last_text) = (TextColumn::default(), None, String::new());
+    for row in 0..batch.len() {
+        let Id::Generated(id) = batch.event_ids.get(row) else {
+            texts.push("");
+            continue;
+        };
+        if last_id.replace(id) != Some(id) {
+            last_text = id.to_string();
+        }
+        texts.push(&last_text);
     }
+    texts
 }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use jiff::fmt::temporal::DateTimePrinter;
 use userseq_model::{Amount, EventBatch, Id, PropertyColumn, Schema, Timestamp};
 
-use super::{WriteOptions, get_occurrence};
+use super::{WriteOptions, format_generated_ids};
 use crate::Format;
 use crate::formula::escape_formula;
 use crate::names::Reserved;
@@ -124,6 +124,7 @@ impl<W: Write> TextWriter<W> {
 
     pub(super) fn write(&mut self, batch: &EventBatch) -> io::Result<()> {
         let columns: Vec<_> = self.property_names.iter().map(|name| batch.find_property(name)).collect();
+        let generated_ids = self.options.occurrence_column.then(|| format_generated_ids(batch));
         self.lines.write_rows((0..batch.len()).map(|row| {
             let keys = [
                 get_id_field(batch.user_ids.get(row)),
@@ -131,10 +132,10 @@ impl<W: Write> TextWriter<W> {
                 batch.event_types.get(row).map(Field::Text),
                 get_id_field(batch.event_ids.get(row)),
             ];
-            let occurrence =
-                self.options.occurrence_column.then(|| Some(Field::Integer(get_occurrence(batch, row).into())));
+            let generated_id = generated_ids.as_ref().map(|texts| texts.get(row));
+            let generated_id = generated_id.map(|text| (!text.is_empty()).then_some(Field::Text(text)));
             let properties = columns.iter().map(move |column| get_property_field((*column)?, row));
-            keys.into_iter().chain(occurrence).chain(properties)
+            keys.into_iter().chain(generated_id).chain(properties)
         }))
     }
 }

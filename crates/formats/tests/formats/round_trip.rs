@@ -81,7 +81,7 @@ proptest! {
     fn bodies_read_back_unchanged(events in generate_events(30)) {
         for format in Format::ALL {
             let body = read_body(encode_events(&events, format).into(), format, &build_schema()).unwrap();
-            prop_assert!(body.has_occurrence_column || events.is_empty());
+            prop_assert!(body.has_occurrence_column || !events.iter().any(|event| event.event_id.as_id().is_generated()));
             prop_assert_eq!(&Vec::from_iter(body.batches.iter().flat_map(EventBatch::iter_events)), &events, "{:?}", format);
         }
     }
