@@ -36,6 +36,7 @@ impl Generator {
             event_types: build_dictionary(events.iter().map(|event| Some(get_type_rank(event.action))), format_type),
             event_ids,
             rounded_value_count: 0,
+            file_columns: Default::default(),
             respellings: Vec::new(),
             source_columns: Vec::new(),
             properties: properties

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,9 @@ pub struct EventBatch {
     /// Properties by name, in any order. A property of the schema that is absent here is null in every event.
     /// A column's type may be narrower than the schema's, or wider, which widens the dataset.
     pub properties: Vec<(String, PropertyColumn)>,
+    /// Properties that the batch's file has, although `properties` may have no column for them.
+    #[serde(skip)]
+    pub file_columns: Arc<BTreeSet<String>>,
     /// The number of decimals that had more than 12 places in the input.
     pub rounded_value_count: u64,
     /// The values that an earlier write may have read otherwise.
@@ -131,6 +135,11 @@ impl EventBatch {
         self.properties
             .iter()
             .map(|(name, column)| Property { name: name.clone(), property_type: column.property_type() })
+    }
+
+    /// Returns the properties that the batch's file has. A load keeps the stored values of all others.
+    pub fn list_file_columns(&self) -> BTreeSet<&str> {
+        self.properties.iter().map(|(name, _)| name).chain(&*self.file_columns).map(String::as_str).collect()
     }
 
     /// Returns the column of the property `name`.
