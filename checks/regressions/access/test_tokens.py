@@ -1,11 +1,11 @@
 """Tokens: expiry, revocation, scope and the audit log."""
 
+import os
 import re
 import signal
 import subprocess
 import tempfile
 import time
-from pathlib import Path
 
 import pytest
 
@@ -73,36 +73,43 @@ def test_audit_log_names_revoked_or_expired_token():
         assert not missing_names, f"the audit log lacks the token names {missing_names}: {records}"
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A `write` token that is limited to one dataset can read every S3 location that the nodes allow",
-)
 def test_dataset_token_cannot_read_s3_location_of_another_dataset():
     """A dataset token cannot read the S3 location of another dataset.
 
-    Steps: the nodes allow `ads/` and `payroll/` of one bucket. A token for the dataset `ads` loads `payroll/` into it.
+    Steps: the nodes allow `ads/` and `payroll/` for the datasets of those names, and `day=1/` for no named one. A token
+    for `ads` tries every request and command that takes a location.
     """
-
-    def run_offline_command(*arguments: str) -> str:
-        return subprocess.check_output([get_binary_path(), *arguments], text=True).strip()
-
-    names = ["ads", "payroll"]
-    node_options = [f"--allow-location={BUCKET_URL}/{name}" for name in names]
-    with tempfile.TemporaryDirectory() as directory, S3Server() as server:
-        secret_path = str(Path(directory, "cluster.secret"))
-        run_offline_command("secret", "create", secret_path)
-        secret_options = ["--secret-file", secret_path]
-        token = run_offline_command("token", "create", *secret_options, "--name=ana", "--role=write", "--dataset=ads")
-        for name in ("ads", "payroll"):
-            server.objects[f"{name}/a.csv"] = f"user_id,timestamp,event_type\nana,2026-11-01,{name}\n".encode()
-        with Cluster(1, node_options=node_options, start_options=secret_options) as cluster:
-            own_load, other_load = (
-                cluster.run_command("load", "ads", f"{BUCKET_URL}/{name}/", environment={"USERSEQ_TOKEN": token})
-                for name in ("ads", "payroll")
+    locations = [f"ads={BUCKET_URL}/ads", f"payroll={BUCKET_URL}/payroll", f"{BUCKET_URL}/day=1"]
+    node_options = [f"--allow-location={location}" for location in locations]
+    content = b"user_id,timestamp,event_type,event_id\nana,2026-11-01,click,1\n"
+    with S3Server() as server, SecuredCluster(1, node_options=node_options) as cluster:
+        server.objects = {f"{prefix}/a.csv": content for prefix in ["ads", "payroll", "day=1"]}
+        token = cluster.create_token("ana", "admin", "--dataset=ads")
+        for allowed_token, prefix in [(token, "ads"), (cluster.create_token("ben", "write"), "day=1")]:
+            result = cluster.run_command(
+                "load", "ads", f"{BUCKET_URL}/{prefix}/", "--add-columns", environment={"USERSEQ_TOKEN": allowed_token}
             )
-        assert own_load.returncode == 0, own_load.stderr
-        if other_load.returncode == 0:
-            pytest.fail("a token for the dataset ads loaded the objects below payroll/")
+            assert result.returncode == 0, result.stderr
+
+        requests = []
+        server.intercept_request = lambda handler: requests.append(handler.path)
+        load_id = cluster.send_checked(token, "POST", "/v1/datasets/ads/loads")["load_id"]
+        for prefix in ["payroll", "day=1"]:
+            url = f"{BUCKET_URL}/{prefix}"
+            stored_object = {"object": {"url": f"{url}/a.csv", "byte_count": len(content), "etag": None}}
+            for method, path, body in [
+                ("POST", "ads/objects/list", {"url": url}),
+                ("POST", "payroll/objects/list", {"url": url}),
+                ("POST", "ads/objects/infer", stored_object),
+                ("PUT", f"ads/loads/{load_id}/parts/0/object", stored_object),
+            ]:
+                assert cluster.send_with_token(token, method, f"/v1/datasets/{path}", body)[0] == 403, (path, prefix)
+            for command in ["backup", "restore", "export"]:
+                environment = {"USERSEQ_TOKEN": token, "USERSEQ_URL": cluster.urls[0]}
+                environment |= {name: os.environ[name] for name in ["AWS_ENDPOINT", "AWS_ALLOW_HTTP"]}
+                result = subprocess.run([get_binary_path(), command, "ads", url], env=environment, capture_output=True)
+                assert b"S3 requires AWS_ACCESS_KEY_ID" in result.stderr
+        assert requests == []
 
 
 def test_expired_token_is_refused_after_override_quorum():
@@ -362,7 +369,7 @@ def test_s3_load_accepts_dataset_token():
         ).stdout.strip()
         server.objects["ads/1.csv"] = content
         with Cluster(
-            node_options=["--allow-location", BUCKET_URL], start_options=["--secret-file", secret_path]
+            node_options=["--allow-location", f"ads={BUCKET_URL}"], start_options=["--secret-file", secret_path]
         ) as cluster:
             problems = []
             for location in [f"{BUCKET_URL}/ads/", cluster.write_file("1.csv", content)]:

@@ -171,10 +171,6 @@ def encode_damaged_batch(codec: int) -> bytes:
     return struct.pack(">qi", 0, len(content)) + content
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="`consume` does not verify the checksum of a record batch that was damaged on the broker's disk",
-)
 def test_damaged_record_batch_is_detected():
     """A damaged record batch is detected.
 

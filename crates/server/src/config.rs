@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use userseq_runtime::ClusterId;
-use userseq_s3::S3Url;
+
+use crate::AllowedLocation;
 
 /// The settings of one node.
 #[derive(Clone, Debug)]
@@ -39,7 +40,7 @@ pub struct NodeConfig {
     /// The file that holds the cluster secret. With it, all traffic uses TLS and clients need a token.
     pub secret_file: Option<PathBuf>,
     /// The S3 prefixes from which clients may have the node load.
-    pub allowed_locations: Vec<S3Url>,
+    pub allowed_locations: Vec<AllowedLocation>,
 }
 
 impl NodeConfig {

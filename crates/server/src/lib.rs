@@ -12,5 +12,6 @@ mod server;
 mod volatile_disk;
 
 pub use config::NodeConfig;
+pub use objects::AllowedLocation;
 pub use server::{NodeExit, Server, ServerError, run_node};
 pub use userseq_runtime::ClusterId;

@@ -1,9 +1,10 @@
 //! Reads objects from S3-compatible storage with this node's credentials.
 //!
-//! Invariant: every request to the storage is for a location that the operator has allowed.
+//! Invariant: every request to the storage is for a location that the operator has allowed for its [`Requester`].
 
 use std::io;
 use std::path::PathBuf;
+use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,9 +26,36 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const RANGE_BYTES: u64 = 8 << 20;
 const CONCURRENT_RANGE_COUNT: usize = 4;
 
+/// A prefix from which clients may load, written as `[DATASET=]s3://BUCKET/PREFIX`.
+#[derive(Clone, Debug)]
+pub struct AllowedLocation {
+    /// The only dataset that may load from it. Without one, only tokens for all datasets may.
+    dataset: Option<String>,
+    prefix: S3Url,
+}
+
+impl FromStr for AllowedLocation {
+    type Err = S3Error;
+
+    fn from_str(text: &str) -> Result<Self, S3Error> {
+        // A key may contain `=`.
+        let parts = text.split_once('=').filter(|(dataset, _)| !dataset.is_empty() && !text.starts_with(S3Url::SCHEME));
+        let prefix = parts.map_or(text, |(_, url)| url).parse()?;
+        Ok(Self { dataset: parts.map(|(dataset, _)| dataset.to_owned()), prefix })
+    }
+}
+
+/// For whom objects are read.
+#[derive(Clone, Copy)]
+pub(crate) struct Requester<'a> {
+    /// The dataset of the request, which its token may write.
+    pub dataset: &'a str,
+    pub may_write_all_datasets: bool,
+}
+
 /// The allowed locations, each with a client of its bucket.
 pub(crate) struct ObjectReader {
-    locations: Vec<(S3Url, AmazonS3)>,
+    locations: Vec<(AllowedLocation, AmazonS3)>,
     pub download_directory: PathBuf,
     disk_budget: DiskBudget,
 }
@@ -90,8 +118,10 @@ impl AsRef<[u8]> for ObjectCopy {
 }
 
 impl ObjectReader {
-    pub fn new(allowed_locations: &[S3Url], download_directory: PathBuf) -> Result<Self, S3Error> {
-        let locations = allowed_locations.iter().map(|url| Ok((url.clone(), url.open_bucket(RETRY_TIMEOUT)?)));
+    pub fn new(allowed_locations: &[AllowedLocation], download_directory: PathBuf) -> Result<Self, S3Error> {
+        let locations = allowed_locations
+            .iter()
+            .map(|location| Ok((location.clone(), location.prefix.open_bucket(RETRY_TIMEOUT)?)));
         Ok(Self {
             locations: locations.collect::<Result<_, S3Error>>()?,
             download_directory,
@@ -99,24 +129,33 @@ impl ObjectReader {
         })
     }
 
-    fn authorize_url(&self, text: &str) -> Result<(S3Url, &AmazonS3)> {
+    fn authorize_url(&self, requester: Requester<'_>, text: &str) -> Result<(S3Url, &AmazonS3)> {
         let url: S3Url = text.parse().map_err(|error: S3Error| Error::invalid_request(error.to_string()))?;
-        match self.locations.iter().find(|(location, _)| location.contains(&url)) {
-            Some((_, bucket)) => Ok((url, bucket)),
-            None => Err(Error::new(ErrorCode::Forbidden, format!("{url} is outside this node's --allow-location"))),
-        }
+        let Requester { dataset, may_write_all_datasets } = requester;
+        let is_allowed = |location: &AllowedLocation| {
+            location.prefix.contains(&url)
+                && location.dataset.as_ref().map_or(may_write_all_datasets, |name| name == dataset)
+        };
+        let Some((_, bucket)) = self.locations.iter().find(|(location, _)| is_allowed(location)) else {
+            let message = format!(
+                "{url} is outside this node's --allow-location for this token and dataset; \
+                 an operator can add --allow-location {dataset}={url}"
+            );
+            return Err(Error::new(ErrorCode::Forbidden, message));
+        };
+        Ok((url, bucket))
     }
 
     /// Returns the object at `text`, or else the objects below that prefix in the order of their keys. Those that are
     /// empty, or have a path segment that starts with `.` or `_`, are markers or temporary files and are left out.
-    pub async fn list_objects(&self, text: &str) -> Result<Vec<StoredObject>> {
-        let (url, bucket) = self.authorize_url(text)?;
+    pub async fn list_objects(&self, requester: Requester<'_>, text: &str) -> Result<Vec<StoredObject>> {
+        let (url, bucket) = self.authorize_url(requester, text)?;
         let describe = |object: ObjectMeta| StoredObject {
             url: url.with_path(object.location).to_string(),
             byte_count: object.size,
             etag: object.e_tag,
         };
-        self.check_table_format(&url, bucket).await?;
+        self.check_table_format(requester, &url, bucket).await?;
         if !text.ends_with('/') && !url.path.as_ref().is_empty() {
             match bucket.head(&url.path).await {
                 Ok(object) if object.size > 0 => return Ok(vec![describe(object)]),
@@ -141,11 +180,11 @@ impl ObjectReader {
     }
 
     /// Fails if `url` is within a table whose log this node may list.
-    async fn check_table_format(&self, url: &S3Url, bucket: &AmazonS3) -> Result<()> {
+    async fn check_table_format(&self, requester: Requester<'_>, url: &S3Url, bucket: &AmazonS3) -> Result<()> {
         let segments = Vec::from_iter(url.path.parts());
         for (length, (log_name, _)) in (0..segments.len()).flat_map(|length| TABLE_LOGS.map(|log| (length, log))) {
             let log = url.with_path(segments[..length].iter().cloned().chain([log_name.into()]).collect());
-            if self.authorize_url(&log.to_string()).is_ok() {
+            if self.authorize_url(requester, &log.to_string()).is_ok() {
                 // Credentials that may list only `url` must suffice, so a refusal counts as no log.
                 let mut entries = bucket.list(Some(&log.path)).take(MAX_LOG_ENTRY_COUNT);
                 while let Some(entry) = entries.next().await {
@@ -165,11 +204,12 @@ impl ObjectReader {
     /// A `first_byte` above 0 is for the footer of a Parquet file: all before it is zero, but for the magic number.
     pub async fn download_object<F: Future<Output = Result<u64>>>(
         &self,
+        requester: Requester<'_>,
         object: &StoredObject,
         first_byte: u64,
         read_available_bytes: impl Fn() -> F,
     ) -> Result<Bytes> {
-        let (url, bucket) = self.authorize_url(&object.url)?;
+        let (url, bucket) = self.authorize_url(requester, &object.url)?;
         let StoredObject { byte_count, etag, .. } = object;
         let reservation = self.disk_budget.reserve_bytes(&url, *byte_count, read_available_bytes).await?;
         let read_range = async |start: u64| {

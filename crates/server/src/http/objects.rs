@@ -23,6 +23,7 @@ use super::extract::{JsonBody, Path, QueryString};
 use super::loads::{PartPath, authorize_load};
 use super::source_columns::check_source_columns;
 use super::{Api, ApiState};
+use crate::objects::Requester;
 use crate::security::Role;
 
 const TYPICAL_FOOTER_BYTES: u64 = 1 << 20;
@@ -39,8 +40,7 @@ pub(super) async fn list_objects(
     access: DatasetAccess,
     JsonBody(ObjectLocation { url }): JsonBody<ObjectLocation>,
 ) -> ApiResult<Json<ObjectList>> {
-    access.authorize(Role::Write)?;
-    Ok(Json(ObjectList { objects: api.objects.list_objects(&url).await? }))
+    Ok(Json(ObjectList { objects: api.objects.list_objects(authorize_requester(&access)?, &url).await? }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -74,12 +74,12 @@ pub(super) async fn infer_definition(
     };
     let _slot = api.object_slots.acquire().await;
     if survey {
-        let input = open_object(&api, request, &schema, 0).await?;
+        let input = open_object(&api, &access, request, &schema, 0).await?;
         let survey = api.environment.run_blocking(move || input.encode_survey()).await;
         return Ok(Json(survey.map_err(Error::from)?).into_response());
     }
     let infer_from = async |first_byte| {
-        let input = open_object(&api, request.clone(), &schema, first_byte).await?;
+        let input = open_object(&api, &access, request.clone(), &schema, first_byte).await?;
         let lacks_survey = lacks_load_survey(&request);
         let infer = move || -> Result<Response> {
             if lacks_survey && input.do_types_need_load_survey()? {
@@ -120,19 +120,20 @@ pub(super) async fn load_object(
     api.node.refresh_dataset(access.authorize(Role::Write)?).await?;
     // Each call of `stage` is a new attempt, so its schema is that of an attempt without slices.
     let part = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt: api.environment.generate_random() };
-    let stage = |dataset| stage_object(&api, dataset, (load_id, part.part_number), request.clone());
+    let stage = |dataset| stage_object(&api, &access, dataset, (load_id, part.part_number), request.clone());
     Ok(Json(api.node.retry_if_load_schema_changed(part, stage).await?))
 }
 
 /// Stages and finishes an object as a new attempt of `part`.
 async fn stage_object(
     api: &Api,
+    access: &DatasetAccess,
     dataset: Arc<Dataset>,
     (load_id, part): (u64, u32),
     request: ObjectInput,
 ) -> Result<ReadReport<FinishedPart>> {
     let lacks_survey = lacks_load_survey(&request);
-    let mut input = open_object(api, request, &dataset.schema, 0).await?;
+    let mut input = open_object(api, access, request, &dataset.schema, 0).await?;
     let survey_use = lacks_survey.then(|| input.detect_survey_use());
     let schema = dataset.schema.clone();
     let batches = api.environment.run_blocking(move || input.read_batches(&schema)).await;
@@ -161,6 +162,11 @@ async fn stage_object(
     Ok(ReadReport { outcome: FinishedPart { attempt, slice_count, event_count }, rounded_value_count })
 }
 
+fn authorize_requester(access: &DatasetAccess) -> Result<Requester<'_>> {
+    let may_write_all_datasets = access.claims.authorize_cluster(Role::Write).is_ok();
+    Ok(Requester { dataset: access.authorize(Role::Write)?, may_write_all_datasets })
+}
+
 fn lacks_load_survey(request: &ObjectInput) -> bool {
     request.has_siblings && request.load_survey.is_none()
 }
@@ -170,10 +176,19 @@ fn create_survey_conflict(subject: &str) -> Error {
     Error::new(ErrorCode::Conflict, message)
 }
 
-async fn open_object(api: &Api, request: ObjectInput, schema: &Schema, first_byte: u64) -> Result<Input> {
+async fn open_object(
+    api: &Api,
+    access: &DatasetAccess,
+    request: ObjectInput,
+    schema: &Schema,
+    first_byte: u64,
+) -> Result<Input> {
     let ObjectInput { object, settings, load_survey, .. } = request;
     let options = parse_settings(settings).map_err(Error::invalid_request)?.adapt_to_schema(schema);
-    let bytes = api.objects.download_object(&object, first_byte, || api.read_available_bytes()).await?;
+    let bytes = api
+        .objects
+        .download_object(authorize_requester(access)?, &object, first_byte, || api.read_available_bytes())
+        .await?;
     let mut input = Input::from_named_bytes(&object.url, bytes, &options)?;
     load_survey.map_or(Ok(()), |survey| input.set_load_survey(survey))?;
     Ok(input)

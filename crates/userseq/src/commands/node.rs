@@ -7,8 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use userseq_s3::S3Url;
-use userseq_server::{ClusterId, NodeConfig, NodeExit, ServerError, run_node};
+use userseq_server::{AllowedLocation, ClusterId, NodeConfig, NodeExit, ServerError, run_node};
 
 use crate::allocator::{adapt_to_memory_limit, release_free_memory};
 use crate::connection::parse_duration;
@@ -63,9 +62,9 @@ pub struct NodeArguments {
     /// The cluster's secret, from `userseq secret create`. It turns on TLS and tokens
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
-    /// Let clients load the objects below this prefix, with the node's AWS_* variables (repeatable)
-    #[arg(long = "allow-location", value_name = "s3://BUCKET/PREFIX")]
-    allowed_locations: Vec<S3Url>,
+    /// Let DATASET, or else tokens for all datasets, load from this prefix with the node's AWS_* variables (repeatable)
+    #[arg(long = "allow-location", value_name = "[DATASET=]s3://BUCKET/PREFIX")]
+    allowed_locations: Vec<AllowedLocation>,
     /// The form of log records
     #[arg(long, value_enum, value_name = "FORMAT", default_value = "text")]
     log_format: LogFormat,
