@@ -55,6 +55,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [The placement controller](catalog-placement.md)
 - [Carrying the catalog to every node](catalog-tree.md)
 - [Restarted voters](catalog-voter-recovery.md)
+- [A tagged encoding for the catalog](tagged-encoding.md)
 - [Restart, repair, moves and splits](replica-recovery.md)
 - [Query coordination: tree, routing and failover](query-coordination.md)
 - [Admission, scheduling and sharing of queries](query-admission.md)

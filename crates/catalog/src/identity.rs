@@ -9,15 +9,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use userseq_disk::Disk;
-use userseq_runtime::frame::FrameError;
-use userseq_runtime::{ClusterId, Environment, NodeId, frame};
+use userseq_runtime::{ClusterId, Encoding, Environment, NodeId};
 
-use crate::{CatalogError, Position, VoterId, Voters};
+use crate::{CatalogError, Position, VoterId, Voters, migration};
 
 pub(crate) const DIRECTORY: &str = "catalog";
 const PATH: &str = "catalog/identity";
-/// The format version in which [`Identity::address`] follows the fields of [`frame::VERSION`].
-const VERSION_WITH_ADDRESS: u8 = 2;
+/// Earlier releases refuse this version, and so never open a data directory that this release may have changed.
+const VERSION: u8 = 3;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -31,24 +30,13 @@ pub(crate) struct Identity {
     /// The address at which this data directory last registered or, before that, joined. It tells a disk that has
     /// replaced another at one address from a member that has just received a reused address. `None` in the directory of
     /// an earlier release, until it registers.
-    #[serde(skip)]
+    #[serde(default)]
     pub address: Option<String>,
 }
 
 impl Identity {
     fn encode(&self) -> Vec<u8> {
-        match &self.address {
-            Some(address) => frame::encode_with_version(VERSION_WITH_ADDRESS, &(self, address)),
-            None => frame::encode(self),
-        }
-    }
-
-    fn decode(bytes: &[u8]) -> Result<Self, FrameError> {
-        if bytes.first() == Some(&frame::VERSION) {
-            return frame::decode(bytes);
-        }
-        let (identity, address) = frame::decode_payload(frame::verify_with_version(VERSION_WITH_ADDRESS, bytes)?)?;
-        Ok(Self { address: Some(address), ..identity })
+        Encoding::Tagged.encode(VERSION, self)
     }
 
     /// Records the committed membership `voters`, unless a newer one is known.
@@ -120,7 +108,13 @@ fn read_or_create(disk: &dyn Disk, node_id: NodeId) -> Result<Identity, CatalogE
         Ok(bytes) => {
             // The previous process may have been killed between the rename of the file and the sync of its directory.
             disk.sync_directory(DIRECTORY)?;
-            Identity::decode(&bytes).map_err(|error| CatalogError::Storage(format!("{PATH}: {error}")))
+            let create_error = |error| CatalogError::Storage(format!("{PATH}: {error}"));
+            if bytes.first() >= Some(&VERSION) {
+                return Encoding::Tagged.decode(VERSION, &bytes).map_err(create_error);
+            }
+            let identity: Identity = migration::decode_identity(&bytes).map_err(create_error)?;
+            disk.write_atomic(PATH, &identity.encode())?;
+            Ok(identity)
         }
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             let identity = Identity {
@@ -142,16 +136,24 @@ fn read_or_create(disk: &dyn Disk, node_id: NodeId) -> Result<Identity, CatalogE
 #[cfg(test)]
 mod tests {
     use userseq_disk::MemoryDisk;
+    use userseq_runtime::frame;
 
     use super::*;
 
     #[test]
-    fn an_identity_is_decoded_with_and_without_an_address() {
-        let identity = read_or_create(&MemoryDisk::new(), NodeId(1)).unwrap();
-        let version_1_fields = (NodeId(1), None::<ClusterId>, None::<usize>, Voters::default(), None::<VoterRole>);
-        assert_eq!(Identity::decode(&frame::encode(&version_1_fields)).as_ref(), Ok(&identity));
-        let expected = Identity { address: Some("n0:1".to_owned()), ..identity };
-        assert_eq!(Identity::decode(&expected.encode()), Ok(expected));
+    fn identities_of_earlier_releases_are_read_and_rewritten() {
+        let disk = MemoryDisk::new();
+        let identity = read_or_create(&disk, NodeId(1)).unwrap();
+        let fields = (NodeId(1), None::<ClusterId>, None::<usize>, Voters::default(), None::<VoterRole>);
+        for (bytes, address) in
+            [(frame::encode(&fields), None), (frame::encode_with_version(2, &(&fields, "n0:1")), Some("n0:1"))]
+        {
+            disk.write_atomic(PATH, &bytes).unwrap();
+            let expected = Identity { address: address.map(String::from), ..identity.clone() };
+            assert_eq!(read_or_create(&disk, NodeId(2)).unwrap(), expected);
+            assert_eq!(disk.read(PATH).unwrap()[0], VERSION);
+            assert_eq!(read_or_create(&disk, NodeId(2)).unwrap(), expected);
+        }
     }
 
     #[test]
@@ -159,7 +161,7 @@ mod tests {
         let disk = MemoryDisk::new();
         let expected = Identity { initial_node_count: Some(3), ..read_or_create(&disk, NodeId(1)).unwrap() };
         let mut file = disk.create_file("catalog/identity.tmp").unwrap();
-        file.append(&frame::encode(&expected)).unwrap();
+        file.append(&expected.encode()).unwrap();
         file.sync().unwrap();
         disk.rename("catalog/identity.tmp", PATH).unwrap();
         assert_eq!(read_or_create(&disk.restart(), NodeId(2)).unwrap(), expected);

@@ -10,6 +10,7 @@
 //! | `tree` | every node | carry changes down, and health and progress up |
 //! | `raft` | 1 to 5 voters | order the commands |
 //! | `leader` | the Raft leader | close epochs, publish snapshots, detect failures, choose voters and placement |
+//! | `migration` | every node | read the files, and replay the commands, of earlier releases |
 
 mod branch_file;
 mod client;
@@ -23,6 +24,7 @@ mod identity;
 mod invitation;
 mod join;
 mod leader;
+mod migration;
 mod progress;
 mod raft;
 mod state;

@@ -23,6 +23,7 @@ mod error;
 mod export;
 mod load;
 mod log;
+mod migration;
 mod multicast;
 mod node;
 mod pins;

@@ -43,6 +43,11 @@ impl EventSelection {
         &self.matcher_json
     }
 
+    /// Returns the schema under which the matcher was validated.
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
     /// Returns the matcher.
     pub fn matcher(&self) -> &Matcher {
         let parse = || Matcher::parse(&self.matcher_json, &self.schema).expect("the constructor validated the matcher");

@@ -1,8 +1,10 @@
 //! The versioned, checksummed encoding of RPC messages and small metadata files.
 //!
 //! ```text
-//! | version: u8 | postcard payload | CRC-32C of the preceding bytes: u32 little-endian |
+//! | version: u8 | payload | CRC-32C of the preceding bytes: u32 little-endian |
 //! ```
+//!
+//! The payload has one of two [`Encoding`]s. The free functions use the compact one.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -30,6 +32,59 @@ pub enum FrameError {
     Payload(String),
 }
 
+/// How a payload represents a value.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Encoding {
+    /// MessagePack with the names of fields and variants. Stored values stay readable when their type gains a variant, or
+    /// a field with `#[serde(default)]`, or loses a field. It decodes `Some(None)` and `Some(())` as `None`.
+    Tagged,
+    /// Postcard, which has no names and is several times smaller and faster. It is for frequent messages, and for stored
+    /// types that never change. It supports neither untagged enums, `flatten` nor `skip_serializing_if`.
+    Compact,
+}
+
+impl Encoding {
+    /// Encodes `value` as one frame of `version`.
+    pub fn encode<T: Serialize + ?Sized>(self, version: u8, value: &T) -> Vec<u8> {
+        self.encode_with_header(version, &(), value)
+    }
+
+    /// Like [`Self::encode`], with a compact `header` before `value`. [`decode_prefix`] reads the header.
+    pub(crate) fn encode_with_header<T: Serialize + ?Sized>(
+        self,
+        version: u8,
+        header: &impl Serialize,
+        value: &T,
+    ) -> Vec<u8> {
+        let mut frame = vec![version];
+        append_compact(&mut frame, header);
+        match self {
+            Self::Tagged => rmp_serde::encode::write_named(&mut frame, value).expect("the type is not serializable"),
+            Self::Compact => append_compact(&mut frame, value),
+        }
+        let checksum = crc32c::crc32c(&frame);
+        frame.extend_from_slice(&checksum.to_le_bytes());
+        frame
+    }
+
+    /// Verifies and decodes a frame of `version`.
+    pub fn decode<T: DeserializeOwned>(self, version: u8, frame: &[u8]) -> Result<T, FrameError> {
+        self.decode_payload(verify_with_version(version, frame)?)
+    }
+
+    /// Decodes the whole payload of a verified frame.
+    pub fn decode_payload<T: DeserializeOwned>(self, payload: &[u8]) -> Result<T, FrameError> {
+        match self {
+            Self::Tagged => rmp_serde::from_slice(payload).map_err(|error| FrameError::Payload(error.to_string())),
+            Self::Compact => decode_payload(payload),
+        }
+    }
+}
+
+fn append_compact<T: Serialize + ?Sized>(frame: &mut Vec<u8>, value: &T) {
+    postcard::to_extend(value, frame).expect("the type is not serializable with postcard");
+}
+
 /// Encodes `value` as one frame.
 ///
 /// # Panics
@@ -40,11 +95,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Like [`encode`], for a format that has its own `version`.
 pub fn encode_with_version<T: Serialize + ?Sized>(version: u8, value: &T) -> Vec<u8> {
-    let mut frame = vec![version];
-    postcard::to_extend(value, &mut frame).expect("the type is not serializable with postcard");
-    let checksum = crc32c::crc32c(&frame);
-    frame.extend_from_slice(&checksum.to_le_bytes());
-    frame
+    Encoding::Compact.encode(version, value)
 }
 
 /// Verifies and decodes a frame.

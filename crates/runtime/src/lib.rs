@@ -14,6 +14,7 @@ mod traffic;
 mod transport;
 
 pub use environment::{Cancelled, Environment, Task};
+pub use frame::Encoding;
 pub use host::{Host, JobPriority, SystemHost};
 pub use identity::{ClusterId, NodeId, Peer};
 pub use rpc::{BranchId, Request, Rpc, RpcError, WIRE_VERSION};

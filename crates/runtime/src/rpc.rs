@@ -1,6 +1,7 @@
 //! Typed request and response over a [`Transport`].
 //!
-//! A request is a [`frame`] of (recipient, request); a response is a frame of `Result<Response, RpcError>`.
+//! A request is a [`frame`] of (recipient, request); a response is a frame of `Result<(), RpcError>` and, after
+//! `Ok`, the handler's result. The first part of each is compact, and the second has the [`Request::ENCODING`].
 //! Invariant: a handler runs only if the request names this node and this cluster, and its sender has no other branch,
 //! or if its type is [`Request::IS_PUBLIC`].
 
@@ -15,11 +16,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use crate::frame::{self, FrameError};
+use crate::frame::{self, Encoding, FrameError};
 use crate::{ClusterId, Environment, NodeId, Peer, Traffic, Transport};
 
 /// The version of all messages. A release that changes any of them raises it, and nodes refuse every other version.
-pub const WIRE_VERSION: u8 = 4;
+pub const WIRE_VERSION: u8 = 5;
 
 /// A timer that fires later than this shows that the node is short of CPU.
 const MIN_TIMER_LATENESS: Duration = Duration::from_millis(10);
@@ -27,12 +28,14 @@ const MIN_TIMER_LATENESS: Duration = Duration::from_millis(10);
 const WAKEUPS_PER_CALL: u32 = 20;
 const MAX_TIMEOUT_FACTOR: u32 = 4;
 
-/// A request type. It is encoded with postcard, so it cannot use untagged enums, `flatten` or skipped fields.
+/// A request type.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// A name that is unique among request types, made of letters, digits, `.` and `_`.
     const SERVICE: &'static str;
     /// Whether nodes that do not know the cluster id yet may send and receive the request.
     const IS_PUBLIC: bool = false;
+    /// The encoding of the request and its response. Those sent for every query, batch or epoch should be compact.
+    const ENCODING: Encoding = Encoding::Tagged;
     /// The handler's result. Use a `Result` for application errors.
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -128,8 +131,8 @@ impl Rpc {
             if !R::IS_PUBLIC {
                 rpc.check_recipient(&recipient)?;
             }
-            let response = handler(frame::decode_payload(payload)?);
-            Ok(Box::pin(async move { encode_message(&Ok::<_, RpcError>(response.await)) }))
+            let response = handler(R::ENCODING.decode_payload(payload)?);
+            Ok(Box::pin(async move { encode_message::<R>(&Ok::<(), RpcError>(()), &response.await) }))
         });
         let previous = self.0.handlers.write().insert(R::SERVICE, handler);
         assert!(previous.is_none(), "service {} is registered twice", R::SERVICE);
@@ -184,7 +187,7 @@ impl Rpc {
         let result = task.abort_on_drop().await;
         result
             .unwrap_or_else(|_| Err(RpcError::Unreachable("the node shut down".to_owned())))
-            .unwrap_or_else(|error| encode_message(&Err::<(), _>(error)))
+            .unwrap_or_else(|error| frame::encode_with_version(WIRE_VERSION, &Err::<(), _>(error)).into())
     }
 
     async fn send<R: Request>(
@@ -196,7 +199,7 @@ impl Rpc {
     ) -> Result<R::Response, RpcError> {
         let branch_ids = self.0.branch_ids.read().clone();
         let recipient = Recipient { cluster_id: self.0.identity.get().map(|identity| identity.0), node_id, branch_ids };
-        let request = encode_message(&(recipient, request));
+        let request = encode_message::<R>(&recipient, request);
         let exchange = async {
             if address == self.address() {
                 return Ok(self.run_handler(R::SERVICE, request).await);
@@ -212,7 +215,10 @@ impl Rpc {
             response = exchange => response?,
             () = wait_for_timeout(timeout) => return Err(RpcError::Timeout(timeout)),
         };
-        frame::decode_payload(frame::verify_with_version(WIRE_VERSION, &response)?)?
+        let (status, payload): (Result<(), RpcError>, _) =
+            frame::decode_prefix(frame::verify_with_version(WIRE_VERSION, &response)?)?;
+        status?;
+        Ok(R::ENCODING.decode_payload(payload)?)
     }
 
     fn check_recipient(&self, recipient: &Recipient) -> Result<(), RpcError> {
@@ -258,6 +264,6 @@ impl Drop for HandlerGuard {
     }
 }
 
-fn encode_message(message: &impl Serialize) -> Bytes {
-    frame::encode_with_version(WIRE_VERSION, message).into()
+fn encode_message<R: Request>(header: &impl Serialize, body: &impl Serialize) -> Bytes {
+    R::ENCODING.encode_with_header(WIRE_VERSION, header, body).into()
 }

@@ -13,6 +13,7 @@ mod identity;
 mod key_selection;
 mod latest_timestamp;
 mod mask;
+mod migration;
 mod options;
 mod packed;
 mod rounded_ranges;

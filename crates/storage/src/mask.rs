@@ -19,6 +19,7 @@ pub(crate) struct Mask {
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 struct SectionMask {
     /// Padded.
+    #[serde(with = "serde_bytes")]
     bitmap: Vec<u8>,
     /// The latest timestamp of a hidden row, once a scan has asked for it.
     #[serde(skip)]

@@ -1,7 +1,7 @@
 //! The file `catalog/raft/log`: a sequence of records, each written with one append and one fsync.
 //!
 //! ```text
-//! | length: u32 LE | CRC-32C of length: u32 LE | frame of Vec<Operation> (versioned, checksummed): length bytes |
+//! | length: u32 LE | CRC-32C of length: u32 LE | tagged frame of Vec<Operation>: length bytes |
 //! ```
 //!
 //! Invariants: a file starts with a complete record, because it is published by a rename. Only the last record can
@@ -9,21 +9,22 @@
 //!
 //! Damage to the end of the file can look like a torn record. Other voters restore what it hides, but a sole voter has
 //! none. So it also appends the id of its last entry to `catalog/raft/log-end` before it confirms a write. That file has
-//! records of the same form, and is a lower bound: damage to it loses nothing.
+//! compact records of the same form, and is a lower bound: damage to it loses nothing.
 
 use std::collections::BTreeMap;
 use std::io;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use userseq_disk::{Disk, DiskFile};
-use userseq_runtime::frame::{self, FrameError};
+use userseq_runtime::frame::{self, Encoding, FrameError};
 
 use super::restart_record::LogPosition;
 use super::{DIRECTORY, Entry, LogId, Vote, read_file};
+use crate::migration;
 
 const PATH: &str = "catalog/raft/log";
 const END_PATH: &str = "catalog/raft/log-end";
+const VERSION: u8 = 2;
 const HEADER_SIZE: usize = 8;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -85,7 +86,7 @@ pub(super) fn read(disk: &dyn Disk) -> io::Result<LogContent> {
     let mut content = LogContent::default();
     let mut offset = 0;
     loop {
-        match parse_record::<Vec<Operation>>(&bytes[offset..]) {
+        match parse_record(&bytes[offset..], decode_operations) {
             Ok((operations, size)) => {
                 operations.into_iter().for_each(|operation| content.apply(operation));
                 offset += size;
@@ -103,7 +104,7 @@ pub(super) fn check_end(disk: &dyn Disk, last_log_id: Option<LogId>) -> io::Resu
         bytes => bytes?,
     };
     let (mut offset, mut confirmed_log_id) = (0, None);
-    while let Ok((log_id, size)) = parse_record::<Option<LogId>>(&bytes[offset..]) {
+    while let Ok((log_id, size)) = parse_record::<Option<LogId>>(&bytes[offset..], frame::decode) {
         (offset, confirmed_log_id) = (offset + size, log_id);
     }
     let Some(confirmed_log_id) = confirmed_log_id.filter(|log_id| last_log_id < Some(*log_id)) else { return Ok(()) };
@@ -119,31 +120,35 @@ pub(super) fn write_end(
     open_file: Option<Box<dyn DiskFile>>,
     last_log_id: Option<LogId>,
 ) -> io::Result<Box<dyn DiskFile>> {
+    let frame = frame::encode(&last_log_id);
     match open_file {
-        Some(mut file) => append(&mut *file, &last_log_id).map(|()| file),
-        None => replace_file(disk, END_PATH, &last_log_id),
+        Some(mut file) => append_record(&mut *file, &frame).map(|()| file),
+        None => replace_file(disk, END_PATH, &frame),
     }
 }
 
 /// Atomically replaces the file by one that holds `operations`, and returns it open for appending.
 pub(super) fn replace(disk: &dyn Disk, operations: &[Operation]) -> io::Result<Box<dyn DiskFile>> {
-    replace_file(disk, PATH, operations)
+    replace_file(disk, PATH, &Encoding::Tagged.encode(VERSION, operations))
 }
 
-fn replace_file<T: Serialize + ?Sized>(disk: &dyn Disk, path: &str, content: &T) -> io::Result<Box<dyn DiskFile>> {
+fn replace_file(disk: &dyn Disk, path: &str, frame: &[u8]) -> io::Result<Box<dyn DiskFile>> {
     let temporary_path = format!("{path}.tmp");
     let mut file = disk.create_file(&temporary_path)?;
-    append(&mut *file, content)?;
+    append_record(&mut *file, frame)?;
     disk.rename(&temporary_path, path)?;
     disk.sync_directory(DIRECTORY)?;
     Ok(file)
 }
 
 /// Durably appends one record.
-pub(super) fn append<T: Serialize + ?Sized>(file: &mut dyn DiskFile, content: &T) -> io::Result<()> {
-    let frame = frame::encode(content);
+pub(super) fn append(file: &mut dyn DiskFile, operations: &[Operation]) -> io::Result<()> {
+    append_record(file, &Encoding::Tagged.encode(VERSION, operations))
+}
+
+fn append_record(file: &mut dyn DiskFile, frame: &[u8]) -> io::Result<()> {
     let length = u32::try_from(frame.len()).map_err(io::Error::other)?.to_le_bytes();
-    file.append(&[&length[..], &crc32c::crc32c(&length).to_le_bytes(), &frame].concat())?;
+    file.append(&[&length[..], &crc32c::crc32c(&length).to_le_bytes(), frame].concat())?;
     file.sync()
 }
 
@@ -155,13 +160,20 @@ fn parse_record_size(bytes: &[u8]) -> Option<usize> {
 }
 
 /// Returns the content and the size of the record at the start of `bytes`.
-fn parse_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, usize), FrameError> {
+fn parse_record<T>(bytes: &[u8], decode: fn(&[u8]) -> Result<T, FrameError>) -> Result<(T, usize), FrameError> {
     let frame = parse_record_size(bytes).and_then(|size| bytes.get(HEADER_SIZE..size)).ok_or(FrameError::Checksum)?;
-    Ok((frame::decode(frame)?, HEADER_SIZE + frame.len()))
+    Ok((decode(frame)?, HEADER_SIZE + frame.len()))
+}
+
+fn decode_operations(frame: &[u8]) -> Result<Vec<Operation>, FrameError> {
+    match frame.first() {
+        Some(..VERSION) => migration::decode_log_record(frame),
+        _ => Encoding::Tagged.decode(VERSION, frame),
+    }
 }
 
 /// Returns whether the bad record at the start of `bytes` may be the last that was written.
 fn is_last_record(bytes: &[u8]) -> bool {
     parse_record_size(bytes).is_none_or(|size| size >= bytes.len())
-        && (0..bytes.len()).all(|offset| parse_record::<Vec<Operation>>(&bytes[offset..]).is_err())
+        && (0..bytes.len()).all(|offset| parse_record(&bytes[offset..], decode_operations).is_err())
 }

@@ -133,7 +133,7 @@ fn a_checkpoint_writes_each_sealed_key_once_and_needs_all_of_them() {
         content.clone().write(&disk).unwrap();
         // Two atomic writes of five operations each, and one removal.
         assert!(disk.operation_count() - earlier_count <= 11);
-        assert!(disk.read("catalog/raft/checkpoint").unwrap().len() < 1_000);
+        assert!(disk.read("catalog/raft/checkpoint").unwrap().len() < Content::default().encode().len() + 500);
     }
     let key_names = Vec::from_iter(disk.list(DIRECTORY).unwrap().into_iter().filter(|name| name.starts_with("keys-")));
     assert_eq!(key_names.len(), 7);

@@ -77,7 +77,7 @@ impl Command {
     }
 }
 
-// The index in this list is the tag on disk: append only.
+// Raft logs store the name of a command, so it can neither be renamed nor removed. See `crate::migration`.
 define_commands![
     RegisterMember,
     MarkDown,

@@ -7,7 +7,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::Timestamp;
+use userseq_model::{DeletionFilter, Timestamp};
 use userseq_runtime::frame;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -75,18 +75,38 @@ impl CatalogState {
     }
 
     fn hash_open_commits(&self) -> u64 {
-        self.iter_commits(self.closed_sequence, self.last_sequence).fold(
-            self.closed_hash,
-            |hash, (sequence, commit)| {
-                let encoded = match commit {
-                    Commit::Segment(segment) => frame::encode(&(sequence, segment.id, &segment.batches)),
-                    Commit::Load(load) => frame::encode(&(sequence, load.id, load.dataset_id, &load.parts)),
-                    Commit::Deletion(deletion) => frame::encode(&(sequence, deletion.dataset_id, &deletion.filter)),
-                    Commit::Gap(batches) => frame::encode(&(sequence, batches)),
-                };
-                xxh3_64_with_seed(&encoded, hash)
-            },
-        )
+        let commits = self.iter_commits(self.closed_sequence, self.last_sequence);
+        commits.fold(self.closed_hash, |hash, (sequence, commit)| {
+            xxh3_64_with_seed(&encode_commit(sequence, commit), hash)
+        })
+    }
+}
+
+/// Returns the bytes that the hash of an epoch covers. Stores keep such hashes, so the bytes must be equal in all releases:
+/// the fields are listed here, and one that a type gains is not hashed.
+fn encode_commit(sequence: Sequence, commit: Commit) -> Vec<u8> {
+    match commit {
+        Commit::Segment(segment) => {
+            let batches = segment.batches.iter().map(|batch| (batch.dataset_id, batch.event_count, batch.sequence));
+            frame::encode(&(sequence, segment.id.lease_id, segment.id.number, Vec::from_iter(batches)))
+        }
+        Commit::Load(load) => {
+            let parts =
+                load.parts.iter().map(|(number, part)| (number, part.attempt, part.slice_count, part.event_count));
+            frame::encode(&(sequence, load.id, load.dataset_id, Vec::from_iter(parts)))
+        }
+        Commit::Deletion(deletion) => match deletion.filter.as_deref() {
+            Some(DeletionFilter::Events(selection)) => {
+                const VARIANT_INDEX: u32 = 2;
+                let schema = selection.schema();
+                let properties = Vec::from_iter(schema.properties.iter().map(|it| (&it.name, it.property_type)));
+                let filter =
+                    (VARIANT_INDEX, selection.range(), selection.matcher_json(), properties, &schema.event_order);
+                frame::encode(&(sequence, deletion.dataset_id, Some(filter)))
+            }
+            filter => frame::encode(&(sequence, deletion.dataset_id, filter)),
+        },
+        Commit::Gap(batches) => frame::encode(&(sequence, batches)),
     }
 }
 

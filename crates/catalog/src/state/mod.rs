@@ -101,6 +101,7 @@ pub struct Position {
 
 /// The metadata of the cluster at one position of the Raft log.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct CatalogState {
     /// The last applied entry.
     pub position: Position,
@@ -151,91 +152,60 @@ pub struct CatalogState {
     pub redacted_index: u64,
     /// How far each dataset has consumed its streams. Read them with [`Self::get_offsets`].
     offsets: OrdMap<DatasetId, SourceOffsets>,
-    // Version 1 of the checkpoint ends here. Append later fields, each with `#[serde(default)]`.
     /// `offsets` as of each readable or unpublished epoch after which they changed, by the epoch's sequence.
-    #[serde(default)]
     earlier_offsets: OrdMap<Sequence, OrdMap<DatasetId, SourceOffsets>>,
     /// The names of the tokens that nodes refuse. It only grows.
-    #[serde(default)]
     pub revoked_token_names: OrdSet<String>,
     /// The events that each dataset has lost. Read them with [`Self::get_losses`].
-    #[serde(default)]
     losses: OrdMap<DatasetId, Arc<Vec<Loss>>>,
-    // Version 2 of the checkpoint ends here.
     /// How far the events of each dataset reach. Read it with [`Self::get_completeness`].
-    #[serde(default)]
     latest_timestamps: LatestTimestamps,
     /// What becomes of the rows of the loads that are committed or about to be. Earlier releases recorded nothing.
-    #[serde(default)]
     pub load_reports: OrdMap<LoadId, Arc<userseq_model::LoadReport>>,
-    // Version 4 of the checkpoint ends here.
     /// What the loads that replace a time range delete. Read it with [`Self::find_replacement`].
-    #[serde(default)]
     replacements: OrdMap<LoadId, Replacement>,
     /// The contents of all tables, by their storage dataset. Read them with [`Self::list_tables`].
-    #[serde(default)]
     tables: OrdMap<DatasetId, StoredTable>,
     /// The saved queries of each dataset, by name.
-    #[serde(default)]
     reports: OrdMap<DatasetId, OrdMap<String, Arc<Report>>>,
-    // Version 5 of the checkpoint ends here.
     /// The recent requests of [`ApplyOnce`].
-    #[serde(default)]
     requests: OrdMap<IdempotencyKey, RequestRecord>,
     /// The event types that [`AddEventTypes`] has recorded for each dataset.
-    #[serde(default)]
     event_type_hashes: OrdMap<DatasetId, OrdSet<u64>>,
     /// The quorum overrides, oldest first. Read them with [`Self::get_history_id`].
-    #[serde(default)]
     overrides: Arc<Vec<QuorumOverride>>,
     /// What the purge of each deletion covers. Read it with [`Self::get_purge_scope`].
-    #[serde(default)]
     purges: Option<Purges>,
     /// The event types that each uncommitted load would add to `event_type_hashes`.
-    #[serde(default)]
     staged_event_types: OrdMap<LoadId, StagedEventTypes>,
     /// Read them with [`Self::get_branch_ids`].
-    #[serde(default)]
     branches: Branches,
     /// What [`RecordLoadReadings`] has recorded for each open load.
-    #[serde(default)]
     load_readings: OrdMap<LoadId, OrdMap<String, String>>,
     /// The datasets that were created with exact identities, each with whether it has a commit of events. Read it with
     /// [`Self::get_identity_precision`].
-    #[serde(default)]
     exact_datasets: OrdMap<DatasetId, bool>,
     /// A dataset of an earlier release is provisional until it has an entry, which may be empty.
-    #[serde(default)]
     rounded_ranges: OrdMap<DatasetId, Arc<userseq_model::RoundedRanges>>,
     /// The members that may return although another has taken their address, with the lifecycle that they then have.
-    #[serde(default)]
     displaced_members: OrdMap<NodeId, Member>,
     /// The pins of exports and backups, by dataset and pin id. Read them with [`Self::iter_pins`].
-    #[serde(default)]
     pins: OrdMap<(DatasetId, u64), Pin>,
     /// What [`WidenLoad`] and [`ExtendLoad`] have recorded for each uncommitted load. Read it with [`Self::get_load_dataset`].
-    #[serde(default)]
     load_types: OrdMap<LoadId, load_types::LoadTypes>,
     /// What [`RecordSlice`] and [`RecordFingerprint`] have recorded for each load.
-    #[serde(default)]
     load_inputs: OrdMap<LoadId, LoadInputs>,
     /// Read them with [`Self::list_predecessor_ids`].
-    #[serde(default)]
     predecessors: OrdMap<DatasetId, Predecessor>,
     /// What [`RecordSourceColumns`] has recorded for each dataset, by property. Read it with [`Self::find_source_column`].
-    #[serde(default)]
     source_columns: OrdMap<DatasetId, OrdMap<String, source_columns::SourceColumn>>,
     /// What [`BeginRangeScan`] has recorded for each dataset whose precision is still provisional.
-    #[serde(default)]
     pub range_scans: OrdMap<DatasetId, RangeScan>,
     /// The last sequence when each scanned dataset got its final precision. Read it with [`Self::get_commit_precision`].
-    #[serde(default)]
     last_provisional_sequences: OrdMap<DatasetId, Sequence>,
     /// The contents of tables that only pinned snapshots have, each with the `clock` at which it is dropped regardless.
-    #[serde(default)]
     pinned_table_deadlines: OrdMap<DatasetId, Duration>,
     /// The replaced entries of `displaced_members` whose disks may still exist. Read them with [`Self::iter_unpurged_peers`].
-    #[serde(default)]
     unpurged_member_ids: OrdSet<NodeId>,
 }
 

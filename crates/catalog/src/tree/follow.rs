@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
-use userseq_runtime::Request;
+use userseq_runtime::{Encoding, Request};
 
 use super::transfer::copy_state;
 use super::{AVOIDANCE_FACTOR, avoid_parent, choose_parent, get_call_interval, get_topology};
@@ -36,6 +36,7 @@ struct Follow {
 
 impl Request for Follow {
     const SERVICE: &'static str = "catalog.follow";
+    const ENCODING: Encoding = Encoding::Compact;
     type Response = Update;
 }
 

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{Encoding, NodeId, Request};
 
 use super::{avoid_parent, choose_parent, get_call_interval, get_topology};
 use crate::context::Context;
@@ -73,6 +73,7 @@ struct Heartbeat {
 
 impl Request for Heartbeat {
     const SERVICE: &'static str = "catalog.heartbeat";
+    const ENCODING: Encoding = Encoding::Compact;
     type Response = ();
 }
 

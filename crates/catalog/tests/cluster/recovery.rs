@@ -312,10 +312,21 @@ async fn removed_directory_stays_out_after_its_address_was_reused() {
 
 /// Returns a copy of `disk` whose identity has no address, like that of release 0.3.0.
 fn remove_saved_address(disk: &MemoryDisk) -> MemoryDisk {
-    type Fields = (NodeId, Option<ClusterId>, Option<usize>, Voters, Option<(VoterId, Position)>);
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct VoterRole {
+        id: VoterId,
+        since: Position,
+    }
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Fields {
+        node_id: NodeId,
+        cluster_id: Option<ClusterId>,
+        initial_node_count: Option<usize>,
+        voters: Voters,
+        voter: Option<VoterRole>,
+    }
     let disk = disk.fork();
-    let bytes = disk.read("catalog/identity").unwrap();
-    let (fields, _): (Fields, _) = frame::decode_prefix(frame::verify_with_version(2, &bytes).unwrap()).unwrap();
+    let fields: Fields = frame::Encoding::Tagged.decode(3, &disk.read("catalog/identity").unwrap()).unwrap();
     disk.write_atomic("catalog/identity", &frame::encode(&fields)).unwrap();
     disk
 }

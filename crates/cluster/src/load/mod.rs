@@ -23,7 +23,7 @@ use userseq_model::{
     Timestamp,
 };
 
-pub(crate) use self::staged::{FetchError, Selection, StagedLoads};
+pub(crate) use self::staged::{FetchError, RowSet, Selection, StagedLoads};
 use crate::Node;
 
 /// Every node holds the parts of all loads in memory.

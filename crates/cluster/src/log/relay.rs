@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{CatalogState, Partition};
 use userseq_model::Result;
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{Encoding, NodeId, Request};
 
 use super::hedging::Hedging;
 use super::parts::{MergedPart, Part, RangeSet, SegmentReference, group_by_holders, is_complete, merge_parts};
@@ -35,6 +35,7 @@ struct RelaySegments {
 
 impl Request for RelaySegments {
     const SERVICE: &'static str = "slices.read_segments.relay";
+    const ENCODING: Encoding = Encoding::Compact;
     type Response = Result<Vec<MergedPart>>;
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{CommitKey, Dataset, DatasetId, KEY_CONFLICT, OFFSET_CONFLICT, SchemaChange, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Result};
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{Encoding, NodeId, Request};
 
 use super::admission::{Admission, IngestTicket, Permit, list_event_types};
 use super::hedging::{register_probe, wait_until_silent};
@@ -41,6 +41,7 @@ pub(crate) struct AppendBatch {
 
 impl Request for AppendBatch {
     const SERVICE: &'static str = "log.append_batch";
+    const ENCODING: Encoding = Encoding::Compact;
     type Response = Result<Sequence>;
 }
 
@@ -59,6 +60,7 @@ struct AppendBatchWithSchema {
 
 impl Request for AppendBatchWithSchema {
     const SERVICE: &'static str = "log.append_batch_with_schema";
+    const ENCODING: Encoding = Encoding::Compact;
     type Response = Result<Sequence>;
 }
 

@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use userseq_catalog::SegmentId;
 use userseq_model::{Error, ErrorCode, Result};
-use userseq_runtime::{JobPriority, NodeId, Request};
+use userseq_runtime::{Encoding, JobPriority, NodeId, Request};
 use userseq_storage::{MergeInput, Origins};
 
 use super::hedging::{Hedging, MAX_TIMEOUT_FACTOR};
@@ -37,6 +37,7 @@ struct ReadSegments {
 
 impl Request for ReadSegments {
     const SERVICE: &'static str = "slices.read_segments";
+    const ENCODING: Encoding = Encoding::Compact;
     type Response = Result<Vec<MergedPart>>;
 }
 

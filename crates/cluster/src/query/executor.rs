@@ -15,7 +15,7 @@ use userseq_catalog::{Completeness, DatasetId, PublishedSnapshot};
 use userseq_engine::{Outcome, ScanRequest};
 use userseq_model::query::QueryType;
 use userseq_model::{ErrorCode, MIN_TIMESTAMP, QueryResponse, QueryStats, Result, Sequence, Timestamp};
-use userseq_runtime::{NodeId, Request, frame};
+use userseq_runtime::{Encoding, NodeId, Request, frame};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission::{Admission, Grant, Permit};
@@ -61,6 +61,7 @@ struct ForwardedQuery {
 
 impl Request for ForwardedQuery {
     const SERVICE: &'static str = "query.execute";
+    const ENCODING: Encoding = Encoding::Compact;
     type Response = Result<EncodedAnswer>;
 }
 

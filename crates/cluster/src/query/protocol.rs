@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_engine::{Partial, Reservation, ScanRequest};
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Result};
-use userseq_runtime::{NodeId, Peer, Request, frame};
+use userseq_runtime::{Encoding, NodeId, Peer, Request, frame};
 
 use super::helping::Offer;
 use super::plan::{Share, coalesce_ranges};
@@ -63,6 +63,7 @@ pub(super) enum Task {
 
 impl Request for Gather {
     const SERVICE: &'static str = "query.gather";
+    const ENCODING: Encoding = Encoding::Compact;
     type Response = std::result::Result<Aggregate<Bytes>, Failure>;
 }
 
@@ -77,6 +78,7 @@ pub(super) struct TakeOver {
 
 impl Request for TakeOver {
     const SERVICE: &'static str = "query.take_over";
+    const ENCODING: Encoding = Encoding::Compact;
     type Response = std::result::Result<Option<Aggregate<Bytes>>, Failure>;
 }
 

@@ -1,7 +1,7 @@
 //! The format and the names of the files of log segments.
 //!
 //! ```text
-//! | index length: u32 little-endian | index: frame of [(hash range, byte count)] | slice | slice | ... |
+//! | index length: u32 little-endian | index: tagged frame of Index | slice | slice | ... |
 //! ```
 //!
 //! The frame carries the format version and the index's checksum; each slice carries its own. The ranges tile the hash
@@ -10,12 +10,21 @@
 use std::fmt;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, LeaseId, SegmentId};
 use userseq_model::HashRange;
-use userseq_runtime::frame;
+use userseq_runtime::frame::{Encoding, FrameError};
 use userseq_storage::{Slice, StorageError};
+
+use crate::migration;
+
+pub(super) const INDEX_VERSION: u8 = 2;
+
+#[derive(Serialize, Deserialize)]
+struct Index {
+    /// The hash range and the byte count of each slice.
+    sections: Vec<(HashRange, usize)>,
+}
 
 /// Names the files of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,7 +70,13 @@ impl From<Slice> for RangeSlice {
 
 /// Returns the content of a file that holds `range slices`.
 pub(crate) fn encode_file<'a>(range_slices: impl IntoIterator<Item = &'a RangeSlice>) -> Bytes {
-    encode_sections(range_slices.into_iter().map(|range_slice| (range_slice.range, range_slice.as_bytes())))
+    let describe = |it: &'a RangeSlice| ((it.range, it.as_bytes().len()), it.as_bytes());
+    let (sections, contents): (Vec<_>, Vec<_>) = range_slices.into_iter().map(describe).unzip();
+    let index = Encoding::Tagged.encode(INDEX_VERSION, &Index { sections });
+    let index_length = (index.len() as u32).to_le_bytes();
+    let mut parts = vec![&index_length[..], &index];
+    parts.extend(contents);
+    parts.concat().into()
 }
 
 /// Verifies and returns the range slices of `file`. `name` is for error messages.
@@ -69,30 +84,28 @@ pub(super) fn decode_file(name: &str, file: &Bytes) -> Result<Vec<RangeSlice>, S
     let decode_range_slice = |(range, bytes): (HashRange, Bytes)| {
         Ok(RangeSlice { range, slice: (!bytes.is_empty()).then(|| Slice::decode(bytes)).transpose()? })
     };
-    decode_sections(name, file)?.into_iter().map(decode_range_slice).collect()
+    decode_sections(name, file, decode_index)?.into_iter().map(decode_range_slice).collect()
 }
 
-/// Returns the index of `sections`, followed by their bytes.
-fn encode_sections<'a, Label: Serialize>(sections: impl Iterator<Item = (Label, &'a [u8])>) -> Bytes {
-    let (index, contents): (Vec<_>, Vec<_>) = sections.map(|(label, bytes)| ((label, bytes.len()), bytes)).unzip();
-    let index = frame::encode(&index);
-    let index_length = (index.len() as u32).to_le_bytes();
-    let mut parts = vec![&index_length[..], &index];
-    parts.extend(contents);
-    parts.concat().into()
+fn decode_index(index: &[u8]) -> Result<Vec<(HashRange, usize)>, FrameError> {
+    match index.first() {
+        Some(..INDEX_VERSION) => migration::decode_segment_index(index),
+        _ => Encoding::Tagged.decode(INDEX_VERSION, index).map(|index: Index| index.sections),
+    }
 }
 
-/// Reverses [`encode_sections`]. It verifies the index, but not the sections' bytes.
-pub(crate) fn decode_sections<Label: DeserializeOwned>(
+/// Returns the labelled sections of `file`. It verifies the index, but not the sections' bytes.
+pub(crate) fn decode_sections<Label>(
     name: &str,
     file: &Bytes,
+    decode_index: impl Fn(&[u8]) -> Result<Vec<(Label, usize)>, FrameError>,
 ) -> Result<Vec<(Label, Bytes)>, StorageError> {
     let create_error = |reason: String| StorageError::Corrupt { name: name.to_owned(), reason };
     let create_truncation_error = || create_error(format!("it ends after {} bytes", file.len()));
     let (index_length, rest) = file.split_first_chunk().ok_or_else(create_truncation_error)?;
     let index_length = u32::from_le_bytes(*index_length) as usize;
     let (index, mut rest) = rest.split_at_checked(index_length).ok_or_else(create_truncation_error)?;
-    let index: Vec<(Label, usize)> = frame::decode(index).map_err(|error| create_error(error.to_string()))?;
+    let index = decode_index(index).map_err(|error| create_error(error.to_string()))?;
     let mut sections = Vec::new();
     for (label, byte_count) in index {
         sections.push((label, file.slice_ref(rest.split_off(..byte_count).ok_or_else(create_truncation_error)?)));

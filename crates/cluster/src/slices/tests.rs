@@ -80,8 +80,8 @@ fn a_mutated_index_with_a_valid_checksum_is_rejected_or_keeps_its_rows() {
     let (index_length, rest) = file.split_first_chunk().unwrap();
     let (index, slices) = rest.split_at(u32::from_le_bytes(*index_length) as usize);
     for _ in 0..10_000 {
-        let mut index = mutate_bytes(random, frame::verify(index).unwrap());
-        index.insert(0, frame::VERSION);
+        let mut index = mutate_bytes(random, frame::verify_with_version(super::file::INDEX_VERSION, index).unwrap());
+        index.insert(0, super::file::INDEX_VERSION);
         index.extend(crc32c::crc32c(&index).to_le_bytes());
         let file = [&(index.len() as u32).to_le_bytes(), &index[..], slices].concat();
         if let Ok(range_slices) = decode_file("file", &file.into()) {

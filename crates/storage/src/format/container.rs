@@ -25,6 +25,8 @@ const FORMAT_VERSION: u32 = 3;
 /// The version of a run that is sorted with [`IdentityPrecision::Exact`]. Its encoding is that of `FORMAT_VERSION`,
 /// and the ranges of a [`PrecisionMap::Partial`] follow its footer.
 const EXACT_RUN_VERSION: u32 = 4;
+/// The version from which the footer of a manifest is tagged.
+pub(crate) const TAGGED_VERSION: u32 = 5;
 const LAST_LEGACY_VERSION: u32 = 2;
 /// The bytes that one page checksum covers.
 pub(super) const PAGE_BYTES: usize = 16 << 10;
@@ -117,7 +119,7 @@ impl Trailer {
         if crc32c(&tail[..tail.len() - size_of::<u32>()]) != self.checksum {
             return Err(StorageError::corrupt(name, "the footer checksum does not match"));
         }
-        if !(1..=EXACT_RUN_VERSION).contains(&self.version) {
+        if !(1..=TAGGED_VERSION).contains(&self.version) {
             return Err(StorageError::UnsupportedVersion { name: name.to_owned(), version: self.version });
         }
         let page_count = if self.is_legacy() { 0 } else { self.column_bytes.div_ceil(PAGE_BYTES) };
@@ -219,7 +221,7 @@ impl ContainerWriter {
         }
     }
 
-    fn finish_version(self, magic: Magic, version: u32, footer: &impl Serialize) -> Bytes {
+    pub fn finish_version(self, magic: Magic, version: u32, footer: &impl Serialize) -> Bytes {
         let Self { mut buffer, drained_bytes, columns_checksum, mut page_checksums, .. } = self;
         let start = buffer.len();
         page_checksums.extend(compute_page_checksums(&buffer));

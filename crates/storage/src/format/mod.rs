@@ -23,7 +23,7 @@ mod uuids;
 pub(crate) use ascending::AscendingDescriptor;
 pub(crate) use cells::{Cell, Cells, append_copies};
 pub(crate) use code_set::{CodeMap, CodeSet, DictionaryMerger};
-pub(crate) use container::{ColumnDescriptor, ContainerWriter, Magic};
+pub(crate) use container::{ColumnDescriptor, ContainerWriter, Magic, TAGGED_VERSION};
 pub use container_file::get_thread_read_time;
 pub(crate) use id::IdPool;
 pub use id::StoredId;

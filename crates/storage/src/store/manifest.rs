@@ -1,10 +1,8 @@
 //! The manifest: the one file whose replacement publishes a change to a store.
 //!
-//! It is a container without columns. Its footer is the zstd-compressed postcard form of [`Manifest`], followed by
-//! its [earlier tags](RetainedSequences::earlier_tags) and, if it has any, its [`PropertyOrders`]. Compression shrinks the
-//! masks, which are mostly all zeros or all ones.
+//! It is a container without columns. Its footer is the zstd-compressed MessagePack form of [`Manifest`], with the names
+//! of its fields. Compression shrinks those, and the masks, which are mostly all zeros or all ones.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,14 +12,12 @@ use userseq_model::{HashRange, Sequence};
 use super::Directory;
 use super::layer::{Layer, LayerRun, VersionedMask};
 use super::state::{RetainedSequences, State};
-use crate::format::{ContainerWriter, Magic, StoredContainer};
+use crate::format::{ContainerWriter, Magic, StoredContainer, TAGGED_VERSION};
+use crate::migration::convert_manifest;
 use crate::{Result, StorageError};
 
 const MANIFEST_MAGIC: Magic = *b"USQM";
 const COMPRESSION_LEVEL: i32 = 1;
-
-/// Each [`RunEntry::property_order`], by file number.
-type PropertyOrders = BTreeMap<u64, Arc<Vec<String>>>;
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(super) struct Manifest {
@@ -45,7 +41,6 @@ pub(super) struct RunEntry {
     hash_range: HashRange,
     masks: Vec<VersionedMask>,
     /// See [`Run::property_order`](crate::Run::property_order).
-    #[serde(skip)]
     property_order: Option<Arc<Vec<String>>>,
 }
 
@@ -72,32 +67,18 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Bytes {
-        let mut encoded =
-            postcard::to_vec(&(self, &self.sequences.earlier_tags)).expect("a manifest has known lengths");
-        let runs = self.layers.iter().flat_map(|layer| &layer.runs);
-        let orders: PropertyOrders =
-            runs.filter_map(|run| Some((run.file_number, run.property_order.clone()?))).collect();
-        if !orders.is_empty() {
-            encoded.extend(postcard::to_vec(&orders).expect("a map has a known length"));
-        }
+        let encoded = rmp_serde::to_vec_named(self).expect("a manifest is serializable");
         let compressed = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL).expect("the compression level is valid");
-        ContainerWriter::default().finish(MANIFEST_MAGIC, &compressed)
+        ContainerWriter::default().finish_version(MANIFEST_MAGIC, TAGGED_VERSION, &compressed)
     }
 
     pub fn decode(bytes: Bytes, name: &str) -> Result<Self> {
         let (container, compressed) = StoredContainer::open::<Vec<u8>>(bytes, name, MANIFEST_MAGIC)?;
-        let encoded = zstd::decode_all(&compressed[..]).map_err(|error| StorageError::corrupt(name, error))?;
-        let create_error = |error| StorageError::corrupt(name, error);
-        let (mut manifest, mut remainder): (Self, _) = postcard::take_from_bytes(&encoded).map_err(create_error)?;
-        // The manifests of earlier releases end here.
-        if !remainder.is_empty() {
-            (manifest.sequences.earlier_tags, remainder) =
-                postcard::take_from_bytes(remainder).map_err(create_error)?;
+        let mut encoded = zstd::decode_all(&compressed[..]).map_err(|error| StorageError::corrupt(name, error))?;
+        if container.trailer.version < TAGGED_VERSION {
+            encoded = convert_manifest(&encoded).map_err(|error| StorageError::corrupt(name, error))?;
         }
-        if !remainder.is_empty() {
-            let orders: PropertyOrders = postcard::from_bytes_exact(remainder).map_err(create_error)?;
-            manifest.iter_runs().for_each(|run| run.property_order = orders.get(&run.file_number).cloned());
-        }
+        let manifest: Self = rmp_serde::from_slice(&encoded).map_err(|error| StorageError::corrupt(name, error))?;
         let is_valid = manifest.sequences.is_valid() && manifest.layers.iter().all(|layer| !layer.sequences.is_empty());
         container.require(is_valid, "its sequences are inconsistent").map(|()| manifest)
     }

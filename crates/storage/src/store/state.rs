@@ -16,8 +16,7 @@ pub(super) struct RetainedSequences {
     intervals: Vec<(Sequence, Sequence)>,
     /// An applied sequence and the caller's tag for the commits up to it.
     pub history_tag: Option<(Sequence, u64)>,
-    /// The tags that `history_tag` has replaced, from the floor on. The manifest stores them after its fields.
-    #[serde(skip)]
+    /// The tags that `history_tag` has replaced, from the floor on.
     pub earlier_tags: Vec<(Sequence, u64)>,
 }
 

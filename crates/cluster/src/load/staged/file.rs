@@ -1,7 +1,7 @@
 //! The files that hold the staged rows of a load.
 //!
 //! ```text
-//! | index length: u32 little-endian | index: frame of [row set] | slice | slice | ... |
+//! | index length: u32 little-endian | index: tagged frame of [row set] | slice | slice | ... |
 //! ```
 //!
 //! The frame carries the index's checksum, and each slice its own. The index stays in memory. A slice is read and
@@ -17,15 +17,16 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use userseq_catalog::LoadId;
 use userseq_model::HashRange;
-use userseq_runtime::frame;
+use userseq_runtime::Encoding;
 use userseq_storage::{Disk, DiskReader, Slice, StorageError, WithPath};
 
-use crate::SliceAddress;
+use crate::{SliceAddress, migration};
 
 pub(super) const DIRECTORY: &str = "slices";
 const PREFIX: &str = "load-";
 const RECEIVED_SUFFIX: &str = ".received";
 const MERGED_SUFFIX: &str = ".merged";
+const INDEX_VERSION: u8 = 2;
 const INDEX_OFFSET: usize = size_of::<u32>();
 
 /// All rows of the slices at `addresses` whose user hash is in `range`.
@@ -70,6 +71,12 @@ pub(super) struct StoredPart {
     /// The verified slice, while several jobs read different ranges of it, and its share of the memory.
     #[serde(skip)]
     pub shared_slice: Mutex<Option<(Slice, OwnedSemaphorePermit)>>,
+}
+
+impl StoredPart {
+    fn new(range: HashRange, row_count: usize, byte_count: usize) -> Self {
+        Self { range, row_count, byte_count, offset: 0, shared_slice: Mutex::default() }
+    }
 }
 
 /// A row set in a file. It stays readable after the file is removed.
@@ -137,19 +144,14 @@ impl StagedFile {
         is_merged: bool,
         row_sets: &[RowSet],
     ) -> Result<Arc<Self>, StorageError> {
-        let describe_part = |slice: &Slice| StoredPart {
-            range: slice.hash_range(),
-            row_count: slice.row_count(),
-            byte_count: slice.as_bytes().len(),
-            offset: 0,
-            shared_slice: Mutex::default(),
-        };
+        let describe_part =
+            |slice: &Slice| StoredPart::new(slice.hash_range(), slice.row_count(), slice.as_bytes().len());
         let describe_set = |RowSet { range, addresses, parts }: &RowSet| RowSet {
             range: *range,
             addresses: addresses.clone(),
             parts: parts.iter().map(describe_part).collect(),
         };
-        let index = frame::encode(&Vec::from_iter(row_sets.iter().map(describe_set)));
+        let index = Encoding::Tagged.encode(INDEX_VERSION, &Vec::from_iter(row_sets.iter().map(describe_set)));
         let index_length = (index.len() as u32).to_le_bytes();
         let slices = row_sets.iter().flat_map(|set| &set.parts).map(|slice| &slice.as_bytes()[..]);
         let content = Vec::from_iter([&index_length[..], &index].into_iter().chain(slices)).concat();
@@ -166,8 +168,12 @@ impl StagedFile {
         reader.read_exact_at(&mut index_length, 0).with_read_path(&path)?;
         let mut offset = reader.byte_count().min(INDEX_OFFSET + u32::from_le_bytes(index_length) as usize);
         let index: Bytes = reader.read_range(INDEX_OFFSET..offset).with_read_path(&path)?;
-        let mut indexes: Vec<RowSet<StoredPart>> = frame::decode(&index)
-            .map_err(|error| StorageError::Corrupt { name: path.to_string(), reason: error.to_string() })?;
+        let indexes = match index.first() {
+            Some(..INDEX_VERSION) => migration::decode_staged_index(&index, StoredPart::new),
+            _ => Encoding::Tagged.decode(INDEX_VERSION, &index),
+        };
+        let mut indexes =
+            indexes.map_err(|error| StorageError::Corrupt { name: path.to_string(), reason: error.to_string() })?;
         let mut row_count = 0;
         for part in indexes.iter_mut().flat_map(|index| &mut index.parts) {
             (part.offset, offset, row_count) = (offset, offset + part.byte_count, row_count + part.row_count);
@@ -209,7 +215,7 @@ pub(super) fn open_files(disk: &dyn Disk) -> Result<Vec<(LoadId, Arc<StagedFile>
         let is_current = name.ends_with(RECEIVED_SUFFIX) || name.ends_with(MERGED_SUFFIX);
         if !name.ends_with(".tmp") {
             let convert_file = || {
-                let row_sets = super::legacy::decode_file(&name, &disk.read(&path).with_read_path(&path)?)?;
+                let row_sets = migration::decode_staged_file(&name, &disk.read(&path).with_read_path(&path)?)?;
                 StagedFile::write(disk, load_id, xxhash_rust::xxh3::xxh3_64(name.as_bytes()), false, &row_sets)
             };
             match if is_current { StagedFile::open(disk, &path) } else { convert_file() } {

@@ -11,7 +11,6 @@
 mod copies;
 mod fetch;
 mod file;
-mod legacy;
 mod merging;
 mod repair;
 mod selection;
