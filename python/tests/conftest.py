@@ -1,4 +1,4 @@
-"""Starts a real node from the binary that USERSEQ_BINARY names; by default the workspace's debug build."""
+"""Starts a real node from the binary that USERSEQ_BIN names; by default the workspace's debug build."""
 
 import os
 import socket
@@ -12,7 +12,7 @@ import pytest
 
 from userseq import Client
 
-BINARY = os.environ.get("USERSEQ_BINARY", str(Path(__file__).parents[2] / "target/debug/userseq"))
+BINARY = os.environ.get("USERSEQ_BIN", str(Path(__file__).parents[2] / "target/debug/userseq"))
 START_TIMEOUT_SECONDS = 120
 
 

@@ -37,7 +37,9 @@ def send_batch(cluster):
 )
 def test_batch_without_disk_space_does_not_block_deletion():
     """A batch without disk space does not block a deletion."""
-    check_deletion_on_full_group(free_bytes=3 << 20, send_batches=send_batch)
+    # The batch races with the replicas' next report of their free space.
+    for _ in range(10):
+        check_deletion_on_full_group(free_bytes=3 << 20, send_batches=send_batch)
 
 
 @pytest.mark.slow
@@ -60,7 +62,9 @@ def test_nearly_full_replica_group_applies_deletion():
 )
 def test_suddenly_full_replica_group_applies_deletion():
     """A suddenly full replica group applies a deletion."""
-    check_deletion_on_full_group(free_bytes=14 << 20)
+    # The batch races with the replicas' next report of their free space.
+    for _ in range(10):
+        check_deletion_on_full_group(free_bytes=14 << 20)
 
 
 @pytest.mark.slow

@@ -327,27 +327,29 @@ def test_isolated_node_returns_snapshot_that_other_nodes_can_read():
     Steps, with `--snapshot-retention 2s`: pause node 2, and commit a batch every second for 25 s. Pause the other
     nodes, resume node 2 and query it. Resume the others, and ask node 0 for that snapshot.
     """
-    with ManualCluster(3, node_options=["--snapshot-retention", "2s"]) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
-        cluster.create_dataset("ads")
-        query = {"type": "count", "min_snapshot": cluster.send_rows("ads", [("ana", 1790000000, "click")])}
-        assert cluster.query("ads", query, index=2)[0] == 200
-        cluster.signal_node(2, signal.SIGSTOP)
-        # Requests that were sent to node 2 before it was declared down contain no later commit.
-        time.sleep(6)
-        for number in range(25):
-            cluster.send_rows("ads", [(f"u{number}", 1790000000, "click")])
-            time.sleep(1)
-        for index in (0, 1):
-            cluster.signal_node(index, signal.SIGSTOP)
-        cluster.signal_node(2, signal.SIGCONT)
-        status, answer = cluster.query("ads", {"type": "count"}, index=2)
-        for index in (0, 1):
-            cluster.signal_node(index, signal.SIGCONT)
-        assert status == 200, answer
-        status, reply = cluster.query("ads", {"type": "count", "snapshot": answer["snapshot"]})
-        if status == 410:
-            pytest.fail(f"node 2 returned snapshot {answer['snapshot']}, and node 0 answers {reply}")
+    # The query races with the catalog updates that node 2 reads when it resumes.
+    for _ in range(5):
+        with ManualCluster(3, node_options=["--snapshot-retention", "2s"]) as cluster:
+            for index in range(3):
+                cluster.start_node(index)
+            cluster.initialize(3)
+            cluster.wait_until_healthy([0, 1, 2])
+            cluster.create_dataset("ads")
+            query = {"type": "count", "min_snapshot": cluster.send_rows("ads", [("ana", 1790000000, "click")])}
+            assert cluster.query("ads", query, index=2)[0] == 200
+            cluster.signal_node(2, signal.SIGSTOP)
+            # Requests that were sent to node 2 before it was declared down contain no later commit.
+            time.sleep(6)
+            for number in range(25):
+                cluster.send_rows("ads", [(f"u{number}", 1790000000, "click")])
+                time.sleep(1)
+            for index in (0, 1):
+                cluster.signal_node(index, signal.SIGSTOP)
+            cluster.signal_node(2, signal.SIGCONT)
+            status, answer = cluster.query("ads", {"type": "count"}, index=2)
+            for index in (0, 1):
+                cluster.signal_node(index, signal.SIGCONT)
+            assert status == 200, answer
+            status, reply = cluster.query("ads", {"type": "count", "snapshot": answer["snapshot"]})
+            if status == 410:
+                pytest.fail(f"node 2 returned snapshot {answer['snapshot']}, and node 0 answers {reply}")

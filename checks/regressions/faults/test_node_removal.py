@@ -64,25 +64,26 @@ def test_blocked_removal_names_no_unrelated_load():
     Steps: with one load open, remove one of four nodes, which fails and names that load. Begin a second load and repeat
     the command. Commit the first load shortly before the command's timeout of 10 s.
     """
-    commit_delay_seconds = 9
-    with Cluster(4, thread_count=1) as cluster, ThreadPoolExecutor(1) as executor:
+    # The removal that follows the commit races with the timeout.
+    for commit_delay_seconds in (9, 9.5, 8.5, 9.75, 8):
+        with Cluster(4, thread_count=1) as cluster, ThreadPoolExecutor(1) as executor:
 
-        def remove_node():
-            return cluster.run_command("cluster", "remove-node", cluster.urls[3], "--url", cluster.urls[0])
+            def remove_node():
+                return cluster.run_command("cluster", "remove-node", cluster.urls[3], "--url", cluster.urls[0])
 
-        path = cluster.write_file("events.csv", "user_id,timestamp,event_type\nana,2026-11-01,click\n")
-        cluster.run_command("load-begin", "ads", path, "--idempotency-key", "night", check=True)
-        cluster.run_command("load-add", "ads", "--load", "night", "--part", 0, path, check=True)
-        result = remove_node()
-        assert 'dataset "ads"' in result.stderr, result.stderr
-        cluster.run_command("load-begin", "unrelated", path, check=True)
-        removal = executor.submit(remove_node)
-        time.sleep(commit_delay_seconds)
-        cluster.run_command("load-commit", "ads", "--load", "night", "--parts", 1, check=True)
-        message = removal.result().stderr
-        wait_until(lambda: len(cluster.request("GET", "/v1/cluster")[1]["nodes"]) == 3, 120, "the node's removal")
-        if 'dataset "unrelated"' in message:
-            pytest.fail(f"the node was removed while the named load is open: {message}")
+            path = cluster.write_file("events.csv", "user_id,timestamp,event_type\nana,2026-11-01,click\n")
+            cluster.run_command("load-begin", "ads", path, "--idempotency-key", "night", check=True)
+            cluster.run_command("load-add", "ads", "--load", "night", "--part", 0, path, check=True)
+            result = remove_node()
+            assert 'dataset "ads"' in result.stderr, result.stderr
+            cluster.run_command("load-begin", "unrelated", path, check=True)
+            removal = executor.submit(remove_node)
+            time.sleep(commit_delay_seconds)
+            cluster.run_command("load-commit", "ads", "--load", "night", "--parts", 1, check=True)
+            message = removal.result().stderr
+            wait_until(lambda: len(cluster.request("GET", "/v1/cluster")[1]["nodes"]) == 3, 120, "the node's removal")
+            if 'dataset "unrelated"' in message:
+                pytest.fail(f"the node was removed while the named load is open: {message}")
 
 
 def count_down_nodes(cluster):

@@ -184,18 +184,20 @@ def test_concurrent_pins_beyond_limit_are_refused():
 
     Steps: create 1,020 pins, and then 32 at once.
     """
-    events = "user_id,timestamp,event_type\na,2026-01-01T00:00:00Z,click\n"
-    with Cluster(3) as cluster:
-        cluster.run_command("load", "ads", cluster.write_file("events.csv", events), check=True)
+    # The last 32 requests race with each other's commits.
+    for _ in range(10):
+        events = "user_id,timestamp,event_type\na,2026-01-01T00:00:00Z,click\n"
+        with Cluster(3) as cluster:
+            cluster.run_command("load", "ads", cluster.write_file("events.csv", events), check=True)
 
-        def create_pin(pin_id):
-            return cluster.request("PUT", f"/v1/datasets/ads/pins/{pin_id}", {"seconds": 600})[0]
+            def create_pin(pin_id):
+                return cluster.request("PUT", f"/v1/datasets/ads/pins/{pin_id}", {"seconds": 600})[0]
 
-        with ThreadPoolExecutor(32) as pool:
-            statuses = list(pool.map(create_pin, range(1, 1021)))
-            statuses += pool.map(create_pin, range(1021, 1053))
-        if statuses.count(200) > 1024:
-            pytest.fail(f"{statuses.count(200)} pins were acknowledged")
+            with ThreadPoolExecutor(32) as pool:
+                statuses = list(pool.map(create_pin, range(1, 1021)))
+                statuses += pool.map(create_pin, range(1021, 1053))
+            if statuses.count(200) > 1024:
+                pytest.fail(f"{statuses.count(200)} pins were acknowledged")
 
 
 def send_batch(cluster):

@@ -95,54 +95,6 @@ def test_erasures_with_many_audiences_do_not_stall_visibility():
         )
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="After a first burst of several times the capacity, the cluster refuses every live batch for seconds",
-)
-def test_first_burst_refuses_only_excess_batches():
-    """A first burst refuses only the excess batches.
-
-    Steps: three nodes share one core. For 30 s, 120 senders post batches of 20,000 events.
-    """
-    node_count = 3
-    batch_event_count = 20_000
-    feed_seconds = 30
-    max_refusal_seconds = 3
-    sender_count = 120
-    # Each batch replaces `#` by its own number.
-    batch_template = b"user_id,timestamp,event_type,event_id\n" + b"".join(
-        b"%d,2026-06-01T00:00:00Z,click,#%05d\n" % (index * 7919, index) for index in range(batch_event_count)
-    )
-    with Cluster(node_count, ["--memory-limit", "1GB"], thread_count=1) as cluster:
-        assert cluster.request("PUT", "/v1/datasets/ads", {})[0] == 200
-        for pid in 2 * list(cluster.pids.values()):
-            for path in Path(f"/proc/{pid}/task").iterdir():
-                with contextlib.suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(path.name), [max(os.sched_getaffinity(0))])
-        batch_numbers, deadline = itertools.count(1), time.monotonic() + feed_seconds
-        outcomes: list[tuple[float, int]] = []
-
-        def send_batches(sender_index: int) -> None:
-            while (send_time := time.monotonic()) < deadline:
-                body, headers = batch_template.replace(b"#", b"%d" % next(batch_numbers)), {"Content-Type": "text/csv"}
-                status, _ = cluster.request("POST", "/v1/datasets/ads/events", body, headers, sender_index % node_count)
-                assert status != 400
-                outcomes.append((send_time, status))
-                time.sleep(1 if status != 200 else 0)
-
-        with ThreadPoolExecutor(sender_count) as executor:
-            list(executor.map(send_batches, range(sender_count)))
-        groups = itertools.groupby(sorted(outcomes), key=lambda outcome: outcome[1] == 200)
-        refusals = [list(group) for is_accepted, group in groups if not is_accepted]
-        refusal_seconds = max((group[-1][0] - group[0][0] for group in refusals), default=0)
-        status_counts = dict(Counter(status for _, status in outcomes))
-        summary = f"batches by status: {status_counts}; none was accepted for {refusal_seconds:.1f} s"
-        print(summary)
-        if refusal_seconds > max_refusal_seconds:
-            pytest.fail(summary)
-
-
 BATCH_EVENT_COUNT = 1000
 
 

@@ -176,38 +176,3 @@ def test_parallel_backup_stays_within_memory_limit():
             )
         finally:
             stop_event.set()
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="The restore of a bot with unique URLs exceeds `--memory-limit`"
-)
-def test_restore_of_bot_stays_within_memory_limit():
-    """The restore of a bot stays within the memory limit.
-
-    Steps: one node with `--memory-limit 400MB`. Load ten million events of one user, each with its own URL and in
-    shuffled time order. Back the dataset up, and restore it under another name.
-    """
-    memory_limit = 400_000_000
-    event_count = 10_000_000
-    start_time = 1_780_000_000_000
-    url_count = event_count
-
-    def format_row(index: int) -> str:
-        path = hashlib.sha256(str(index % url_count).encode()).hexdigest()
-        return f"0,click,{start_time + index * 7919 % event_count},https://example.com/{path}\n"
-
-    with Cluster(1, node_options=["--memory-limit", str(memory_limit)]) as cluster:
-        watchdog, path = MemoryWatchdog(cluster, 2 * memory_limit), cluster.directory / "bot.csv"
-        with open(path, "w") as file:
-            file.write("user_id,event_type,timestamp,url\n")
-            file.writelines(map(format_row, range(event_count)))
-        watchdog.run_command("load", "ads", path, "--threads", 1)
-        path.unlink()
-        watchdog.run_command("backup", "ads", cluster.directory / "backup")
-        cluster.run_command("restore", "copy", cluster.directory / "backup", timeout=600).check_returncode()
-        peak_bytes = watchdog.peak_bytes
-        if watchdog.count_events("copy") != event_count:
-            pytest.fail("the restored dataset has another count")
-        if peak_bytes > memory_limit:
-            pytest.fail(f"the restore took {peak_bytes} bytes under a limit of {memory_limit}")

@@ -13,7 +13,7 @@ import urllib.request
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[3]
-RELEASE_COMMITS = {"0.1.0": "0c8eb83", "0.2.0": "d734af8", "0.3.0": "dad39a8", "0.4.0": "a04605e"}
+RELEASE_COMMITS = dict(map(str.split, (Path(__file__).parents[1] / "releases.txt").read_text().splitlines()))
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 

@@ -1,4 +1,4 @@
-"""Drives a real node, from the binary that USERSEQ_BINARY names, and the page that it serves."""
+"""Drives a real node, from the binary that USERSEQ_BIN names, and the page that it serves."""
 
 import csv
 import json
@@ -15,7 +15,7 @@ from urllib.parse import parse_qs, urlencode
 
 from playwright.sync_api import Locator, Page, expect
 
-BINARY = os.environ.get("USERSEQ_BINARY", str(Path(__file__).parents[3] / "target/debug/userseq"))
+BINARY = os.environ.get("USERSEQ_BIN", str(Path(__file__).parents[3] / "target/debug/userseq"))
 TIMEOUT_SECONDS = 60
 
 
