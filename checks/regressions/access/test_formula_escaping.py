@@ -13,7 +13,7 @@ def test_csv_export_of_events_escapes_formulas():
     """
     with Cluster(1) as cluster:
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type,campaign\nana,2026-11-02,click,=1+1\n")
-        cluster.run_command("load", "ads", path).check_returncode()
+        cluster.run_checked_command("load", "ads", path)
         status, content = cluster.request("GET", "/v1/datasets/ads/export?format=csv")
         assert status == 200, content
         formulas = [cell for row in csv.reader(io.StringIO(content.decode())) for cell in row if cell.startswith("=")]

@@ -28,7 +28,7 @@ def test_audit_log_has_query_of_audience_save():
         events_path = cluster.write_file(
             "events.csv", f"user_id,timestamp,event_type,page\nana,2026-11-02T09:00:00Z,click,{value}\n"
         )
-        assert cluster.run_command("load", "ads", events_path).returncode == 0
+        cluster.run_checked_command("load", "ads", events_path)
         query = {"type": "users", "events": {"where": [{"property": "page", "op": "eq", "value": value}]}}
         method, path = ("PUT", "audiences/selected")
         status, response = cluster.request(method, f"/v1/datasets/ads/{path}", query)
@@ -54,7 +54,7 @@ def test_audit_log_names_revoked_or_expired_token():
     with SecuredCluster(1) as cluster:
         tokens = {
             "leaked": cluster.create_token("leaked", "read"),
-            "outdated": cluster.create_token("outdated", "read", *["--expires-in", "1s"]),
+            "outdated": cluster.create_token("outdated", "read", "--expires-in", "1s"),
         }
         cluster.send_checked(
             cluster.create_token("operator", "admin"), "POST", "/v1/cluster/revocations", {"name": "leaked"}
@@ -126,7 +126,7 @@ def test_expired_token_is_refused_after_override_quorum():
         expired_token = cluster.create_token("contractor", "admin", "--expires-in", "85s")
         cluster.kill_nodes(0, 1, 2)
         time.sleep(90)
-        cluster.restart_nodes(*[0])
+        cluster.restart_nodes(0)
         path = "/v1/cluster/override-quorum"
         wait_until(lambda: cluster.send_with_token(admin_token, "GET", "/metrics")[0] == 200, 30, "node 0")
         time.sleep(3)
@@ -191,7 +191,7 @@ def test_restarted_node_refuses_revoked_admin_token():
         wait_until(lambda: cluster.send_with_token(leaked_token, "GET", "/metrics")[0] == 401, 30, "the revocation")
         time.sleep(3)
         cluster.kill_nodes(0, 1, 2)
-        cluster.restart_nodes(*[0])
+        cluster.restart_nodes(0)
         probe_path = "/v1/health"
         wait_until(lambda: cluster.send_with_token(None, "GET", probe_path)[0] == 200, 60, f"{probe_path} on node 0")
         time.sleep(3)
@@ -254,7 +254,7 @@ def test_one_wrong_clock_does_not_decide_token_expiry():
     shifted_node_index = 2
     with ManualCluster(3) as cluster:
         secret_path = cluster.directory / "secret"
-        assert cluster.run_command("secret", "create", secret_path).returncode == 0
+        cluster.run_checked_command("secret", "create", secret_path)
         cluster.node_options = ["--secret-file", secret_path]
         urls = [f"https://{address}" for address in cluster.addresses]
 
@@ -324,7 +324,7 @@ def test_write_with_dataset_token_returns_once_it_is_visible():
     1. Start a cluster with a secret, and create a `write` token with `--dataset ads`.
     """
     with SecuredCluster(3) as cluster:
-        token = cluster.create_token("loader", "write", *["--dataset", "ads"])
+        token = cluster.create_token("loader", "write", "--dataset", "ads")
         events_path = cluster.write_file("events.csv", "user_id,timestamp,event_type\nana,2026-11-02T09:00:00Z,click\n")
         start_time = time.monotonic()
         process = cluster.run_command("load", "ads", events_path, environment={"USERSEQ_TOKEN": token})
@@ -361,7 +361,8 @@ def test_s3_load_accepts_dataset_token():
                 "nightly",
                 "--role",
                 "write",
-                *["--dataset", "ads"],
+                "--dataset",
+                "ads",
             ],
             check=True,
             capture_output=True,

@@ -155,7 +155,7 @@ def test_open_replacement_does_not_block_purge_past_its_deadline():
             events_path = cluster.write_file(
                 "events.csv", f"user_id,timestamp,event_type\n{user_id},2026-11-02T09:00:00Z,click\n"
             )
-            assert cluster.run_command("load", dataset, events_path).returncode == 0
+            cluster.run_checked_command("load", dataset, events_path)
         cluster.kill_nodes(0)
         library_path = next(path for pattern in LIBRARY_PATTERNS for path in glob.glob(pattern))
         rate_path = cluster.write_file("clock_rate", "+0 x1\n")
@@ -225,7 +225,7 @@ def test_override_quorum_keeps_erasure():
     """
     with Cluster(3, node_options=["--flush-interval", "1s", "--snapshot-retention", "1s"], thread_count=1) as cluster:
         path = cluster.write_file("a.csv", "user_id,timestamp,event_type\nana,2026-11-01,view\nben,2026-11-01,view\n")
-        assert cluster.run_command("load", "ads", path).returncode == 0
+        cluster.run_checked_command("load", "ads", path)
         nodes = cluster.request("GET", "/v1/cluster")[1]["nodes"]
         survivor, *lost_indexes = (
             cluster.urls.index(node["url"]) for node in sorted(nodes, key=lambda node: node["leader"])
@@ -275,7 +275,7 @@ def test_pin_expires_after_range_erasure():
     with Cluster(1) as cluster:
         events_path = cluster.write_file("events.csv", "user_id,timestamp,event_type\nana,2026-11-02T09:00:00Z,click\n")
         for dataset in ["ads", "reference"]:
-            assert cluster.run_command("load", dataset, events_path).returncode == 0
+            cluster.run_checked_command("load", dataset, events_path)
         cluster.kill_nodes(0)
         library_path = next(path for pattern in LIBRARY_PATTERNS for path in glob.glob(pattern))
         rate_path = cluster.write_file("clock_rate", "+0 x1\n")

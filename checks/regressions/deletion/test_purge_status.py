@@ -134,7 +134,7 @@ def test_purge_waits_for_staged_slices_of_erased_user():
     header = "user_id,timestamp,event_type,event_id,page\n"
     with Cluster(3, node_options=["--snapshot-retention", "5s", "--flush-interval", "3s"]) as cluster:
         events_path = cluster.write_file("events.csv", header + f"{USER_ID},2026-11-01T09:00:00Z,click,1,home\n")
-        assert cluster.run_command("load", "ads", events_path).returncode == 0
+        cluster.run_checked_command("load", "ads", events_path)
         load_path = f"{dataset_path}/loads/{send_checked(cluster, 'POST', f'{dataset_path}/loads')['load_id']}"
         rows = "".join(f"{USER_ID},2026-11-02T09:00:00Z,click,2,{page}\n" for page in ("home", "cart"))
         send_checked(cluster, "PUT", f"{load_path}/parts/0/attempts/1/slices/0", header + rows)
@@ -174,7 +174,7 @@ def test_purge_covers_running_http_1_0_download():
         user_ids = [f"alice{index}" for index in range(20)]
         rows += [f"{user_id},1793520000,view,{SECRET}\n" for user_id in user_ids]
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type,note\n" + "".join(rows))
-        cluster.run_command("load", "ads", path).check_returncode()
+        cluster.run_checked_command("load", "ads", path)
         with socket.create_connection(("127.0.0.1", cluster.first_port)) as connection:
             connection.sendall(b"GET /v1/datasets/ads/export?format=csv HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n")
             print(connection.recv(15))
@@ -237,7 +237,7 @@ def test_purge_stays_complete_after_later_writes():
             "events.csv",
             "user_id,timestamp,event_type\nana,2026-11-01T10:00:00Z,click\nben,2026-11-01T10:00:00Z,click\n",
         )
-        cluster.run_command("load", "ads", events_path).check_returncode()
+        cluster.run_checked_command("load", "ads", events_path)
         sequence = json.loads(cluster.run_command("erase", "ads", "ana", "--yes").stdout)["sequence"]
 
         def get_purge_status():
@@ -245,8 +245,8 @@ def test_purge_stays_complete_after_later_writes():
 
         wait_until(lambda: get_purge_status()["is_complete"], 180, f"the purge of sequence {sequence}")
         for _ in range(3):
-            cluster.run_command("load", "scratch", events_path).check_returncode()
-            cluster.run_command("dataset", "drop", "scratch", "--yes").check_returncode()
+            cluster.run_checked_command("load", "scratch", events_path)
+            cluster.run_checked_command("dataset", "drop", "scratch", "--yes")
             for _ in range(20):
                 status = get_purge_status()
                 assert status["is_complete"], f"the purge of sequence {sequence} is incomplete again: {status}"
@@ -275,7 +275,7 @@ def test_repeated_erasure_leaves_no_user_id_in_raft_log():
             "events.csv",
             f"user_id,timestamp,event_type\n{USER_ID},2026-11-02T09:00:00Z,click\nana,2026-11-02T09:00:00Z,click\n",
         )
-        assert cluster.run_command("load", "ads", path).returncode == 0
+        cluster.run_checked_command("load", "ads", path)
         for _ in range(2):
             status, body = cluster.request(
                 "POST",

@@ -79,7 +79,7 @@ def test_range_bound_with_zone_name_is_applied_or_refused():
     """
     with Cluster() as cluster:
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type\nana,2026-11-01T23:30:00Z,click\n")
-        assert cluster.run_command("load", "ads", path).returncode == 0
+        cluster.run_checked_command("load", "ads", path)
         bound = ["2026-11-02T00:00[Europe/Berlin]"]
         result = cluster.run_command("erase", "ads", "--yes", "--to", *bound)
         event_count = cluster.query("ads", {"type": "count"})[1]["rows"][0]["events"]

@@ -10,12 +10,11 @@ from pathlib import Path
 
 import pytest
 
-from support.data_directories import copy_data_directory, wait_for_truncation
+from support.data_directories import copy_data_directory
 from support.harness import Cluster, wait_until
 from support.history_cluster import NamespaceCluster, Node
 from support.manual_cluster import ManualCluster
-
-EVENT_COUNT = 1_000
+from support.replica_groups import EVENT_COUNT, commit_batch, list_nodes
 
 
 @pytest.mark.slow
@@ -38,10 +37,7 @@ def test_abandon_data_does_not_continue_from_damaged_store():
             store_counts = [len(list(cluster.get_data_directory(index).glob("replicas/*"))) for index in range(6)]
             return [node["partition_count"] for node in nodes] == store_counts == [8] * 6
 
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy(range(3))
+        cluster.start_first_nodes(3)
         cluster.create_dataset("ads")
         cluster.send_rows("ads", [(f"u{number}", 1790000000, "click") for number in range(10_000)])
         wait_for_log_truncation()
@@ -115,7 +111,7 @@ def test_abandon_data_gives_up_damaged_log_segment():
         for dataset_name in ("ads", "other"):
             assert cluster.request("PUT", f"/v1/datasets/{dataset_name}", {})[0] == 200
             send_batch(cluster, dataset_name, 1790000000)
-            assert cluster.run_command("dataset", "compact", dataset_name).returncode == 0
+            cluster.run_checked_command("dataset", "compact", dataset_name)
         slices_directory = Path(cluster.nodes[0]["data_dir"]) / "slices"
         earlier_paths = set(slices_directory.iterdir())
         assert (
@@ -237,10 +233,7 @@ def test_abandon_data_succeeds_once_refused_stores_are_removed():
                 shutil.rmtree(cluster.get_data_directory(index) / "replicas")
                 cluster.start_node(index)
 
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy(range(3))
+        cluster.start_first_nodes(3)
         cluster.create_dataset("ads")
         cluster.send_rows("ads", [(f"u{number}", 1790000000, "click") for number in range(10_000)])
         wait_for_log_truncation()
@@ -335,27 +328,6 @@ def test_abandon_data_keeps_events_of_older_replica():
         assert event_count >= old_event_count, (
             f"the dataset has {event_count} events, expected at least {old_event_count}"
         )
-
-
-def format_rows(event_type, date):
-    return "user_id,timestamp,event_type\n" + "".join(
-        f"u{number},{date}T12:00:00Z,{event_type}\n" for number in range(EVENT_COUNT)
-    )
-
-
-def commit_batch(cluster, index, event_type, date):
-    status, reply = cluster.request(
-        "POST", "/v1/datasets/ads/events", format_rows(event_type, date), {"Content-Type": "text/csv"}, index=index
-    )
-    assert status == 200, reply
-    wait_for_truncation(cluster, index, reply["sequence"])
-
-
-def list_nodes(cluster):
-    """Return a voter and the three nodes of the other replica group."""
-    nodes = {cluster.urls.index(node["url"]): node for node in cluster.request("GET", "/v1/cluster")[1]["nodes"]}
-    voter = next(index for index, node in nodes.items() if node["voter"])
-    return voter, [index for index, node in nodes.items() if not node["voter"]]
 
 
 def abandon_group(cluster, voter, group):

@@ -6,57 +6,11 @@ import time
 
 import pytest
 
-from support.data_directories import copy_data_directory, wait_for_truncation
+from support.data_directories import copy_data_directory
 from support.harness import Cluster, wait_until
 from support.manual_cluster import ManualCluster
+from support.replica_groups import EVENT_COUNT, abandon_group, commit_batch, count_events, format_rows, list_nodes
 from support.wall_clock import WallClock
-
-EVENT_COUNT = 1_000
-
-
-def count_events(cluster, index):
-    query = {"type": "count", "breakdown": ["event_type"], "cache": False}
-    wait_until(lambda: cluster.query("ads", query, index=index)[0] == 200, 30, "an answer")
-    return {row["group"][0]: row["events"] for row in cluster.query("ads", query, index=index)[1]["rows"]}
-
-
-def format_rows(event_type, date):
-    return "user_id,timestamp,event_type\n" + "".join(
-        f"u{number},{date}T12:00:00Z,{event_type}\n" for number in range(EVENT_COUNT)
-    )
-
-
-def commit_batch(cluster, index, event_type, date):
-    status, reply = cluster.request(
-        "POST", "/v1/datasets/ads/events", format_rows(event_type, date), {"Content-Type": "text/csv"}, index=index
-    )
-    assert status == 200, reply
-    wait_for_truncation(cluster, index, reply["sequence"])
-
-
-def list_nodes(cluster):
-    """Return a voter and the three nodes of the other replica group."""
-    nodes = {cluster.urls.index(node["url"]): node for node in cluster.request("GET", "/v1/cluster")[1]["nodes"]}
-    voter = next(index for index, node in nodes.items() if node["voter"])
-    return voter, [index for index, node in nodes.items() if not node["voter"]]
-
-
-def abandon_group(cluster, voter, group):
-    """Destroy `group`, start its first node from the copy, and return the result of `abandon-data`."""
-    restored, *destroyed = group
-    cluster.kill_nodes(*(index for index in group if index in cluster.pids))
-    shutil.rmtree(cluster.nodes[restored]["data_dir"])
-    shutil.move(cluster.directory / "copy", cluster.nodes[restored]["data_dir"])
-    cluster.restart_nodes(restored)
-
-    def list_states():
-        return sorted(node["state"] for node in cluster.request("GET", "/v1/cluster", index=voter)[1]["nodes"])
-
-    wait_until(lambda: cluster.request("GET", "/v1/ready", index=restored)[0] == 200, 30, "readiness")
-    wait_until(lambda: list_states() == ["down"] * 2 + ["up"] * 4, 60, "two nodes to be declared down")
-    urls = [cluster.urls[index] for index in destroyed]
-    return cluster.run_command("cluster", "abandon-data", *urls, "--accept-data-loss", "--url", cluster.urls[voter])
-
 
 CLOCK_RATE = 1_500
 DAY_SECONDS = 86_400
@@ -198,22 +152,6 @@ def test_abandon_data_does_not_undo_deletion_by_time():
     `cluster abandon-data` with the other two.
     """
 
-    def abandon_group(cluster, voter, group):
-        """Destroy `group`, start its first node from the copy, and return the result of `abandon-data`."""
-        restored, *destroyed = group
-        cluster.kill_nodes(*group)
-        shutil.rmtree(cluster.nodes[restored]["data_dir"])
-        shutil.move(cluster.directory / "copy", cluster.nodes[restored]["data_dir"])
-        cluster.restart_nodes(restored)
-
-        def list_states():
-            return sorted(node["state"] for node in cluster.request("GET", "/v1/cluster", index=voter)[1]["nodes"])
-
-        wait_until(lambda: cluster.request("GET", "/v1/ready", index=restored)[0] == 200, 30, "readiness")
-        wait_until(lambda: list_states() == ["down"] * 2 + ["up"] * 4, 60, "two nodes to be declared down")
-        urls = [cluster.urls[index] for index in destroyed]
-        return cluster.run_command("cluster", "abandon-data", *urls, "--accept-data-loss", "--url", cluster.urls[voter])
-
     with Cluster(6, node_options=["--flush-interval", "1s"], thread_count=1) as cluster:
         voter, group = list_nodes(cluster)
         assert cluster.request("PUT", "/v1/datasets/ads", {})[0] == 200
@@ -251,22 +189,6 @@ def test_abandon_data_does_not_undo_expiry():
     truncated. Destroy the replica group of that node, start it from the copy, and run `cluster abandon-data` with the
     other two. Wait for the purge of the expiry.
     """
-
-    def abandon_group(cluster, voter, group):
-        """Destroy `group`, start its first node from the copy, and return the result of `abandon-data`."""
-        restored, *destroyed = group
-        cluster.kill_nodes(*group)
-        shutil.rmtree(cluster.nodes[restored]["data_dir"])
-        shutil.move(cluster.directory / "copy", cluster.nodes[restored]["data_dir"])
-        cluster.restart_nodes(restored)
-
-        def list_states():
-            return sorted(node["state"] for node in cluster.request("GET", "/v1/cluster", index=voter)[1]["nodes"])
-
-        wait_until(lambda: cluster.request("GET", "/v1/ready", index=restored)[0] == 200, 30, "readiness")
-        wait_until(lambda: list_states() == ["down"] * 2 + ["up"] * 4, 60, "two nodes to be declared down")
-        urls = [cluster.urls[index] for index in destroyed]
-        return cluster.run_command("cluster", "abandon-data", *urls, "--accept-data-loss", "--url", cluster.urls[voter])
 
     with Cluster(6, node_options=["--flush-interval", "1s", "--snapshot-retention", "1s"], thread_count=1) as cluster:
         voter, group = list_nodes(cluster)
@@ -341,22 +263,6 @@ def test_abandon_data_does_not_widen_open_replacement():
     group of that node, start it from the copy, and run `cluster abandon-data` with the other two. The live events are
     all there. Add a part to the load and commit it.
     """
-
-    def abandon_group(cluster, voter, group):
-        """Destroy `group`, start its first node from the copy, and return the result of `abandon-data`."""
-        restored, *destroyed = group
-        cluster.kill_nodes(*group)
-        shutil.rmtree(cluster.nodes[restored]["data_dir"])
-        shutil.move(cluster.directory / "copy", cluster.nodes[restored]["data_dir"])
-        cluster.restart_nodes(restored)
-
-        def list_states():
-            return sorted(node["state"] for node in cluster.request("GET", "/v1/cluster", index=voter)[1]["nodes"])
-
-        wait_until(lambda: cluster.request("GET", "/v1/ready", index=restored)[0] == 200, 30, "readiness")
-        wait_until(lambda: list_states() == ["down"] * 2 + ["up"] * 4, 60, "two nodes to be declared down")
-        urls = [cluster.urls[index] for index in destroyed]
-        return cluster.run_command("cluster", "abandon-data", *urls, "--accept-data-loss", "--url", cluster.urls[voter])
 
     with Cluster(6, node_options=["--flush-interval", "1s"], thread_count=1) as cluster:
         voter, group = list_nodes(cluster)

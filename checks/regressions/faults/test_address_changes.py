@@ -19,10 +19,7 @@ def test_cluster_check_names_displaced_member():
     address. Once every partition has three replicas, run `cluster check` for the three addresses.
     """
     with ManualCluster(3, thread_count=1) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
+        cluster.start_first_nodes(3)
         nodes = cluster.request("GET", "/v1/cluster")[1]["nodes"]
         displaced_id = next(node["id"] for node in nodes if node["url"] == cluster.urls[2])
 
@@ -54,10 +51,7 @@ def test_commit_is_retryable_while_displaced_member_has_its_slices():
     # Lets the voters learn each other's lineages, without which node 2 would wait for node 1.
     lineage_exchange_seconds = 3
     with ManualCluster(6, thread_count=1) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
+        cluster.start_first_nodes(3)
         cluster.create_dataset("ads")
         time.sleep(lineage_exchange_seconds)
         cluster.kill_nodes(2)
@@ -104,10 +98,7 @@ def test_displaced_member_counts_as_missing_replica():
     """
     observation_seconds = 20
     with ManualCluster(4, thread_count=1) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
+        cluster.start_first_nodes(3)
         cluster.create_dataset("ads")
         cluster.send_rows("ads", [("ana", 1790000000, "view")])
 
@@ -276,7 +267,7 @@ def test_address_swap_does_not_cancel_removal():
         cluster.initialize(4)
         cluster.wait_until_healthy([0, 1, 2, 3])
         cluster.create_dataset("ads")
-        assert cluster.run_command("load-begin", "ads", "--idempotency-key", "nightly").returncode == 0
+        cluster.run_checked_command("load-begin", "ads", "--idempotency-key", "nightly")
         result = cluster.run_command("cluster", "remove-node", cluster.urls[3])
         assert "it is removed once that load" in result.stderr, result.stderr
 
@@ -286,7 +277,7 @@ def test_address_swap_does_not_cancel_removal():
         wait_until(lambda: cluster.request("GET", "/v1/ready", index=third_address)[0] == 200, 30, "the third node")
         start_directory(cluster, 3, fourth_address)
         time.sleep(3)
-        assert cluster.run_command("load-abort", "ads", "--load", "nightly").returncode == 0
+        cluster.run_checked_command("load-abort", "ads", "--load", "nightly")
         time.sleep(10)
         members = list_members(cluster)
         state, _ = members.get(cluster.urls[fourth_address], ("removed", None))
@@ -307,10 +298,7 @@ def test_displaced_member_keeps_its_replicas():
             argv += ["--listen", cluster.addresses[address_index], "--join", cluster.addresses[0], "--threads", 1]
             cluster.pids[index] = cluster.spawn_process([cluster.binary_path, *argv, *cluster.node_options]).pid
 
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
+        cluster.start_first_nodes(3)
         cluster.create_dataset("ads")
         sequence = cluster.send_rows("ads", [(f"u{number}", 1790000000, "click") for number in range(10_000)])
         assert cluster.query("ads", {"type": "count", "min_snapshot": sequence})[0] == 200
@@ -344,10 +332,7 @@ def test_empty_node_does_not_join_another_cluster():
     second node. Empty A's first node and start it with its old options.
     """
     with ManualCluster(3) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
+        cluster.start_first_nodes(3)
         cluster.kill_nodes(0, 1, 2)
         for index in (0, 1):
             shutil.rmtree(cluster.get_data_directory(index))
@@ -386,10 +371,7 @@ def test_voter_with_old_disk_ignores_another_node_at_voter_address():
     new_y_index = z_index
     new_z_index = y_index
     with ManualCluster(5) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
+        cluster.start_first_nodes(3)
         cluster.create_dataset("ads")
         cluster.send_rows("ads", create_rows("first"))
         cluster.kill_nodes(x_index)
@@ -434,10 +416,7 @@ def test_refused_removal_keeps_its_copies_beside_displaced_member():
     event_count = 100
     recovery_timeout = 30
     with ManualCluster(4, node_options=["--flush-interval", "1s"], thread_count=1) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
+        cluster.start_first_nodes(3)
         cluster.create_dataset("ads")
 
         cluster.kill_nodes(1, 2)

@@ -23,7 +23,7 @@ def test_node_with_its_clock_in_1970_rejoins_secured_cluster():
     recovery_timeout_seconds = 30
     with ManualCluster(3) as cluster:
         secret_path = cluster.directory / "secret"
-        assert cluster.run_command("secret", "create", secret_path).returncode == 0
+        cluster.run_checked_command("secret", "create", secret_path)
         cluster.node_options = ["--secret-file", secret_path]
         token = cluster.run_command(
             "token", "create", "--secret-file", secret_path, "--name", "admin", "--role", "admin"

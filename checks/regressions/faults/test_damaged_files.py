@@ -96,9 +96,9 @@ def test_voter_without_its_checkpoint_rejoins():
         path = cluster.write_file(
             "events.csv", "user_id,timestamp,event_type\na,1790000000,click\nb,1790000000,click\n"
         )
-        assert cluster.run_command("load", "ads", path).returncode == 0
-        assert cluster.run_command("erase", "ads", "a", "--yes").returncode == 0
-        assert cluster.run_command("purge-status", "2", "--wait").returncode == 0
+        cluster.run_checked_command("load", "ads", path)
+        cluster.run_checked_command("erase", "ads", "a", "--yes")
+        cluster.run_checked_command("purge-status", "2", "--wait")
         checkpoint_path = Path(cluster.nodes[1]["data_dir"]) / "catalog" / "raft" / "checkpoint"
         wait_until(checkpoint_path.exists, 30, "a checkpoint")
         cluster.kill_nodes(1)
@@ -118,16 +118,13 @@ RECOVERY_TIMEOUT_SECONDS = 25
 def find_failure(file_name):
     with ManualCluster(3, node_options=["--flush-interval", "1s", "--snapshot-retention", "1s"]) as cluster:
         faults = DiskFaults(cluster.directory)
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
+        cluster.start_first_nodes(3)
         for dataset_name in ("idle", "ads"):
             cluster.create_dataset(dataset_name)
             cluster.send_rows(dataset_name, [(f"user-{index}", 1790000000, "click") for index in range(100)])
         time.sleep(3)
         # The erasure makes the voters write a checkpoint.
-        assert cluster.run_command("erase", "ads", "user-0", "--yes").returncode == 0
+        cluster.run_checked_command("erase", "ads", "user-0", "--yes")
         path = cluster.get_data_directory(DAMAGED_NODE_INDEX) / file_name
         wait_until(path.exists, 30, file_name)
         cluster.kill_nodes(DAMAGED_NODE_INDEX)
@@ -266,13 +263,13 @@ def test_exported_table_survives_power_loss():
         table_path = cluster.write_file(
             "tiers.csv", "user_id,tier\n" + "".join(f"user-{index},gold\n" for index in range(1000))
         )
-        assert cluster.run_command("load", "ads", events_path).returncode == 0
-        assert cluster.run_command("table", "put", "ads", "tiers", table_path, "--key", "user_id").returncode == 0
+        cluster.run_checked_command("load", "ads", events_path)
+        cluster.run_checked_command("table", "put", "ads", "tiers", table_path, "--key", "user_id")
         image_path, copy_path = cluster.write_file("disk.img", bytes(image_bytes)), cluster.directory / "copy.img"
         subprocess.run(["mkfs.ext4", "-q", image_path], check=True)
         with mount_image(image_path) as mount_path:
             arguments = ["table", "export", "ads", "tiers", mount_path / "tiers.csv"]
-            assert cluster.run_command(*arguments).returncode == 0
+            cluster.run_checked_command(*arguments)
             expected_files = read_files(mount_path)
             time.sleep(journal_commit_seconds + 2)
             shutil.copy(image_path, copy_path)

@@ -28,10 +28,7 @@ def test_adding_nodes_keeps_nearly_full_nodes_in_service():
     duration_seconds = 40
     options = ["--flush-interval", "2s", "--snapshot-retention", "2s"]
     with TmpfsCluster(node_count, disk_mebibytes=80, node_options=options, thread_count=1) as cluster:
-        for index in range(old_node_count):
-            cluster.start_node(index)
-        cluster.initialize(old_node_count)
-        cluster.wait_until_healthy(range(old_node_count))
+        cluster.start_first_nodes(old_node_count)
         cluster.create_dataset("ads")
         sequence = cluster.send_rows("ads", [(f"u{number}", 1_790_000_000, "click") for number in range(1_000)])
         assert cluster.query("ads", {"type": "count", "min_snapshot": sequence})[0] == 200
@@ -65,10 +62,7 @@ def test_new_nodes_take_partitions_from_full_group():
     """
     timeout_seconds = 60
     with TmpfsCluster(9, disk_mebibytes=160, thread_count=1) as cluster:
-        for index in range(6):
-            cluster.start_node(index)
-        cluster.initialize(6)
-        cluster.wait_until_healthy(range(6))
+        cluster.start_first_nodes(6)
         cluster.create_dataset("ads")
         sequence = cluster.send_rows("ads", [(f"u{number}", 1790000000, "click") for number in range(10000)])
         assert cluster.query("ads", {"type": "count", "min_snapshot": sequence})[0] == 200
@@ -108,10 +102,7 @@ def test_move_waits_for_disk_space_on_its_target():
     """
     observation_seconds = 25
     with TmpfsCluster(6, disk_mebibytes=120, node_options=["--flush-interval", "2s"], thread_count=1) as cluster:
-        for index in range(6):
-            cluster.start_node(index)
-        cluster.initialize(6)
-        cluster.wait_until_healthy(range(6))
+        cluster.start_first_nodes(6)
         cluster.create_dataset("ads")
         sequence = cluster.send_rows("ads", [(f"u{number}", 1790000000, "click") for number in range(1000)])
         assert cluster.query("ads", {"type": "count", "min_snapshot": sequence})[0] == 200
@@ -145,10 +136,7 @@ def test_adding_nodes_keeps_full_group_in_service():
     free_bytes = 12 << 20
     query_count = 15
     with TmpfsCluster(9, disk_mebibytes=160, node_options=["--flush-interval", "3s"], thread_count=1) as cluster:
-        for index in range(6):
-            cluster.start_node(index)
-        cluster.initialize(6)
-        cluster.wait_until_healthy(range(6))
+        cluster.start_first_nodes(6)
         cluster.create_dataset("ads")
         cluster.send_rows("ads", [(f"u{number}", 1790000000, "click") for number in range(10000)])
         reply = cluster.request("POST", "/v1/datasets/ads/deletions", {"before": "2027-01-01T00:00:00Z"})[1]

@@ -86,10 +86,7 @@ def test_cluster_restarts_beside_voter_with_full_disk():
             time.sleep(0.5)
 
     with TmpfsCluster(3, disk_mebibytes=120, thread_count=1) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy(range(3))
+        cluster.start_first_nodes(3)
         cluster.create_dataset("ads")
         assert send_batch(cluster, 30)[0] == 200
         time.sleep(1)
@@ -131,16 +128,13 @@ def test_nearly_full_nodes_answer_queries_after_restart():
     with SmallDiskCluster(3, node_options=["--flush-interval", "10m"], thread_count=1) as cluster:
         assert cluster.request("PUT", "/v1/datasets/ads", {})[0] == 200
         rows = "".join(f"u{number},1790000000,click\n" for number in range(1000))
-        assert (
-            cluster.run_command(
-                "ingest", "ads", cluster.write_file("batch.csv", "user_id,timestamp,event_type\n" + rows)
-            ).returncode
-            == 0
+        cluster.run_checked_command(
+            "ingest", "ads", cluster.write_file("batch.csv", "user_id,timestamp,event_type\n" + rows)
         )
         for path in cluster.mount_points:
             (path / "other-file").write_bytes(bytes(shutil.disk_usage(path).free - FREE_BYTES))
         time.sleep(3)
-        assert cluster.run_command("query", "ads", '{"type": "count"}').returncode == 0
+        cluster.run_checked_command("query", "ads", '{"type": "count"}')
         cluster.kill_nodes(0, 1, 2)
         cluster.restart_nodes(0, 1, 2)
         query = cluster.run_command("query", "ads", '{"type": "count"}', "--retry-timeout", "40s")
@@ -165,10 +159,7 @@ def test_feed_continues_beside_one_full_and_one_dead_replica():
     free_bytes = 50 << 20
     feed_seconds = 20
     with TmpfsCluster(node_count, disk_mebibytes=160, thread_count=1) as cluster:
-        for index in range(node_count):
-            cluster.start_node(index)
-        cluster.initialize(node_count)
-        cluster.wait_until_healthy(range(node_count))
+        cluster.start_first_nodes(node_count)
         cluster.create_dataset("ads")
         urls = cluster.request("GET", "/v1/cluster/partitions")[1]["partitions"][0]["replicas"]
         replicas = [cluster.urls.index(url.rstrip("/")) for url in urls]
@@ -204,10 +195,7 @@ def test_restart_of_full_replica_does_not_block_deletion():
     batch_count = 250
     timeout_seconds = 130
     with TmpfsCluster(6, disk_mebibytes=400, node_options=["--flush-interval", "5s"], thread_count=1) as cluster:
-        for index in range(6):
-            cluster.start_node(index)
-        cluster.initialize(6)
-        cluster.wait_until_healthy(range(6))
+        cluster.start_first_nodes(6)
         assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"url": "string"}})[0] == 200
         urls = cluster.request("GET", "/v1/cluster/partitions")[1]["partitions"][0]["replicas"]
         replicas = [cluster.urls.index(url.rstrip("/")) for url in urls]
@@ -278,10 +266,7 @@ def test_restarted_node_accepts_batches_once_space_was_freed():
         return cluster.request("POST", "/v1/datasets/ads/events", body, {"Content-Type": "text/csv"}, index=index)
 
     with TmpfsCluster(3, disk_mebibytes=160, thread_count=1) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy(range(3))
+        cluster.start_first_nodes(3)
         cluster.create_dataset("ads")
         paths = [cluster.get_data_directory(index) / "other-file" for index in (0, 1)]
         for path in paths:
@@ -315,10 +300,7 @@ def test_restarts_of_full_node_do_not_hold_log_floor():
     max_segment_count = 100
     options = ["--flush-interval", "5s", "--snapshot-retention", "2s"]
     with TmpfsCluster(4, disk_mebibytes=128, node_options=options, thread_count=1) as cluster:
-        for index in range(4):
-            cluster.start_node(index)
-        cluster.initialize(4)
-        cluster.wait_until_healthy(range(4))
+        cluster.start_first_nodes(4)
         cluster.create_dataset("ads")
         disk = cluster.get_data_directory(3)
         (disk / "other-file").write_bytes(bytes(shutil.disk_usage(disk).free - FREE_BYTES))
@@ -353,10 +335,7 @@ def fill_disks(paths, free_bytes):
 def check_queries():
     """Return False if too few batches were accepted."""
     with TmpfsCluster(6, disk_mebibytes=120, node_options=["--flush-interval", "10s"], thread_count=1) as cluster:
-        for index in range(6):
-            cluster.start_node(index)
-        cluster.initialize(6)
-        cluster.wait_until_healthy(range(6))
+        cluster.start_first_nodes(6)
         for dataset_name in DATASET_NAMES:
             cluster.create_dataset(dataset_name)
         sequence = cluster.send_rows("ads0", [("ana", 1790000000, "view")])
@@ -489,10 +468,7 @@ def test_full_node_returns_after_its_events_are_deleted():
     with TmpfsCluster(3, disk_mebibytes=400, node_options=options, thread_count=1) as cluster:
         small_disk = cluster.get_data_directory(2)
         subprocess.run(["mount", "-o", "remount,size=90m", small_disk], check=True)
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy(range(3))
+        cluster.start_first_nodes(3)
         assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"url": "string"}})[0] == 200
         cluster.send_rows("ads", [(f"u{number}", 1_795_000_000, "kept") for number in range(1_000)])
 

@@ -57,7 +57,7 @@ def test_hung_close_does_not_hold_log_floor():
         )
 
 
-BLOCKED_SYNC_SOURCE = """
+HUNG_SYNC_SOURCE = """
 #define _GNU_SOURCE
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -80,7 +80,7 @@ def test_load_is_visible_within_two_minutes_beside_hung_disk():
     with Cluster(node_count=3) as cluster:
         library_path, flag_path = cluster.directory / "hung_disk.so", cluster.directory / "hung_disk"
         subprocess.run(
-            ["cc", "-shared", "-fPIC", "-o", library_path, cluster.write_file("hung_disk.c", BLOCKED_SYNC_SOURCE)],
+            ["cc", "-shared", "-fPIC", "-o", library_path, cluster.write_file("hung_disk.c", HUNG_SYNC_SOURCE)],
             check=True,
         )
         cluster.kill_nodes(2)
@@ -107,28 +107,6 @@ def test_load_is_visible_within_two_minutes_beside_hung_disk():
         assert result.returncode == 0, f"the load failed: {result.stderr}"
 
 
-HUNG_SYNC_SOURCE = """
-#define _GNU_SOURCE
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-static void wait_for_disk(void) { while (access(getenv("HUNG_DISK_FLAG_PATH"), F_OK) == 0) usleep(50000); }
-int fsync(int descriptor) { wait_for_disk(); return syscall(SYS_fsync, descriptor); }
-int fdatasync(int descriptor) { wait_for_disk(); return syscall(SYS_fdatasync, descriptor); }
-"""
-
-
-@pytest.mark.slow
-@pytest.mark.usefixtures("private_namespaces")
-def test_commits_continue_while_every_sync_of_follower_hangs():
-    """Commits continue while every sync of a follower hangs.
-
-    Steps: three nodes, each on a tmpfs of 165 MiB. The fsync calls of one follower stop returning; its network works.
-    Send the same batch of 1,200 events every second through another node, so that the stored data does not grow.
-    """
-    check_commits_beside_hung_follower(HUNG_SYNC_SOURCE)
-
-
 HUNG_READ_SOURCE = """
 #define _GNU_SOURCE
 #include <stdlib.h>
@@ -139,13 +117,6 @@ ssize_t pread64(int descriptor, void *buffer, size_t byte_count, off_t offset) {
     return syscall(SYS_pread64, descriptor, buffer, byte_count, offset);
 }
 """
-
-
-@pytest.mark.slow
-@pytest.mark.usefixtures("private_namespaces")
-def test_commits_continue_while_reads_of_follower_hang():
-    """Commits continue while the reads of a follower hang."""
-    check_commits_beside_hung_follower(HUNG_READ_SOURCE)
 
 
 HUNG_WRITE_SOURCE = """
@@ -161,13 +132,6 @@ ssize_t write(int descriptor, const void *buffer, size_t byte_count) {
     return syscall(SYS_write, descriptor, buffer, byte_count);
 }
 """
-
-
-@pytest.mark.slow
-@pytest.mark.usefixtures("private_namespaces")
-def test_commits_continue_while_writes_of_follower_hang():
-    """Commits continue while the writes of a follower hang."""
-    check_commits_beside_hung_follower(HUNG_WRITE_SOURCE)
 
 
 ONE_HUNG_SYNC_SOURCE = """
@@ -190,6 +154,15 @@ int fdatasync(int descriptor) {
 
 @pytest.mark.slow
 @pytest.mark.usefixtures("private_namespaces")
-def test_commits_continue_while_one_sync_of_follower_hangs():
-    """Commits continue while one sync of a follower hangs."""
-    check_commits_beside_hung_follower(ONE_HUNG_SYNC_SOURCE)
+@pytest.mark.parametrize(
+    "library_source",
+    [HUNG_SYNC_SOURCE, ONE_HUNG_SYNC_SOURCE, HUNG_READ_SOURCE, HUNG_WRITE_SOURCE],
+    ids=["every_sync", "one_sync", "reads", "writes"],
+)
+def test_commits_continue_beside_hung_follower(library_source):
+    """Commits continue while system calls on the disk of a follower hang.
+
+    Steps: three nodes, each on a tmpfs of 165 MiB. The calls of one follower stop returning; its network works.
+    Send the same batch of 1,200 events every second through another node, so that the stored data does not grow.
+    """
+    check_commits_beside_hung_follower(library_source)

@@ -73,11 +73,8 @@ def test_flat_results_links_and_audiences_warn_of_lost_events():
     dataset_path = "/v1/datasets/ads"
     with Cluster(1, node_options=["--flush-interval", "1s"]) as cluster:
         rows = "".join(f"u{index},1790000000,click\n" for index in range(USER_COUNT))
-        assert (
-            cluster.run_command(
-                "load", "ads", cluster.write_file("events.csv", "user_id,timestamp,event_type\n" + rows)
-            ).returncode
-            == 0
+        cluster.run_checked_command(
+            "load", "ads", cluster.write_file("events.csv", "user_id,timestamp,event_type\n" + rows)
         )
         assert cluster.request("PUT", f"{dataset_path}/reports/total", {"query": {"type": "count"}})[0] == 200
         link_path = cluster.request("POST", f"{dataset_path}/reports/total/link")[1]["path"]
@@ -88,7 +85,7 @@ def test_flat_results_links_and_audiences_warn_of_lost_events():
         run_path.write_bytes(run_path.read_bytes()[:100])
         cluster.restart_nodes(0)
         wait_until(lambda: cluster.request("GET", "/v1/ready")[0] == 200, 30, "readiness")
-        assert cluster.run_command("cluster", "abandon-data", "--accept-data-loss").returncode == 0
+        cluster.run_checked_command("cluster", "abandon-data", "--accept-data-loss")
         wait_until(lambda: cluster.query("ads", {"type": "count"})[0] == 200, 30, "queries to resume")
         answer = cluster.query("ads", {"type": "count"})[1]
         user_count = answer["rows"][0]["users"]
@@ -147,17 +144,17 @@ def test_restored_dataset_keeps_its_loss_warning():
     with Cluster(1, node_options=["--flush-interval", "1s"], thread_count=1) as cluster:
         rows = "".join(f"u{number},2026-11-01T12:00:00Z,click\n" for number in range(1000))
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type\n" + rows)
-        assert cluster.run_command("load", "ads", path).returncode == 0
+        cluster.run_checked_command("load", "ads", path)
         data_directory = cluster.directory / cluster.nodes[0]["data_dir"]
         wait_until(lambda: not any((data_directory / "slices").iterdir()), 30, "the truncation of the log")
         cluster.kill_nodes(0)
         min((data_directory / "replicas").glob("*/*.run")).write_bytes(b"")
         cluster.restart_nodes(0)
         wait_until(lambda: cluster.request("GET", "/v1/ready")[0] == 200, 30, "readiness")
-        assert cluster.run_command("cluster", "abandon-data", "--accept-data-loss").returncode == 0
+        cluster.run_checked_command("cluster", "abandon-data", "--accept-data-loss")
         wait_until(lambda: cluster.query("ads", {"type": "count"})[0] == 200, 30, "an answer")
-        assert cluster.run_command("backup", "ads", cluster.directory / "backup").returncode == 0
-        assert cluster.run_command("restore", "copy", cluster.directory / "backup").returncode == 0
+        cluster.run_checked_command("backup", "ads", cluster.directory / "backup")
+        cluster.run_checked_command("restore", "copy", cluster.directory / "backup")
         status, answer = cluster.query("copy", {"type": "count"})
         assert status == 200 and sum(row["events"] for row in answer["rows"]) < 1000, answer
         assert "incomplete" in str(answer.get("warnings")), f"the answer has no warning: {answer}"

@@ -330,10 +330,7 @@ def test_isolated_node_returns_snapshot_that_other_nodes_can_read():
     # The query races with the catalog updates that node 2 reads when it resumes.
     for _ in range(5):
         with ManualCluster(3, node_options=["--snapshot-retention", "2s"]) as cluster:
-            for index in range(3):
-                cluster.start_node(index)
-            cluster.initialize(3)
-            cluster.wait_until_healthy([0, 1, 2])
+            cluster.start_first_nodes(3)
             cluster.create_dataset("ads")
             query = {"type": "count", "min_snapshot": cluster.send_rows("ads", [("ana", 1790000000, "click")])}
             assert cluster.query("ads", query, index=2)[0] == 200

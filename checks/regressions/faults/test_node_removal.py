@@ -25,11 +25,8 @@ def test_cancelled_audience_save_leaves_no_open_load():
         rows = "".join(
             f"u{user},{1790000000 + step},click,c{(user + step) % 50}\n" for user in range(100_000) for step in range(3)
         )
-        assert (
-            cluster.run_command(
-                "load", "ads", cluster.write_file("events.csv", "user_id,timestamp,event_type,campaign\n" + rows)
-            ).returncode
-            == 0
+        cluster.run_checked_command(
+            "load", "ads", cluster.write_file("events.csv", "user_id,timestamp,event_type,campaign\n" + rows)
         )
         query = {
             "type": "funnel",
@@ -101,7 +98,7 @@ def test_removal_beside_down_zone_returns_or_names_nodes():
     with Cluster(6, node_options=["--memory-limit", "400MB"], thread_count=1) as cluster:
         rows = "".join(f"{user},2026-01-01T00:00:00Z,click\n" for user in range(1000))
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type\n" + rows)
-        cluster.run_command("load", "ads", path).check_returncode()
+        cluster.run_checked_command("load", "ads", path)
         cluster.kill_nodes(
             *(index for index, node in enumerate(cluster.nodes) if node["zone"] == cluster.nodes[0]["zone"])
         )
@@ -131,10 +128,7 @@ def test_removal_does_not_wait_for_flush_interval():
     node_count = 7
     timeout_seconds = 60
     with ManualCluster(node_count, node_options=["--flush-interval", "10m"], thread_count=1) as cluster:
-        for index in range(node_count):
-            cluster.start_node(index)
-        cluster.initialize(node_count)
-        cluster.wait_until_healthy(range(node_count))
+        cluster.start_first_nodes(node_count)
         for name in ("live", "idle"):
             cluster.create_dataset(name)
         cluster.send_rows("live", [(f"u{number}", 1790000000, "click") for number in range(1000)])
@@ -208,8 +202,8 @@ def test_removal_names_load_whose_commit_was_refused():
     content = "user_id,timestamp,event_type,event_id,amount\na,1790000000,purchase,1,1\na,1790000000,purchase,1,2\n"
     with Cluster(4, thread_count=1) as cluster:
         path = cluster.write_file("events.csv", content)
-        assert cluster.run_command("load-begin", "ads", path, "--idempotency-key", "night").returncode == 0
-        assert cluster.run_command("load-add", "ads", "--load", "night", "--part", "0", path).returncode == 0
+        cluster.run_checked_command("load-begin", "ads", path, "--idempotency-key", "night")
+        cluster.run_checked_command("load-add", "ads", "--load", "night", "--part", "0", path)
         assert cluster.run_command("load-commit", "ads", "--load", "night", "--parts", "1").returncode == 1
         try:
             result = cluster.run_command("cluster", "remove-node", cluster.urls[3], timeout=75)
@@ -237,7 +231,7 @@ def test_removed_node_forwards_batch_with_new_column():
             return cluster.request("POST", path, body, {"Content-Type": "text/csv"}, index=entry_index)
 
         assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"cost": "integer"}})[0] == 200
-        cluster.run_command("cluster", "remove-node", cluster.urls[entry_index]).check_returncode()
+        cluster.run_checked_command("cluster", "remove-node", cluster.urls[entry_index])
         wait_until(lambda: send_batch("cost")[0] == 200, timeout_seconds, "the commit of a plain batch")
         deadline = time.monotonic() + timeout_seconds
         while (reply := send_batch("slot"))[0] != 200:

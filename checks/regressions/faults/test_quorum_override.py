@@ -154,10 +154,7 @@ def test_override_discards_lost_commits_of_store_that_was_flushed_in_mid_epoch()
     """
     batch_event_count = 100_000
     with ManualCluster(3) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
+        cluster.start_first_nodes(3)
         cluster.create_dataset("ads")
         cluster.create_dataset("other")
         assert cluster.request("POST", stage_load(cluster, create_rows("old", EVENT_COUNT)) + "/commit")[0] == 200
@@ -243,7 +240,7 @@ def run_scenario():
 
         cluster.kill_nodes(survivor)
         send_batch(cluster, leader, 100, 1790000001)
-        cluster.kill_nodes(leader, follower, *[])
+        cluster.kill_nodes(leader, follower)
         cluster.restart_nodes(survivor)
         time.sleep(4)
         result = cluster.run_command(

@@ -102,11 +102,11 @@ def test_repair_spreads_partitions_of_lost_node():
     with Cluster(NODE_COUNT, node_options=["--memory-limit", "400MB"], thread_count=1) as cluster:
         rows = "".join(f"{user},2026-01-01T00:00:00Z,click\n" for user in range(user_count))
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type\n" + rows)
-        cluster.run_command("load", "ads", path).check_returncode()
+        cluster.run_checked_command("load", "ads", path)
         voter_urls = {node["url"] for node in cluster.request("GET", "/v1/cluster")[1]["nodes"] if node["voter"]}
         lost_index = next(index for index in range(10, NODE_COUNT) if cluster.urls[index] not in voter_urls)
         cluster.kill_nodes(lost_index)
-        cluster.run_command("cluster", "remove-node", cluster.urls[lost_index]).check_returncode()
+        cluster.run_checked_command("cluster", "remove-node", cluster.urls[lost_index])
         factors = compute_load_factors(wait_for_stable_partitions(cluster), len(cluster.pids))
         histogram = dict(sorted(collections.Counter(round(factor, 2) for factor in factors.values()).items()))
         print("node count by load factor:", histogram)
@@ -141,10 +141,7 @@ def test_returning_replica_catches_up_beside_dead_node():
     spare_index = 6
     observation_seconds = 40
     with ManualCluster(7, ["--flush-interval", "1s"], thread_count=1) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
+        cluster.start_first_nodes(3)
         cluster.create_dataset("ads")
         cluster.send_rows("ads", [(f"u{number}", 1790000000, "view") for number in range(100)])
         # A replica without a flushed store would copy a peer's in any case.
@@ -308,10 +305,7 @@ def test_repair_copies_finished_parts_of_open_load():
     """
     event_count = 1000
     with ManualCluster(3, node_options=["--flush-interval", "1s"]) as cluster:
-        for index in range(3):
-            cluster.start_node(index)
-        cluster.initialize(3)
-        cluster.wait_until_healthy([0, 1, 2])
+        cluster.start_first_nodes(3)
         cluster.create_dataset("probe")
         cluster.create_dataset("ads")
         rows = "".join(f"u{number},1790000000,click\n" for number in range(event_count))
@@ -347,7 +341,7 @@ def check_lost_disk(lost_index):
         cluster.wait_until_healthy([0, 1])
         rows = "".join(",".join(map(str, row)) + "\n" for row in create_rows("load"))
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type\n" + rows)
-        assert cluster.run_command("load", "ads", path).returncode == 0
+        cluster.run_checked_command("load", "ads", path)
         cluster.send_rows("ads", create_rows("batch"), index=lost_index)
         cluster.kill_nodes(0, 1)
         shutil.rmtree(cluster.get_data_directory(lost_index))

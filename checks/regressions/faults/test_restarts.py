@@ -216,12 +216,9 @@ def test_replaying_replicas_count_as_under_replicated():
     event_count = 14_000_000
     with Cluster(3, node_options=["--memory-limit", "12GiB", "--flush-interval", "10m"], thread_count=1) as cluster:
         events_directory = cluster.directory / "events"
-        assert (
-            cluster.run_command("generate", events_directory, "--events", event_count, "--shape", "wide").returncode
-            == 0
-        )
+        cluster.run_checked_command("generate", events_directory, "--events", event_count, "--shape", "wide")
         first_path, *other_paths = sorted(events_directory.iterdir())
-        assert cluster.run_command("load", "ads", first_path).returncode == 0
+        cluster.run_checked_command("load", "ads", first_path)
         with ThreadPoolExecutor(2) as executor:
             sequence = max(executor.map(lambda path: send_file(cluster, path), other_paths))
         assert cluster.query("ads", {"type": "count", "min_snapshot": sequence}, timeout=90)[0] == 200

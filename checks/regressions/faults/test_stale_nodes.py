@@ -25,10 +25,6 @@ def find_idle_non_voter(cluster):
     return urls[0] if len(urls) == 1 and status["under_replicated_partitions"] == 0 else None
 
 
-def get_snapshot(cluster, index):
-    return cluster.request("GET", "/v1/cluster/snapshot", index=index)[1].get("snapshot", 0)
-
-
 EVENT_COUNT = 5000
 CAMPAIGN_COUNT = 500
 

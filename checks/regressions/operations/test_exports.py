@@ -130,7 +130,7 @@ def test_ndjson_output_keeps_null_columns():
     with Cluster() as cluster:
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type,campaign\nana,2026-11-01,click,spring\n")
         cluster.run_checked_command("load", "ads", path)
-        path = cluster.write_file("table.csv", f"campaign,budget,owner\nspring,10,{''}\n")
+        path = cluster.write_file("table.csv", "campaign,budget,owner\nspring,10,\n")
         cluster.run_checked_command("table", "put", "ads", "campaigns", path, "--key", "campaign")
         result_path, export_path = cluster.directory / "result.ndjson", cluster.directory / "table.ndjson"
         cluster.run_checked_command("query", "ads", query_json, "--output", result_path)

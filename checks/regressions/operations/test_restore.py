@@ -154,7 +154,7 @@ def test_restore_refuses_another_table_of_same_name(cluster):
     client.load("ads", pa.table({"user_id": ["ana"], "timestamp": ["2026-11-01T10:00:00Z"], "event_type": ["click"]}))
     client.put_table("ads", "geo", pa.table({"user_id": ["ana"], "city": ["Oslo"]}), key="user_id")
     client.query("ads", {"type": "count"})  # Waits until the table is visible.
-    assert cluster.run_command("backup", "ads", path).returncode == 0
+    cluster.run_checked_command("backup", "ads", path)
     client.put_dataset("other", {})
     table_name = "geo"
     client.put_table("other", table_name, pa.table({"user_id": ["ben"], "budget": [7]}), key="user_id")

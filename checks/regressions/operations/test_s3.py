@@ -21,11 +21,8 @@ def test_backup_retries_unanswered_upload():
     """
     with S3Server() as server, Cluster() as cluster:
         rows = "".join(f"{random.randbytes(32).hex()},2026-11-01T10:00:00Z,click\n" for _ in range(60_000))
-        assert (
-            cluster.run_command(
-                "load", "ads", cluster.write_file("events.csv", f"user_id,timestamp,event_type\n{rows}")
-            ).returncode
-            == 0
+        cluster.run_checked_command(
+            "load", "ads", cluster.write_file("events.csv", f"user_id,timestamp,event_type\n{rows}")
         )
         upload_sizes, end_event = [], threading.Event()
 
@@ -143,5 +140,5 @@ def test_s3_load_does_not_fill_disks():
         content = f"user_id,timestamp,event_type,p\n{rows}".encode()
         server.objects.update({f"ads/{index}.csv": content for index in range(object_count)})
         assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"p": "string"}})[0] == 200
-        outcome = cluster.run_command("load", "ads", f"{BUCKET_URL}/ads/", *[])
+        outcome = cluster.run_command("load", "ads", f"{BUCKET_URL}/ads/")
         assert outcome.returncode == 0, outcome.stderr.strip()

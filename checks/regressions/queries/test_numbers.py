@@ -32,7 +32,7 @@ def test_unsigned_64_bit_ids_can_be_erased_and_looked_up():
         ids = pa.array([user_id], pa.uint64())
         table = pa.table({"user_id": ids, "timestamp": ["2026-11-01"], "event_type": ["click"], "auction": ids})
         pyarrow.parquet.write_table(table, cluster.directory / "events.parquet")
-        cluster.run_command("load", "ads", cluster.directory / "events.parquet").check_returncode()
+        cluster.run_checked_command("load", "ads", cluster.directory / "events.parquet")
         requests = {
             "timeline": lambda: client.query("ads", {"type": "timeline", "user_id": user_id}),
             "erase_users": lambda: client.erase_users("ads", ids),
@@ -68,8 +68,8 @@ def test_decimal_sum_is_exact_or_refused():
             ),
             cluster.directory / "events.parquet",
         )
-        cluster.run_command("load", "ads", cluster.directory / "events.parquet", timeout=300).check_returncode()
-        cluster.run_command("dataset", "put", "ads", "amount=decimal").check_returncode()
+        cluster.run_checked_command("load", "ads", cluster.directory / "events.parquet", timeout=300)
+        cluster.run_checked_command("dataset", "put", "ads", "amount=decimal")
         status, body = cluster.query("ads", {"type": "count", "sum": "amount"})
         assert status == 413 or status == 200 and body["rows"][0]["sum"] == value * event_count, (
             f"expected {value * event_count} or 413, got {status} {body.get('rows', body)}"

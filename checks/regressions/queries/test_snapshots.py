@@ -113,12 +113,12 @@ def test_flat_result_has_watermark():
     query = {"type": "count"}
     with Cluster() as cluster:
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type\n1,2026-11-01T10:00:00Z,click\n")
-        assert cluster.run_command("load", "ads", path).returncode == 0
+        cluster.run_checked_command("load", "ads", path)
         assert cluster.request("PUT", "/v1/datasets/ads/reports/total", {"query": query})[0] == 200
         link_path = cluster.request("POST", "/v1/datasets/ads/reports/total/link")[1]["path"]
         cluster.kill_nodes(1, 2)
         wait_until(lambda: cluster.query("ads", query)[1].get("lag_seconds", 0) > 5, 60, "a lag of 5 s")
-        query_url = f"{cluster.urls[0]}/v1/datasets/ads/query{'?format=csv'}"
+        query_url = f"{cluster.urls[0]}/v1/datasets/ads/query?format=csv"
         responses = {"query": fetch_response_text(query_url, json.dumps(query).encode())}
         responses["link"] = fetch_response_text(cluster.urls[0] + link_path)
         names = [name for name, text in responses.items() if "watermark" not in text and "lag" not in text]
@@ -181,7 +181,7 @@ def test_new_property_does_not_change_old_snapshot():
         )
         table_path = cluster.write_file("geo.csv", "user_id,city\nana,Berlin\nben,Paris\n")
         for arguments in [("load", "ads", events_path), ("table", "put", "ads", "geo", table_path, "--key", "user_id")]:
-            assert cluster.run_command(*arguments).returncode == 0
+            cluster.run_checked_command(*arguments)
         query = {"type": "count", "breakdown": ["geo.city"]}
         status, first_answer = cluster.query("ads", query)
         assert status == 200 and len(first_answer["rows"]) == 2, first_answer

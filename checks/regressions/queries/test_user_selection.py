@@ -25,8 +25,8 @@ def test_audience_import_does_not_replace_table():
         assert "country" in table["columns"], f"exit status {result.returncode}, and the table is now {table}"
 
 
-EVENTS = f"""user_id,timestamp,event_type,campaign
-ana,2026-06-01T10:00:00Z,click,{""}
+EVENTS = """user_id,timestamp,event_type,campaign
+ana,2026-06-01T10:00:00Z,click,
 ana,2026-06-05T10:00:00Z,click,spring
 ana,2026-06-05T11:00:00Z,purchase,spring
 """
@@ -102,7 +102,7 @@ def test_invalid_sample_selector_is_refused():
     selectors = [{"group": ["7"]}, {"group": [7, "x"]}, {"cohort": "2026-11-01"}]
     with Cluster() as cluster:
         events = "user_id,timestamp,event_type,campaign_id\nana,2026-11-01T10:00:00Z,click,7\n"
-        assert cluster.run_command("load", "ads", cluster.write_file("events.csv", events)).returncode == 0
+        cluster.run_checked_command("load", "ads", cluster.write_file("events.csv", events))
         errors = []
         for selector in selectors:
             query = {

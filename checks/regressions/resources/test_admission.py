@@ -67,7 +67,7 @@ def test_erasures_with_many_audiences_do_not_stall_visibility():
             "events.csv", header + "".join(f"u{index},1790000000,click\n" for index in range(200))
         )
         for dataset_name in ("ads", "other"):
-            assert cluster.run_command("load", dataset_name, events_path).returncode == 0
+            cluster.run_checked_command("load", dataset_name, events_path)
         for index in range(audience_count):
             sequence = send_checked(
                 cluster, "PUT", f"/v1/datasets/ads/tables/audience{index}?key=user_id", "user_id\nu1\nu2\n"
@@ -242,7 +242,7 @@ def test_scan_stops_at_its_timeout():
         small_rows = "".join(f"{user},2026-01-01T00:00:00Z,click\n" for user in range(100))
         small_path = cluster.write_file("small.csv", "user_id,timestamp,event_type\n" + small_rows)
         for name, path in [("ads", cluster.directory / "ads.parquet"), ("small", small_path)]:
-            cluster.run_command("load", name, path).check_returncode()
+            cluster.run_checked_command("load", name, path)
         print("statuses:", [cluster.query("ads", attribution)[0] for _ in range(attempt_count)])
         time.sleep(10)
         running_queries = [cluster.request("GET", "/v1/queries", index=index)[1]["queries"] for index in range(3)]

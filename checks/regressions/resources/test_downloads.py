@@ -113,7 +113,7 @@ def test_stalled_download_releases_its_query_memory():
             for row in range(event_count)
         )
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type,page\n" + rows)
-        cluster.run_command("load", "ads", path).check_returncode()
+        cluster.run_checked_command("load", "ads", path)
         assert cluster.query("ads", top_pages_query)[0] == 200
         downloads = []
         for _ in range(download_count):

@@ -3,7 +3,6 @@
 import hashlib
 import json
 import random
-import threading
 import time
 
 import numpy
@@ -13,19 +12,11 @@ import pytest
 
 from support.harness import Cluster, has_exited
 from support.memory_watchdog import MemoryWatchdog
-from support.node_processes import get_anonymous_bytes, list_exited_nodes
+from support.node_processes import list_exited_nodes
 
 MAX_RESIDENT_BYTES = 1_500_000_000
 MEMORY_LIMIT = 400_000_000
 START_TIME = 1_780_000_000_000
-
-
-def enforce_memory_cap(cluster, stop_event, peak_bytes):
-    while not stop_event.wait(0.02):
-        for index, pid in list(cluster.pids.items()):
-            peak_bytes[0] = max(peak_bytes[0], byte_count := get_anonymous_bytes(pid))
-            if byte_count > MAX_RESIDENT_BYTES:
-                cluster.signal_node(index, 9)
 
 
 EVENT_COUNT = 1_200_000
@@ -61,22 +52,18 @@ def test_backup_of_sparse_dataset_stays_within_memory_limit():
     properties of its own. Run `userseq backup` with its defaults.
     """
     with Cluster(3, node_options=["--memory-limit", "1GB"]) as cluster:
-        stop_event, peak_bytes = threading.Event(), [0]
-        threading.Thread(target=enforce_memory_cap, args=(cluster, stop_event, peak_bytes), daemon=True).start()
-        try:
-            write_events(cluster.directory / "events.ndjson")
-            cluster.run_command("load", "ads", cluster.directory / "events.ndjson").check_returncode()
-            disk_bytes = cluster.request("GET", "/v1/cluster")[1]["nodes"][0]["disk_bytes"]
-            print(f"after the load: disk_bytes={disk_bytes}, peak memory={peak_bytes[0]} bytes")
-            backup = cluster.run_command("backup", "ads", cluster.directory / "backup", timeout=300)
-            print(f"after the backup: peak memory={peak_bytes[0]} bytes")
-            exited_nodes = list_exited_nodes(cluster)
-            assert not exited_nodes and backup.returncode == 0, (
-                f"nodes that exceeded {MAX_RESIDENT_BYTES} bytes: {exited_nodes}; backup exited with "
-                f"{backup.returncode}: {backup.stderr.strip()[-200:]}"
-            )
-        finally:
-            stop_event.set()
+        watchdog = MemoryWatchdog(cluster, MAX_RESIDENT_BYTES)
+        write_events(cluster.directory / "events.ndjson")
+        cluster.run_checked_command("load", "ads", cluster.directory / "events.ndjson")
+        disk_bytes = cluster.request("GET", "/v1/cluster")[1]["nodes"][0]["disk_bytes"]
+        print(f"after the load: disk_bytes={disk_bytes}, peak memory={watchdog.peak_bytes} bytes")
+        backup = cluster.run_command("backup", "ads", cluster.directory / "backup", timeout=300)
+        print(f"after the backup: peak memory={watchdog.peak_bytes} bytes")
+        exited_nodes = list_exited_nodes(cluster)
+        assert not exited_nodes and backup.returncode == 0, (
+            f"nodes that exceeded {MAX_RESIDENT_BYTES} bytes: {exited_nodes}; backup exited with "
+            f"{backup.returncode}: {backup.stderr.strip()[-200:]}"
+        )
 
 
 ROW_COUNT = 10_000_000
@@ -140,7 +127,7 @@ def test_export_of_over_2_gib_of_text_ends_no_node():
         documents = [letter * document_bytes for letter in "abcd"]
         terms = pyarrow.DictionaryArray.from_arrays((user_ids % len(documents)).astype("int32"), documents)
         pyarrow.parquet.write_table(pyarrow.table({"user_id": user_ids, "terms": terms}), path)
-        cluster.run_command("table", "put", "ads", "crm", path, "--key", "user_id").check_returncode()
+        cluster.run_checked_command("table", "put", "ads", "crm", path, "--key", "user_id")
         status, _ = cluster.request("GET", "/v1/datasets/ads/tables/crm/export", timeout=150)
         time.sleep(2)
         log_lines = [
@@ -160,19 +147,15 @@ def test_parallel_backup_stays_within_memory_limit():
     back them up in eight files. `--file-events` only shortens the test: by default eight files are in progress from 32
     million events on.
     """
-    backup_options = ["--file-events", "1000000", *[]]
+    backup_options = ["--file-events", "1000000"]
     with Cluster(1, node_options=["--memory-limit", "1GB"]) as cluster:
-        stop_event, peak_bytes = threading.Event(), [0]
-        threading.Thread(target=enforce_memory_cap, args=(cluster, stop_event, peak_bytes), daemon=True).start()
-        try:
-            input_directory = cluster.directory / "events"
-            cluster.run_command("generate", input_directory, "--shape", "wide", "--events", "8e6").check_returncode()
-            cluster.run_command("load", "ads", input_directory, "--threads", "2").check_returncode()
-            print(f"peak memory after the load: {peak_bytes[0]} bytes")
-            backup = cluster.run_command("backup", "ads", cluster.directory / "backup", *backup_options, timeout=150)
-            print(f"peak memory after the backup: {peak_bytes[0]} bytes")
-            assert not list_exited_nodes(cluster) and backup.returncode == 0, (
-                f"the node exceeded {MAX_RESIDENT_BYTES} bytes or the backup failed: {backup.stderr.strip()[-200:]}"
-            )
-        finally:
-            stop_event.set()
+        watchdog = MemoryWatchdog(cluster, MAX_RESIDENT_BYTES)
+        input_directory = cluster.directory / "events"
+        cluster.run_checked_command("generate", input_directory, "--shape", "wide", "--events", "8e6")
+        cluster.run_checked_command("load", "ads", input_directory, "--threads", "2")
+        print(f"peak memory after the load: {watchdog.peak_bytes} bytes")
+        backup = cluster.run_command("backup", "ads", cluster.directory / "backup", *backup_options, timeout=150)
+        print(f"peak memory after the backup: {watchdog.peak_bytes} bytes")
+        assert not list_exited_nodes(cluster) and backup.returncode == 0, (
+            f"the node exceeded {MAX_RESIDENT_BYTES} bytes or the backup failed: {backup.stderr.strip()[-200:]}"
+        )

@@ -2,7 +2,6 @@
 
 import os
 import random
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +12,7 @@ import pytest
 
 from support.harness import Cluster, wait_until
 from support.memory_watchdog import MemoryWatchdog
-from support.node_processes import get_anonymous_bytes, list_exited_nodes
+from support.node_processes import list_exited_nodes
 
 EVENT_COUNT = 5_000_000
 USER_COUNT = 300_000
@@ -24,14 +23,6 @@ PATTERNS = {
     "parameters": r"\?(.*)",
     "click": r"click_id=(\w+)",
 }
-
-
-def enforce_memory_cap(cluster, stop_event, peak_bytes):
-    while not stop_event.wait(0.02):
-        for index, pid in list(cluster.pids.items()):
-            peak_bytes[0] = max(peak_bytes[0], byte_count := get_anonymous_bytes(pid))
-            if byte_count > MAX_RESIDENT_BYTES:
-                cluster.signal_node(index, 9)
 
 
 def write_events(path):
@@ -61,20 +52,16 @@ def test_computed_properties_stay_within_query_budget():
     Count those that pass conditions on four parts of the URL, which `extract` computes.
     """
     with Cluster(1, node_options=["--memory-limit", "500MB"], thread_count=16) as cluster:
-        stop_event, peak_bytes = threading.Event(), [0]
-        threading.Thread(target=enforce_memory_cap, args=(cluster, stop_event, peak_bytes), daemon=True).start()
-        try:
-            write_events(cluster.directory / "events.csv")
-            cluster.run_command("load", "ads", cluster.directory / "events.csv", "--threads", "2").check_returncode()
-            print(f"peak memory after the load: {peak_bytes[0]} bytes")
-            status, _ = cluster.query("ads", build_query(), timeout=90)
-            print(f"status: {status}; peak memory: {peak_bytes[0]} bytes")
-            assert peak_bytes[0] <= MAX_RESIDENT_BYTES and not list_exited_nodes(cluster), (
-                f"the node exited or exceeded {MAX_RESIDENT_BYTES} bytes; the query got status {status}"
-            )
-            assert status in (200, 413), f"expected 200 or 413; the query got status {status}"
-        finally:
-            stop_event.set()
+        watchdog = MemoryWatchdog(cluster, MAX_RESIDENT_BYTES)
+        write_events(cluster.directory / "events.csv")
+        cluster.run_checked_command("load", "ads", cluster.directory / "events.csv", "--threads", "2")
+        print(f"peak memory after the load: {watchdog.peak_bytes} bytes")
+        status, _ = cluster.query("ads", build_query(), timeout=90)
+        print(f"status: {status}; peak memory: {watchdog.peak_bytes} bytes")
+        assert watchdog.peak_bytes <= MAX_RESIDENT_BYTES and not list_exited_nodes(cluster), (
+            f"the node exited or exceeded {MAX_RESIDENT_BYTES} bytes; the query got status {status}"
+        )
+        assert status in (200, 413), f"expected 200 or 413; the query got status {status}"
 
 
 @pytest.mark.slow
@@ -91,7 +78,7 @@ def test_idle_lookup_tables_are_evicted_for_query():
         events_path = cluster.write_file(
             "events.csv", "user_id,timestamp,event_type,campaign\nana,1790000000,click,c1\n"
         )
-        assert cluster.run_command("load", "ads", events_path).returncode == 0
+        cluster.run_checked_command("load", "ads", events_path)
         rows = "".join(f"c{index},a{index % 3},x{random.getrandbits(1000):0250x}\n" for index in range(key_count))
         table_path = cluster.write_file("table.csv", "campaign,advertiser,description\n" + rows)
         for name in table_names:
@@ -148,7 +135,7 @@ def test_queries_with_state_for_each_event_of_bot_are_answered():
 
     with Cluster(1, node_options=["--memory-limit", "1GB"]) as cluster:
         write_events(cluster.directory / "events.parquet")
-        cluster.run_command("load", "ads", cluster.directory / "events.parquet").check_returncode()
+        cluster.run_checked_command("load", "ads", cluster.directory / "events.parquet")
         statuses = {name: cluster.query("ads", query, timeout=90)[0] for name, query in queries.items()}
         if set(statuses.values()) != {200}:
             pytest.fail(f"statuses: {statuses}")
@@ -177,13 +164,6 @@ def test_markov_attribution_of_bot_stays_within_query_budget():
         "cache": False,
     }
 
-    def enforce_memory_cap(cluster, stop_event, peak_bytes):
-        while not stop_event.wait(0.02):
-            for index, pid in list(cluster.pids.items()):
-                peak_bytes[0] = max(peak_bytes[0], byte_count := get_anonymous_bytes(pid))
-                if byte_count > max_resident_bytes:
-                    cluster.signal_node(index, 9)
-
     def write_events(path):
         generator, rows = numpy.random.default_rng(1), numpy.arange(event_count)
         type_codes = generator.choice(2, event_count, p=[0.999, 0.001]).astype("int32")
@@ -203,20 +183,16 @@ def test_markov_attribution_of_bot_stays_within_query_budget():
         )
 
     with Cluster(1, node_options=["--memory-limit", "1GB"], thread_count=8) as cluster:
-        stop_event, peak_bytes = threading.Event(), [0]
-        threading.Thread(target=enforce_memory_cap, args=(cluster, stop_event, peak_bytes), daemon=True).start()
-        try:
-            write_events(cluster.directory / "events.parquet")
-            cluster.run_command("load", "ads", cluster.directory / "events.parquet").check_returncode()
-            with ThreadPoolExecutor(query_count) as executor:
-                statuses = list(executor.map(lambda _: cluster.query("ads", query, timeout=90)[0], range(query_count)))
-            print(f"statuses: {statuses}; peak memory: {peak_bytes[0]} bytes")
-            assert peak_bytes[0] <= max_resident_bytes and not list_exited_nodes(cluster), (
-                f"the node exited or exceeded {max_resident_bytes} bytes; statuses: {statuses}"
-            )
-            assert set(statuses) <= {400, 413, 429}, f"expected only 400, 413 or 429; statuses: {statuses}"
-        finally:
-            stop_event.set()
+        watchdog = MemoryWatchdog(cluster, max_resident_bytes)
+        write_events(cluster.directory / "events.parquet")
+        cluster.run_checked_command("load", "ads", cluster.directory / "events.parquet")
+        with ThreadPoolExecutor(query_count) as executor:
+            statuses = list(executor.map(lambda _: cluster.query("ads", query, timeout=90)[0], range(query_count)))
+        print(f"statuses: {statuses}; peak memory: {watchdog.peak_bytes} bytes")
+        assert watchdog.peak_bytes <= max_resident_bytes and not list_exited_nodes(cluster), (
+            f"the node exited or exceeded {max_resident_bytes} bytes; statuses: {statuses}"
+        )
+        assert set(statuses) <= {400, 413, 429}, f"expected only 400, 413 or 429; statuses: {statuses}"
 
 
 MEMORY_LIMIT = 200_000_000
@@ -226,8 +202,8 @@ def load_event_types(cluster: Cluster, event_count: int, type_count: int) -> Non
     """Load the dataset `ads`. The nodes need 500 KB of `--memory-limit` for each type."""
     rows = "".join(f"{index % 20_000},2026-01-01,type_{index % type_count},{index}\n" for index in range(event_count))
     path = cluster.write_file("events.csv", "user_id,timestamp,event_type,event_id\n" + rows)
-    cluster.run_command("load", "ads", path, timeout=600).check_returncode()
-    cluster.run_command("dataset", "compact", "ads", timeout=600).check_returncode()
+    cluster.run_checked_command("load", "ads", path, timeout=600)
+    cluster.run_checked_command("dataset", "compact", "ads", timeout=600)
 
 
 def restart_with_memory_limit(cluster: Cluster, memory_limit: int) -> None:

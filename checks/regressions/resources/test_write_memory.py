@@ -4,8 +4,6 @@ import io
 import os
 import random
 import re
-import subprocess
-import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -17,22 +15,14 @@ import pyarrow.parquet
 import pytest
 
 from support.decimal_slice import stage_decimal_slice
-from support.harness import Cluster, get_binary_path, has_exited, wait_until
+from support.harness import Cluster, get_binary_path, wait_until
 from support.memory_watchdog import MemoryWatchdog
-from support.node_processes import get_anonymous_bytes, list_exited_nodes, wait_for_exits
+from support.node_processes import list_exited_nodes, measure_peak_bytes, wait_for_exits
 
 BATCH_ROW_COUNT = 50_000
 MAX_RESIDENT_BYTES = 600_000_000
 STEP_MILLISECONDS = 0
 BATCH_COUNT = 200
-
-
-def enforce_memory_cap(cluster, stop_event, peak_bytes):
-    while not stop_event.wait(0.02):
-        for index, pid in list(cluster.pids.items()):
-            peak_bytes[0] = max(peak_bytes[0], byte_count := get_anonymous_bytes(pid))
-            if byte_count > MAX_RESIDENT_BYTES:
-                cluster.signal_node(index, 9)
 
 
 def send_batch(cluster, batch_index):
@@ -60,30 +50,20 @@ def test_bot_at_one_timestamp_is_merged_within_memory_limit():
 
     Steps: one node with `--memory-limit 400MB`. A watchdog stands in for the kernel's OOM killer: it kills the node if
     its anonymous memory exceeds 1.5 times the limit. Send ten million events of one user with one timestamp and
-    distinct ids, in live batches of 50,000. Then run `dataset compact`. Restart the node twice if it has exited.
+    distinct ids, in live batches of 50,000. Then run `dataset compact`.
     """
-    restart_count = 2
     with Cluster(1, node_options=["--memory-limit", "400MB"]) as cluster:
-        stop_event, peak_bytes = threading.Event(), [0]
-        threading.Thread(target=enforce_memory_cap, args=(cluster, stop_event, peak_bytes), daemon=True).start()
-        try:
-            properties = {"campaign": "string", "cost": "integer"}
-            assert cluster.request("PUT", "/v1/datasets/ads", {"properties": properties})[0] == 200
-            batch_count = 0
-            while batch_count < BATCH_COUNT and send_batch(cluster, batch_count):
-                batch_count += 1
-            print(f"peak memory after the feed: {peak_bytes[0]} bytes")
-            cluster.request("POST", "/v1/datasets/ads/compact", timeout=150)
-            exited_nodes = [wait_for_exits(cluster, 5)]
-            while exited_nodes[-1] and len(exited_nodes) <= restart_count:
-                cluster.restart_nodes(*exited_nodes[-1])
-                exited_nodes.append(wait_for_exits(cluster, 20))
-            print(f"acknowledged events: {batch_count * BATCH_ROW_COUNT}; peak memory: {peak_bytes[0]} bytes")
-            assert not exited_nodes[0], (
-                f"nodes that exceeded {MAX_RESIDENT_BYTES} bytes, after the feed and after each restart: {exited_nodes}"
-            )
-        finally:
-            stop_event.set()
+        watchdog = MemoryWatchdog(cluster, MAX_RESIDENT_BYTES)
+        properties = {"campaign": "string", "cost": "integer"}
+        assert cluster.request("PUT", "/v1/datasets/ads", {"properties": properties})[0] == 200
+        batch_count = 0
+        while batch_count < BATCH_COUNT and send_batch(cluster, batch_count):
+            batch_count += 1
+        print(f"peak memory after the feed: {watchdog.peak_bytes} bytes")
+        cluster.request("POST", "/v1/datasets/ads/compact", timeout=150)
+        exited_nodes = wait_for_exits(cluster, 5)
+        print(f"acknowledged events: {batch_count * BATCH_ROW_COUNT}; peak memory: {watchdog.peak_bytes} bytes")
+        assert not exited_nodes, f"nodes that exceeded {MAX_RESIDENT_BYTES} bytes: {exited_nodes}"
 
 
 @pytest.mark.slow
@@ -92,8 +72,7 @@ def test_bot_with_unique_urls_is_merged_within_memory_limit():
 
     Steps: three nodes with `--memory-limit 500MB`. A watchdog stands in for the kernel's OOM killer: it kills a node
     whose anonymous memory exceeds 1.5 times the limit. Send up to ten million events of one user in live batches of
-    25,000, each event with a landing URL of 139 bytes that has its own click id. Restart the nodes that have exited,
-    twice.
+    25,000, each event with a landing URL of 139 bytes that has its own click id.
     """
     user_count = 1
     BATCH_COUNT = 400
@@ -102,14 +81,6 @@ def test_bot_with_unique_urls_is_merged_within_memory_limit():
         "https://shop.example.com/landing/summer-sale?utm_source=network&utm_medium=display&utm_term=shoes&click_id="
     )
     max_resident_bytes = 750_000_000
-    restart_count = 2
-
-    def enforce_memory_cap(cluster, stop_event, peak_bytes):
-        while not stop_event.wait(0.02):
-            for index, pid in list(cluster.pids.items()):
-                peak_bytes[0] = max(peak_bytes[0], byte_count := get_anonymous_bytes(pid))
-                if byte_count > max_resident_bytes:
-                    cluster.signal_node(index, 9)
 
     def send_batch(cluster, batch_index):
         """Send one batch until it is acknowledged. Return False if a node has exited first."""
@@ -131,30 +102,14 @@ def test_bot_with_unique_urls_is_merged_within_memory_limit():
         raise TimeoutError(f"batch {batch_index} was refused for 60 s")
 
     with Cluster(3, node_options=["--memory-limit", "500MB"]) as cluster:
-        stop_event, peak_bytes = threading.Event(), [0]
-        threading.Thread(target=enforce_memory_cap, args=(cluster, stop_event, peak_bytes), daemon=True).start()
-        try:
-            assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"url": "string"}})[0] == 200
-            batch_count = 0
-            while batch_count < BATCH_COUNT and send_batch(cluster, batch_count):
-                batch_count += 1
-            exited_nodes = [wait_for_exits(cluster, 30)]
-            while exited_nodes[-1] and len(exited_nodes) <= restart_count:
-                cluster.restart_nodes(*exited_nodes[-1])
-                exited_nodes.append(wait_for_exits(cluster, 30))
-            print(f"acknowledged events: {batch_count * batch_row_count}; peak memory: {peak_bytes[0]} bytes")
-            assert not exited_nodes[0], (
-                f"nodes that exceeded {max_resident_bytes} bytes, after the feed and after each restart: {exited_nodes}"
-            )
-        finally:
-            stop_event.set()
-
-
-def wait_for_exit(cluster, timeout):
-    deadline = time.monotonic() + timeout
-    while time.monotonic() < deadline and not has_exited(cluster.pids[0]):
-        time.sleep(0.2)
-    return has_exited(cluster.pids[0])
+        watchdog = MemoryWatchdog(cluster, max_resident_bytes)
+        assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"url": "string"}})[0] == 200
+        batch_count = 0
+        while batch_count < BATCH_COUNT and send_batch(cluster, batch_count):
+            batch_count += 1
+        exited_nodes = wait_for_exits(cluster, 30)
+        print(f"acknowledged events: {batch_count * batch_row_count}; peak memory: {watchdog.peak_bytes} bytes")
+        assert not exited_nodes, f"nodes that exceeded {max_resident_bytes} bytes: {exited_nodes}"
 
 
 @pytest.mark.slow
@@ -163,36 +118,20 @@ def test_identical_rows_of_one_user_load_within_memory_limit():
 
     Steps: one node with `--memory-limit 400MB`. A watchdog stands in for the kernel's OOM killer: it kills the node if
     its anonymous memory exceeds 1.5 times the limit. Load ten million rows of one user, without ids and with one
-    timestamp and one URL, as a bot with a stuck clock gives. Restart the node twice if it has exited.
+    timestamp and one URL, as a bot with a stuck clock gives.
     """
     row_count = 10_000_000
     max_resident_bytes = 600_000_000
-    restart_count = 2
-
-    def enforce_memory_cap(cluster, stop_event):
-        while not stop_event.wait(0.02):
-            for index, pid in list(cluster.pids.items()):
-                if get_anonymous_bytes(pid) > max_resident_bytes:
-                    cluster.signal_node(index, 9)
 
     with Cluster(1, node_options=["--memory-limit", "400MB"]) as cluster:
-        stop_event, path = threading.Event(), cluster.directory / "bot.csv"
+        path = cluster.directory / "bot.csv"
         with open(path, "w") as file:
             file.write("user_id,timestamp,event_type,url\n")
             file.writelines("7,1780000000000,click,/a\n" for _ in range(row_count))
-        threading.Thread(target=enforce_memory_cap, args=(cluster, stop_event), daemon=True).start()
-        try:
-            result = cluster.run_command("load", "ads", path, "--threads", 1, "--retry-timeout", "2s")
-            exits = [wait_for_exit(cluster, 2)]
-            while exits[-1] and len(exits) <= restart_count:
-                cluster.restart_nodes(0)
-                exits.append(wait_for_exit(cluster, 20))
-            assert not exits[0], (
-                f"the node exceeded {max_resident_bytes} bytes in the load and after each restart: {exits}"
-            )
-            assert result.returncode == 0, result.stderr
-        finally:
-            stop_event.set()
+        watchdog = MemoryWatchdog(cluster, max_resident_bytes)
+        result = cluster.run_command("load", "ads", path, "--threads", 1, "--retry-timeout", "2s")
+        assert not wait_for_exits(cluster, 2), f"the node exceeded {max_resident_bytes} bytes"
+        assert result.returncode == 0, result.stderr
 
 
 ROW_COUNT = 13_000_000
@@ -228,31 +167,20 @@ def test_decoded_batches_stay_within_memory_limit():
     batch_count = 4
     max_resident_bytes = 1_500_000_000
 
-    def enforce_memory_cap(cluster, stop_event, peak_bytes):
-        while not stop_event.wait(0.02):
-            for index, pid in list(cluster.pids.items()):
-                peak_bytes[0] = max(peak_bytes[0], byte_count := get_anonymous_bytes(pid))
-                if byte_count > max_resident_bytes:
-                    cluster.signal_node(index, 9)
-
     with Cluster(1, node_options=["--memory-limit", "1GB"], thread_count=4) as cluster:
-        stop_event, peak_bytes = threading.Event(), [0]
-        threading.Thread(target=enforce_memory_cap, args=(cluster, stop_event, peak_bytes), daemon=True).start()
-        try:
-            assert cluster.request("PUT", "/v1/datasets/ads", {})[0] == 200
-            body, headers = encode_batch(), {"Content-Type": "application/vnd.apache.parquet"}
-            with ThreadPoolExecutor(batch_count) as executor:
-                futures = [
-                    executor.submit(cluster.request, "POST", "/v1/datasets/ads/events", body, headers, timeout=120)
-                    for _ in range(batch_count)
-                ]
-            statuses = [future.result()[0] for future in futures]
-            print(f"body size: {len(body)} bytes; statuses: {statuses}; peak memory: {peak_bytes[0]} bytes")
-            assert peak_bytes[0] <= max_resident_bytes and not list_exited_nodes(cluster), (
-                f"the node exited or exceeded {max_resident_bytes} bytes; statuses: {statuses}"
-            )
-        finally:
-            stop_event.set()
+        watchdog = MemoryWatchdog(cluster, max_resident_bytes)
+        assert cluster.request("PUT", "/v1/datasets/ads", {})[0] == 200
+        body, headers = encode_batch(), {"Content-Type": "application/vnd.apache.parquet"}
+        with ThreadPoolExecutor(batch_count) as executor:
+            futures = [
+                executor.submit(cluster.request, "POST", "/v1/datasets/ads/events", body, headers, timeout=120)
+                for _ in range(batch_count)
+            ]
+        statuses = [future.result()[0] for future in futures]
+        print(f"body size: {len(body)} bytes; statuses: {statuses}; peak memory: {watchdog.peak_bytes} bytes")
+        assert watchdog.peak_bytes <= max_resident_bytes and not list_exited_nodes(cluster), (
+            f"the node exited or exceeded {max_resident_bytes} bytes; statuses: {statuses}"
+        )
 
 
 def read_peak_memory_mb(pid):
@@ -273,11 +201,8 @@ def test_erasure_with_many_audiences_stays_within_memory_limit():
     memory_limit_mb = 512
     with Cluster(4, node_options=["--memory-limit", f"{memory_limit_mb}MB"], thread_count=1) as cluster:
         rows = "".join(f"u{index},1790000000,click\n" for index in range(200))
-        assert (
-            cluster.run_command(
-                "load", "ads", cluster.write_file("events.csv", "user_id,timestamp,event_type\n" + rows)
-            ).returncode
-            == 0
+        cluster.run_checked_command(
+            "load", "ads", cluster.write_file("events.csv", "user_id,timestamp,event_type\n" + rows)
         )
         for index in range(audience_count):
             status, response = cluster.request(
@@ -309,53 +234,35 @@ def test_many_event_types_are_refused_or_stay_within_memory_limit():
 
     Steps: three nodes with `--memory-limit 500MB`. A watchdog stands in for the kernel's OOM killer: it kills a node
     whose anonymous memory exceeds twice the limit. A feed has the header names `event_type` and `event_id` swapped, and
-    sends up to 60 CSV batches of 50,000 rows (2 MB each). Restart the nodes that have exited, twice, and query another
-    dataset.
+    sends up to 60 CSV batches of 50,000 rows (2 MB each). Query another dataset.
     """
     header = "user_id,timestamp,event_type,event_id"
     batch_count = 60
     batch_row_count = 50_000
     max_resident_bytes = 1_000_000_000
-    restart_count = 2
-
-    def enforce_memory_cap(cluster, stop_event, peak_bytes):
-        while not stop_event.wait(0.02):
-            for index, pid in list(cluster.pids.items()):
-                peak_bytes[0] = max(peak_bytes[0], byte_count := get_anonymous_bytes(pid))
-                if byte_count > max_resident_bytes:
-                    cluster.signal_node(index, 9)
 
     with Cluster(3, node_options=["--memory-limit", "500MB"]) as cluster:
-        stop_event, peak_bytes = threading.Event(), [0]
-        threading.Thread(target=enforce_memory_cap, args=(cluster, stop_event, peak_bytes), daemon=True).start()
-        try:
-            for name in ["ads", "other"]:
-                assert cluster.request("PUT", f"/v1/datasets/{name}", {})[0] == 200
-            statuses = []
-            while len(statuses) < batch_count and not list_exited_nodes(cluster):
-                first_id = len(statuses) * batch_row_count
-                rows = "".join(
-                    f"{event_id % 20_000},2026-01-01T00:00:00Z,{event_id},click\n"
-                    for event_id in range(first_id, first_id + batch_row_count)
-                )
-                body = f"{header}\n{rows}"
-                statuses.append(
-                    cluster.request("POST", "/v1/datasets/ads/events", body, {"Content-Type": "text/csv"})[0]
-                )
-                time.sleep(0.2)
-            exited_nodes = [wait_for_exits(cluster, 30)]
-            while exited_nodes[-1] and len(exited_nodes) <= restart_count:
-                cluster.restart_nodes(*exited_nodes[-1])
-                exited_nodes.append(wait_for_exits(cluster, 40))
-            status, _ = cluster.query("other", {"type": "count", "timeout": "10s"})
-            print(f"batch statuses: {statuses}; peak memory: {peak_bytes[0]} bytes")
-            assert not exited_nodes[0], (
-                f"nodes that exceeded {max_resident_bytes} bytes, after the feed and after each "
-                f"restart: {exited_nodes}; a query of another dataset got status {status}"
+        watchdog = MemoryWatchdog(cluster, max_resident_bytes)
+        for name in ["ads", "other"]:
+            assert cluster.request("PUT", f"/v1/datasets/{name}", {})[0] == 200
+        statuses = []
+        while len(statuses) < batch_count and not list_exited_nodes(cluster):
+            first_id = len(statuses) * batch_row_count
+            rows = "".join(
+                f"{event_id % 20_000},2026-01-01T00:00:00Z,{event_id},click\n"
+                for event_id in range(first_id, first_id + batch_row_count)
             )
-            assert status == 200, f"a query of another dataset got status {status}"
-        finally:
-            stop_event.set()
+            body = f"{header}\n{rows}"
+            statuses.append(cluster.request("POST", "/v1/datasets/ads/events", body, {"Content-Type": "text/csv"})[0])
+            time.sleep(0.2)
+        exited_nodes = wait_for_exits(cluster, 30)
+        status, _ = cluster.query("other", {"type": "count", "timeout": "10s"})
+        print(f"batch statuses: {statuses}; peak memory: {watchdog.peak_bytes} bytes")
+        assert not exited_nodes, (
+            f"nodes that exceeded {max_resident_bytes} bytes"
+            f": {exited_nodes}; a query of another dataset got status {status}"
+        )
+        assert status == 200, f"a query of another dataset got status {status}"
 
 
 def compress_zeros(codec: str) -> bytes:
@@ -432,47 +339,28 @@ def test_wrong_slice_count_ends_no_node():
 
     Steps: on three nodes with `--memory-limit 1GB`, begin a load over HTTP and stage one slice. Finish the part with
     `slice_count` 1,000,000,000 (for example, a loader that swaps it with `event_count`), and commit. A watchdog stands
-    in for the kernel's OOM killer: it kills a node whose anonymous memory exceeds 1.5 times the limit. Restart the
-    nodes that have exited, twice.
+    in for the kernel's OOM killer: it kills a node whose anonymous memory exceeds 1.5 times the limit.
     """
     slice_count = 1_000_000_000
     max_resident_bytes = 1_500_000_000
-    restart_count = 2
-
-    def enforce_memory_cap(cluster, stop_event):
-        while not stop_event.wait(0.01):
-            for index, pid in list(cluster.pids.items()):
-                if get_anonymous_bytes(pid) > max_resident_bytes:
-                    cluster.signal_node(index, 9)
 
     with Cluster(3, node_options=["--memory-limit", "1GB"]) as cluster:
-        stop_event = threading.Event()
-        threading.Thread(target=enforce_memory_cap, args=(cluster, stop_event), daemon=True).start()
-        try:
-            assert cluster.request("PUT", "/v1/datasets/ads", {})[0] == 200
-            load_path = f"/v1/datasets/ads/loads/{cluster.request('POST', '/v1/datasets/ads/loads', {})[1]['load_id']}"
-            rows = "user_id,timestamp,event_type\n7,2026-11-01T10:00:00Z,click\n"
-            slice_path = f"{load_path}/parts/0/attempts/1/slices/0"
-            assert cluster.request("PUT", slice_path, rows, {"Content-Type": "text/csv"})[0] == 200
-            part = {"attempt": 1, "slice_count": slice_count, "event_count": 1}
-            print("finish the part:", cluster.request("PUT", f"{load_path}/parts/0", part))
-            print("commit:", cluster.request("POST", f"{load_path}/commit", timeout=30))
-            time.sleep(8)
-            exited_nodes = [list_exited_nodes(cluster)]
-            while exited_nodes[-1] and len(exited_nodes) <= restart_count:
-                cluster.restart_nodes(*exited_nodes[-1])
-                deadline = time.monotonic() + 20
-                while time.monotonic() < deadline and len(list_exited_nodes(cluster)) < 3:
-                    time.sleep(0.2)
-                exited_nodes.append(list_exited_nodes(cluster))
-            assert not exited_nodes[0], (
-                f"slice_count={slice_count}: nodes that exceeded {max_resident_bytes} bytes or "
-                f"exited, after the commit and after each restart: {exited_nodes}"
-            )
-            status, response = cluster.query("ads", {"type": "count"})
-            assert status == 200, f"a count query got {status}: {response}"
-        finally:
-            stop_event.set()
+        watchdog = MemoryWatchdog(cluster, max_resident_bytes)
+        assert cluster.request("PUT", "/v1/datasets/ads", {})[0] == 200
+        load_path = f"/v1/datasets/ads/loads/{cluster.request('POST', '/v1/datasets/ads/loads', {})[1]['load_id']}"
+        rows = "user_id,timestamp,event_type\n7,2026-11-01T10:00:00Z,click\n"
+        slice_path = f"{load_path}/parts/0/attempts/1/slices/0"
+        assert cluster.request("PUT", slice_path, rows, {"Content-Type": "text/csv"})[0] == 200
+        part = {"attempt": 1, "slice_count": slice_count, "event_count": 1}
+        print("finish the part:", cluster.request("PUT", f"{load_path}/parts/0", part))
+        print("commit:", cluster.request("POST", f"{load_path}/commit", timeout=30))
+        time.sleep(8)
+        exited_nodes = list_exited_nodes(cluster)
+        assert not exited_nodes, (
+            f"slice_count={slice_count}: nodes that exceeded {max_resident_bytes} bytes or exited: {exited_nodes}"
+        )
+        status, response = cluster.query("ads", {"type": "count"})
+        assert status == 200, f"a count query got {status}: {response}"
 
 
 @pytest.mark.slow
@@ -506,18 +394,10 @@ def test_large_slice_with_three_decimal_places_is_accepted():
             pytest.fail(f"expected 200, got {status} {reply}")
 
 
-def measure_peak_bytes(cluster: Cluster, row_count: int) -> int:
+def measure_ingest_bytes(cluster, row_count):
+    rows = "".join(f"{index % 1000},{1_700_000_000 + index},click,\n" for index in range(row_count))
     argv = [get_binary_path(), "ingest", "ads", "--url", cluster.urls[0]]
-    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) as process:
-        process.stdin.write("user_id,timestamp,event_type,event_id\n")
-        event_id = ""
-        process.stdin.writelines(
-            f"{index % 1000},{1_700_000_000 + index},click,{event_id}\n" for index in range(row_count)
-        )
-        process.stdin.close()
-        _, status, usage = os.wait4(process.pid, 0)
-    assert status == 0, status
-    return usage.ru_maxrss << 10
+    return measure_peak_bytes(argv, input="user_id,timestamp,event_type,event_id\n" + rows, text=True)
 
 
 @pytest.mark.slow
@@ -530,5 +410,5 @@ def test_ingest_of_endless_stream_has_constant_memory():
     max_growth_bytes = 100 << 20
     with Cluster(1) as cluster:
         assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {}})[0] == 200
-        peaks = [measure_peak_bytes(cluster, row_count) for row_count in row_counts]
+        peaks = [measure_ingest_bytes(cluster, row_count) for row_count in row_counts]
         assert peaks[1] - peaks[0] < max_growth_bytes, f"the peaks for {row_counts} rows are {peaks} bytes"

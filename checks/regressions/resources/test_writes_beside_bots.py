@@ -28,7 +28,7 @@ def test_concurrent_batches_beside_million_ties_stay_within_memory_limit():
         watchdog.run_command("load", "ads", cluster.write_file("night.csv", header + rows))
 
         def send_batch(index):
-            body = f"{header}anonymous,2026-11-01,buy,{'2026-12-01'},/cart{index}\n"
+            body = f"{header}anonymous,2026-11-01,buy,2026-12-01,/cart{index}\n"
             return cluster.request("POST", "/v1/datasets/ads/events", body, {"Content-Type": "text/csv"})
 
         with ThreadPoolExecutor(batch_count) as executor:

@@ -16,10 +16,7 @@ TIMEOUT_SECONDS = 130
 def check_deletion_on_full_group(free_bytes: int, send_batches: Callable[[Cluster], object] = send_short_feed) -> None:
     """Leave `free_bytes` on the replicas of one partition, call `send_batches`, and wait for a deletion."""
     with TmpfsCluster(6, disk_mebibytes=160, thread_count=1) as cluster:
-        for index in range(6):
-            cluster.start_node(index)
-        cluster.initialize(6)
-        cluster.wait_until_healthy(range(6))
+        cluster.start_first_nodes(6)
         cluster.create_dataset("ads")
         sequence = cluster.send_rows("ads", [(f"u{number}", 1790000000, "click") for number in range(10000)])
         assert cluster.query("ads", {"type": "count", "min_snapshot": sequence})[0] == 200

@@ -15,10 +15,7 @@ TIMEOUT_SECONDS = 60
 def check_restart_beside_full_replica(restarts_all_nodes: bool) -> None:
     """Restart the entry node or, if `restarts_all_nodes`, every live node. Then offer batches and a deletion."""
     with TmpfsCluster(6, disk_mebibytes=400, node_options=["--flush-interval", "5s"], thread_count=1) as cluster:
-        for index in range(6):
-            cluster.start_node(index)
-        cluster.initialize(6)
-        cluster.wait_until_healthy(range(6))
+        cluster.start_first_nodes(6)
         assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"url": "string"}})[0] == 200
         urls = cluster.request("GET", "/v1/cluster/partitions")[1]["partitions"][0]["replicas"]
         replicas = [cluster.urls.index(url.rstrip("/")) for url in urls]

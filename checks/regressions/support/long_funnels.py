@@ -45,4 +45,4 @@ def load_datasets(cluster: Cluster) -> None:
     write_events(cluster.directory / "ads.parquet")
     small_path = cluster.write_file("small.csv", "user_id,timestamp,event_type\n7,2026-01-01T00:00:00Z,click\n")
     for name, path in [("ads", cluster.directory / "ads.parquet"), ("small", small_path)]:
-        cluster.run_command("load", name, path).check_returncode()
+        cluster.run_checked_command("load", name, path)

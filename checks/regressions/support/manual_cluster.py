@@ -36,6 +36,13 @@ class ManualCluster(Cluster):
             lambda: self.request("POST", "/v1/cluster/init", {"node_count": node_count})[0] == 200, 30, "cluster init"
         )
 
+    def start_first_nodes(self, node_count):
+        """Start the nodes below `node_count` as a new cluster, and wait until it is healthy."""
+        for index in range(node_count):
+            self.start_node(index)
+        self.initialize(node_count)
+        self.wait_until_healthy(range(node_count))
+
     def wait_until_healthy(self, indexes, timeout=90):
         def is_healthy():
             status, body = self.request("GET", "/v1/cluster", index=indexes[0])

@@ -1,12 +1,11 @@
 """Stands in for the kernel's OOM killer."""
 
-import re
 import threading
 import time
 from contextlib import suppress
-from pathlib import Path
 
 from support.harness import Cluster, has_exited
+from support.node_processes import get_anonymous_bytes
 
 
 class MemoryWatchdog:
@@ -20,8 +19,7 @@ class MemoryWatchdog:
         while self.cluster.directory.exists():
             for index, pid in list(self.cluster.pids.items()):
                 with suppress(OSError, KeyError):
-                    match = re.search(r"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
-                    byte_count = int(match.group(1)) * 1024 if match else 0
+                    byte_count = get_anonymous_bytes(pid)
                     self.peak_bytes = max(self.peak_bytes, byte_count)
                     if byte_count > self.max_bytes:
                         self.cluster.signal_node(index, 9)

@@ -47,7 +47,7 @@ def test_deletion_succeeds_after_lost_reply():
             ("report", "save", "ads", "daily", '{"type": "count"}'),
             ("load-begin", "new", events_path, "--idempotency-key", "first"),
         ]:
-            assert cluster.run_command(*arguments).returncode == 0
+            cluster.run_checked_command(*arguments)
         problems = []
         for arguments in [
             ("table", "drop", "ads", "campaigns", "--yes"),
@@ -368,7 +368,7 @@ def test_reused_key_is_refused_if_only_null_word_differs():
         assert cluster.request("PUT", path, {"properties": {"name": "string"}})[0] == 200
         header = "user_id,timestamp,event_type,event_id,name\n"
         assert cluster.request("POST", f"{path}/events", f"{header}ana,2026-11-01,click,1,\n", headers)[0] == 200
-        body = f"{header}ana,2026-11-01,click,1,{'NULL'}\n"
+        body = f"{header}ana,2026-11-01,click,1,NULL\n"
         status, reply = cluster.request("POST", f"{path}/events", body, headers)
         assert status == 409, f"expected 409 for other events, got {status} {reply}"
 

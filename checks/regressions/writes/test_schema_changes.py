@@ -114,7 +114,7 @@ def test_aborted_load_leaves_no_inferred_type(cluster):
     path = "/v1/datasets/ads"
     assert cluster.request("PUT", path, {"properties": {"price": "unknown"}})[0] == 200
     load_path = f"{path}/loads/{cluster.request('POST', path + '/loads', {})[1]['load_id']}"
-    body = f"user_id,timestamp,event_type,price\nana,2026-11-01,purchase,{'free'}\n"
+    body = "user_id,timestamp,event_type,price\nana,2026-11-01,purchase,free\n"
     slice_path = f"{load_path}/parts/0/attempts/1/slices/0"
     assert cluster.request("PUT", slice_path, body, {"Content-Type": "text/csv"})[0] == 200
     assert cluster.request("DELETE", load_path)[0] == 200
