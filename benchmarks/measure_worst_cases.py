@@ -23,9 +23,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
-import numpy
-import pyarrow
-import pyarrow.parquet
+from support.bot_attribution import ALL_MODELS_QUERY, start_bot_cluster
 from support.harness import Cluster
 from support.kafka_broker import KafkaBroker, consume_until_end, count_events
 from support.memory_watchdog import MemoryWatchdog
@@ -77,21 +75,9 @@ def pin_nodes(cluster: Cluster, core_count: int) -> None:
 
 def measure_bot_attribution() -> None:
     """Every event of a bot with ten million of 200 types is attributed to all earlier ones, by all models."""
-    generator, rows = numpy.random.default_rng(1), numpy.arange(10_000_000)
-    type_codes = generator.integers(0, 200, len(rows), dtype="int32")
-    columns = {
-        "user_id": rows * 0,
-        "timestamp": pyarrow.array(1_760_000_000_000_000 + rows * 250_000, pyarrow.timestamp("us", "UTC")),
-        "event_type": pyarrow.DictionaryArray.from_arrays(type_codes, [f"type_{index}" for index in range(200)]),
-        "campaign": generator.integers(0, 50, len(rows)),
-    }
-    models = ["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"]
-    query = {"type": "attribution", "conversion": {}, "touches": [{}], "breakdown": ["campaign"], "models": models}
-    with Cluster(1, ["--memory-limit", "4GB"], thread_count=8) as cluster:
-        pyarrow.parquet.write_table(pyarrow.table(columns), cluster.directory / "events.parquet")
-        cluster.run_checked_command("load", "ads", cluster.directory / "events.parquet")
+    with start_bot_cluster() as cluster:
         with print_duration("query"):
-            status, reply = cluster.query("ads", query, timeout=90)
+            status, reply = cluster.query("ads", ALL_MODELS_QUERY, timeout=90)
         print(f"  status {status}", reply if status != 200 else "")
 
 

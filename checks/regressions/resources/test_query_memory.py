@@ -10,6 +10,7 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
+from support.bot_attribution import ALL_MODELS_QUERY, start_bot_cluster
 from support.harness import Cluster, wait_until
 from support.memory_watchdog import MemoryWatchdog
 from support.node_processes import list_exited_nodes
@@ -273,3 +274,13 @@ def test_small_lookup_table_fits_query_budget():
         watchdog.check_nodes("query")
         assert status == 200, f"the count got {status} {answer}"
         assert answer["rows"][0]["events"] == expected_count, f"expected {expected_count} events: {answer['rows']}"
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="The state for the bot's conversions exceeds the query budget")
+def test_attribution_of_every_event_of_bot_is_answered():
+    """Each of a bot's ten million events is attributed to all earlier ones by all models, under a limit of 4 GB."""
+    with start_bot_cluster() as cluster:
+        status, reply = cluster.query("ads", ALL_MODELS_QUERY, timeout=90)
+        if status != 200:
+            pytest.fail(f"status {status}: {reply}")

@@ -128,7 +128,7 @@ def test_identical_rows_of_one_user_load_within_memory_limit():
         with open(path, "w") as file:
             file.write("user_id,timestamp,event_type,url\n")
             file.writelines("7,1780000000000,click,/a\n" for _ in range(row_count))
-        watchdog = MemoryWatchdog(cluster, max_resident_bytes)
+        MemoryWatchdog(cluster, max_resident_bytes)
         result = cluster.run_command("load", "ads", path, "--threads", 1, "--retry-timeout", "2s")
         assert not wait_for_exits(cluster, 2), f"the node exceeded {max_resident_bytes} bytes"
         assert result.returncode == 0, result.stderr
@@ -345,7 +345,7 @@ def test_wrong_slice_count_ends_no_node():
     max_resident_bytes = 1_500_000_000
 
     with Cluster(3, node_options=["--memory-limit", "1GB"]) as cluster:
-        watchdog = MemoryWatchdog(cluster, max_resident_bytes)
+        MemoryWatchdog(cluster, max_resident_bytes)
         assert cluster.request("PUT", "/v1/datasets/ads", {})[0] == 200
         load_path = f"/v1/datasets/ads/loads/{cluster.request('POST', '/v1/datasets/ads/loads', {})[1]['load_id']}"
         rows = "user_id,timestamp,event_type\n7,2026-11-01T10:00:00Z,click\n"
