@@ -1,4 +1,4 @@
-"""Fixtures, and the division of PORT_RANGE among the workers of pytest-xdist."""
+"""Fixtures of the regression tests."""
 
 import copy
 import os
@@ -10,23 +10,15 @@ import pytest
 
 pytest.register_assert_rewrite("support")
 
-from support.harness import Cluster, get_port_range
+from support.harness import PORT_RESERVATIONS, Cluster
 from support.namespaces import enter_private_namespaces
-
-
-def pytest_configure(config):
-    if worker := getattr(config, "workerinput", None):
-        lowest_port, highest_port = get_port_range()
-        port_count = (highest_port - lowest_port) // worker["workercount"]
-        first_port = lowest_port + port_count * int(worker["workerid"].removeprefix("gw"))
-        os.environ["PORT_RANGE"] = f"{first_port}-{first_port + port_count - 1}"
 
 
 @pytest.fixture(autouse=True)
 def restore_process_state():
-    """Undo changes to the environment and the CPU affinity, which tests make for the processes that they start."""
+    """Release the ports of a test, and undo its changes to the environment and the CPU affinity."""
     cores = os.sched_getaffinity(0)
-    with mock.patch.dict(os.environ):
+    with mock.patch.dict(os.environ), PORT_RESERVATIONS:
         yield
     os.sched_setaffinity(0, cores)
 

@@ -24,7 +24,8 @@ def send_batch(cluster):
     assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"url": "string"}})[0] == 200
     body = "user_id,timestamp,event_type,url\n" + ROWS
     status, reply = cluster.request("POST", "/v1/datasets/ads/events", body, {"Content-Type": "text/csv"})
-    assert status in (200, 429), reply
+    if status not in (200, 429):
+        pytest.fail(f"expected 200 or 429, got {status} {reply}")
     print(f"the batch got {status}")
 
 

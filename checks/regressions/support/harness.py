@@ -10,10 +10,12 @@ import tempfile
 import time
 import urllib.error
 import urllib.request
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[3]
 RELEASE_COMMITS = dict(map(str.split, (Path(__file__).parents[1] / "releases.txt").read_text().splitlines()))
+PORT_RESERVATIONS = ExitStack()
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -34,24 +36,27 @@ def wait_until(predicate, timeout, description):
     return value
 
 
-def get_port_range():
+def reserve_ports(port_count):
+    """Return the first of `port_count` consecutive free ports in PORT_RANGE, and a reservation to close after use.
+
+    It has UDP sockets with the numbers of the TCP ports, which keep other tests off a port while its node is down.
+    """
     lowest_port, highest_port = map(int, os.environ.get("PORT_RANGE", "20000-32000").split("-"))
-    return lowest_port, highest_port
+    for _ in range(1000):
+        first_port = random.SystemRandom().randrange(lowest_port, highest_port - port_count)
+        with suppress(OSError), ExitStack() as reservation:
+            for port in range(first_port, first_port + port_count):
+                reservation.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
+                socket.create_server(("127.0.0.1", port)).close()
+            return first_port, reservation.pop_all()
+    raise OSError(f"no {port_count} consecutive free ports in {lowest_port}-{highest_port}")
 
 
 def find_free_ports(port_count):
-    """Return the first of `port_count` consecutive free loopback ports in PORT_RANGE."""
-    lowest_port, highest_port = get_port_range()
-    for _ in range(1000):
-        first_port = random.SystemRandom().randrange(lowest_port, highest_port - port_count)
-        try:
-            for port in range(first_port, first_port + port_count):
-                with socket.socket() as listener:
-                    listener.bind(("127.0.0.1", port))
-            return first_port
-        except OSError:
-            continue
-    raise OSError(f"no {port_count} consecutive free ports in {lowest_port}-{highest_port}")
+    """Return the first of `port_count` consecutive ports that are reserved until the test ends."""
+    first_port, reservation = reserve_ports(port_count)
+    PORT_RESERVATIONS.push(reservation)
+    return first_port
 
 
 def send_request(method, url, body=None, headers=None, timeout=30):
@@ -95,7 +100,7 @@ class Cluster:
     def __enter__(self):
         self.temporary_directory = tempfile.TemporaryDirectory(prefix="userseq-test-")
         self.directory = Path(self.temporary_directory.name).resolve()
-        self.first_port = find_free_ports(self.node_count + 9)
+        self.first_port, self.port_reservation = reserve_ports(self.node_count + 9)
         try:
             self.start()
         except BaseException:
@@ -105,6 +110,7 @@ class Cluster:
 
     def __exit__(self, *_):
         self.stop()
+        self.port_reservation.close()
         self.temporary_directory.cleanup()
 
     def start(self):

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from support.harness import Cluster
 
 BATCH_COUNT = 40
@@ -15,7 +17,8 @@ def send_short_feed(cluster: Cluster) -> int:
         rows = "".join(f"u{first_user + index},1790000001,view\n" for index in range(BATCH_ROW_COUNT))
         body = "user_id,timestamp,event_type\n" + rows
         status, reply = cluster.request("POST", "/v1/datasets/ads/events", body, {"Content-Type": "text/csv"})
-        assert status in (200, 429), reply
+        if status not in (200, 429):
+            pytest.fail(f"expected 200 or 429, got {status} {reply}")
         sequences += [reply["sequence"]] if status == 200 else []
         time.sleep(0.1)
     print(f"{len(sequences)} of {BATCH_COUNT} batches were acknowledged")
