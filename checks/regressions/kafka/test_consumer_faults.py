@@ -230,6 +230,7 @@ def test_consumer_needs_no_group_coordinator():
     message_count = 1000
     timeout_seconds = 40
     with Cluster() as cluster, KafkaBroker({"events": 1}) as broker, socket.socket() as refusing_socket:
+        refusing_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         refusing_socket.bind(("127.0.0.1", port := find_free_ports(1)))
         broker.handle_find_coordinator = lambda _: (
             struct.pack(">hi", 0, 2) + encode_string("127.0.0.1") + struct.pack(">i", port)

@@ -145,6 +145,7 @@ class KafkaBroker:
 
         self.port = find_free_ports(1)
         self.address = f"127.0.0.1:{self.port}"
+        socketserver.ThreadingTCPServer.allow_reuse_address = True
         self.server = socketserver.ThreadingTCPServer(("127.0.0.1", self.port), Handler)
         self.server.daemon_threads = True
         threading.Thread(target=self.server.serve_forever, daemon=True).start()
