@@ -79,11 +79,11 @@ pub enum IdentityPrecision {
 }
 
 impl IdentityPrecision {
-    /// Returns a number that orders `decimal`, and that is equal for decimals of one identity.
+    /// Returns `decimal` at this precision, in trillionths.
     #[inline]
     pub fn to_key(self, decimal: StoredDecimal) -> i128 {
         match self {
-            Self::Rounded => decimal.to_millionths(),
+            Self::Rounded => Amount::from_millionths(decimal.to_millionths()).0,
             Self::Exact => decimal.to_amount().0,
         }
     }

@@ -16,8 +16,22 @@ pub const GENERATED_ID_COLUMN: &str = "_generated_id";
 pub struct SourceId(pub u64);
 
 impl SourceId {
-    /// Set in every source that a writer names. The others are reserved for migrated rows.
-    pub(crate) const WRITER_FLAG: u64 = 1 << 63;
+    /// That of [`GeneratedId::from_occurrence`].
+    pub const UNASSIGNED: Self = Self(0);
+    /// In a run, stands for [`Self::from_migrated_values`] of its row's values.
+    pub const EXACT_VALUES: Self = Self(1);
+    /// The same, with decimals rounded to six places.
+    pub const ROUNDED_VALUES: Self = Self(2);
+    /// In a stored column of sources, marks a row that has an `event_id`.
+    pub const EXPLICIT: Self = Self(3);
+    /// The least source that is a hash. The others never leave storage.
+    const MIGRATED_FLAG: u64 = 1 << 62;
+    const WRITER_FLAG: u64 = 1 << 63;
+
+    /// Returns the source of a row of formats 1 to 4 whose values have `hash`.
+    pub fn from_migrated_values(hash: u64) -> Self {
+        Self(hash >> 2 | Self::MIGRATED_FLAG)
+    }
 
     /// Hashes `parts`, the first of which should name the kind of source. The result is stored, and must never change.
     pub fn from_parts(parts: &[&[u8]]) -> Self {
@@ -60,7 +74,7 @@ impl GeneratedId {
     /// Returns the id that formats 1 to 4 store: the index of a row among those with the same values.
     #[inline]
     pub const fn from_occurrence(occurrence: u32) -> Self {
-        Self { source: SourceId(0), number: occurrence as u64 }
+        Self { source: SourceId::UNASSIGNED, number: occurrence as u64 }
     }
 }
 
@@ -78,9 +92,9 @@ impl FromStr for GeneratedId {
             let (source, number) = text.split_once('-').filter(|(source, _)| source.len() == 16)?;
             Some(Self { source: SourceId(u64::from_str_radix(source, 16).ok()?), number: number.parse().ok()? })
         };
-        parse_id().filter(|id| !id.is_position()).ok_or_else(|| {
+        parse_id().filter(|id| !id.is_position() && id.source.0 >= SourceId::MIGRATED_FLAG).ok_or_else(|| {
             Error::invalid_request(format!(
-                "{text:?} is not a generated id, which has 16 hexadecimal digits, a hyphen and a number below 2^62"
+                "{text:?} is not a generated id of an export, which has 16 hexadecimal digits, a hyphen and a number"
             ))
         })
     }
@@ -95,7 +109,9 @@ mod tests {
     fn an_id_equals_its_parsed_spelling() {
         let id = GeneratedId { source: SourceId::from_parts(&[b"file", b"content"]), number: 12 };
         assert_eq!(id.to_string().parse::<GeneratedId>().unwrap(), id);
-        for text in ["", "12", "ab-1", "800000000000000g-1", "8000000000000000-4611686018427387904"] {
+        for text in
+            ["", "12", "ab-1", "0000000000000003-1", "800000000000000g-1", "8000000000000000-4611686018427387904"]
+        {
             assert!(text.parse::<GeneratedId>().is_err(), "{text:?}");
         }
     }

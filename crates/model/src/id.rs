@@ -205,7 +205,9 @@ impl IdColumn {
         if id == GeneratedId::from_occurrence(id.number as u32) {
             return Self::GENERATED_TAG | id.number;
         }
-        generated_ids.push(id);
+        if generated_ids.last() != Some(&id) {
+            generated_ids.push(id);
+        }
         Self::ASSIGNED_TAG | (generated_ids.len() - 1) as u64
     }
 

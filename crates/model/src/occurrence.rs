@@ -116,9 +116,7 @@ fn add_values(
     for index in indexes {
         let encoding = &mut encodings[get_position(index)];
         let precision = encoding.1;
-        // In one unit, so that a row with up to six places has one hash under every precision.
-        let scale = if precision == IdentityPrecision::Rounded { crate::Amount::from_millionths(1).0 } else { 1 };
-        let to_number = |decimal| precision.to_key(decimal) * scale;
+        let to_number = |decimal| precision.to_key(decimal);
         match column {
             PropertyColumn::String(texts) => encoding.add_property(name, texts.get(index)),
             PropertyColumn::Decimal(numbers) => encoding.add_property(name, numbers.get_decimal(index).map(to_number)),

@@ -6,7 +6,8 @@
 //!                                         CONFIG is the generator's JSON configuration
 //! ```
 //!
-//! Files are written below `TMPDIR`.
+//! Files are written below `TMPDIR`. `IDS=generated` replaces the event ids by those of files and live batches without
+//! any, and `IDS=kafka` gives live rows those of 16 Kafka partitions.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use anyhow::{Result, bail, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
 use userseq_generator::{Config, Generator};
-use userseq_model::{HashRange, Sequence};
+use userseq_model::{EventBatch, GeneratedId, HashRange, Id, IdColumn, Sequence, SourceId};
 use userseq_storage::{Disk, LocalDisk, Slice, Store, StoreOptions};
 
 #[global_allocator]
@@ -51,13 +52,43 @@ impl Stages {
     }
 }
 
+/// Replaces the event ids of `batch` if `IDS` is set. `create_id` gets its value and the index of a row.
+fn replace_ids(mut batch: EventBatch, create_id: impl Fn(&str, u64) -> GeneratedId) -> EventBatch {
+    if let Ok(mode) = std::env::var("IDS") {
+        batch.event_ids = IdColumn::default();
+        (0..batch.len() as u64).for_each(|row| batch.event_ids.push(Id::Generated(create_id(&mode, row))));
+    }
+    batch
+}
+
+fn assign_file_ids(batch: EventBatch, file_index: u64, first_row: u64) -> EventBatch {
+    let source = SourceId::from_parts(&[b"file", &file_index.to_le_bytes()]);
+    replace_ids(batch, |_, row| GeneratedId::from_position(source, first_row + row))
+}
+
+fn assign_live_ids(batch: EventBatch, batch_index: u64) -> EventBatch {
+    let create_source = |index: u64| SourceId::from_parts(&[b"live", &index.to_le_bytes()]);
+    let first_row = batch_index * batch.len() as u64;
+    replace_ids(batch, |mode, row| match mode {
+        "kafka" => GeneratedId { source: create_source((first_row + row) % 16), number: (first_row + row) / 16 },
+        _ => GeneratedId { source: create_source(batch_index), number: row },
+    })
+}
+
 fn measure_load(disk: Arc<dyn Disk>, paths: &[String]) -> Result<()> {
     let inputs: Vec<Input> =
         paths.iter().map(|path| Input::open(path, &ReadOptions::default())).collect::<Result<_, _>>()?;
     let (schema, mut stages) = (infer_schema(&inputs)?, Stages::default());
     let mut staged_slices = vec![Vec::new(); PARTITION_COUNT];
     let batches = inputs.iter().map(|input| input.read_batches(&schema)).collect::<Result<Vec<_>, _>>()?;
-    let mut batches = batches.into_iter().flatten();
+    let mut batches = batches.into_iter().zip(0..).flat_map(|(batches, file_index)| {
+        let mut row_count = 0;
+        batches.map(move |batch| {
+            let batch = assign_file_ids(batch?, file_index, row_count);
+            row_count += batch.len() as u64;
+            Ok(batch)
+        })
+    });
     loop {
         let part = stages.measure("read", || take_slice_batches(&mut batches))?;
         if part.is_empty() {
@@ -95,7 +126,7 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
     let (schema, config, mut stages) = (generator.schema(), generator.config(), Stages::default());
     let store = Store::open(disk, "store", HashRange::FULL, StoreOptions::default())?;
     let parts =
-        (0..generator.history_part_count()).map(|part| Slice::from_batches(&[generator.generate_history_part(part)]));
+        (0..generator.history_part_count()).map(|part| Slice::from_batches(&[assign_file_ids(generator.generate_history_part(part), part as u64, 0)]));
     store.apply_load(Sequence(1), store.prepare_load(&schema, &parts.collect::<Result<Vec<_>, _>>()?)?)?;
     let base = store.statistics();
 
@@ -104,7 +135,7 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
     let base_user_count = count_stored_users(&store)?;
     for epoch in 0..epoch_count {
         let indexes = epoch * batches_per_epoch..(epoch + 1) * batches_per_epoch;
-        let batches: Vec<_> = indexes.map(|index| generator.generate_live_batch(index)).collect();
+        let batches: Vec<_> = indexes.map(|index| assign_live_ids(generator.generate_live_batch(index), index)).collect();
         let segments = batches.chunks(BATCHES_PER_SEGMENT).map(Slice::from_batches);
         let slices = stages.measure("slice", || segments.collect::<Result<Vec<_>, _>>())?;
         log_bytes += slices.iter().map(|slice| slice.as_bytes().len()).sum::<usize>();
@@ -135,7 +166,13 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
         user_count_sum as f64 / epoch_count as f64 / base_user_count as f64,
         peak_memory_bytes >> 20,
     );
-    measure_nightly_load(&store, generator, live_event_count / 3)
+    if std::env::var_os("IDS").is_none() {
+        measure_nightly_load(&store, generator, live_event_count / 3)?;
+    }
+    store.compact()?;
+    let end = store.statistics();
+    println!("bytes/event after compaction: {:.2}", end.visible_bytes as f64 / end.event_count as f64);
+    Ok(())
 }
 
 fn measure_nightly_load(store: &Store, generator: &Generator, event_count: u64) -> Result<()> {

@@ -16,7 +16,6 @@ mod mask;
 mod migration;
 mod options;
 mod packed;
-mod rounded_ranges;
 mod run;
 mod selection;
 mod slice;
@@ -33,7 +32,7 @@ pub use format::{
     CodeAutomaton, IdBuffer, PropertyView, StoredId, StoredIds, StoredText, StyledUuid, TextBuffer,
     get_thread_read_time,
 };
-pub use identity::compare_event_ids;
+pub use identity::compare_ties;
 pub use options::StoreOptions;
 pub use packed::{PADDING_BYTES, PackedColumn, has_wide_vectors};
 pub use run::{

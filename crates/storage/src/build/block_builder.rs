@@ -1,34 +1,17 @@
-//! Sorts the rows of one block by (type, user, timestamp, event id) and resolves duplicates.
-
-use std::cmp::Ordering;
-
-use userseq_model::{Id, IdColumn};
+//! Sorts the rows of one block by (type, user, timestamp) and resolves their ties.
 
 use super::dropped_rows::DroppedRows;
 use super::index_builder::IndexBuilder;
 use super::ordered_rows::OrderedRows;
 use super::sort::sort_by_spread_key;
 use super::table::Table;
+use super::ties::{SortKey, TieResolver};
 use super::users::User;
-use crate::StoredId;
 use crate::format::{ContainerWriter, RowColumns};
 use crate::run::{BlockDescriptor, BlockInfo, SectionDescriptor};
 
-/// What happens to rows of one identity.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum DuplicatePolicy {
-    /// The first row is kept.
-    KeepFirst,
-    /// Identical rows with derived ids are all kept, and numbered from 0 unless they [keep their
-    /// numbers](IdColumn::keep_occurrences). Otherwise the first row is kept.
-    RenumberDerived,
-}
-
 /// The mean length of the sorted sequences in a user's rows above which merging them beats distributing the rows.
 const MIN_SORTED_SEQUENCE_LEN: usize = 64;
-
-/// A timestamp and the number of its row in the table.
-type SortKey = (i64, u32);
 
 #[derive(Default)]
 struct SectionBuilder {
@@ -49,7 +32,7 @@ impl SectionBuilder {
         &mut self,
         (user, user_index): (User, u32),
         table: &mut Table,
-        policy: DuplicatePolicy,
+        resolver: &mut TieResolver,
         scratch: &mut Vec<SortKey>,
     ) {
         let start = self.finished_len();
@@ -57,7 +40,7 @@ impl SectionBuilder {
         self.dropped_rows.add_rows(keys.len());
         if !keys.is_sorted_by(|left, right| left.0 < right.0) {
             sort_by_timestamp(keys, scratch);
-            let kept_count = resolve_ties(keys, table, policy, |table, kept_row, row| {
+            let kept_count = resolver.resolve_ties(keys, table, |table, kept_row, row| {
                 self.dropped_rows.record_drop(table, user, kept_row, row);
             });
             self.keys.truncate(start + kept_count);
@@ -104,62 +87,6 @@ fn sort_by_timestamp(keys: &mut [SortKey], scratch: &mut Vec<SortKey>) {
     }
 }
 
-/// Orders keys of equal timestamp by event id and moves the kept ones to the front. Returns their count.
-/// In a load, `record_drop` gets the kept row and the dropped one of each pair.
-fn resolve_ties(
-    keys: &mut [SortKey],
-    table: &mut Table,
-    policy: DuplicatePolicy,
-    mut record_drop: impl FnMut(&Table, u32, u32),
-) -> usize {
-    let Some(mut start) = keys.windows(2).position(|pair| pair[0].0 == pair[1].0) else { return keys.len() };
-    let mut kept_count = start;
-    while start < keys.len() {
-        let end = start + keys[start..].iter().take_while(|key| key.0 == keys[start].0).count();
-        if end - start > 1 {
-            keys[start..end].sort_unstable_by(|left, right| {
-                let get_position = |row| (table.get_origin(row), row);
-                compare_rows(table, left.1, right.1, DuplicatePolicy::KeepFirst)
-                    .then_with(|| get_position(left.1).cmp(&get_position(right.1)))
-            });
-        }
-        keys[kept_count] = keys[start];
-        kept_count += 1;
-        for index in start + 1..end {
-            let (previous_row, row) = (keys[kept_count - 1].1, keys[index].1);
-            if compare_rows(table, previous_row, row, policy).is_eq() {
-                match (policy, table.get_event_id(previous_row)) {
-                    (DuplicatePolicy::RenumberDerived, StoredId::Plain(Id::Generated(id))) => {
-                        let word = &mut table.event_ids[row as usize];
-                        *word = (*word).max(IdColumn::GENERATED_TAG | (id.number + 1));
-                    }
-                    (DuplicatePolicy::RenumberDerived, _) => {
-                        record_drop(table, previous_row, row);
-                        continue;
-                    }
-                    (DuplicatePolicy::KeepFirst, _) => continue,
-                }
-            }
-            keys[kept_count] = keys[index];
-            kept_count += 1;
-        }
-        start = end;
-    }
-    kept_count
-}
-
-fn compare_rows(table: &Table, left_row: u32, right_row: u32, policy: DuplicatePolicy) -> Ordering {
-    match (table.get_event_id(left_row), table.get_event_id(right_row)) {
-        (StoredId::Plain(Id::Generated(left)), StoredId::Plain(Id::Generated(right))) => {
-            table.compare_values(left_row, right_row).then(match policy {
-                DuplicatePolicy::KeepFirst => left.cmp(&right),
-                DuplicatePolicy::RenumberDerived => Ordering::Equal,
-            })
-        }
-        (left, right) => left.cmp(&right),
-    }
-}
-
 /// Collects users, in (hash, id) order, until they are written as one block.
 #[derive(Default)]
 pub(super) struct BlockBuilder {
@@ -174,9 +101,8 @@ pub(super) struct BlockBuilder {
 }
 
 impl BlockBuilder {
-    /// Adds `rows`, which belong to `user` and must not be empty. Under
-    /// [`DuplicatePolicy::RenumberDerived`], derived ids must have passed [`IdColumn::reset_occurrence`].
-    pub fn add_user(&mut self, table: &mut Table, user: User, rows: &[u32], policy: DuplicatePolicy) {
+    /// Adds `rows`, which belong to `user` and must not be empty.
+    pub fn add_user(&mut self, table: &mut Table, user: User, rows: &[u32], resolver: &mut TieResolver) {
         self.sections.resize_with(table.event_types.entries().len(), SectionBuilder::default);
         let (type_codes, timestamps) = (&table.type_codes[..], &table.timestamps[..]);
         for rows in rows.chunk_by(|&left, &right| type_codes[left as usize] == type_codes[right as usize]) {
@@ -191,7 +117,7 @@ impl BlockBuilder {
             self.sections[type_code as usize].finish_user(
                 (user, self.users.len() as u32),
                 table,
-                policy,
+                resolver,
                 &mut self.scratch,
             );
         }

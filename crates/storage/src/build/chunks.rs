@@ -2,11 +2,11 @@
 
 use userseq_model::HashRange;
 
+use super::BuildPlan;
 use super::large_user::{SAMPLES_PER_PART, TimeSlice};
 use super::source::Source;
 use super::source_reader::SourceReader;
 use super::table::Table;
-use super::{BuildPlan, DuplicatePolicy};
 use crate::Result;
 
 /// A part of the input.
@@ -103,8 +103,8 @@ impl BuildPlan<'_> {
     }
 
     /// Returns at least two ascending parts that have all rows of `part`: about `part_count` of equal row counts, and
-    /// one for each user that has as many. It returns nothing if `part` cannot be divided. In a load it may instead
-    /// return one part whose copies of an event it has resolved.
+    /// one for each user that has as many. It returns nothing if `part` cannot be divided. In a write it may instead
+    /// return one part whose ties it has resolved.
     pub(super) fn split_part<'a>(&'a self, part: &Part<'a>, part_count: usize) -> Result<Option<Vec<Part<'a>>>> {
         let user_rows;
         let slice = match part {
@@ -117,11 +117,16 @@ impl BuildPlan<'_> {
             }
             Part::TimeSlice(slice) => slice,
         };
-        let slices = match Some(slice.split(part_count)?).filter(|slices| slices.len() > 1) {
-            None if self.duplicate_policy == DuplicatePolicy::RenumberDerived => slice.split_copies()?,
-            slices => slices,
-        };
-        Ok(slices.map(|slices| slices.into_iter().map(Part::TimeSlice).collect()))
+        if !slice.is_one_user() {
+            return Ok(None);
+        }
+        let may_divide_ties = !self.kind.is_write() || slice.dropped_counts.is_some();
+        let mut slices = slice.split(part_count, may_divide_ties)?;
+        Ok(match slices.len() {
+            2.. => Some(slices.into_iter().map(Part::TimeSlice).collect()),
+            1 if !may_divide_ties => Some(vec![Part::TimeSlice(self.resolve_large_ties(slices.remove(0))?)]),
+            _ => None,
+        })
     }
 
     /// Tiles `range` at the quantiles of a sample of its rows.

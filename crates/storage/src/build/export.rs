@@ -1,5 +1,6 @@
 //! Decodes runs back into event batches, one page of bounded size at a time.
 
+use std::convert::Infallible;
 use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,7 +19,8 @@ use super::survey::MergeOutcome;
 use super::table::Table;
 use super::users::{User, UserGroups};
 use crate::format::{Cells, CodeSet, TextOrder};
-use crate::{IdBuffer, Result, RunView, Snapshot};
+use crate::migration::occurrences;
+use crate::{IdBuffer, Result, RunView, Snapshot, StoredId};
 
 const BATCH_ROWS: usize = 1 << 16;
 /// The memory of a decoded row, besides its properties.
@@ -244,9 +246,25 @@ impl Chunk {
         for (&row, position) in rows.iter().zip(positions) {
             user_index += usize::from(self.user_offsets[user_index + 1] as usize == position);
             batch.user_ids.push(table.users.get_id(self.users[user_index]).spell(&mut IdBuffer::default()));
-            batch.event_ids.push(table.get_event_id(row).spell(&mut IdBuffer::default()));
+            batch.event_ids.push(self.get_exported_id(row).spell(&mut IdBuffer::default()));
         }
         batch
+    }
+
+    fn get_exported_id(&self, row: u32) -> StoredId<'_> {
+        let Ok(id) = occurrences::expand_id(self.table.get_event_id(row), |precision, hasher| {
+            for (name_rank, sort_key) in self.table.iter_pairs(row, precision) {
+                let index = self.table.name_order[name_rank];
+                hasher.add_text(&self.table.properties[index].property.name);
+                if self.table.properties[index].cells.is_string {
+                    hasher.add_text(self.dictionaries[index].get(sort_key as usize - 1));
+                } else {
+                    hasher.add_number(sort_key);
+                }
+            }
+            Ok::<_, Infallible>(())
+        });
+        id
     }
 
     fn create_column(&self, property_index: usize, positions: Range<usize>) -> Option<PropertyColumn> {

@@ -1,21 +1,20 @@
 //! Divides a large user into time slices, so that a bot of any size needs the memory of one block.
 //!
-//! Invariant: slices are ranges of [`EventKey`]s, so the rows of one identity are always in one slice. A load
-//! first resolves the [copies](super::copies) of an event that would exceed a slice.
+//! Invariant: slices are ranges of [`EventKey`]s. A write divides the rows of one timestamp only after it has
+//! [resolved](super::large_ties) them, so the rows of one identity are always in one slice.
 
-use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{DuplicateCounts, HashRange, OwnedId, PrecisionMap};
+use userseq_model::{DuplicateCounts, GeneratedId, HashRange, OwnedId, PrecisionMap};
 
+use super::BuildPlan;
 use super::source::{Entry, RowGroup, Source};
-use super::{BuildPlan, DuplicatePolicy};
 use crate::format::Container;
-use crate::identity::IdKey;
+use crate::identity::{OrderKey, RowReader};
 use crate::packed::{OwnedColumn, Packing};
-use crate::{PackedColumn, Result};
+use crate::{PackedColumn, Result, StoredId};
 
 /// The number of rows that are sampled for each part of a split.
 pub(super) const SAMPLES_PER_PART: usize = 64;
@@ -27,7 +26,7 @@ const MAX_PART_COUNT: usize = 16;
 pub(super) struct EventKey {
     timestamp: i64,
     /// `None` precedes all events of `timestamp`.
-    id: Option<IdKey>,
+    id: Option<OrderKey>,
 }
 
 /// Ascending row numbers.
@@ -55,10 +54,10 @@ impl RowSet {
     }
 }
 
-/// The occurrences that a load has given to the copies of one event in one slice.
-struct Occurrences {
+/// The ranks that a load has given to the rows of one timestamp in one slice.
+struct Ranks {
     rows: RowSet,
-    /// One for each of `rows`.
+    /// For each of `rows`, its rank plus 1, or 0 if its stored id is final.
     numbers: Vec<u32>,
 }
 
@@ -68,11 +67,8 @@ pub(super) struct UserRows<'a> {
     pub id: OwnedId,
     entry: Entry<'a>,
     pub rows: RowSet,
-    /// They replace the stored occurrences, and are set only if all rows have the same values.
-    occurrences: Option<Arc<Occurrences>>,
-    /// A load numbers identical rows itself, so their stored occurrences must not separate them.
-    ignores_occurrences: bool,
-    identity_precision: &'a PrecisionMap,
+    ranks: Option<Arc<Ranks>>,
+    legacy_precision: &'a PrecisionMap,
 }
 
 impl UserRows<'_> {
@@ -95,19 +91,26 @@ impl UserRows<'_> {
         self.get_row(0)..self.get_row(self.count_rows() - 1) + 1
     }
 
-    /// Gives each row the corresponding one of `numbers` as its occurrence.
-    pub fn set_occurrences(&mut self, numbers: Vec<u32>) {
-        self.occurrences = Some(Arc::new(Occurrences { rows: self.rows.clone(), numbers }));
+    /// Sets the [`Ranks::numbers`] of the rows, unless `numbers` is empty.
+    pub fn set_ranks(&mut self, numbers: Vec<u32>) {
+        self.ranks = (!numbers.is_empty()).then(|| Arc::new(Ranks { rows: self.rows.clone(), numbers }));
     }
 
-    /// Returns the occurrence of `row`, if one was set.
-    pub fn find_occurrence(&self, row: usize) -> Option<u32> {
-        let Occurrences { rows, numbers } = self.occurrences.as_deref()?;
+    /// Returns `id`, the stored id of `row`, with the rank of that row if one was set.
+    #[inline]
+    pub fn apply_rank<'b>(&self, row: usize, id: StoredId<'b>) -> StoredId<'b> {
+        id.to_generated().zip(self.find_rank(row)).map_or(id, |(id, number)| GeneratedId { number, ..id }.into())
+    }
+
+    /// Returns the rank of `row`, if one was set.
+    #[inline]
+    pub fn find_rank(&self, row: usize) -> Option<u64> {
+        let Ranks { rows, numbers } = self.ranks.as_deref()?;
         let index = match rows {
             RowSet::Sorted(rows) | RowSet::Consecutive(rows) => row - rows.start,
             RowSet::Unsorted(rows) => rows.partition_point(|&other| (other as usize) < row),
         };
-        Some(numbers[index])
+        u64::from(numbers[index]).checked_sub(1)
     }
 
     /// Calls `visit` like [`Source::visit_row_groups`]. The other rows of a slice count as hidden.
@@ -147,26 +150,28 @@ impl UserRows<'_> {
         self.entry.get_group(container)
     }
 
-    fn read_key(&self, container: &Container, row: usize, has_id: impl Fn(i64) -> bool) -> Result<EventKey> {
-        if let Some(occurrence) = self.find_occurrence(row) {
-            // Only the copies of one event are compared with each other.
-            return Ok(EventKey { timestamp: occurrence.into(), id: None });
-        }
+    /// Like [`Self::get_group`], for reading single rows.
+    pub fn open_reader<'b>(&'b self, container: &'b Container) -> Result<RowReader<'b>> {
         let RowGroup { columns, entry_offsets, .. } = self.get_group(container);
+        let (dictionaries, type_codes) = (self.source.dictionaries(), self.read_type_codes(container)?);
+        Ok(RowReader {
+            container,
+            dictionaries,
+            columns,
+            entry_offsets,
+            type_codes,
+            legacy_precision: self.legacy_precision,
+        })
+    }
+
+    fn read_key(&self, container: &Container, row: usize, has_id: impl Fn(i64) -> bool) -> Result<EventKey> {
+        let columns = self.get_group(container).columns;
         let timestamp = container.read_value(&columns.timestamps, row)?;
         let read_id = || {
-            let dictionaries = self.source.dictionaries();
-            let precision = match self.identity_precision {
-                PrecisionMap::Uniform(precision) => *precision,
-                map => {
-                    let type_code = self.read_type_codes(container)?.get(row) as usize;
-                    map.get_precision(dictionaries.event_types.get(type_code).map_or("", String::as_str), timestamp)
-                }
-            };
-            IdKey::read(container, dictionaries, (columns, entry_offsets), row, precision)
+            let id = self.apply_rank(row, columns.read_event_id(container, row)?);
+            OrderKey::read(self.open_reader(container)?, row, id)
         };
-        let id = has_id(timestamp).then(read_id).transpose()?;
-        Ok(EventKey { timestamp, id: id.map(|id| if self.ignores_occurrences { id.clear_occurrence() } else { id }) })
+        Ok(EventKey { timestamp, id: has_id(timestamp).then(read_id).transpose()? })
     }
 
     /// Counts the ascending `bounds` that are at most the key of `row`.
@@ -222,14 +227,14 @@ pub(super) struct TimeSlice<'a> {
     pub start: Option<EventKey>,
     /// In the order of their sources. None is empty.
     pub parts: Vec<UserRows<'a>>,
-    /// Set if the rows are the resolved copies of one event: the counts of those that were left out.
-    pub skipped_counts: Option<DuplicateCounts>,
+    /// Set if the rows are resolved ties. The first slice that they were divided into counts the dropped rows.
+    pub dropped_counts: Option<DuplicateCounts>,
 }
 
 impl BuildPlan<'_> {
     /// Lists all rows whose user has the hash `hash`.
     pub(super) fn list_user_rows(&self, hash: u64) -> Result<TimeSlice<'_>> {
-        let (mut parts, ignores_occurrences) = (Vec::new(), self.duplicate_policy == DuplicatePolicy::RenumberDerived);
+        let mut parts = Vec::new();
         for source in &self.sources {
             source.visit_entries(HashRange::new(hash, hash), |_, id, entry| {
                 let rows = match *source {
@@ -246,15 +251,14 @@ impl BuildPlan<'_> {
                     id: id.into(),
                     entry,
                     rows,
-                    occurrences: None,
-                    ignores_occurrences,
-                    identity_precision: &self.identity_precision,
+                    ranks: None,
+                    legacy_precision: self.get_legacy_precision(source),
                 });
                 Ok(())
             })?;
         }
         parts.retain(|part| part.count_rows() > 0);
-        Ok(TimeSlice { hash, start: None, parts, skipped_counts: None })
+        Ok(TimeSlice { hash, start: None, parts, dropped_counts: None })
     }
 }
 
@@ -269,85 +273,59 @@ impl<'a> TimeSlice<'a> {
         self.parts.iter().map(UserRows::count_rows).sum()
     }
 
-    /// Returns up to `part_count` ascending slices of about equal size, none of which is empty. There is only one if
-    /// nearly all rows have one identity, or if several users share the hash, because their slices must not interleave.
-    pub fn split(&self, part_count: usize) -> Result<Vec<Self>> {
-        let part_count = if self.is_one_user() { part_count.min(MAX_PART_COUNT) } else { 1 };
-        let mut slices = self.split_at(self.choose_bounds(part_count)?)?;
+    /// Returns about `part_count` ascending slices of about equal size, none of which is empty. Without `may_divide_ties`,
+    /// there is only one if all rows have one timestamp.
+    pub fn split(&self, part_count: usize, may_divide_ties: bool) -> Result<Vec<Self>> {
+        let mut slices = self.split_at(self.choose_bounds(part_count.min(MAX_PART_COUNT), may_divide_ties)?)?;
         slices.retain(|slice| !slice.parts.is_empty());
+        if let Some(first) = slices.first_mut() {
+            first.dropped_counts = self.dropped_counts.clone();
+        }
         Ok(slices)
     }
 
-    fn is_one_user(&self) -> bool {
+    /// Returns `false` if several users share the hash. They cannot be divided, because their slices must not interleave.
+    pub fn is_one_user(&self) -> bool {
         self.parts.windows(2).all(|pair| pair[0].id == pair[1].id)
-    }
-
-    /// For a slice of a load that [`Self::split`] cannot divide, returns the rows before its most frequent event, the
-    /// resolved copies of that, and the rows after it. None is empty. It returns nothing if that would change nothing.
-    pub fn split_copies(&self) -> Result<Option<Vec<Self>>> {
-        if self.skipped_counts.is_some() || !self.is_one_user() {
-            return Ok(None);
-        }
-        let mut samples = self.sample_keys((self.count_rows() / SAMPLES_PER_PART).max(1), |_| true)?;
-        let Some(key) = (!samples.is_empty()).then(|| samples.swap_remove(samples.len() / 2)) else { return Ok(None) };
-        let mut slices = self.distribute_parts([None, None, None], |part| {
-            let container = part.source.open_container();
-            part.distribute_rows(3, |row| {
-                Ok(match part.read_key(&container, row, |timestamp| timestamp == key.timestamp)?.cmp(&key) {
-                    Ordering::Less => 0,
-                    Ordering::Equal => 1,
-                    Ordering::Greater => 2,
-                })
-            })
-        })?;
-        let copies = slices.remove(1);
-        let is_derived = matches!(key.id, Some(IdKey::Derived(..)));
-        slices.insert(1, if is_derived { copies.number_copies()? } else { copies.skip_copies()? });
-        slices.retain(|slice| !slice.parts.is_empty());
-        Ok(Some(slices))
     }
 
     /// Returns the slice before the first of the ascending `bounds`, and the slice from each to the next.
     pub fn split_at(&self, bounds: Vec<EventKey>) -> Result<Vec<Self>> {
         let starts = [self.start.clone()].into_iter().chain(bounds.iter().cloned().map(Some));
-        self.distribute_parts(starts, |part| part.split_rows(&bounds))
-    }
-
-    /// Returns one slice for each of `starts`. `split_rows` returns the rows of a part for each.
-    fn distribute_parts(
-        &self,
-        starts: impl IntoIterator<Item = Option<EventKey>>,
-        split_rows: impl Fn(&UserRows) -> Result<Vec<RowSet>>,
-    ) -> Result<Vec<Self>> {
-        // Only numbered copies are ever divided again, and none of those was left out.
-        let skipped_counts = self.skipped_counts.as_ref().map(|_| DuplicateCounts::default());
+        let dropped_counts = self.dropped_counts.as_ref().map(|_| DuplicateCounts::default());
         let create_slice =
-            |start| Self { hash: self.hash, start, parts: Vec::new(), skipped_counts: skipped_counts.clone() };
+            |start| Self { hash: self.hash, start, parts: Vec::new(), dropped_counts: dropped_counts.clone() };
         let mut slices = Vec::from_iter(starts.into_iter().map(create_slice));
         for part in &self.parts {
-            for (slice, rows) in slices.iter_mut().zip(split_rows(part)?) {
-                let (id, entry, occurrences) = (part.id.clone(), part.entry.clone(), part.occurrences.clone());
-                let part = UserRows { id, entry, rows, occurrences, ..*part };
+            for (slice, rows) in slices.iter_mut().zip(part.split_rows(&bounds)?) {
+                let (id, entry, ranks) = (part.id.clone(), part.entry.clone(), part.ranks.clone());
+                let part = UserRows { id, entry, rows, ranks, ..*part };
                 slice.parts.extend((part.count_rows() > 0).then_some(part));
             }
         }
         Ok(slices)
     }
 
-    /// Returns the quantiles of a sample. Only those of a timestamp that would fill a part have an id.
-    fn choose_bounds(&self, part_count: usize) -> Result<Vec<EventKey>> {
+    /// Returns the quantiles of a sample. Only those of a timestamp that would fill a part have an id. Without
+    /// `may_divide_ties`, such a timestamp gets a slice of its own instead.
+    fn choose_bounds(&self, part_count: usize, may_divide_ties: bool) -> Result<Vec<EventKey>> {
         let stride = (self.count_rows() / (part_count * SAMPLES_PER_PART)).max(1);
         let mut samples = self.sample_keys(stride, |_| false)?;
         let is_frequent = |ties: &&[EventKey]| ties.len() > 1 && ties.len() * part_count >= samples.len();
         let frequent_ties = samples.chunk_by(|left, right| left == right).filter(is_frequent);
         let frequent_timestamps = Vec::from_iter(frequent_ties.map(|ties| ties[0].timestamp));
-        if !frequent_timestamps.is_empty() {
+        if may_divide_ties && !frequent_timestamps.is_empty() {
             samples = self.sample_keys(stride, |timestamp| frequent_timestamps.contains(&timestamp))?;
         }
         let quantiles = (1..part_count).filter_map(|index| samples.get(index * samples.len() / part_count));
         // A bound at the least key would divide nothing.
         let second_key = samples.iter().find(|&key| *key != samples[0]);
         let mut bounds = Vec::from_iter(quantiles.filter_map(|key| Some(key.max(second_key?).clone())));
+        if !may_divide_ties {
+            let timestamps = frequent_timestamps.iter().flat_map(|&timestamp| [timestamp, timestamp.saturating_add(1)]);
+            bounds.extend(timestamps.map(|timestamp| EventKey { timestamp, id: None }));
+            bounds.sort_unstable();
+        }
         bounds.dedup();
         Ok(bounds)
     }

@@ -7,10 +7,10 @@
 
 mod block_builder;
 mod chunks;
-mod copies;
 mod dropped_rows;
 mod export;
 mod index_builder;
+mod large_ties;
 mod large_user;
 mod ordered_rows;
 mod run_writer;
@@ -22,13 +22,13 @@ mod survey;
 mod table;
 #[cfg(test)]
 mod tests;
+mod ties;
 mod users;
 
 use std::sync::Arc;
 
-use userseq_model::{DuplicateCounts, HashRange, PrecisionMap, Property, Schema};
+use userseq_model::{DuplicateCounts, HashRange, IdentityRules, PrecisionMap, Property, Schema};
 
-use block_builder::DuplicatePolicy;
 use chunks::Part;
 pub(crate) use export::read_batches;
 pub use export::{PageLimits, ReadPosition};
@@ -37,8 +37,9 @@ pub use slice_merge::{MergeInput, Origins};
 pub(crate) use sort::sort_by_spread_key;
 use source::Source;
 use survey::MergeOutcome;
+use ties::TieResolver;
 
-use crate::format::TextOrder;
+use crate::format::{IdEncoding, TextOrder};
 use crate::store::{Directory, RunFile};
 use crate::{Result, RunView, StoreOptions};
 
@@ -55,33 +56,56 @@ enum JobOutcome {
     TooLarge { estimated_bytes: usize },
 }
 
-/// The inputs of a build. Among rows of one identity, that of the lowest origin, then source, then row wins.
+/// What a build is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BuildKind {
+    Live,
+    /// It also ranks positions, and counts the rows that it drops.
+    Load,
+    /// It keeps every visible row.
+    RunMerge,
+    /// It keeps every row, and every id as it is.
+    SliceMerge,
+}
+
+impl BuildKind {
+    /// Returns whether the build keeps only the first row of each identity.
+    fn is_write(self) -> bool {
+        matches!(self, Self::Live | Self::Load)
+    }
+}
+
+/// The inputs of a build. Among a write's rows of one identity, that of the lowest origin, then source, then row wins.
 pub(crate) struct BuildPlan<'a> {
     sources: Vec<Source<'a>>,
     properties: Vec<Property>,
-    duplicate_policy: DuplicatePolicy,
-    identity_precision: PrecisionMap,
+    kind: BuildKind,
+    rules: IdentityRules,
+    /// What the output stores for the origin of each row.
+    output_origins: Origins,
 }
 
 impl<'a> BuildPlan<'a> {
     /// Plans live commits. The new origins of `inputs` give the commit order, and are not stored.
-    pub fn for_live_commits(schema: &Schema, identity_precision: PrecisionMap, inputs: &'a [MergeInput]) -> Self {
-        Self { duplicate_policy: DuplicatePolicy::KeepFirst, ..Self::for_load(schema, identity_precision, inputs) }
+    pub fn for_live_commits(schema: &Schema, rules: impl Into<IdentityRules>, inputs: &'a [MergeInput]) -> Self {
+        Self { kind: BuildKind::Live, ..Self::for_load(schema, rules, inputs) }
     }
 
     /// Plans a bulk load. The new origins of `inputs` give the input order, and are not stored.
-    pub fn for_load(schema: &Schema, identity_precision: PrecisionMap, inputs: &'a [MergeInput]) -> Self {
+    pub fn for_load(schema: &Schema, rules: impl Into<IdentityRules>, inputs: &'a [MergeInput]) -> Self {
         let (sources, properties) = (inputs.iter().map(MergeInput::as_source).collect(), schema.properties.clone());
-        Self { sources, properties, identity_precision, duplicate_policy: DuplicatePolicy::RenumberDerived }
+        Self { sources, properties, kind: BuildKind::Load, rules: rules.into(), output_origins: Origins::Fixed(0) }
+    }
+
+    /// Makes the runs store, as the origin of each row, the entry of `origins` at its new origin.
+    #[allow(dead_code)]
+    pub fn with_stored_origins(self, origins: Arc<[u32]>) -> Self {
+        Self { output_origins: Origins::Mapped(origins), ..self }
     }
 
     /// Plans a merge of runs, each with the table that maps its origins to the output's (all 0 if it is empty).
     pub fn for_runs(runs: impl Iterator<Item = (&'a RunView, &'a [u32])>) -> Self {
-        let runs = Vec::from_iter(runs);
-        // The rows of a run with a provisional map have the same order under the final one.
-        let precisions = runs.iter().map(|(view, _)| &view.run.stored.precision);
-        let identity_precision = precisions.min_by_key(|map| map.is_provisional()).cloned().unwrap_or_default();
-        let sources = Vec::from_iter(runs.into_iter().map(|(view, origins)| Source::Run { view, origins }));
+        let sources = Vec::from_iter(runs.map(|(view, origins)| Source::Run { view, origins }));
         // Schemas only grow, so the longest list of properties contains every other.
         let dictionaries = sources.iter().map(Source::dictionaries).max_by_key(|stored| stored.properties.len());
         let mut properties = dictionaries.map(|stored| stored.list_properties()).unwrap_or_default();
@@ -89,7 +113,27 @@ impl<'a> BuildPlan<'a> {
             let stored_types = sources.iter().map(|source| source.dictionaries().get_stored_type(index));
             *property_type = stored_types.fold(*property_type, |widest, other| widest.join(other).unwrap_or(widest));
         }
-        Self { sources, properties, identity_precision, duplicate_policy: DuplicatePolicy::KeepFirst }
+        Self {
+            sources,
+            properties,
+            kind: BuildKind::RunMerge,
+            rules: IdentityRules::default(),
+            output_origins: Origins::Stored,
+        }
+    }
+
+    /// Returns the precision of the rows of `source` that an earlier format stored without an `event_id`.
+    fn get_legacy_precision<'b>(&'b self, source: &Source<'b>) -> &'b PrecisionMap {
+        match source {
+            Source::Slice { .. } => &self.rules.legacy_precision,
+            Source::Run { view, .. } => &view.run.stored.legacy_precision,
+        }
+    }
+
+    fn create_tie_resolver(&self) -> TieResolver {
+        let find_index = |name: &String| self.properties.iter().position(|property| property.name == *name);
+        let key_indexes = self.rules.key.get_names().iter().map(find_index).collect::<Option<_>>();
+        TieResolver::new(self.kind, key_indexes.unwrap_or_default())
     }
 
     /// Builds the runs of `range`, as synced files of `directory` or, without one, in memory. No run is empty.
@@ -155,14 +199,15 @@ impl<'a> BuildPlan<'a> {
             MergeOutcome::Merged(table, readers) => (table, readers),
             MergeOutcome::TooLarge { estimated_bytes } => return Ok(JobOutcome::TooLarge { estimated_bytes }),
         };
-        table.stores_origins = matches!(self.sources.first(), Some(Source::Run { .. }));
-        table.compresses_event_ids = directory.is_some();
+        table.output_origins = self.output_origins.clone();
+        table.id_encoding =
+            IdEncoding { compresses_texts: directory.is_some(), clears_positions: self.kind == BuildKind::Load };
         let max_block_rows = MAX_DECODED_PROPERTY_BYTES / table.count_property_bytes_per_row().max(1);
         let block_rows = options.block_rows.min(max_block_rows).max(1);
-        let mut writer = writer.start_blocks(&table, options, self.duplicate_policy);
+        let mut writer = writer.start_blocks(&table, options, self.create_tie_resolver());
         self.visit_chunks(job, block_rows, &mut readers, &mut table, |part, table| {
             if let (Part::TimeSlice(slice), Some(counts)) = (part, &mut counts) {
-                counts.add(slice.skipped_counts.clone().unwrap_or_default());
+                counts.add(slice.dropped_counts.clone().unwrap_or_default());
             }
             writer.write_table(table, block_rows)
         })?;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::Origins;
 use super::table::{Table, TableProperty};
 use crate::format::{Cells, ColumnDescriptor, ContainerWriter, Pages, PropertyDescriptor, RowColumns};
 
@@ -69,13 +70,13 @@ impl OrderedRows {
             Some(descriptor)
         };
         let properties = table.name_order.iter().filter_map(write_property).collect();
-        let origins = if table.origins.is_empty() || !table.stores_origins {
-            ColumnDescriptor::constant(rows.len(), 0)
+        let origins = if table.origins.is_empty() || matches!(table.output_origins, Origins::Fixed(_)) {
+            ColumnDescriptor::constant(rows.len(), table.output_origins.map_origin(0).into())
         } else {
-            writer.write_column(rows.iter().map(|&row| table.get_origin(row).into()))
+            writer.write_column(rows.iter().map(|&row| table.output_origins.map_origin(table.get_origin(row)).into()))
         };
         let id_words = Vec::from_iter(rows.iter().map(|&row| table.event_ids[row as usize]));
-        let event_ids = Pages::write_words(writer, &id_words, &table.event_id_pool, table.compresses_event_ids);
+        let event_ids = Pages::write_words(writer, id_words, &table.event_id_pool, table.id_encoding);
         RowColumns { timestamps, properties, origins, event_ids }
     }
 }

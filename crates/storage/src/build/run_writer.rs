@@ -3,11 +3,12 @@
 use std::iter;
 use std::sync::Arc;
 
-use userseq_model::{IdColumn, Property};
+use userseq_model::Property;
 
-use super::block_builder::{BlockBuilder, DuplicatePolicy};
+use super::block_builder::BlockBuilder;
 use super::index_builder::IndexBuilder;
 use super::table::Table;
+use super::ties::TieResolver;
 use crate::format::{ContainerWriter, Dictionaries, SortedTexts, StoredProperty, TextsDescriptor};
 use crate::run::{BlockDescriptor, BlockInfo, RUN_MAGIC, RunFooter};
 use crate::store::{Directory, RunFile, RunFileWriter};
@@ -59,7 +60,7 @@ impl<'a> DictionaryWriter<'a> {
     }
 
     /// Continues with the blocks, which hold the rows of `table`.
-    pub fn start_blocks(self, table: &Table, options: &StoreOptions, policy: DuplicatePolicy) -> RunWriter<'a> {
+    pub fn start_blocks(self, table: &Table, options: &StoreOptions, tie_resolver: TieResolver) -> RunWriter<'a> {
         let create_property =
             |(property, dictionary): (&Property, _)| StoredProperty { property: property.clone(), dictionary };
         let properties = table.properties.iter().map(|column| &column.property);
@@ -74,7 +75,7 @@ impl<'a> DictionaryWriter<'a> {
             output: self.output,
             block: BlockBuilder::default(),
             blocks: Vec::new(),
-            duplicate_policy: policy,
+            tie_resolver,
         }
     }
 }
@@ -87,22 +88,19 @@ pub(super) struct RunWriter<'a> {
     pub block: BlockBuilder,
     blocks: Vec<(BlockInfo, BlockDescriptor)>,
     indexes: IndexBuilder,
-    duplicate_policy: DuplicatePolicy,
+    tie_resolver: TieResolver,
 }
 
 impl RunWriter<'_> {
     /// Writes all rows of `table`, which must follow those of earlier calls, in blocks of at most `block_rows`.
     pub fn write_table(&mut self, table: &mut Table, block_rows: usize) -> Result<()> {
-        if self.duplicate_policy == DuplicatePolicy::RenumberDerived {
-            table.event_ids.iter_mut().for_each(|word| *word = IdColumn::reset_occurrence(*word));
-        }
         let groups = table.take_user_groups();
         for (&user, offsets) in groups.users.iter().zip(groups.offsets.windows(2)) {
             let rows = &groups.rows[offsets[0] as usize..offsets[1] as usize];
             if self.block.added_row_count + rows.len() > block_rows {
                 self.write_block(table)?;
             }
-            self.block.add_user(table, user, rows, self.duplicate_policy);
+            self.block.add_user(table, user, rows, &mut self.tie_resolver);
         }
         self.write_block(table)
     }
@@ -129,7 +127,7 @@ impl RunWriter<'_> {
         let dictionaries = Dictionaries { event_types, properties: self.properties };
         let (block_infos, blocks) = self.blocks.into_iter().unzip();
         let footer = RunFooter { dictionaries, block_infos, blocks, indexes };
-        let bytes = container.finish_run(RUN_MAGIC, &table.identity_precision, &footer);
+        let bytes = container.finish(RUN_MAGIC, &footer);
         Ok(Some(match file {
             Some(file) => file.finish(&bytes).map(|(run, file)| (run, Some(file)))?,
             None => (Run::open(bytes)?, None),

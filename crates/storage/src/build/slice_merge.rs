@@ -8,7 +8,7 @@ use super::ordered_rows::OrderedRows;
 use super::source::Source;
 use super::survey::{MergeOutcome, span_ranges};
 use super::users::UserGroups;
-use super::{BuildPlan, DuplicatePolicy};
+use super::{BuildKind, BuildPlan};
 use crate::format::{ColumnDescriptor, ContainerWriter, Dictionaries, StoredProperty, TextOrder, TextsDescriptor};
 use crate::slice::SliceFooter;
 use crate::{MAX_SLICE_ROWS, Result, Slice, StorageError};
@@ -36,6 +36,18 @@ pub enum Origins {
     Fixed(u32),
     /// The new origin for each stored one.
     Mapped(Arc<[u32]>),
+}
+
+impl Origins {
+    /// Returns the new origin of a row whose stored one is `origin`.
+    #[inline]
+    pub(super) fn map_origin(&self, origin: u32) -> u32 {
+        match self {
+            Self::Stored => origin,
+            Self::Fixed(origin) => *origin,
+            Self::Mapped(origins) => origins.get(origin as usize).copied().unwrap_or(0),
+        }
+    }
 }
 
 impl MergeInput {
@@ -73,8 +85,9 @@ impl Slice {
         let plan = BuildPlan {
             sources: inputs.iter().map(MergeInput::as_source).collect(),
             properties: schema.properties,
-            duplicate_policy: DuplicatePolicy::KeepFirst,
-            identity_precision: Default::default(),
+            kind: BuildKind::SliceMerge,
+            rules: Default::default(),
+            output_origins: Origins::Stored,
         };
         plan.build_slice(ranges)
     }

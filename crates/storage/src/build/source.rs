@@ -13,7 +13,7 @@ use crate::{Origins, PackedColumn, Result, RunView, Slice, StoredId};
 pub(super) enum Source<'a> {
     /// A slice whose rows get `origins`. Those whose stored origin is among `excluded_origins` are left out.
     Slice { slice: &'a Slice, origins: &'a Origins, excluded_origins: &'a [u32] },
-    /// The visible rows of a run. `origins` maps their origins; those past its end become 0.
+    /// The visible rows of a run. `origins` maps their origins; those past its end get its last entry, or 0.
     Run { view: &'a RunView, origins: &'a [u32] },
 }
 
@@ -111,13 +111,10 @@ impl<'a> Source<'a> {
     /// Returns the origin that the build gives to a row whose stored origin is `origin`.
     #[inline]
     pub fn map_origin(&self, origin: i64) -> u32 {
-        let origins: &[u32] = match *self {
-            Self::Slice { origins: Origins::Stored, .. } => return origin as u32,
-            Self::Slice { origins: Origins::Fixed(origin), .. } => return *origin,
-            Self::Slice { origins: Origins::Mapped(origins), .. } => origins,
-            Self::Run { origins, .. } => origins,
-        };
-        origins.get(origin as usize).copied().unwrap_or(0)
+        match *self {
+            Self::Slice { origins, .. } => origins.map_origin(origin as u32),
+            Self::Run { origins, .. } => origins.get(origin as usize).or(origins.last()).copied().unwrap_or(0),
+        }
     }
 
     /// Returns a column in which 1 marks a hidden row of the section of `entry`, if a mask hides any.

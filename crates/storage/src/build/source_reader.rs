@@ -3,19 +3,23 @@
 use std::convert::identity;
 use std::ops::Range;
 
-use userseq_model::{DictionaryBuilder, HashRange, IdColumn};
+use userseq_model::{DictionaryBuilder, HashRange, IdColumn, PrecisionMap};
 
 use super::large_user::{TimeSlice, UserRows};
 use super::source::{RowGroup, Source};
 use super::table::{Table, TableProperty};
 use super::users::User;
-use crate::format::{CodeMap, Container, IdColumns};
+use super::{BuildKind, BuildPlan};
+use crate::format::{CodeMap, Container};
+use crate::migration::occurrences;
 use crate::packed::Rows;
 use crate::{Block, Origins, PackedColumn, Result, RunView, Slice};
 
 /// Reads one source into one table, chunk by chunk.
 pub(super) struct SourceReader<'a> {
     pub source: &'a Source<'a>,
+    kind: BuildKind,
+    legacy_precision: &'a PrecisionMap,
     /// The table's code of each event type of the source, or 0 until its first use.
     type_codes: Vec<u32>,
     /// The table's index of each property of the source.
@@ -27,9 +31,10 @@ pub(super) struct SourceReader<'a> {
 }
 
 impl<'a> SourceReader<'a> {
-    pub fn new(source: &'a Source<'a>, table_indexes: Vec<usize>) -> Self {
+    pub fn new(plan: &'a BuildPlan, source: &'a Source<'a>, table_indexes: Vec<usize>) -> Self {
         Self {
             source,
+            kind: plan.kind, legacy_precision: plan.get_legacy_precision(source),
             type_codes: vec![0; source.dictionaries().event_types.len().max(1)],
             code_maps: table_indexes.iter().map(|_| CodeMap::default()).collect(),
             table_indexes,
@@ -131,9 +136,8 @@ impl<'a> SourceReader<'a> {
         let (user, first_row) = (table.users.create_user(hash, part.id.as_id().into()), table.timestamps.len());
         table.users.push(user, first_row..first_row + rows.len());
         self.read_rows(part.get_group(&container), part.read_type_codes(&container)?, &rows[..], table)?;
-        let occurrences = rows.iter().map_while(|&row| part.find_occurrence(row));
-        for (word, occurrence) in table.event_ids[first_row..].iter_mut().zip(occurrences) {
-            *word = IdColumn::GENERATED_TAG | IdColumn::KEPT_OCCURRENCE_FLAG | u64::from(occurrence);
+        for (table_row, &row) in (first_row..).zip(&rows) {
+            part.find_rank(row).inspect(|&rank| table.set_generated_number(table_row, rank));
         }
         // A time slice may have rows of every slice of a load, which together exceed memory.
         self.last_container = matches!(self.source, Source::Run { .. }).then_some(container);
@@ -171,7 +175,8 @@ impl<'a> SourceReader<'a> {
         }
         rows.append_values(container.read_column(&columns.timestamps)?, &mut table.timestamps, identity);
         self.read_origins(group, &rows, first_row..end_row, &mut table.origins)?;
-        read_event_ids(group, &rows, table)?;
+        columns.event_ids.append_words(container, &rows, &mut table.event_ids, &mut table.event_id_pool)?;
+        if self.kind != BuildKind::SliceMerge { upgrade_ids(table, first_row, self.kind, self.legacy_precision); }
         for descriptor in &columns.properties {
             let TableProperty { property, cells, .. } = &mut table.properties[self.table_indexes[descriptor.index]];
             let first_index = cells.codes.len();
@@ -204,22 +209,17 @@ impl<'a> SourceReader<'a> {
     }
 }
 
-fn read_event_ids(group: RowGroup, rows: &impl Rows, table: &mut Table) -> Result<()> {
-    let Table { event_ids: output, event_id_pool: pool, .. } = table;
-    let mut end = 0;
-    for (page, first_row, indexes) in group.columns.event_ids.iter_range(rows.get_bounds()) {
-        let start = end;
-        end = rows.count_below(first_row + indexes.end, start);
-        let ids = page.read(group.container)?;
-        match ids.0 {
-            IdColumns::Words(words) if end - start == indexes.len() => {
-                // A malformed column may refer to a text that does not exist.
-                let drop_text_tag =
-                    |word: u64| if word & IdColumn::GENERATED_TAG == IdColumn::TEXT_TAG { 0 } else { word };
-                indexes.append_values(words, output, |word| drop_text_tag(word as u64));
-            }
-            _ => output.extend(rows.iter_indexes().take(end).skip(start).map(|row| pool.add(ids.get(row - first_row)))),
+/// Upgrades the ids of earlier formats in the rows of `table` from `first_row` on.
+fn upgrade_ids(table: &mut Table, first_row: usize, kind: BuildKind, precision: &PrecisionMap) {
+    let Table { event_ids, event_id_pool, event_types, type_codes, timestamps, .. } = table;
+    for (word, row) in event_ids[first_row..].iter_mut().zip(first_row..) {
+        if (IdColumn::GENERATED_TAG..IdColumn::ASSIGNED_TAG).contains(word)
+            && let Some(id) = event_id_pool.get(*word).to_generated()
+        {
+            let precision =
+                precision.get_precision(event_types.entries().get(type_codes[row] as usize), timestamps[row]);
+            let id = occurrences::upgrade_id(id, precision).into();
+*word = event_id_pool.add(if kind == BuildKind::Load { occurrences::reset_occurrence(id) } else { id });
         }
     }
-    Ok(())
 }

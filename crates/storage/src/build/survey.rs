@@ -95,10 +95,9 @@ impl BuildPlan<'_> {
                 let used = codes.map(|codes| UsedCodes { reader_index: readers.len(), source_property_index, codes });
                 used_codes[table_indexes[source_property_index]].extend(used);
             }
-            readers.push(SourceReader::new(source, table_indexes));
+            readers.push(SourceReader::new(self, source, table_indexes));
         }
-        let mut table = Table::new(&self.properties, &value_counts, row_count);
-        table.identity_precision = self.identity_precision.clone();
+        let table = Table::new(&self.properties, &value_counts, row_count);
         Ok(Survey { table, readers, used_codes })
     }
 

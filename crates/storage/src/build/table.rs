@@ -2,11 +2,13 @@
 
 use std::cmp::Ordering;
 
-use userseq_model::{DictionaryBuilder, IdentityPrecision, PrecisionMap, Property, PropertyType};
+use userseq_model::{DictionaryBuilder, GeneratedId, IdentityPrecision, Property, PropertyType};
 
+use super::Origins;
 use super::users::{UserGroups, UserSpans};
 use crate::StoredId;
-use crate::format::{Cells, IdPool};
+use crate::format::{Cells, IdEncoding, IdPool};
+use crate::migration::occurrences::{get_precision, get_tie_breaker};
 
 pub(super) struct TableProperty {
     pub property: Property,
@@ -18,7 +20,7 @@ pub(super) struct TableProperty {
 impl TableProperty {
     /// Returns a number that orders the value of `row` among those of the property, unless it is null.
     #[inline]
-    fn get_sort_key(&self, row: u32, precision: IdentityPrecision) -> Option<i128> {
+    pub fn get_sort_key(&self, row: u32, precision: IdentityPrecision) -> Option<i128> {
         let cell = self.cells.get(row);
         let number = cell.to_number()?;
         Some(if self.cells.is_string { cell.code.into() } else { precision.to_key(number) })
@@ -34,14 +36,12 @@ pub(crate) struct Table {
     pub(super) timestamps: Vec<i64>,
     /// Rows past its end have origin 0.
     pub(super) origins: Vec<u32>,
-    /// Whether the output keeps `origins`. Otherwise they only order the rows of one identity.
-    pub(super) stores_origins: bool,
+    /// What the output stores in place of `origins`.
+    pub(super) output_origins: Origins,
     /// The words of `event_id_pool`.
     pub(super) event_ids: Vec<u64>,
     pub(super) event_id_pool: IdPool,
-    /// Whether the output may compress text ids. Only a file can evict them again once they are decompressed.
-    pub(super) compresses_event_ids: bool,
-    pub(super) identity_precision: PrecisionMap,
+    pub(super) id_encoding: IdEncoding,
     pub(super) properties: Vec<TableProperty>,
     /// Indexes into `properties`, sorted by name.
     pub(super) name_order: Vec<usize>,
@@ -65,11 +65,10 @@ impl Table {
             type_codes: Vec::new(),
             timestamps: Vec::new(),
             origins: Vec::new(),
-            stores_origins: true,
+            output_origins: Origins::Stored,
             event_ids: Vec::new(),
             event_id_pool: IdPool::default(),
-            compresses_event_ids: false,
-            identity_precision: PrecisionMap::default(),
+            id_encoding: IdEncoding::default(),
             properties: properties.iter().zip(value_counts).map(create_column).collect(),
             name_order,
             total_row_count: row_count,
@@ -120,20 +119,27 @@ impl Table {
         self.event_id_pool.get(self.event_ids[row as usize])
     }
 
-    /// Orders two rows of one type and timestamp by their non-null (name, value) pairs, as derived ids are ordered.
-    /// The dictionaries must be sorted, so that codes compare like their strings.
-    pub(super) fn compare_values(&self, left_row: u32, right_row: u32) -> Ordering {
-        let precision = match &self.identity_precision {
-            PrecisionMap::Uniform(precision) => *precision,
-            map => {
-                let event_type = self.event_types.entries().get(self.type_codes[left_row as usize] as usize);
-                map.get_precision(event_type, self.timestamps[left_row as usize])
-            }
-        };
-        let iter_pairs = |row| {
-            let ranks = self.name_order.iter().enumerate();
-            ranks.filter_map(move |(rank, &index)| Some((rank, self.properties[index].get_sort_key(row, precision)?)))
-        };
-        iter_pairs(left_row).cmp(iter_pairs(right_row))
+    /// Replaces the number of the generated id of `row`.
+    pub(super) fn set_generated_number(&mut self, row: usize, number: u64) {
+        if let Some(id) = self.get_event_id(row as u32).to_generated() {
+            self.event_ids[row] = self.event_id_pool.add(GeneratedId { number, ..id }.into());
+        }
+    }
+
+    /// Iterates over the non-null values of `row` in name order, each as its index in `name_order` and its sort key.
+    #[inline]
+    pub(super) fn iter_pairs(&self, row: u32, precision: IdentityPrecision) -> impl Iterator<Item = (usize, i128)> {
+        let ranks = self.name_order.iter().enumerate();
+        ranks.filter_map(move |(rank, &index)| Some((rank, self.properties[index].get_sort_key(row, precision)?)))
+    }
+
+    /// Orders two rows like [`crate::compare_ties`]. The dictionaries must be sorted, so that codes compare like their strings.
+    pub(super) fn compare_ties(&self, left_row: u32, right_row: u32) -> Ordering {
+        let (left_id, right_id) = (self.get_event_id(left_row), self.get_event_id(right_row));
+        let iter_pairs = |row, id| self.iter_pairs(row, get_precision(id));
+        left_id
+            .compare_explicit(right_id)
+            .then_with(|| iter_pairs(left_row, left_id).cmp(iter_pairs(right_row, right_id)))
+            .then_with(|| get_tie_breaker(left_id).cmp(&get_tie_breaker(right_id)))
     }
 }

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::Side;
-use crate::{PackedColumn, Result, compare_event_ids};
+use crate::{PackedColumn, Result, compare_ties};
 
 /// Fewer rows of one timestamp are searched one by one.
 const MIN_NARROWED_ROW_COUNT: usize = 8;
@@ -145,7 +145,7 @@ pub(super) fn find_event_id(
 ) -> Result<std::result::Result<usize, usize>> {
     while !inner_rows.is_empty() {
         let middle = inner_rows.start.midpoint(inner_rows.end);
-        match compare_event_ids((outer.section, outer_row), (inner.section, middle))? {
+        match compare_ties((outer.section, outer_row), (inner.section, middle))? {
             Ordering::Less => inner_rows.end = middle,
             Ordering::Greater => inner_rows.start = middle + 1,
             Ordering::Equal => return Ok(Ok(middle)),

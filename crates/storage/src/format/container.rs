@@ -15,16 +15,13 @@ use std::ops::Range;
 use bytes::{Buf, Bytes};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi as crc32c};
 use serde::{Deserialize, Serialize};
-use userseq_model::{IdentityPrecision, PrecisionMap};
+use userseq_model::PrecisionMap;
 
 use super::Footer;
 use crate::packed::{PADDING_BYTES, PackedColumn, Packing, copy_bits, pack_values};
 use crate::{CacheSlot, Result, StorageError};
 
-const FORMAT_VERSION: u32 = 3;
-/// The version of a run that is sorted with [`IdentityPrecision::Exact`]. Its encoding is that of `FORMAT_VERSION`,
-/// and the ranges of a [`PrecisionMap::Partial`] follow its footer.
-const EXACT_RUN_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 /// The version from which the footer of a manifest is tagged.
 pub(crate) const TAGGED_VERSION: u32 = 5;
 const LAST_LEGACY_VERSION: u32 = 2;
@@ -96,22 +93,15 @@ impl Trailer {
         self.version <= LAST_LEGACY_VERSION
     }
 
-    /// Decodes the footer in `bytes`, and how the derived ids of a run are sorted.
+    /// Decodes the footer in `bytes`, and the [precision](super::StoredContainer::legacy_precision) of a run.
     pub(super) fn decode_footer<F: Footer>(
         &self,
         bytes: &[u8],
     ) -> Result<(F, PrecisionMap), Box<dyn std::error::Error>> {
-        let footer = match self.version {
-            ..=LAST_LEGACY_VERSION => postcard::from_bytes_exact::<F::Legacy>(bytes)?.into(),
-            FORMAT_VERSION => postcard::from_bytes_exact(bytes)?,
-            _ => {
-                return Ok(match postcard::take_from_bytes(bytes)? {
-                    (footer, []) => (footer, IdentityPrecision::Exact.into()),
-                    (footer, ranges) => (footer, PrecisionMap::Partial(postcard::from_bytes_exact(ranges)?)),
-                });
-            }
-        };
-        Ok((footer, IdentityPrecision::Rounded.into()))
+        match self.version {
+            FORMAT_VERSION => Ok((postcard::from_bytes_exact(bytes)?, PrecisionMap::default())),
+            version => crate::migration::decode_legacy_footer(version, bytes),
+        }
     }
 
     /// Verifies `tail`, the bytes after the columns, and returns the page checksums and the encoded footer in it.
@@ -119,7 +109,7 @@ impl Trailer {
         if crc32c(&tail[..tail.len() - size_of::<u32>()]) != self.checksum {
             return Err(StorageError::corrupt(name, "the footer checksum does not match"));
         }
-        if !(1..=TAGGED_VERSION).contains(&self.version) {
+        if !(1..=FORMAT_VERSION).contains(&self.version) {
             return Err(StorageError::UnsupportedVersion { name: name.to_owned(), version: self.version });
         }
         let page_count = if self.is_legacy() { 0 } else { self.column_bytes.div_ceil(PAGE_BYTES) };
@@ -209,19 +199,6 @@ impl ContainerWriter {
 
     /// Appends the footer and returns all bytes that were not drained.
     pub fn finish(self, magic: Magic, footer: &impl Serialize) -> Bytes {
-        self.finish_version(magic, FORMAT_VERSION, footer)
-    }
-
-    /// Like [`Self::finish`], for a run that is sorted with `precision`.
-    pub fn finish_run(self, magic: Magic, precision: &PrecisionMap, footer: &impl Serialize) -> Bytes {
-        match precision {
-            PrecisionMap::Uniform(IdentityPrecision::Rounded) => self.finish(magic, footer),
-            PrecisionMap::Uniform(IdentityPrecision::Exact) => self.finish_version(magic, EXACT_RUN_VERSION, footer),
-            PrecisionMap::Partial(ranges) => self.finish_version(magic, EXACT_RUN_VERSION, &(footer, ranges)),
-        }
-    }
-
-    pub fn finish_version(self, magic: Magic, version: u32, footer: &impl Serialize) -> Bytes {
         let Self { mut buffer, drained_bytes, columns_checksum, mut page_checksums, .. } = self;
         let start = buffer.len();
         page_checksums.extend(compute_page_checksums(&buffer));
@@ -230,7 +207,7 @@ impl ContainerWriter {
         buffer.extend(postcard::to_vec(footer).expect("footers have known lengths"));
         buffer.extend(((drained_bytes + start) as u64).to_le_bytes());
         buffer.extend(columns_checksum.to_le_bytes());
-        buffer.extend(version.to_le_bytes());
+        buffer.extend(FORMAT_VERSION.to_le_bytes());
         buffer.extend(magic);
         buffer.extend(crc32c(&buffer[start..]).to_le_bytes());
         buffer.into_boxed_slice().into()

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use userseq_model::{Id, IdColumn, OwnedId, TextColumn};
+use userseq_model::{GeneratedId, Id, IdColumn, OwnedId, TextColumn};
 
 use super::{IdBuffer, StyledUuid};
 
@@ -35,6 +35,21 @@ impl<'a> StoredId<'a> {
         }
     }
 
+    /// Returns the generated id, unless the event has an `event_id`.
+    #[inline]
+    pub fn to_generated(self) -> Option<GeneratedId> {
+        if let Self::Plain(Id::Generated(id)) = self { Some(id) } else { None }
+    }
+
+    /// Like [`Ord::cmp`], but all generated ids are equal.
+    #[inline]
+    pub(crate) fn compare_explicit(self, other: StoredId) -> Ordering {
+        match (self, other) {
+            (Self::Plain(Id::Generated(_)), StoredId::Plain(Id::Generated(_))) => Ordering::Equal,
+            _ => self.cmp(&other),
+        }
+    }
+
     #[cold]
     fn compare_spellings(self, other: StoredId) -> Ordering {
         self.spell(&mut IdBuffer::default()).cmp(&other.spell(&mut IdBuffer::default()))
@@ -45,6 +60,13 @@ impl<'a> From<Id<'a>> for StoredId<'a> {
     #[inline]
     fn from(id: Id<'a>) -> Self {
         Self::Plain(id)
+    }
+}
+
+impl From<GeneratedId> for StoredId<'_> {
+    #[inline]
+    fn from(id: GeneratedId) -> Self {
+        Self::Plain(Id::Generated(id))
     }
 }
 
@@ -89,23 +111,26 @@ impl PartialOrd for StoredId<'_> {
 pub(crate) struct IdPool {
     texts: TextColumn,
     uuids: Vec<StyledUuid>,
+    generated_ids: Vec<GeneratedId>,
 }
 
 impl IdPool {
     const UUID_TAG: u64 = IdColumn::TEXT_TAG | 1 << 61;
 
-    pub fn is_empty(&self) -> bool {
-        self.texts.is_empty() && self.uuids.is_empty()
+    pub fn has_texts(&self) -> bool {
+        !self.texts.is_empty() || !self.uuids.is_empty()
     }
 
-    /// Reserves memory for `count` more UUIDs. Only the part that is used takes physical memory.
+    /// Reserves memory for `count` more UUIDs or generated ids. Only the part that is used takes physical memory.
     pub fn reserve(&mut self, count: usize) {
         self.uuids.reserve(count);
+        self.generated_ids.reserve(count);
     }
 
     pub fn clear(&mut self) {
         self.texts.clear();
         self.uuids.clear();
+        self.generated_ids.clear();
     }
 
     /// Like [`Self::add`], but a UUID becomes a number.
@@ -120,7 +145,7 @@ impl IdPool {
     pub fn add(&mut self, id: StoredId) -> u64 {
         match id {
             StoredId::Plain(Id::Integer(value)) => value,
-            StoredId::Plain(Id::Generated(id)) => IdColumn::GENERATED_TAG | u64::from(id.number as u32),
+            StoredId::Plain(Id::Generated(id)) => IdColumn::encode_generated_id(id, &mut self.generated_ids),
             StoredId::Plain(Id::Text(text)) => {
                 self.texts.push(text);
                 IdColumn::TEXT_TAG | (self.texts.len() - 1) as u64
@@ -162,6 +187,7 @@ impl IdPool {
     pub fn get(&self, word: u64) -> StoredId<'_> {
         match word {
             Self::UUID_TAG..IdColumn::GENERATED_TAG => StoredId::Uuid(self.uuids[(word - Self::UUID_TAG) as usize]),
+            IdColumn::ASSIGNED_TAG.. => self.generated_ids[(word - IdColumn::ASSIGNED_TAG) as usize].into(),
             _ => StoredId::Plain(IdColumn::decode_word(word, |index| self.texts.get(index))),
         }
     }

@@ -30,7 +30,7 @@ enum IdTexts {
 impl IdsDescriptor {
     /// Writes the ids of `words`, which refer to `pool`.
     pub fn write_words(writer: &mut ContainerWriter, words: &[u64], pool: &IdPool) -> Self {
-        if pool.is_empty() {
+        if !pool.has_texts() {
             return Self { words: writer.write_column(words.iter().map(|&word| word as i64)), texts: IdTexts::None };
         }
         Self::write_uuids(writer, pool.gather_uuids(words))
@@ -72,14 +72,6 @@ impl IdsDescriptor {
                 Self { words: ColumnDescriptor::constant(0, 0), texts }
             }
         }
-    }
-
-    /// Returns the words of all ids, unless their packing shows that none is derived.
-    pub fn find_derived_words(&self) -> Option<&ColumnDescriptor> {
-        // As signed numbers, the words of derived ids lie between those of texts and 0.
-        let packing = self.words.packing;
-        let has_only_texts = packing.get_bounds().is_some_and(|bounds| *bounds.end() < IdColumn::GENERATED_TAG as i64);
-        (packing.base < 0 && !has_only_texts).then_some(&self.words)
     }
 
     #[inline]

@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::TextColumn;
+use userseq_model::{GeneratedId, Id, IdColumn, SourceId, TextColumn};
 
+use super::id_sources::{IdSources, write_dictionary};
 use super::{ColumnDescriptor, Container, ContainerWriter, IdColumns, IdPool, IdsDescriptor, Pages, StoredIds};
-use crate::{CacheSlot, CacheValue, Result, StorageError};
+use crate::packed::Rows;
+use crate::{CacheSlot, CacheValue, Result, StorageError, StoredId};
 
 /// Event ids are read only for ties and duplicates, so a page is the unit that those read from disk.
 const PAGE_LEN: usize = 1 << 14;
@@ -26,6 +28,38 @@ pub(crate) enum IdPage {
         #[serde(skip)]
         texts: CacheSlot<TextColumn>,
     },
+    /// Ids of which some are generated: the number of each of those as an integer id, and the [`IdSources::codes`].
+    Generated(IdsDescriptor, Box<ColumnDescriptor>),
+    /// The [`IdSources::dictionary`] of all pages. It is the last page and has no rows, so that the footers of formats 3
+    /// and 4 decode unchanged.
+    SourceDictionary(ColumnDescriptor),
+}
+
+/// The event ids of one page.
+#[derive(Clone, Copy)]
+pub(crate) struct EventIds<'a> {
+    /// Has the number in place of a generated id.
+    pub ids: StoredIds<'a>,
+    pub sources: Option<IdSources<'a>>,
+}
+
+impl<'a> EventIds<'a> {
+    #[inline]
+    pub fn get(&self, index: usize) -> StoredId<'a> {
+        match (self.ids.get(index), self.sources.as_ref().and_then(|sources| sources.get(index))) {
+            (StoredId::Plain(Id::Integer(number)), Some(source)) => GeneratedId { source, number }.into(),
+            (id, _) => id,
+        }
+    }
+}
+
+/// How [`Pages::write_words`] stores event ids.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct IdEncoding {
+    /// Whether text other than UUIDs is compressed. Only a file can evict it again once it is decompressed.
+    pub compresses_texts: bool,
+    /// Whether each [position](GeneratedId::from_position) becomes rank 0. Those of tied rows must have been ranked.
+    pub clears_positions: bool,
 }
 
 impl CacheValue for TextColumn {
@@ -35,25 +69,6 @@ impl CacheValue for TextColumn {
 }
 
 impl IdPage {
-    #[inline]
-    pub fn read<'a>(&'a self, container: &'a Container) -> Result<StoredIds<'a>> {
-        match self {
-            Self::Plain(ids) => ids.read(container),
-            Self::Compressed { lengths, frame, texts } => {
-                let texts = container.get_or_compute(texts, |container| decompress(container, lengths, frame))?;
-                Ok(StoredIds(IdColumns::Decompressed(texts)))
-            }
-        }
-    }
-
-    /// See [`IdsDescriptor::find_derived_words`].
-    pub fn find_derived_words(&self) -> Option<&ColumnDescriptor> {
-        match self {
-            Self::Plain(ids) => ids.find_derived_words(),
-            Self::Compressed { .. } => None,
-        }
-    }
-
     fn compress(writer: &mut ContainerWriter, texts: &TextColumn) -> Self {
         let frame = zstd::bulk::compress(texts.as_parts().0.as_bytes(), COMPRESSION_LEVEL);
         Self::Compressed {
@@ -81,11 +96,56 @@ fn decompress(container: &Container, lengths: &ColumnDescriptor, frame: &ColumnD
 }
 
 impl Pages<IdPage> {
-    /// Writes the ids of `words`, which refer to `pool`. Text other than UUIDs is compressed if `may_compress`.
-    pub fn write_words(writer: &mut ContainerWriter, words: &[u64], pool: &IdPool, may_compress: bool) -> Self {
-        let mut pages = Self::new();
-        for words in words.chunks(PAGE_LEN) {
-            let is_compressed = may_compress
+    /// Reads `page`, which must be one of these.
+    #[inline]
+    pub fn read_page<'a>(&'a self, page: &'a IdPage, container: &'a Container) -> Result<EventIds<'a>> {
+        let (ids, sources) = match page {
+            IdPage::Plain(ids) => (ids.read(container)?, None),
+            IdPage::Compressed { lengths, frame, texts } => {
+                let texts = container.get_or_compute(texts, |container| decompress(container, lengths, frame))?;
+                (StoredIds(IdColumns::Decompressed(texts)), None)
+            }
+            IdPage::Generated(ids, codes) => {
+                let dictionary = match self.get_last_page() {
+                    Some(IdPage::SourceDictionary(sources)) => Some(container.read_column(sources)?),
+                    _ => None,
+                };
+                (ids.read(container)?, Some(IdSources { codes: container.read_column(codes)?, dictionary }))
+            }
+            IdPage::SourceDictionary(_) => {
+                return Err(StorageError::corrupt(&container.name, "a dictionary of sources has rows"));
+            }
+        };
+        Ok(EventIds { ids, sources })
+    }
+
+    /// Writes the ids of `words`, which refer to `pool`.
+    pub fn write_words(writer: &mut ContainerWriter, mut words: Vec<u64>, pool: &IdPool, encoding: IdEncoding) -> Self {
+        // The sources of all pages that have a generated id.
+        let (mut sources, mut has_sources) = (Vec::new(), Vec::new());
+        for words in words.chunks_mut(PAGE_LEN) {
+            let has_generated_id = words.iter().fold(0, |max, &word| word.max(max)) >= IdColumn::GENERATED_TAG;
+            has_sources.push(has_generated_id);
+            if has_generated_id {
+                sources.extend(words.iter_mut().map(|word| {
+                    let Some(id) = pool.get(*word).to_generated() else { return SourceId::EXPLICIT.0 };
+                    *word = if encoding.clears_positions && id.is_position() { 0 } else { id.number };
+                    id.source.0
+                }));
+            }
+        }
+        let dictionary = write_dictionary(writer, &mut sources);
+        let (mut pages, mut code_pages) = (Self::new(), sources.chunks(PAGE_LEN));
+        for (words, has_sources) in words.chunks(PAGE_LEN).zip(has_sources) {
+            if has_sources && let Some(codes) = code_pages.next() {
+                let codes = writer.write_column(codes.iter().map(|&code| code as i64));
+                pages.push(
+                    IdPage::Generated(IdsDescriptor::write_words(writer, words, pool), codes.into()),
+                    words.len(),
+                );
+                continue;
+            }
+            let is_compressed = encoding.compresses_texts
                 && words.len() >= MIN_COMPRESSED_LEN
                 && words.iter().all(|&word| IdPool::is_text(word))
                 && words.iter().any(|&word| pool.get(word).to_uuid().is_none());
@@ -97,18 +157,53 @@ impl Pages<IdPage> {
                 pages.push(IdPage::compress(writer, &pool.gather(words).texts), words.len());
             }
         }
+        if let Some(dictionary) = dictionary {
+            pages.push(IdPage::SourceDictionary(dictionary), 0);
+        }
         pages
     }
 
     /// Writes the ids at the indexes in `range`, which are in `container`.
     pub fn copy(&self, writer: &mut ContainerWriter, container: &Container, range: Range<usize>) -> Result<Self> {
+        if self.iter_range(range.clone()).any(|(page, ..)| matches!(page, IdPage::Generated(..))) {
+            let (mut words, mut pool) = (Vec::with_capacity(range.len()), IdPool::default());
+            self.append_words(container, &range, &mut words, &mut pool)?;
+            return Ok(Self::write_words(writer, words, &pool, IdEncoding::default()));
+        }
         let mut pages = Self::new();
         for (page, _, indexes) in self.iter_range(range) {
-            pages.push(
-                IdPage::Plain(IdsDescriptor::copy(writer, page.read(container)?, indexes.clone())),
-                indexes.len(),
-            );
+            let ids = self.read_page(page, container)?.ids;
+            pages.push(IdPage::Plain(IdsDescriptor::copy(writer, ids, indexes.clone())), indexes.len());
         }
         Ok(pages)
+    }
+
+    /// Adds the ids of `rows` to `pool`, and appends their words to `output`.
+    pub fn append_words(
+        &self,
+        container: &Container,
+        rows: &impl Rows,
+        output: &mut Vec<u64>,
+        pool: &mut IdPool,
+    ) -> Result<()> {
+        let mut end = 0;
+        for (page, first_row, indexes) in self.iter_range(rows.get_bounds()) {
+            let start = end;
+            end = rows.count_below(first_row + indexes.end, start);
+            let ids = self.read_page(page, container)?;
+            match (ids.ids.0, ids.sources) {
+                (IdColumns::Words(words), None) if end - start == indexes.len() => {
+                    // A malformed column may refer to a text or a generated id that does not exist.
+                    let drop_reference = |word: u64| match word {
+                        IdColumn::TEXT_TAG..IdColumn::GENERATED_TAG | IdColumn::ASSIGNED_TAG.. => 0,
+                        _ => word,
+                    };
+                    indexes.append_values(words, output, |word| drop_reference(word as u64));
+                }
+                _ => output
+                    .extend(rows.iter_indexes().take(end).skip(start).map(|row| pool.add(ids.get(row - first_row)))),
+            }
+        }
+        Ok(())
     }
 }

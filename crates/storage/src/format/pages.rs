@@ -48,6 +48,11 @@ impl<T> Pages<T> {
         self.get(self.pages.partition_point(predicate).checked_sub(1)?)
     }
 
+    #[inline]
+    pub fn get_last_page(&self) -> Option<&T> {
+        self.pages.last()
+    }
+
     /// Returns each page with the indexes of its items.
     pub fn iter(&self) -> impl Iterator<Item = (&T, Range<usize>)> {
         (0..).map_while(|page_index| self.get(page_index))

@@ -98,7 +98,7 @@ impl RowColumns {
         let (page, rows) = self.event_ids.find(row).ok_or_else(|| {
             StorageError::corrupt(&container.name, format!("row {row} is past the end of its section"))
         })?;
-        Ok(page.read(container)?.get(row - rows.start))
+        Ok(self.event_ids.read_page(page, container)?.get(row - rows.start))
     }
 
     /// Returns whether the row count is within the format's limit, every row has an event id and every property is in

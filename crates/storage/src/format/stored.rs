@@ -64,8 +64,8 @@ pub(crate) struct StoredContainer {
     content: Content,
     pub name: String,
     pub trailer: Trailer,
-    /// How the derived ids of a run are sorted.
-    pub precision: PrecisionMap,
+    /// The precision of the occurrences in a run of formats 1 to 4.
+    pub legacy_precision: PrecisionMap,
     /// Whether a column within one page is read and cached as that page, because most columns have a few bytes.
     pub has_small_columns: bool,
 }
@@ -95,8 +95,9 @@ impl StoredContainer {
         if let Content::File(file) = &mut content {
             file.set_pages(page_checksums, trailer.column_bytes);
         }
-        let (footer, precision) = trailer.decode_footer(footer).map_err(|error| StorageError::corrupt(name, error))?;
-        Ok((Self { content, name: name.to_owned(), trailer, precision, has_small_columns: false }, footer))
+        let (footer, legacy_precision) =
+            trailer.decode_footer(footer).map_err(|error| StorageError::corrupt(name, error))?;
+        Ok((Self { content, name: name.to_owned(), trailer, legacy_precision, has_small_columns: false }, footer))
     }
 
     /// Returns the encoded size.

@@ -7,6 +7,7 @@ use super::Section;
 use crate::format::{
     Cell, ColumnDescriptor, Container, Dictionaries, ExpandedProperty, LayoutDescriptor, PropertyDescriptor,
 };
+use crate::identity::RowReader;
 use crate::packed::{OwnedColumn, Packing, Rows};
 use crate::{PackedColumn, PropertyView, Result, StoredText};
 
@@ -104,11 +105,7 @@ impl<'a> Section<'a> {
     /// Returns the index and the value of each property that is not null in `row`, in the order of their names.
     /// It expands no column.
     pub fn iter_values(self, row: usize) -> impl Iterator<Item = Result<(usize, StoredValue<'a>)>> {
-        self.descriptor.rows.properties.iter().filter_map(move |descriptor| {
-            let (run, entry_offsets) = (self.run, &self.descriptor.user_offsets);
-            let value = descriptor.read_value(&run.container, &run.footer.dictionaries, entry_offsets, row);
-            Some(value.transpose()?.map(|value| (descriptor.index, value)))
-        })
+        RowReader::from_section(self).iter_values(row)
     }
 
     /// Returns the name and the stored type of a property that the section has.

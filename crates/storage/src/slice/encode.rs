@@ -124,15 +124,20 @@ impl<'a> Encoder<'a> {
 
     fn write_event_ids(&mut self) -> Pages<IdPage> {
         let (mut words, mut pool) = (vec![0; self.row_count], IdPool::default());
-        pool.reserve(self.inputs.iter().map(|(batch, _)| batch.event_ids.texts.len()).sum());
+        pool.reserve(
+            self.inputs
+                .iter()
+                .map(|(batch, _)| batch.event_ids.texts.len() + batch.event_ids.generated_ids.len())
+                .sum(),
+        );
         for &(EventBatch { event_ids: ids, .. }, positions) in &self.inputs {
-            if ids.texts.is_empty() {
+            if ids.texts.is_empty() && ids.generated_ids.is_empty() {
                 scatter_values(ids.words.iter().copied(), positions, &mut words);
             } else {
                 scatter_values((0..ids.len()).map(|row| pool.parse_and_add(ids.get(row))), positions, &mut words);
             }
         }
-        Pages::write_words(&mut self.writer, &words, &pool, false)
+        Pages::write_words(&mut self.writer, words, &pool, Default::default())
     }
 
     /// Returns all of `properties` with their dictionaries, and the columns of those that are not null in every row.

@@ -132,8 +132,9 @@ impl Slice {
     /// Returns whether every row has the timestamp, the type and the event id of the rows of tables.
     pub fn has_only_table_rows(&self) -> Result<bool> {
         let mut has_other_id = false;
-        for (page, rows) in self.footer.rows.event_ids.iter() {
-            let ids = page.read(&self.container)?;
+        let event_ids = &self.footer.rows.event_ids;
+        for (page, _, rows) in event_ids.iter_range(0..self.row_count()) {
+            let ids = event_ids.read_page(page, &self.container)?;
             has_other_id |= (0..rows.len()).any(|row| ids.get(row) != Id::Integer(TABLE_ROW_ID).into());
         }
         Ok(!has_other_id

@@ -60,8 +60,14 @@ impl Slice {
             "event types",
         )?;
         require(container.read_column(&footer.rows.origins)?.len() == self.row_count(), "batch indexes")?;
-        for (page, rows) in footer.rows.event_ids.iter() {
-            require(matches!(page, IdPage::Plain(_)) && are_ids_valid(page.read(container)?, rows.len()), "event ids")?;
+        for (page, _, rows) in footer.rows.event_ids.iter_range(0..self.row_count()) {
+            require(matches!(page, IdPage::Plain(_) | IdPage::Generated(..)), "event ids")?;
+            let page = footer.rows.event_ids.read_page(page, container)?;
+            let are_sources_valid = page.sources.is_none_or(|sources| match sources.dictionary {
+                Some(dictionary) => is_within(sources.codes, rows.len(), 0..=dictionary.len() as i64 - 1),
+                None => sources.codes.len() == rows.len(),
+            });
+            require(are_sources_valid && are_ids_valid(page.ids, rows.len()), "event ids")?;
         }
         footer.rows.properties.iter().try_for_each(|property| self.validate_property(property))
     }

@@ -69,7 +69,7 @@ impl Manifest {
     pub fn encode(&self) -> Bytes {
         let encoded = rmp_serde::to_vec_named(self).expect("a manifest is serializable");
         let compressed = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL).expect("the compression level is valid");
-        ContainerWriter::default().finish_version(MANIFEST_MAGIC, TAGGED_VERSION, &compressed)
+        ContainerWriter::default().finish(MANIFEST_MAGIC, &compressed)
     }
 
     pub fn decode(bytes: Bytes, name: &str) -> Result<Self> {

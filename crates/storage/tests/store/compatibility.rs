@@ -9,17 +9,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
-use userseq_model::{Event, EventBatch, HashRange, IdentityPrecision, Sequence};
+use userseq_model::{Event, EventBatch, HashRange, Id, IdentityPrecision, Sequence, SourceId};
 use userseq_storage::{Disk, MemoryDisk, MergeInput, Origins, Slice, StorageError, Store, StoreOptions};
 
 use crate::corruption::recompute_checksums;
-use crate::model::{DIRECTORY, Model, create_full_schema, create_rng, create_schema, get_identity, open_store};
+use crate::model::{DIRECTORY, Model, create_full_schema, create_rng, create_schema, get_sort_key, open_store};
 use crate::scan::{scan_snapshot, scan_with_schema};
 use crate::slices::create_tied_events;
 use crate::{wide, wide_events};
 
-const NEWEST_VERSION: u32 = 4;
-/// Stores of this and earlier versions have [`IdentityPrecision::Rounded`], and are rewritten in this one.
+const NEWEST_VERSION: u32 = 5;
+/// Runs of this and earlier versions are rewritten in the background.
+const LAST_REWRITTEN_VERSION: u32 = 2;
+/// Stores of this and earlier versions have [`IdentityPrecision::Rounded`].
 const LAST_ROUNDED_VERSION: u32 = 3;
 const FIRST_WIDE_VERSION: u32 = 3;
 const SLICE_SEQUENCE: u64 = 10;
@@ -30,8 +32,11 @@ fn get_sample_directory(version: u32) -> PathBuf {
 
 fn describe_event(event: &Event) -> String {
     let values = String::from_iter(event.properties.iter().map(|(name, value)| format!(" {name}={value}")));
-    let (user_id, event_id) = (event.user_id.as_id(), event.event_id.as_id());
-    format!("{user_id} {} {} {event_id:?}{values}\n", event.timestamp, event.event_type)
+    let event_id = match event.event_id.as_id() {
+        Id::Generated(id) if id.source <= SourceId::ROUNDED_VALUES => format!("Derived({})", id.number),
+        id => format!("{id:?}"),
+    };
+    format!("{} {} {} {event_id}{values}\n", event.user_id.as_id(), event.timestamp, event.event_type)
 }
 
 /// Applies `slice` and lists the events of every snapshot, each under the first sequence that has it.
@@ -42,7 +47,7 @@ fn describe_store(store: &Store, version: u32, slice: Slice) -> Result<String> {
     let (mut text, mut previous_events) = (String::new(), Vec::new());
     for sequence in (2..=SLICE_SEQUENCE).step_by(2) {
         let mut events = scan_snapshot(&store.snapshot(Sequence(sequence))?)?;
-        events.sort_by_cached_key(get_identity);
+        events.sort_by_cached_key(get_sort_key);
         text += &format!("snapshot {sequence}: {} events\n", events.len());
         text.extend(events.iter().filter(|event| !previous_events.contains(*event)).map(describe_event));
         previous_events = events;
@@ -78,7 +83,7 @@ fn write_store(sample: &Path, store: &Store) -> Result<()> {
 /// Returns the number of events of a store of wide logs, and a checksum of their content.
 fn digest_wide_store(store: &Store) -> Result<String> {
     let mut events = scan_with_schema(&store.snapshot(Sequence(1))?, &wide_events::create_schema())?;
-    events.sort_by_cached_key(get_identity);
+    events.sort_by_cached_key(get_sort_key);
     let checksum = crc32c::crc32c(String::from_iter(events.iter().map(describe_event)).as_bytes());
     Ok(format!("{} events with CRC-32C {checksum:08x}\n", events.len()))
 }
@@ -101,17 +106,41 @@ fn check_sample(version: u32) -> Result<()> {
     slice.validate(&create_full_schema())?;
     let expected = fs::read_to_string(sample.join("expected.txt"))?;
     assert_eq!(describe_store(&store, version, slice.cut(HashRange::new(1, u64::MAX))?)?, expected);
+    let exported = export_events(&store)?;
 
     while store.merge_deltas()? {}
     assert_eq!(describe_store(&store, version, slice)?, expected);
     store.set_floor(Sequence::MAX);
     for (name, file) in store.export()?.files {
         let bytes = disk.read(&format!("{DIRECTORY}/{name}"))?;
-        assert_eq!(
-            bytes[file.byte_count() - 12],
-            version.max(LAST_ROUNDED_VERSION) as u8,
-            "format {version}: {name} was not rewritten"
-        );
+        assert!(u32::from(bytes[file.byte_count() - 12]) > LAST_REWRITTEN_VERSION, "format {version}: {name} was not rewritten");
+    }
+    store.compact()?;
+    assert_eq!(export_events(&store)?, exported);
+    Ok(())
+}
+
+/// Returns the events of the newest snapshot, with the ids that an export has.
+pub fn export_events(store: &Store) -> Result<Vec<Event>> {
+    let mut events = Vec::new();
+    for batch in store.snapshot(store.applied_sequence())?.read_batches(HashRange::FULL) {
+        events.extend(batch?.iter_events());
+    }
+    events.sort_by_cached_key(get_sort_key);
+    Ok(events)
+}
+
+#[test]
+fn exported_ids_of_each_format_identify_their_rows() -> Result<()> {
+    for version in 1..=NEWEST_VERSION {
+        let (store, schema) = (open_store(&read_store(&get_sample_directory(version))?, DIRECTORY)?, create_full_schema());
+        let mut events = export_events(&store)?;
+        assert!(events.iter().any(|event| event.event_id.as_id().is_generated()));
+        events.iter_mut().for_each(|event| event.properties.clear());
+        events.sort_by_cached_key(get_sort_key);
+        let slices = [Slice::from_batches(&[EventBatch::from_events(&schema, &events)])?];
+        store.apply_load(Sequence(SLICE_SEQUENCE), store.prepare_load(&schema, &slices)?)?;
+        assert_eq!(export_events(&store)?, events, "format {version}");
     }
     Ok(())
 }
@@ -120,9 +149,9 @@ fn check_sample(version: u32) -> Result<()> {
 fn newer_format_version_is_not_reported_as_corruption() -> Result<()> {
     let mut bytes = Slice::from_batches(&[])?.as_bytes().to_vec();
     let version_offset = bytes.len() - 12;
-    bytes[version_offset] = 5;
+    bytes[version_offset] = 6;
     let error = Slice::decode(recompute_checksums(&bytes)).unwrap_err();
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 5, .. }));
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 6, .. }));
     Ok(())
 }
 

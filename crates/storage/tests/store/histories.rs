@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use userseq_model::{HashRange, Sequence};
+use userseq_model::{DeclaredKey, HashRange, Sequence};
 use userseq_storage::{Disk, Export, Installer, MemoryDisk, PreparedLoad, Store, WithPath};
 
 use crate::model::{Commit, Model, create_rng, create_small_options, open_store};
@@ -52,6 +52,9 @@ impl History {
             21 => self.crash()?,
             27..30 => self.model.commit_deletion(&mut self.rng).apply(&self.store)?,
             30 => self.store.purge(Sequence(self.rng.random_range(0..=self.model.last_sequence())))?,
+            26 if self.model.key.is_empty() && self.pending_load.is_none() => {
+                self.model.key = DeclaredKey::new(["page", "revenue"].into_iter().take(self.rng.random_range(1..=2)));
+            }
             22 => self.split_and_join(step)?,
             _ => {
                 let directory = format!("stores/{step}");
@@ -68,7 +71,7 @@ impl History {
             return Ok(self.store.apply_load(Sequence(self.model.commit(commit).sequence), load)?);
         }
         let commit = self.model.generate_commit(&mut self.rng, true);
-        let load = self.store.prepare_load(&commit.schema, &commit.encode_slices())?;
+        let load = commit.prepare_load(&self.store)?;
         self.pending_load = Some((commit, load));
         Ok(())
     }

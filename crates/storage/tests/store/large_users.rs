@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
-use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Sequence, Value};
+use userseq_model::{DeclaredKey, Event, EventBatch, GeneratedId, HashRange, OwnedId, PropertyType, Schema, Sequence, Value};
 use userseq_storage::{
     MemoryDisk, MergeInput, Origins, PageLimits, ReadPosition, Slice, Snapshot, Store, StoreOptions,
 };
 
-use crate::model::DIRECTORY;
+use crate::model::{DIRECTORY, create_generated_id, create_source};
 use crate::scan::scan_with_schema;
 
 const EVENT_COUNT: u64 = 6000;
@@ -24,7 +24,7 @@ const KEY_FUNCTIONS: [KeyFunction; 4] = [
     |index| (index as i64, OwnedId::Integer(index)),
     |index| (5, OwnedId::Integer(index)),
     |index| ((index % 3) as i64, OwnedId::parse(&format!("id-{index}"))),
-    |_| (5, OwnedId::MISSING),
+    |index| (5, create_generated_id(index % 5, index)),
 ];
 
 fn create_schema() -> Result<Schema> {
@@ -103,12 +103,7 @@ fn loads_bound_the_blocks_and_dictionaries_of_one_user() -> Result<()> {
         let store = open_store(&MemoryDisk::new(), MAX_DICTIONARY_BYTES)?;
         let slices = create_slices(&[&events[..], &events].concat())?;
         store.apply_load(Sequence(1), store.prepare_load(&create_schema()?, &slices)?)?;
-        let repeats = events.iter().filter(|event| event.event_id == OwnedId::MISSING);
-        let repeats = repeats.map(|event| Event {
-            event_id: OwnedId::Generated(userseq_model::GeneratedId::from_occurrence(1)),
-            ..event.clone()
-        });
-        assert_bounded_runs(&store, MAX_DICTIONARY_BYTES, &Vec::from_iter(events.iter().cloned().chain(repeats)))?;
+        assert_bounded_runs(&store, MAX_DICTIONARY_BYTES, &events)?;
     }
     Ok(())
 }
@@ -127,12 +122,13 @@ fn create_copies(event_id: &OwnedId, url_count: u64) -> Vec<Event> {
 }
 
 /// Asserts that a load of `slices` in small blocks, in memory or from files, equals the load in one block.
-fn assert_same_load_as_one_block(slices: &[Slice]) -> Result<()> {
+/// Returns the number of events.
+fn assert_same_load_as_one_block(slices: &[Slice], key: &DeclaredKey) -> Result<usize> {
     let load_slices = |store: &Store, slices: &[Slice]| -> Result<_> {
         // The input order is that of the origins, which is the reverse of that of the inputs.
         let inputs = slices.iter().zip(0..).map(|(slice, index)| MergeInput::new(slice.clone(), Origins::Fixed(index)));
         let inputs = Vec::from_iter(Vec::from_iter(inputs).into_iter().rev());
-        let load = store.prepare_load_in_jobs(&create_schema()?, userseq_model::IdentityPrecision::Exact, 1, |_| {
+        let load = store.prepare_load_in_jobs(&create_schema()?, key.clone(), 1, |_| {
             Ok(inputs.clone())
         })?;
         let counts = load.get_counts().clone();
@@ -151,33 +147,59 @@ fn assert_same_load_as_one_block(slices: &[Slice]) -> Result<()> {
             assert_bounded_runs(&store, max_dictionary_bytes, &expected)?;
         }
     }
-    Ok(())
+    Ok(expected.len())
 }
 
 #[test]
 fn loads_divide_the_copies_of_one_event() -> Result<()> {
-    for event_id in [OwnedId::MISSING, OwnedId::Integer(7), OwnedId::parse("id")] {
+    for event_id in [OwnedId::MISSING, create_generated_id(0, 3), OwnedId::Integer(7), OwnedId::parse("id")] {
         for url_count in [1, EVENT_COUNT] {
-            assert_same_load_as_one_block(&create_slices(&create_copies(&event_id, url_count))?)?;
+            let slices = create_slices(&create_copies(&event_id, url_count))?;
+            let expected_count = if event_id == OwnedId::MISSING { EVENT_COUNT as usize } else { 8 };
+            assert_eq!(assert_same_load_as_one_block(&slices, &DeclaredKey::default())?, expected_count);
         }
     }
     Ok(())
 }
 
 #[test]
+fn loads_rank_the_positions_of_one_timestamp_and_drop_a_repeated_file() -> Result<()> {
+    for url_count in [1, EVENT_COUNT] {
+        let mut events = create_copies(&OwnedId::MISSING, url_count);
+        for (event, index) in events.iter_mut().zip(0..) {
+            event.event_id = OwnedId::Generated(GeneratedId::from_position(create_source(index % 2), index * 7919 % EVENT_COUNT));
+        }
+        let slices = create_slices(&[&events[..], &events].concat())?;
+        assert_eq!(assert_same_load_as_one_block(&slices, &DeclaredKey::default())?, events.len());
+        let keys = BTreeSet::from_iter(events.iter().map(|event| (event.timestamp, &event.event_type, &event.properties)));
+        assert_eq!(assert_same_load_as_one_block(&slices, &DeclaredKey::new(["url"]))?, keys.len());
+    }
+    Ok(())
+}
+
+#[test]
+fn an_id_matches_its_copy_with_other_values_in_any_time_slice() -> Result<()> {
+    let events = create_events(KEY_FUNCTIONS[3]);
+    let pairs = events.iter().zip(events.iter().rev());
+    let changed = Vec::from_iter(pairs.map(|(event, other)| Event { properties: other.properties.clone(), ..event.clone() }));
+    let (store, schema) = (open_store(&MemoryDisk::new(), MAX_DICTIONARY_BYTES)?, create_schema()?);
+    store.apply_live(Sequence(1), &schema, &create_slices(&[&events[..], &changed].concat())?)?;
+    store.apply_live(Sequence(2), &schema, &create_slices(&changed)?)?;
+    assert_bounded_runs(&store, MAX_DICTIONARY_BYTES, &events)?;
+    store.apply_load(Sequence(3), store.prepare_load(&schema, &create_slices(&changed)?)?)?;
+    assert_bounded_runs(&store, MAX_DICTIONARY_BYTES, &changed)
+}
+
+#[test]
 fn loads_divide_the_copies_that_keep_their_occurrences() -> Result<()> {
     let mut events = create_copies(&OwnedId::MISSING, 1);
-    events.iter_mut().zip(0..).for_each(|(event, index)| {
-        event.event_id = OwnedId::Generated(userseq_model::GeneratedId::from_occurrence(index * 7919 % 4000 * 2))
-    });
-    let create_slice = |(events, index): (&[Event], u32)| {
-        let mut batch = EventBatch::from_events(&create_schema()?, events);
-        if !index.is_multiple_of(5) {
-            batch.event_ids.keep_occurrences();
-        }
-        Ok(Slice::from_batches(&[batch])?)
-    };
-    assert_same_load_as_one_block(&events.chunks(100).zip(0..).map(create_slice).collect::<Result<Vec<_>>>()?)
+    for (event, index) in events.iter_mut().zip(0..) {
+        // A restore that release 0.4.0 staged has this flag.
+        let kept_flag = u32::from(index / 100 % 5 != 0) << 31;
+        event.event_id = OwnedId::Generated(GeneratedId::from_occurrence((index * 7919 % 4000 * 2) | kept_flag));
+    }
+    assert_eq!(assert_same_load_as_one_block(&create_slices(&events)?, &DeclaredKey::default())?, events.len());
+    Ok(())
 }
 
 /// Returns the batches of each page. The pages come from each of `snapshots` in turn.

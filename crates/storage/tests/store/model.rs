@@ -1,14 +1,14 @@
 //! A map that says what a store must contain, and random commits with many ties and duplicates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::ensure;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Sequence, Value};
-use userseq_storage::{ColumnCache, MemoryDisk, Result, Slice, Snapshot, Store, StoreOptions};
+use userseq_model::{DeclaredKey, DeletionFilter, Event, EventBatch, GeneratedId, HashRange, OwnedId, PropertyType, Schema, Sequence, SourceId, Value};
+use userseq_storage::{ColumnCache, MemoryDisk, MergeInput, Origins, PreparedLoad, Result, Slice, Snapshot, Store, StoreOptions};
 
 use crate::scan::scan_snapshot;
 
@@ -61,6 +61,14 @@ fn generate_value(rng: &mut impl Rng, property_type: PropertyType) -> Value {
     }
 }
 
+pub fn create_source(index: u64) -> SourceId {
+    SourceId::from_parts(&[&index.to_le_bytes()])
+}
+
+pub fn create_generated_id(source_index: u64, number: u64) -> OwnedId {
+    OwnedId::Generated(GeneratedId { source: create_source(source_index), number })
+}
+
 fn generate_event(rng: &mut impl Rng, schema: &Schema) -> Event {
     let user_id = match rng.random_range(0..6) {
         0 | 1 => "bot".to_owned(),
@@ -68,7 +76,7 @@ fn generate_event(rng: &mut impl Rng, schema: &Schema) -> Event {
         _ => rng.random_range(0..12).to_string(),
     };
     let event_id = match rng.random_range(0..3) {
-        0 => OwnedId::Generated(userseq_model::GeneratedId::from_occurrence(rng.random_range(0..2))),
+        0 => create_generated_id(rng.random_range(0..3), rng.random_range(0..3)),
         _ => OwnedId::parse(["1", "10", "9223372036854775807", "a", "07"].choose(rng).unwrap()),
     };
     let mut properties = BTreeMap::new();
@@ -87,14 +95,25 @@ fn generate_event(rng: &mut impl Rng, schema: &Schema) -> Event {
     }
 }
 
-/// The identity of an event. Its order within a user and a type is the order of storage.
-pub type Identity = (u64, OwnedId, String, i64, bool, BTreeMap<String, Value>, OwnedId);
+/// Within a user and a type, it has the order of storage.
+pub type SortKey = (u64, OwnedId, String, i64, Option<OwnedId>, BTreeMap<String, Value>, Option<(u64, SourceId)>);
 
-pub fn get_identity(event: &Event) -> Identity {
-    let is_derived = matches!(event.event_id, OwnedId::Generated(_));
-    let values = if is_derived { event.properties.clone() } else { BTreeMap::new() };
-    let Event { user_id, timestamp, event_type, event_id, .. } = event.clone();
-    (user_id.as_id().hash_user(), user_id, event_type, timestamp, !is_derived, values, event_id)
+pub fn get_sort_key(event: &Event) -> SortKey {
+    let Event { user_id, timestamp, event_type, event_id, properties } = event.clone();
+    let (event_id, generated_id) = match event_id {
+        OwnedId::Generated(id) => (None, Some((id.number, id.source))),
+        id => (Some(id), None),
+    };
+    (user_id.as_id().hash_user(), user_id, event_type, timestamp, event_id, properties, generated_id)
+}
+
+fn get_tie_group(event: &Event) -> (&OwnedId, i64, &str) {
+    (&event.user_id, event.timestamp, &event.event_type)
+}
+
+fn get_identity<'a>(event: &'a Event, key: &DeclaredKey) -> impl Ord + use<'a> {
+    let values: Option<Vec<_>> = key.get_names().iter().map(|name| event.properties.get(name)).collect();
+    (get_tie_group(event), values.filter(|values| !values.is_empty()).ok_or(&event.event_id))
 }
 
 /// One bulk load, one deletion, or the live commits of one epoch.
@@ -103,23 +122,58 @@ pub struct Commit {
     pub sequence: u64,
     pub is_bulk: bool,
     pub schema: Schema,
+    pub key: DeclaredKey,
     pub batches: Vec<Vec<Event>>,
     pub deletion: Option<Arc<DeletionFilter>>,
 }
 
 impl Commit {
+    /// Returns the id of `event` if its number is a position in a file.
+    fn get_position(&self, event: &Event) -> Option<GeneratedId> {
+        let OwnedId::Generated(id) = event.event_id else { return None };
+        (self.is_bulk && id.source != create_source(0)).then_some(id)
+    }
+
+    pub fn create_batches(&self) -> Vec<EventBatch> {
+        let mark_position = |event: &Event| match self.get_position(event) {
+            Some(id) => Event { event_id: OwnedId::Generated(GeneratedId::from_position(id.source, id.number)), ..event.clone() },
+            None => event.clone(),
+        };
+        let create_batch = |events: &Vec<_>| EventBatch::from_events(&self.schema, &Vec::from_iter(events.iter().map(mark_position)));
+        self.batches.iter().map(create_batch).collect()
+    }
+
     pub fn encode_slices(&self) -> Vec<Slice> {
-        let batches: Vec<_> = self.batches.iter().map(|events| EventBatch::from_events(&self.schema, events)).collect();
-        batches.chunks(2).map(|batches| Slice::from_batches(batches).unwrap()).collect()
+        self.create_batches().chunks(2).map(|batches| Slice::from_batches(batches).unwrap()).collect()
+    }
+
+    fn create_inputs(&self) -> Vec<MergeInput> {
+        self.encode_slices().into_iter().map(|slice| MergeInput::new(slice, Origins::Fixed(0))).collect()
+    }
+
+    /// Returns the rows, with each position replaced by its rank.
+    fn list_ranked_rows(&self) -> Vec<Event> {
+        let rank_row = |event: &Event| {
+            let Some(id) = self.get_position(event) else { return event.clone() };
+            let ties = self.batches.iter().flatten().filter(|other| get_tie_group(other) == get_tie_group(event));
+            let ids = ties.filter_map(|other| self.get_position(other));
+            let number = BTreeSet::from_iter(ids.filter(|other| other.source == id.source && *other < id)).len() as u64;
+            Event { event_id: OwnedId::Generated(GeneratedId { number, ..id }), ..event.clone() }
+        };
+        self.batches.iter().flatten().map(rank_row).collect()
+    }
+
+    pub fn prepare_load(&self, store: &Store) -> Result<PreparedLoad> {
+        store.prepare_load_in_jobs(&self.schema, self.key.clone(), 1, |_| Ok(self.create_inputs()))
     }
 
     pub fn apply(&self, store: &Store) -> Result<()> {
         if let Some(filter) = &self.deletion {
             store.apply_deletion(Sequence(self.sequence), filter)
         } else if self.is_bulk {
-            store.apply_load(Sequence(self.sequence), store.prepare_load(&self.schema, &self.encode_slices())?)
+            store.apply_load(Sequence(self.sequence), self.prepare_load(store)?)
         } else {
-            store.apply_live(Sequence(self.sequence), &self.schema, &self.encode_slices())
+            store.apply_live_inputs(Sequence(self.sequence), &self.schema, self.key.clone(), &self.create_inputs())
         }
     }
 }
@@ -127,12 +181,15 @@ impl Commit {
 /// The commit log and the events of each snapshot.
 pub struct Model {
     pub commits: Vec<Commit>,
-    snapshots: BTreeMap<u64, BTreeMap<Identity, Event>>,
+    /// The key of the commits that are generated from now on.
+    pub key: DeclaredKey,
+    /// Sorted by [`get_sort_key`].
+    snapshots: BTreeMap<u64, Vec<Event>>,
 }
 
 impl Model {
     pub fn new() -> Self {
-        Self { commits: Vec::new(), snapshots: [(0, BTreeMap::new())].into() }
+        Self { commits: Vec::new(), key: DeclaredKey::default(), snapshots: [(0, Vec::new())].into() }
     }
 
     pub fn last_sequence(&self) -> u64 {
@@ -154,26 +211,18 @@ impl Model {
                 batches[index].push(repeated.unwrap_or_else(|| generate_event(rng, &schema)));
             }
         }
-        Commit { sequence: 0, is_bulk, schema, batches, deletion: None }
+        Commit { sequence: 0, is_bulk, schema, key: self.key.clone(), batches, deletion: None }
     }
 
     /// Appends `commit` to the log under the next even sequence.
     pub fn commit(&mut self, mut commit: Commit) -> &Commit {
-        let mut events = self.snapshots[&self.last_sequence()].clone();
-        let mut committed = BTreeMap::new();
-        for mut event in commit.batches.iter().flatten().cloned() {
-            if commit.is_bulk && matches!(event.event_id, OwnedId::Generated(_)) {
-                let mut copies = (0..).map(|occurrence| Event {
-                    event_id: OwnedId::Generated(userseq_model::GeneratedId::from_occurrence(occurrence)),
-                    ..event.clone()
-                });
-                event = copies.find(|copy| !committed.contains_key(&get_identity(copy))).unwrap();
-            }
-            committed.entry(get_identity(&event)).or_insert(event);
-        }
-        committed.retain(|identity, _| commit.is_bulk || !events.contains_key(identity));
-        events.extend(committed);
-        events.retain(|_, event| match commit.deletion.as_deref() {
+        let (stored, rows, key) = (&self.snapshots[&self.last_sequence()], commit.list_ranked_rows(), &commit.key);
+        let mut identities = BTreeSet::from_iter(stored.iter().filter(|_| !commit.is_bulk).map(|event| get_identity(event, key)));
+        let mut events = Vec::from_iter(rows.iter().filter(|row| identities.insert(get_identity(row, key))).cloned());
+        events.extend(stored.iter().filter(|event| !commit.is_bulk || !identities.contains(&get_identity(event, key))).cloned());
+        events.sort_by_cached_key(get_sort_key);
+        drop(identities);
+        events.retain(|event| match commit.deletion.as_deref() {
             Some(DeletionFilter::Users(user_ids)) => !user_ids.contains(&event.user_id.as_id().to_string()),
             Some(DeletionFilter::Before(cutoff)) => event.timestamp >= *cutoff,
             Some(DeletionFilter::Events(_)) => unreachable!("the model draws no selection"),
@@ -205,7 +254,7 @@ impl Model {
             DeletionFilter::Before(events[0].timestamp.min(events[1].timestamp))
         };
         let deletion = Some(Arc::new(filter));
-        self.commit(Commit { sequence: 0, is_bulk: false, schema, batches: vec![Vec::new()], deletion })
+        self.commit(Commit { sequence: 0, is_bulk: false, schema, key: self.key.clone(), batches: vec![Vec::new()], deletion })
     }
 
     /// Applies the commits that `store` lacks.
@@ -218,16 +267,15 @@ impl Model {
 
     /// Checks `snapshot` through both the scan interface and the export.
     pub fn check_snapshot(&self, snapshot: &Snapshot, sequence: u64) -> anyhow::Result<()> {
-        let events =
-            self.snapshots[&sequence].iter().filter(|(identity, _)| snapshot.hash_range().contains(identity.0));
-        let expected: Vec<Event> = events.map(|(_, event)| event.clone()).collect();
+        let is_in_range = |event: &&Event| snapshot.hash_range().contains(event.user_id.as_id().hash_user());
+        let expected: Vec<Event> = self.snapshots[&sequence].iter().filter(is_in_range).cloned().collect();
         let mut exported = Vec::new();
         for batch in snapshot.read_batches(HashRange::FULL) {
             exported.extend(batch?.iter_events());
         }
         assert!(exported.is_sorted_by_key(|event| event.user_id.as_id().hash_user()));
         for mut found in [scan_snapshot(snapshot)?, exported] {
-            found.sort_by_cached_key(get_identity);
+            found.sort_by_cached_key(get_sort_key);
             ensure!(found == expected, "snapshot {sequence} has {found:?} instead of {expected:?}");
         }
         ensure!(snapshot.count_events()? == expected.len() as u64, "snapshot {sequence} has a wrong count");

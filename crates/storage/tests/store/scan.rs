@@ -1,9 +1,9 @@
 //! Reads a snapshot as the query engine does, and asserts the order that the engine relies on.
 
 use userseq_model::{Event, Property, PropertyType, Schema, Value};
-use userseq_storage::{Block, Result, RunReader, RunView, Section, Snapshot, compare_event_ids};
+use userseq_storage::{Block, Result, RunReader, RunView, Section, Snapshot, compare_ties};
 
-use crate::model::{create_full_schema, get_identity};
+use crate::model::{create_full_schema, get_sort_key};
 
 /// Returns the visible events.
 pub fn scan_snapshot(snapshot: &Snapshot) -> Result<Vec<Event>> {
@@ -56,7 +56,7 @@ fn check_block_order(run: &RunReader) -> Result<()> {
             assert!(previous_end <= next.sections().map(|section| section.time_range().0).min());
             for earlier in previous.sections() {
                 for later in next.sections().filter(|later| later.time_range().0 == earlier.time_range().1) {
-                    assert!(compare_event_ids((earlier, earlier.row_count() - 1), (later, 0))?.is_lt());
+                    assert!(compare_ties((earlier, earlier.row_count() - 1), (later, 0))?.is_lt());
                 }
             }
         }
@@ -73,7 +73,7 @@ fn scan_section(
 ) -> Result<()> {
     let (user_indexes, offsets, timestamps) = (section.user_indexes()?, section.user_offsets()?, section.timestamps()?);
     let hidden = view.hidden_rows(block.index(), section.type_code());
-    let mut previous_identity = None;
+    let mut previous_sort_key = None;
     for (index, &Property { property_type, .. }) in schema.properties.iter().enumerate() {
         let (Some(entries), rows) =
             (section.read_entry_property(index, property_type)?, section.property_as(index, property_type)?)
@@ -94,13 +94,13 @@ fn scan_section(
         assert_eq!(section.last_timestamps()?.get(entry), timestamps.get(rows.end - 1));
         for row in rows.clone() {
             let event = read_event(section.run(), block, section, schema, user, row)?;
-            let identity = get_identity(&event);
-            assert_eq!(identity.0, block.user_hashes()?.get(user) as u64);
-            assert!(previous_identity.replace(identity.clone()).is_none_or(|previous| previous < identity));
+            let sort_key = get_sort_key(&event);
+            assert_eq!(sort_key.0, block.user_hashes()?.get(user) as u64);
+            assert!(previous_sort_key.replace(sort_key.clone()).is_none_or(|previous| previous < sort_key));
             if row > rows.start && timestamps.get(row - 1) == event.timestamp {
-                assert!(compare_event_ids((section, row - 1), (section, row))?.is_lt());
+                assert!(compare_ties((section, row - 1), (section, row))?.is_lt());
             }
-            if view.hash_range().contains(identity.0) && hidden.is_none_or(|hidden| hidden.get(row) == 0) {
+            if view.hash_range().contains(sort_key.0) && hidden.is_none_or(|hidden| hidden.get(row) == 0) {
                 events.push(event);
             }
         }

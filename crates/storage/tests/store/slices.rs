@@ -8,7 +8,7 @@ use crate::model::{Commit, DIRECTORY, Model, create_full_schema, create_rng, ope
 use crate::scan::scan_snapshot;
 
 fn create_batches(commit: &Commit) -> Vec<EventBatch> {
-    commit.batches.iter().map(|events| EventBatch::from_events(&create_full_schema(), events)).collect()
+    Commit { schema: create_full_schema(), ..commit.clone() }.create_batches()
 }
 
 #[test]

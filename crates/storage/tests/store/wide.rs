@@ -8,7 +8,7 @@ use userseq_model::{Event, EventBatch, HashRange, PropertyColumn, PropertyType, 
 use userseq_storage::{MemoryDisk, MergeInput, Origins, RunReader, Slice, Snapshot, Store, StoreOptions};
 
 use crate::corruption::recompute_checksums;
-use crate::model::{DIRECTORY, create_rng, get_identity};
+use crate::model::{DIRECTORY, create_rng, get_sort_key};
 use crate::scan::scan_with_schema;
 use crate::wide_events::{MIN_USER_COUNT, create_schema, generate_events};
 
@@ -39,9 +39,9 @@ fn check_events(snapshot: &Snapshot, mut expected: Vec<Event>) -> Result<()> {
     for batch in snapshot.read_batches(HashRange::FULL) {
         exported.extend(batch?.iter_events());
     }
-    expected.sort_by_cached_key(get_identity);
+    expected.sort_by_cached_key(get_sort_key);
     for mut found in [scan_with_schema(snapshot, &create_schema())?, exported] {
-        found.sort_by_cached_key(get_identity);
+        found.sort_by_cached_key(get_sort_key);
         assert_eq!(found.len(), expected.len());
         assert_eq!(found.iter().zip(&expected).find(|(found, expected)| found != expected), None);
     }

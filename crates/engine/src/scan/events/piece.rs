@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use userseq_model::Timestamp;
-use userseq_storage::compare_event_ids;
+use userseq_storage::compare_ties;
 
 use super::source::Source;
 use crate::memory::abort_if_cancelled;
@@ -293,7 +293,7 @@ impl EventRef<'_> {
         if left.type_id != right.type_id || left.section_id == right.section_id {
             return (left.type_id, self.row).cmp(&(right.type_id, other.row));
         }
-        compare_event_ids((left.section, self.row), (right.section, other.row)).unwrap_or_else(|error| {
+        compare_ties((left.section, self.row), (right.section, other.row)).unwrap_or_else(|error| {
             left.error.get_or_init(|| error);
             self.id().cmp(&other.id())
         })

@@ -1,11 +1,22 @@
-//! The footers of formats 1 and 2, and their conversion to the current ones. The columns are read as they are.
+//! The footers of formats 1 to 4, and their conversion to the current ones. The columns are read as they are.
 
 use serde::Deserialize;
-use userseq_model::{HashRange, Property};
+use userseq_model::{HashRange, IdentityPrecision, PrecisionMap, Property};
 
-use super::texts::PlainTextsDescriptor;
-use super::{ColumnDescriptor, Footer, IdPage, IdsDescriptor, LayoutDescriptor, Pages};
+use crate::format::{PlainTextsDescriptor, ColumnDescriptor, Footer, IdPage, IdsDescriptor, LayoutDescriptor, Pages};
 use crate::{BlockInfo, format, run, slice};
+
+/// Decodes the footer `bytes` of format `version`, and the precision of the [occurrences](super::occurrences) of a run.
+pub(crate) fn decode_legacy_footer<F: Footer>(version: u32, bytes: &[u8]) -> Result<(F, PrecisionMap), Box<dyn std::error::Error>> {
+    Ok(match version {
+        1 | 2 => (postcard::from_bytes_exact::<F::Legacy>(bytes)?.into(), IdentityPrecision::Rounded.into()),
+        3 => (postcard::from_bytes_exact(bytes)?, IdentityPrecision::Rounded.into()),
+        _ => match postcard::take_from_bytes(bytes)? {
+            (footer, []) => (footer, IdentityPrecision::Exact.into()),
+            (footer, ranges) => (footer, PrecisionMap::Partial(postcard::from_bytes_exact(ranges)?)),
+        },
+    })
+}
 
 impl Footer for run::RunFooter {
     type Legacy = RunFooter;

@@ -1,0 +1,77 @@
+//! Finds the stored events that a key would merge if it were declared.
+
+use userseq_model::{DeclaredKey, HashRange, KeyCollision};
+
+use super::{Fingerprint, IdentityReader, ValueHasher};
+use crate::{IdBuffer, Result, Snapshot};
+
+/// About the number of fingerprints that are in memory together, unless one user has more rows.
+const ROWS_PER_PASS: usize = 1 << 22;
+
+impl Snapshot {
+    /// Returns two events of the users in `range` that have the same user, timestamp, type and non-null `key`, if there are
+    /// any. It reads only the users, the timestamps and the columns of the key.
+    pub fn find_key_collision(&self, range: HashRange, key: &DeclaredKey) -> Result<Option<KeyCollision>> {
+        let Some(range) = range.intersect(self.hash_range) else { return Ok(None) };
+        let row_count: usize = self.runs.iter().map(|view| view.run.estimate_rows(range)).sum();
+        for range in range.split(row_count.div_ceil(ROWS_PER_PASS).max(1)) {
+            let mut fingerprints = Vec::new();
+            self.visit_keyed_rows(range, key, |fingerprint, _| fingerprints.push(fingerprint))?;
+            fingerprints.sort_unstable();
+            let Some(pair) = fingerprints.windows(2).find(|pair| pair[0] == pair[1]) else { continue };
+            let mut collision = None;
+            self.visit_keyed_rows(range, key, |fingerprint, describe_row| {
+                if fingerprint == pair[0] {
+                    collision.get_or_insert_with(describe_row);
+                }
+            })?;
+            return Ok(collision);
+        }
+        Ok(None)
+    }
+
+    /// Calls `visit` with a hash of the whole identity of each visible row whose key is not null.
+    fn visit_keyed_rows(
+        &self,
+        range: HashRange,
+        key: &DeclaredKey,
+        mut visit: impl FnMut(Fingerprint, &dyn Fn() -> KeyCollision),
+    ) -> Result<()> {
+        for (view, range) in self.runs.iter().filter_map(|view| Some((view, range.intersect(view.hash_range)?))) {
+            for block_index in view.run.find_block_indexes(range) {
+                let reader = view.run.open_transient_reader();
+                let block = reader.read_block(block_index)?;
+                let (users, user_ids) = (block.find_users(range)?, block.user_ids()?);
+                block.visit_sections(|section, _| {
+                    let identities = IdentityReader::new(section, key);
+                    if identities.key_columns.is_empty() {
+                        return Ok(());
+                    }
+                    let (user_indexes, offsets) = (section.user_indexes()?, section.user_offsets()?);
+                    let (event_type, timestamps) = (identities.rows.get_event_type(0), section.timestamps()?);
+                    let hidden = view.hidden_rows(block_index, section.type_code());
+                    for entry in section.find_entries(users.clone())? {
+                        let user_id = user_ids.get(user_indexes.get(entry) as usize);
+                        let user_text = user_id.spell(&mut IdBuffer::default()).to_string();
+                        let rows = offsets.get_offset_range(entry..entry + 1);
+                        for row in rows.filter(|&row| hidden.is_none_or(|hidden| hidden.get_raw(row) == 0)) {
+                            let Some([low, high]) = identities.read_key(row)? else { continue };
+                            let (timestamp, mut hasher) = (timestamps.get(row), ValueHasher::default());
+                            hasher.add_text(&user_text);
+                            hasher.add_text(event_type);
+                            hasher.add_number(timestamp.into());
+                            hasher.add_number(i128::from(high) << 64 | i128::from(low));
+                            visit(hasher.finish(), &|| KeyCollision {
+                                user_id: user_id.into(),
+                                timestamp,
+                                event_type: event_type.into(),
+                            });
+                        }
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
