@@ -4,13 +4,15 @@
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Error, ErrorCode, Event, EventBatch, Id, Result, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Value, format_timestamp,
+    Error, ErrorCode, Event, EventBatch, Id, OwnedId, Result, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Timestamp, Value,
+    format_timestamp,
 };
 
 /// A load is refused if more than this percentage of an event type's rows conflict. Its event ids then most likely
@@ -135,6 +137,44 @@ impl DuplicateCounts {
         });
         let get_share = |counts: &TypeCounts| counts.conflict_count as f64 / counts.row_count.max(1) as f64;
         types.max_by(|left, right| get_share(&left.1).total_cmp(&get_share(&right.1)))
+    }
+}
+
+/// The user, the timestamp and the type of an event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventPosition {
+    /// The user.
+    pub user_id: OwnedId,
+    /// The timestamp.
+    pub timestamp: Timestamp,
+    /// The type.
+    pub event_type: String,
+}
+
+impl fmt::Display for EventPosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (user_id, timestamp) = (self.user_id.as_id().to_string(), format_timestamp(self.timestamp));
+        write!(formatter, "the {:?} of user {user_id:?} at {timestamp}", self.event_type)
+    }
+}
+
+/// The rows of a load that may repeat a stored event without replacing it.
+///
+/// Such a row replaces nothing, and has the user, timestamp and type of a stored event that the load neither replaces nor
+/// deletes. It does not count if both have a declared key, or both have an `event_id` and no key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overlaps {
+    /// Their number.
+    pub row_count: u64,
+    /// One of them.
+    pub example: Option<EventPosition>,
+}
+
+impl Overlaps {
+    /// Adds the overlaps of other rows.
+    pub fn add(&mut self, other: Self) {
+        self.row_count += other.row_count;
+        self.example = self.example.take().or(other.example);
     }
 }
 

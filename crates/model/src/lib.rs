@@ -42,7 +42,8 @@ pub use decimal::{Amount, DECIMAL_SCALE, IdentityPrecision, StoredDecimal, parse
 pub use deletion::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES};
 pub use dictionary_builder::DictionaryBuilder;
 pub use duplicates::{
-    ConflictPolicy, DuplicateCounts, LoadReport, TypeCounts, count_conflicts, describe_conflict, hash_identity,
+    ConflictPolicy, DuplicateCounts, EventPosition, LoadReport, Overlaps, TypeCounts, count_conflicts,
+    describe_conflict, hash_identity,
 };
 pub use error::{Error, ErrorCode, Result};
 pub use event::Event;

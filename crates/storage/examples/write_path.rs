@@ -125,8 +125,8 @@ fn count_stored_users(store: &Store) -> Result<usize> {
 fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) -> Result<()> {
     let (schema, config, mut stages) = (generator.schema(), generator.config(), Stages::default());
     let store = Store::open(disk, "store", HashRange::FULL, StoreOptions::default())?;
-    let parts =
-        (0..generator.history_part_count()).map(|part| Slice::from_batches(&[assign_file_ids(generator.generate_history_part(part), part as u64, 0)]));
+    let parts = (0..generator.history_part_count())
+        .map(|part| Slice::from_batches(&[assign_file_ids(generator.generate_history_part(part), part as u64, 0)]));
     store.apply_load(Sequence(1), store.prepare_load(&schema, &parts.collect::<Result<Vec<_>, _>>()?)?)?;
     let base = store.statistics();
 
@@ -135,7 +135,8 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
     let base_user_count = count_stored_users(&store)?;
     for epoch in 0..epoch_count {
         let indexes = epoch * batches_per_epoch..(epoch + 1) * batches_per_epoch;
-        let batches: Vec<_> = indexes.map(|index| assign_live_ids(generator.generate_live_batch(index), index)).collect();
+        let batches: Vec<_> =
+            indexes.map(|index| assign_live_ids(generator.generate_live_batch(index), index)).collect();
         let segments = batches.chunks(BATCHES_PER_SEGMENT).map(Slice::from_batches);
         let slices = stages.measure("slice", || segments.collect::<Result<Vec<_>, _>>())?;
         log_bytes += slices.iter().map(|slice| slice.as_bytes().len()).sum::<usize>();

@@ -26,7 +26,7 @@ pub mod sync;
 pub use build::{MergeInput, Origins, PageLimits, ReadPosition};
 pub use cache::{CacheSlot, CacheStatistics, CacheValue, ColumnCache};
 pub use derived::{DerivedProperty, DerivedSource, FunctionInput, ValueFunction};
-pub use duplicates::SpellingRules;
+pub use duplicates::FileColumns;
 pub use error::{Result, StorageError, WithPath};
 pub use format::{
     CodeAutomaton, IdBuffer, PropertyView, StoredId, StoredIds, StoredText, StyledUuid, TextBuffer,

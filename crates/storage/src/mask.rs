@@ -100,6 +100,25 @@ impl Mask {
         }
     }
 
+    /// Shows the rows that `other`, a mask of the same run, hides.
+    pub fn subtract(&mut self, other: &Self) {
+        for (key, other_mask) in &other.sections {
+            let Some(mask) = self.sections.get_mut(key) else { continue };
+            for (byte, other_byte) in mask.edit_bitmap(0).iter_mut().zip(&other_mask.bitmap) {
+                self.hidden_count -= (other_byte & *byte).count_ones() as usize;
+                *byte &= !other_byte;
+            }
+        }
+    }
+
+    /// Returns the block index, the type code and the row of the first hidden row.
+    pub fn find_first_row(&self) -> Option<(usize, u32, usize)> {
+        self.sections.iter().find_map(|(&(block_index, type_code), SectionMask { bitmap, .. })| {
+            let index = bitmap.iter().position(|&byte| byte != 0)?;
+            Some((block_index, type_code, 8 * index + bitmap[index].trailing_zeros() as usize))
+        })
+    }
+
     /// Returns a column in which 1 marks a hidden row of a section of `run`, if it has any.
     #[inline]
     pub fn find_bitmap(&self, run: &Run, block_index: usize, type_code: u32) -> Option<PackedColumn<'_>> {

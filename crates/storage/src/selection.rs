@@ -1,7 +1,6 @@
 //! Finds the rows of a run that a time range and a matcher select, for deletions and exports.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use userseq_model::query::{Condition, Matcher, Scalar, ValueTest};
 use userseq_model::{Amount, HashRange, PropertyType, StoredDecimal, Timestamp};
@@ -25,9 +24,7 @@ impl Snapshot {
 impl RunView {
     /// Also hides the rows that lie outside `times` or fail `matcher`.
     fn select_events(self, times: &Range<Timestamp>, matcher: &Matcher) -> Result<Self> {
-        let mut mask = self.find_rows(times, matcher, false)?;
-        self.mask.inspect(|hidden_rows| mask.extend(hidden_rows));
-        Ok(Self { mask: Some(Arc::new(mask)), ..self })
+        Ok(self.hide_rows(self.find_rows(times, matcher, false)?))
     }
 
     /// Returns the rows, hidden or not, for which lying in `times` and passing `matcher` equals `is_selected`.

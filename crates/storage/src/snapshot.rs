@@ -50,6 +50,15 @@ impl RunView {
         Ok(self.hidden_rows(block_index, section.type_code()).filter(|_| is_relevant))
     }
 
+    /// Returns the view with the rows of `mask` hidden too.
+    pub(crate) fn hide_rows(&self, mut mask: Mask) -> Self {
+        if mask.hidden_count() == 0 {
+            return self.clone();
+        }
+        self.mask.iter().for_each(|hidden_rows| mask.extend(hidden_rows));
+        Self { mask: Some(Arc::new(mask)), ..self.clone() }
+    }
+
     fn count_events(&self, range: HashRange) -> Result<u64> {
         let Some(range) = range.intersect(self.hash_range) else { return Ok(0) };
         let mut event_count = 0;

@@ -272,8 +272,6 @@ mod tests {
             let summary = PreparationSummary {
                 latest_timestamp: None,
                 replaced_count,
-                respelled_count: 0,
-                needs_spelling_check: false,
                 counted_sequence,
                 required_sequence: Sequence::ZERO,
                 counts,

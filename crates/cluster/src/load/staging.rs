@@ -75,7 +75,7 @@ pub(crate) async fn stage_slice(
         context.add_event_types(dataset.id, Some(part_attempt), slice.get_event_types()).await?;
     }
     let cut_slice = move || {
-        slice.validate(&schema.with_respelling_column())?;
+        slice.validate(&schema)?;
         check_replaced_range(&job_state, load_id, &slice)?;
         if job_state.find_stored_table(dataset_id).is_some() && !slice.has_only_table_rows()? {
             return Err(StorageError::Invalid("its events are not the stored rows of a table".to_owned()));

@@ -10,10 +10,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Replacement, Sequence};
-use userseq_formats::{ReloadFilter, check_reload, format_instant_key, is_same_loaded_instant, may_be_instant};
-use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Result};
+use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
-use userseq_storage::{PreparedLoad, Snapshot, SpellingRules, StorageError};
+use userseq_storage::{PreparedLoad, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
@@ -24,12 +23,6 @@ use crate::log::get_dataset_id;
 use crate::multicast::{Multicast, register_relay};
 use crate::query::predict_scanned_ranges;
 use crate::space::Reservation;
-
-/// Unlike the other readings of a row, the spellings of a time follow from its stored values.
-const TIME_SPELLINGS: SpellingRules = SpellingRules {
-    format_key: |text| may_be_instant(text).then(|| format_instant_key(text))?,
-    is_same_value: is_same_loaded_instant,
-};
 
 /// Asks how far the recipient's replicas have come with a sealed load. It waits briefly for all of them to finish.
 #[derive(Serialize, Deserialize)]
@@ -82,7 +75,6 @@ impl LoadPreparer {
         let mut _guards = Vec::new();
         loop {
             let change = store.catalog_change.notified();
-            store.record_position_before_loads(&self.context.catalog.get_state());
             let loads = list_pending_loads(&self.context.catalog.get_state(), replica, store);
             let is_pending = |load_id: &LoadId| loads.iter().any(|load| load.id == *load_id);
             let obsolete: Vec<_> =
@@ -191,29 +183,10 @@ impl LoadPreparer {
             wait_for(&self.replicas.changes, || (store.applied_sequence() >= earlier_sequence).then_some(()));
         let _ = tokio::time::timeout(self.context.settings().rpc_timeout, application).await;
         let wall_time = self.context.read_commit_time().await;
-        let is_sealed =
-            self.context.catalog.get_state().get_load(load_id).is_ok_and(|load| load.status == LoadStatus::Sealed);
-        let applied_sequence = store.applied_sequence();
-        if is_sealed && applied_sequence >= required_sequence && load.has_unchecked_respellings() {
-            load = match self.check_respellings(store, load_id, load).await? {
-                Ok(load) => load,
-                Err(error) => return Ok(Preparation::Failed(error)),
-            };
-        }
         let summarize = move |store: &OpenStore| {
             let written_bytes = store.statistics().written_bytes;
-            // A store that has only just caught up must count again, to check the respellings.
-            let counted_sequence =
-                if load.has_unchecked_respellings() { applied_sequence } else { store.applied_sequence() };
-            // A store that is behind may have events that were deleted.
-            let respelled_count = match is_sealed && counted_sequence >= required_sequence {
-                true => store.count_respelled_events(&mut load, TIME_SPELLINGS)?,
-                false => 0,
-            };
             let summary = PreparationSummary {
-                counted_sequence,
-                respelled_count,
-                needs_spelling_check: counted_sequence >= required_sequence && load.needs_spelling_check(),
+                counted_sequence: store.applied_sequence(),
                 required_sequence,
                 replaced_count: store.count_replaced_events(&mut load)?,
                 latest_timestamp: load.find_latest_timestamp(wall_time)?,
@@ -224,75 +197,11 @@ impl LoadPreparer {
         store.run_job_at(&self.context, JobPriority::Low, summarize).await
     }
 
-    /// Repeats the reload check of the slices, for the commits since they were staged. The outer error is that of
-    /// the store or the disk.
-    async fn check_respellings(
-        &self,
-        store: &Arc<OpenStore>,
-        load_id: LoadId,
-        mut prepared_load: PreparedLoad,
-    ) -> Result<Result<PreparedLoad, FetchError>, StorageError> {
-        let (_permit, state) = (self.permits.acquire().await, self.context.catalog.get_state());
-        let inputs = async {
-            let load = state.get_load(load_id)?;
-            let rows = self.staged.fetch_load(load, store.hash_range()).await?;
-            let byte_count = rows.estimate_bytes(store.hash_range());
-            let job_count = byte_count.div_ceil(self.context.config.get_load_job_bytes()).next_power_of_two();
-            let reservation = self.context.reserve_disk_space(byte_count / job_count).await?;
-            Ok((state.get_load_dataset(load)?, rows, job_count as usize, reservation))
-        };
-        let (dataset, rows, job_count, _reservation) = match inputs.await {
-            Ok(inputs) => inputs,
-            Err(error) => return Ok(Err(error)),
-        };
-        let (staged, precision) = (self.staged.clone(), state.get_identity_precision(dataset.id));
-        // A replacement deletes the other readings that its range had when it began.
-        let is_replacement = state.find_replacement(load_id).is_some();
-        let catalog = self.context.catalog.clone();
-        let check = move |store: &OpenStore| {
-            let has_duplicate = |batch: &EventBatch, snapshot: &Snapshot| {
-                let batches = std::slice::from_ref(batch);
-                let filter = ReloadFilter::new(batches);
-                let selection = snapshot.select_keys(&filter.list_keys(), usize::MAX)?;
-                let Some(selection) = selection.filter(|selection| !selection.runs().is_empty()) else {
-                    return Ok(false);
-                };
-                let stored_batches = selection
-                    .read_batches(store.hash_range())
-                    .filter_map(|batch| batch.map(|batch| filter.select_rows(batch)).transpose())
-                    .collect::<Result<Vec<_>, _>>()?;
-                Ok(check_reload(batches, &stored_batches, precision.clone()).is_err())
-            };
-            let read_inputs = |range| {
-                let is_sealed =
-                    catalog.get_state().get_load(load_id).is_ok_and(|load| load.status == LoadStatus::Sealed);
-                let is_needed = is_sealed && !is_replacement && store.may_have_changed_during(load_id);
-                if is_needed { staged.read_inputs(&rows, range) } else { Ok(Vec::new()) }
-            };
-            let outcome =
-                store.check_respellings(&mut prepared_load, &dataset.schema, job_count, read_inputs, has_duplicate);
-            if outcome.as_ref().is_err_and(StorageError::is_corruption) {
-                rows.verify_parts(store.hash_range());
-            }
-            match outcome {
-                Err(error) if rows.is_damaged() => Ok(Err(Error::from(error).into())),
-                outcome => outcome.map(|()| Ok(prepared_load)),
-            }
-        };
-        store.run_job_at(&self.context, JobPriority::Low, check).await
-    }
-
-    /// Counts again if `store` was behind when it counted, and has caught up, or if a later commit may have respelled an event
-    /// of the load. Returns whether it is still behind.
+    /// Counts again if `store` was behind when it counted, and has caught up. Returns whether it is still behind.
     async fn recount_load(&self, store: &Arc<OpenStore>, load_id: LoadId) -> Result<bool, StorageError> {
         let applied_sequence = store.applied_sequence();
         let required_sequence = match store.preparations.lock().get(&load_id) {
             Some(Preparation::Prepared { summary, .. }) if !summary.is_exact() => summary.required_sequence,
-            Some(Preparation::Prepared { load, summary, .. })
-                if load.needs_spelling_check() && summary.counted_sequence < applied_sequence =>
-            {
-                summary.required_sequence
-            }
             _ => return Ok(false),
         };
         if applied_sequence < required_sequence {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
-use userseq_catalog::{CatalogState, DatasetId, Epoch, HistoryId, LoadId, LoadStatus, Sequence};
+use userseq_catalog::{CatalogState, DatasetId, Epoch, HistoryId, LoadId, Sequence};
 use userseq_model::{AtomicSequence, DuplicateCounts, Error, HashRange, Timestamp};
 use userseq_runtime::JobPriority;
 use userseq_storage::{PreparedLoad, StorageError, Store, sync};
@@ -164,10 +164,6 @@ pub(crate) struct PreparationSummary {
     pub counted_sequence: Sequence,
     /// The commits that it must reflect to be exact, which include those that were acknowledged before the seal.
     pub required_sequence: Sequence,
-    /// Above 0 if the store has one of its events only in another spelling or reading. It is 0 unless the summary is exact.
-    pub respelled_count: u64,
-    /// Whether the store still compares each new commit with the times of the load.
-    pub needs_spelling_check: bool,
     /// Empty in a poll that does not ask for it.
     pub counts: Arc<DuplicateCounts>,
 }
@@ -181,8 +177,6 @@ impl PreparationSummary {
 /// A store and the state that its tasks share. Its directory is not collected while it exists.
 pub(super) struct OpenStore {
     pub preparations: Mutex<BTreeMap<LoadId, Preparation>>,
-    /// The catalog's `last_id` and `last_sequence` when the dataset was last seen without an uncommitted load.
-    position_before_loads: Mutex<(u64, Sequence)>,
     /// Notifies of the catalog changes that may concern this store.
     pub catalog_change: Notify,
     pub damage_report: Notify,
@@ -218,7 +212,6 @@ impl OpenStore {
             rewrite_permit: Semaphore::new(1),
             is_frozen: sync::Mutex::new(false),
             // A store at sequence 0 may have no manifest yet.
-            position_before_loads: Mutex::default(),
             changed_sequence: store.applied_sequence().max(Sequence(1)).into(),
             durable_interval: Mutex::default(),
             store,
@@ -310,20 +303,6 @@ impl OpenStore {
         if self.applied_sequence() < context.catalog.get_state().published.sequence {
             context.stop_for_disk_space(context.get_flush_bytes(), &error.message);
         }
-    }
-
-    /// Records the position of `state`, unless it has an uncommitted load of the store's dataset.
-    pub fn record_position_before_loads(&self, state: &CatalogState) {
-        let mut loads = state.loads.values().filter(|load| load.dataset_id == self.key().dataset_id);
-        if loads.all(|load| matches!(load.status, LoadStatus::Committed(_))) {
-            *self.position_before_loads.lock() = (state.last_id, state.last_sequence);
-        }
-    }
-
-    /// Returns `false` only if each commit that has changed the store precedes the beginning of `load_id`.
-    pub fn may_have_changed_during(&self, load_id: LoadId) -> bool {
-        let (last_id, last_sequence) = *self.position_before_loads.lock();
-        load_id.0 <= last_id || self.changed_sequence.load() > last_sequence
     }
 
     /// Returns whether the manifest lacks a commit that concerns the store.

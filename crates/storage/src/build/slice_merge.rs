@@ -77,7 +77,7 @@ impl Slice {
             let properties = slice.footer.dictionaries.properties.iter().map(|stored| &stored.property);
             if !properties.clone().eq(&schema.properties) {
                 for property in properties {
-                    let outcome = schema.add_slice_property(&property.name, property.property_type);
+                    let outcome = schema.add_property(&property.name, property.property_type);
                     outcome.map_err(|error| StorageError::Invalid(error.message))?;
                 }
             }

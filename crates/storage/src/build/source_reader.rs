@@ -34,7 +34,8 @@ impl<'a> SourceReader<'a> {
     pub fn new(plan: &'a BuildPlan, source: &'a Source<'a>, table_indexes: Vec<usize>) -> Self {
         Self {
             source,
-            kind: plan.kind, legacy_precision: plan.get_legacy_precision(source),
+            kind: plan.kind,
+            legacy_precision: plan.get_legacy_precision(source),
             type_codes: vec![0; source.dictionaries().event_types.len().max(1)],
             code_maps: table_indexes.iter().map(|_| CodeMap::default()).collect(),
             table_indexes,
@@ -176,7 +177,9 @@ impl<'a> SourceReader<'a> {
         rows.append_values(container.read_column(&columns.timestamps)?, &mut table.timestamps, identity);
         self.read_origins(group, &rows, first_row..end_row, &mut table.origins)?;
         columns.event_ids.append_words(container, &rows, &mut table.event_ids, &mut table.event_id_pool)?;
-        if self.kind != BuildKind::SliceMerge { upgrade_ids(table, first_row, self.kind, self.legacy_precision); }
+        if self.kind != BuildKind::SliceMerge {
+            upgrade_ids(table, first_row, self.kind, self.legacy_precision);
+        }
         for descriptor in &columns.properties {
             let TableProperty { property, cells, .. } = &mut table.properties[self.table_indexes[descriptor.index]];
             let first_index = cells.codes.len();
@@ -219,7 +222,7 @@ fn upgrade_ids(table: &mut Table, first_row: usize, kind: BuildKind, precision: 
             let precision =
                 precision.get_precision(event_types.entries().get(type_codes[row] as usize), timestamps[row]);
             let id = occurrences::upgrade_id(id, precision).into();
-*word = event_id_pool.add(if kind == BuildKind::Load { occurrences::reset_occurrence(id) } else { id });
+            *word = event_id_pool.add(if kind == BuildKind::Load { occurrences::reset_occurrence(id) } else { id });
         }
     }
 }

@@ -1,17 +1,13 @@
-//! Matches the rows of one user in two sections.
+//! Finds the ties of one user in two sections.
 
 use std::cell::Cell;
-use std::cmp::Ordering;
 use std::ops::Range;
 
 use super::Side;
-use crate::{PackedColumn, Result, compare_ties};
+use crate::{PackedColumn, Result};
 
-/// Fewer rows of one timestamp are searched one by one.
-const MIN_NARROWED_ROW_COUNT: usize = 8;
-
-/// The (outer row, inner row) pairs of equal identity.
-pub(super) type Matches = Vec<(usize, usize)>;
+/// For each user and timestamp that two sections share, the rows of each section.
+pub(super) type Ties = Vec<[Range<usize>; 2]>;
 
 /// The whole per-user columns of one section.
 pub(super) struct Entries<'a> {
@@ -82,24 +78,9 @@ impl UserRows<'_> {
     }
 }
 
-/// Matches the rows of two users that have the same hash.
-pub(super) fn match_entries(outer: &UserRows, inner: &UserRows, matches: &mut Matches) -> Result<()> {
-    visit_shared_timestamps(outer, inner, |outer_rows, inner_rows| {
-        for outer_row in narrow_rows(outer.side, outer_rows, inner.side, &inner_rows)? {
-            let inner_row = find_event_id(outer.side, outer_row, inner.side, inner_rows.clone())?;
-            matches.extend(inner_row.map(|inner_row| (outer_row, inner_row)));
-        }
-        Ok(())
-    })
-}
-
-/// If `outer` and `inner` are of one user, calls `visit` with their rows of each timestamp that both have.
+/// If `outer` and `inner` are of one user, appends their rows of each timestamp that both have.
 #[inline]
-pub(super) fn visit_shared_timestamps(
-    outer: &UserRows,
-    inner: &UserRows,
-    mut visit: impl FnMut(Range<usize>, Range<usize>) -> Result<()>,
-) -> Result<()> {
+pub(super) fn append_ties(outer: &UserRows, inner: &UserRows, ties: &mut Ties) -> Result<()> {
     let (mut outer_indexes, mut inner_indexes) = (outer.indexes.clone(), inner.indexes.clone());
     let mut is_same_user = false;
     while !outer_indexes.is_empty() && !inner_indexes.is_empty() {
@@ -117,39 +98,9 @@ pub(super) fn visit_shared_timestamps(
             if !is_same_user {
                 break;
             }
-            visit(outer.get_rows(outer_indexes.start..outer_end), inner.get_rows(inner_indexes.start..inner_end))?;
+            ties.push([outer.get_rows(outer_indexes.start..outer_end), inner.get_rows(inner_indexes.start..inner_end)]);
         }
         (outer_indexes.start, inner_indexes.start) = (outer_end, inner_end);
     }
     Ok(())
-}
-
-/// Returns a part of `outer_rows` that has all those between the first and the last event id of `inner_rows`. All these
-/// rows have one user and one timestamp. Otherwise each row would be searched in every time slice of that timestamp.
-fn narrow_rows(outer: Side, outer_rows: Range<usize>, inner: Side, inner_rows: &Range<usize>) -> Result<Range<usize>> {
-    if outer_rows.len() < MIN_NARROWED_ROW_COUNT {
-        return Ok(outer_rows);
-    }
-    let (Ok(start) | Err(start)) = find_event_id(inner, inner_rows.start, outer, outer_rows.clone())?;
-    let end = find_event_id(inner, inner_rows.end - 1, outer, start..outer_rows.end)?;
-    Ok(start..end.map_or_else(|next_row| next_row, |row| row + 1))
-}
-
-/// Returns the one of `inner_rows`, which have the user and the timestamp of `outer_row`, that also has its event id.
-/// If none has, the inner `Err` is the first row with a greater one.
-pub(super) fn find_event_id(
-    outer: Side,
-    outer_row: usize,
-    inner: Side,
-    mut inner_rows: Range<usize>,
-) -> Result<std::result::Result<usize, usize>> {
-    while !inner_rows.is_empty() {
-        let middle = inner_rows.start.midpoint(inner_rows.end);
-        match compare_ties((outer.section, outer_row), (inner.section, middle))? {
-            Ordering::Less => inner_rows.end = middle,
-            Ordering::Greater => inner_rows.start = middle + 1,
-            Ordering::Equal => return Ok(Ok(middle)),
-        }
-    }
-    Ok(Err(inner_rows.start))
 }

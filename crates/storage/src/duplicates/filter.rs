@@ -71,7 +71,7 @@ fn hash_key(user_hash: u64, timestamp: i64) -> u64 {
 
 /// Returns the filter of `side` for `search_count` searches from `earliest_time` on, unless it is not worth building yet.
 pub(super) fn load_filter(side: Side<'_>, search_count: usize, earliest_time: i64) -> Result<Option<&RecentRows>> {
-    let Side { block, section } = side;
+    let Side { view, block, section } = side;
     let state = section.run.recent_filters.0.lock().entry((block.index(), section.type_code())).or_default().clone();
     if !state.slot.is_loaded() {
         if state.search_count.fetch_add(search_count, Ordering::Relaxed) + search_count
@@ -86,7 +86,7 @@ pub(super) fn load_filter(side: Side<'_>, search_count: usize, earliest_time: i6
     let rows = section.run.get_or_compute(&state.slot, |run| {
         let block = run.read_block(block.index())?;
         let section = block.find_section(section.type_code()).expect("both readers read the same run");
-        RecentRows::build(Side { block, section }, earliest_time.saturating_sub(margin))
+        RecentRows::build(Side { view, block, section }, earliest_time.saturating_sub(margin))
     });
     rows.map(Some)
 }

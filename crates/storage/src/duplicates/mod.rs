@@ -1,26 +1,31 @@
-//! Finds the rows that two runs have in common, without decoding either.
+//! Finds the *ties* of two runs, which share a user, a timestamp and a type, without decoding either run. Among the ties are
+//! the [copies] of one event, and the [overlaps](mod@overlaps) of a load.
 //!
 //! The sparser run is read in order and each of its rows is searched in the denser one. Time ranges of runs, sections
 //! and users rule out most rows first, and the cold id columns are read only where timestamps are equal.
 //! Of a section that is only on disk, a [`filter`] rules out most other rows, and a few are searched by page ([`paged`]).
 
+mod combined_rows;
+mod copies;
 mod entries;
 mod filter;
+mod overlaps;
 mod paged;
-mod spellings;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use userseq_model::HashRange;
+use userseq_model::{HashRange, OwnedId};
 
-use self::entries::{Entries, Matches, match_entries};
+pub use self::combined_rows::FileColumns;
+pub(crate) use self::combined_rows::RowCombiner;
+pub(crate) use self::copies::{Matches, find_copies, probe_run, visit_copies};
+use self::entries::{Entries, Ties, append_ties};
 pub(crate) use self::filter::RecentFilters;
 use self::filter::load_filter;
-pub use self::spellings::SpellingRules;
-pub(crate) use self::spellings::find_respelled_rows;
-use crate::mask::Mask;
-use crate::{Block, Result, Run, RunView, Section};
+pub(crate) use self::overlaps::count_overlaps;
+use crate::{Block, PackedColumn, Result, Run, RunView, Section};
 
 /// The target is read in order unless it is this many times denser. A new layer's users mostly have only recent rows,
 /// which the other run's time range rules out at once; its own time range, widened by late events, rules out nothing.
@@ -28,28 +33,88 @@ const TARGET_PREFERENCE: usize = 4;
 /// A disk reads about this many bytes in sequence in the time of one search by page.
 const BYTES_PER_SEARCH: usize = 256 << 10;
 
-/// Returns the rows of `target`, hidden or not, whose identity is also that of a visible row of one of `others`.
-pub(crate) fn find_copies(target: &RunView, others: &[RunView]) -> Result<Mask> {
-    let mut mask = Mask::default();
-    for other in others.iter().filter(|other| overlaps(other.run.time_range(), target.run.time_range())) {
-        let Some(range) = target.hash_range.intersect(other.hash_range) else { continue };
-        let is_target_outer = target.run.estimate_rows(range) <= other.run.estimate_rows(range) * TARGET_PREFERENCE;
-        let (outer, inner) = if is_target_outer { (target, other) } else { (other, target) };
-        let mut matches = Matches::new();
-        visit_section_pairs(&outer.run, &inner.run, range, |pair| {
-            matches.clear();
-            pair.find_matches(&mut matches)?;
-            let (side, other_side) = if is_target_outer { (pair.outer, pair.inner) } else { (pair.inner, pair.outer) };
-            let hidden = other.hidden_rows(other_side.block.index(), other_side.section.type_code());
-            let rows =
-                matches.iter().map(|&(outer, inner)| if is_target_outer { (outer, inner) } else { (inner, outer) });
-            let rows = rows.filter(|&(_, other_row)| hidden.is_none_or(|hidden| hidden.get_raw(other_row) == 0));
-            let rows = rows.map(|(row, _)| row);
-            mask.hide_rows(side.block.index(), side.section, rows);
-            Ok(())
-        })?;
+/// The ties of one user and timestamp in one section.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Span {
+    block_index: usize,
+    type_code: u32,
+    first_row: usize,
+    row_count: usize,
+}
+
+/// The spans of one user, timestamp and type in each of two runs.
+type TieGroup = [BTreeSet<Span>; 2];
+
+impl Span {
+    /// Returns the span of `rows`, if there are several and more of their ties may be in an adjacent block.
+    fn from_divided_ties(Side { block, section, .. }: Side, rows: &Range<usize>) -> Option<Self> {
+        let is_divided =
+            rows.len() > 1 && (rows.start == 0 || rows.end == section.row_count()) && block.info().user_count == 1;
+        is_divided.then(|| Self {
+            block_index: block.index(),
+            type_code: section.type_code(),
+            first_row: rows.start,
+            row_count: rows.len(),
+        })
     }
-    Ok(mask)
+
+    fn get_rows(self) -> Range<usize> {
+        self.first_row..self.first_row + self.row_count
+    }
+
+    /// Calls `read` with the span's section in `view`.
+    fn read<T>(self, view: &RunView, read: impl FnOnce(Side) -> Result<T>) -> Result<T> {
+        let reader = view.run.open_transient_reader();
+        let block = reader.read_block(self.block_index)?;
+        read(Side { view, block, section: block.find_section(self.type_code).expect("the span is of this run") })
+    }
+}
+
+/// Calls `visit` with a section of `target`, one of `other`, and their ties of which `other` shows at least one. It skips the
+/// sections that fail `is_relevant`.
+///
+/// Ties that span blocks on both sides are returned instead, because visiting each pair of blocks would take quadratic time.
+fn visit_ties(
+    target: &RunView,
+    other: &RunView,
+    is_relevant: impl Fn(Side, Side) -> bool,
+    mut visit: impl FnMut(Side, Side, &[[Range<usize>; 2]]) -> Result<()>,
+) -> Result<Vec<TieGroup>> {
+    let range = target.hash_range.intersect(other.hash_range);
+    let Some(range) = range.filter(|_| overlaps(other.run.time_range(), target.run.time_range())) else {
+        return Ok(Vec::new());
+    };
+    let is_target_outer = target.run.estimate_rows(range) <= other.run.estimate_rows(range) * TARGET_PREFERENCE;
+    let (outer, inner) = if is_target_outer { (target, other) } else { (other, target) };
+    let (mut ties, mut groups) = (Ties::new(), BTreeMap::<_, TieGroup>::new());
+    visit_section_pairs(outer, inner, range, |pair| {
+        let (side, other_side) = if is_target_outer { (pair.outer, pair.inner) } else { (pair.inner, pair.outer) };
+        if !is_relevant(side, other_side) {
+            return Ok(());
+        }
+        ties.clear();
+        pair.find_ties(&mut ties)?;
+        if !is_target_outer {
+            ties.iter_mut().for_each(|rows| rows.reverse());
+        }
+        if let Some(hidden) = other_side.get_hidden_rows() {
+            ties.retain(|[_, other_rows]| hidden.count_ones(other_rows.clone()) < other_rows.len());
+        }
+        let find_spans = |rows: &[Range<usize>; 2]| {
+            Some((Span::from_divided_ties(side, &rows[0])?, Span::from_divided_ties(other_side, &rows[1])?))
+        };
+        for (span, other_span) in
+            ties.extract_if(.., |rows| find_spans(rows).is_some()).filter_map(|rows| find_spans(&rows))
+        {
+            let user_id = OwnedId::from(side.block.user_ids()?.get(0));
+            let group =
+                groups.entry((user_id, span.type_code, side.section.timestamps()?.get(span.first_row))).or_default();
+            group[0].insert(span);
+            group[1].insert(other_span);
+        }
+        if ties.is_empty() { Ok(()) } else { visit(side, other_side, &ties) }
+    })?;
+    Ok(groups.into_values().collect())
 }
 
 fn overlaps(left: (i64, i64), right: (i64, i64)) -> bool {
@@ -58,11 +123,12 @@ fn overlaps(left: (i64, i64), right: (i64, i64)) -> bool {
 
 /// Visits the pairs of sections that have one type and overlap in hash and time.
 fn visit_section_pairs(
-    outer: &Arc<Run>,
-    inner: &Arc<Run>,
+    outer_view: &RunView,
+    inner_view: &RunView,
     range: HashRange,
     mut visit: impl FnMut(SectionPair) -> Result<()>,
 ) -> Result<()> {
+    let (outer, inner) = (&outer_view.run, &inner_view.run);
     let inner_codes: hashbrown::HashMap<&String, u32> = inner.event_types().iter().zip(0..).collect();
     // The next live commit probes the same files again. Two files are probed against each other once, by a load.
     let is_repeated = outer.is_in_memory() || inner.is_in_memory();
@@ -87,8 +153,8 @@ fn visit_section_pairs(
                 if overlaps(outer_section.time_range(), inner_section.time_range()) {
                     visit(SectionPair {
                         outer_entries: outer_section.find_entries(outer_users.clone())?,
-                        outer: Side { block: outer_block, section: outer_section },
-                        inner: Side { block: inner_block, section: inner_section },
+                        outer: Side { view: outer_view, block: outer_block, section: outer_section },
+                        inner: Side { view: inner_view, block: inner_block, section: inner_section },
                         is_repeated,
                     })?;
                 }
@@ -99,14 +165,19 @@ fn visit_section_pairs(
     Ok(())
 }
 
-/// A section and its block.
+/// A section, its block and the view of its run.
 #[derive(Clone, Copy)]
-struct Side<'a> {
-    block: Block<'a>,
-    section: Section<'a>,
+pub(crate) struct Side<'a> {
+    view: &'a RunView,
+    pub block: Block<'a>,
+    pub section: Section<'a>,
 }
 
-impl Side<'_> {
+impl<'a> Side<'a> {
+    fn get_hidden_rows(&self) -> Option<PackedColumn<'a>> {
+        self.view.hidden_rows(self.block.index(), self.section.type_code())
+    }
+
     fn is_in_memory(&self) -> bool {
         self.section.run.is_in_memory() || self.section.descriptor.rows.timestamps.is_loaded()
     }
@@ -126,8 +197,8 @@ struct SectionPair<'a> {
 }
 
 impl SectionPair<'_> {
-    /// Appends the rows of equal identity.
-    fn find_matches(&self, matches: &mut Matches) -> Result<()> {
+    /// Appends the (outer, inner) ties.
+    fn find_ties(&self, ties: &mut Ties) -> Result<()> {
         let outer = Entries::read(self.outer)?;
         let is_candidate = |&entry: &usize| overlaps(outer.get_time_range(entry), self.inner.section.time_range());
         let mut outer_entries = Vec::from_iter(self.outer_entries.clone().filter(is_candidate));
@@ -140,7 +211,7 @@ impl SectionPair<'_> {
                 if self.is_repeated { load_filter(self.inner, outer_entries.len(), earliest_time)? } else { None };
             let searches = paged::list_searches(&outer, &outer_entries, self.inner, filter)?;
             if searches.len() <= self.inner.count_affordable_searches() {
-                return paged::find_matches(&outer, &searches, self.inner, matches);
+                return paged::find_ties(&outer, &searches, self.inner, ties);
             }
             outer_entries = searches.into_iter().map(|search| search.outer_entry).collect();
         }
@@ -150,7 +221,7 @@ impl SectionPair<'_> {
             cursor = inner.find_first_entry(cursor, hash);
             for inner_entry in (cursor..inner.count()).take_while(|&entry| inner.get_hash(entry) == hash) {
                 if overlaps(outer.get_time_range(outer_entry), inner.get_time_range(inner_entry)) {
-                    match_entries(&outer.read_rows(outer_entry)?, &inner.read_rows(inner_entry)?, matches)?;
+                    append_ties(&outer.read_rows(outer_entry)?, &inner.read_rows(inner_entry)?, ties)?;
                 }
             }
         }

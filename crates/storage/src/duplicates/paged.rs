@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::entries::{Entries, Matches, UserRows, match_entries};
+use super::entries::{Entries, Ties, UserRows, append_ties};
 use super::filter::RecentRows;
 use super::{Side, overlaps};
 use crate::Result;
@@ -38,15 +38,13 @@ pub(super) fn list_searches(
     Ok(searches)
 }
 
-/// Appends the matches of `searches` in `inner`.
-pub(super) fn find_matches(outer: &Entries, searches: &[Search], inner: Side, matches: &mut Matches) -> Result<()> {
+/// Appends the ties of `searches` in `inner`.
+pub(super) fn find_ties(outer: &Entries, searches: &[Search], inner: Side, ties: &mut Ties) -> Result<()> {
     // The pages of one user are unlikely to be needed again.
     let container = inner.section.run.container.reopen();
     for &Search { outer_entry, time_range } in searches {
         let (hash, outer_rows) = (outer.get_hash(outer_entry), outer.read_rows(outer_entry)?);
-        visit_user_rows(inner, &container, hash, time_range, |inner_rows| {
-            match_entries(&outer_rows, inner_rows, matches)
-        })?;
+        visit_user_rows(inner, &container, hash, time_range, |inner_rows| append_ties(&outer_rows, inner_rows, ties))?;
     }
     Ok(())
 }

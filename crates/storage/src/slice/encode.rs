@@ -4,6 +4,7 @@
 //! column, which stays in the cache.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::iter;
 
 use hashbrown::HashSet;
@@ -30,7 +31,11 @@ type Input<'a, T> = (&'a T, &'a [u32]);
 
 /// Encodes `batches`. With `has_origins`, each row keeps the index of its batch.
 pub(super) fn encode_batches(batches: &[EventBatch], has_origins: bool) -> Result<Slice> {
-    let schema = check_batches(batches)?;
+    let mut schema = check_batches(batches)?;
+    let load_batches = batches.iter().filter(|_| !has_origins);
+    for name in BTreeSet::from_iter(load_batches.flat_map(|batch| &*batch.file_columns)) {
+        schema.add_property(name, PropertyType::Unknown).map_err(|error| StorageError::Invalid(error.message))?;
+    }
     let users = RowUsers::new(batches.iter().map(|batch| &batch.user_ids), |id| id.hash_user());
     let RowOrder { positions, user_words, user_offsets } = RowOrder::new(&users);
     let mut writer = ContainerWriter::with_capacity(
@@ -76,9 +81,7 @@ fn check_batches(batches: &[EventBatch]) -> Result<Schema> {
             .iter()
             .filter(|(name, column)| added_properties.insert((name, column.property_type() as u8)))
         {
-            schema
-                .add_slice_property(name, column.property_type())
-                .map_err(|error| StorageError::Invalid(error.message))?;
+            schema.add_property(name, column.property_type()).map_err(|error| StorageError::Invalid(error.message))?;
         }
     }
     Ok(schema)

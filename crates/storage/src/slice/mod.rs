@@ -12,8 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use userseq_model::{
-    EventBatch, HashRange, Id, Property, RESPELLING_COLUMN, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE,
-    Timestamp,
+    EventBatch, HashRange, Id, Property, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Timestamp,
 };
 
 use self::encode::encode_batches;
@@ -54,7 +53,8 @@ impl Slice {
         encode_batches(batches, true)
     }
 
-    /// Encodes a part of a bulk load: like [`Self::from_batches`], but as if the rows were one batch.
+    /// Encodes a part of a bulk load: like [`Self::from_batches`], but as if the rows were one batch, and its
+    /// properties are all [columns of their file](EventBatch::list_file_columns).
     pub fn from_load_batches(batches: &[EventBatch]) -> Result<Self> {
         encode_batches(batches, false)
     }
@@ -89,28 +89,7 @@ impl Slice {
 
     /// Returns the properties, with the types in which the slice stores them.
     pub fn list_properties(&self) -> Vec<Property> {
-        let mut properties = self.footer.dictionaries.list_properties();
-        properties.pop_if(|_| self.has_respellings());
-        properties
-    }
-
-    /// Returns whether the slice has a [`RESPELLING_COLUMN`].
-    pub(crate) fn has_respellings(&self) -> bool {
-        self.footer.dictionaries.properties.last().is_some_and(|stored| stored.property.name == RESPELLING_COLUMN)
-    }
-
-    /// Hides the [`RESPELLING_COLUMN`] from a build, and returns whether there was one. The encoded form keeps it.
-    pub(crate) fn hide_respellings(&mut self) -> bool {
-        let has_respellings = self.has_respellings();
-        if has_respellings {
-            // A footer cannot be cloned, because it owns the cache slots of its columns.
-            let bytes = postcard::to_vec(&*self.footer).expect("footers have known lengths");
-            let mut footer: SliceFooter = postcard::from_bytes_exact(&bytes).expect("an encoded footer is valid");
-            footer.dictionaries.properties.pop();
-            footer.rows.properties.retain(|descriptor| descriptor.index < footer.dictionaries.properties.len());
-            self.footer = Arc::new(footer);
-        }
-        has_respellings
+        self.footer.dictionaries.list_properties()
     }
 
     /// Returns the distinct event types. A slice that was cut from another may not use them all.
@@ -157,7 +136,11 @@ impl Slice {
         Self::new(StoredContainer::open(bytes, "a slice", SLICE_MAGIC)?, Retention::Cached)
     }
 
-    fn new((stored, footer): (StoredContainer, SliceFooter), retention: Retention) -> Result<Self> {
+    fn new((stored, mut footer): (StoredContainer, SliceFooter), retention: Retention) -> Result<Self> {
+        // A staged slice of format 4 may end with a column of this reserved name, which is no property.
+        if footer.dictionaries.properties.pop_if(|stored| stored.property.name == "event_id").is_some() {
+            footer.rows.properties.retain(|descriptor| descriptor.index != footer.dictionaries.properties.len());
+        }
         let container = Container::new(Arc::new(stored), retention);
         let is_consistent = footer.rows.is_valid(&footer.dictionaries)
             && footer.dictionaries.is_valid(container.byte_count())

@@ -4,7 +4,8 @@
 //! it, not only those with a match: a run may also hold rows outside its valid range, and strings of other stores' rows.
 //!
 //! Invariant: a layer whose first sequence is at least that of a deletion has no byte of the deleted events. It was
-//! built either from later commits or by a merge that skipped the hidden rows.
+//! built either from later commits or by a merge that skipped the hidden rows. The exception is a load that had copied
+//! values of those events, and has a mask from before its first sequence to show it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use userseq_model::{DeletionFilter, HashRange, Id, Sequence, Timestamp};
 
 use super::Store;
+use super::kept_columns::Change;
 use super::layer::Layer;
 use super::state::{MissedCommit, State};
 use crate::mask::Mask;
@@ -94,7 +96,7 @@ impl Store {
 
 /// Returns [`Store::purged_sequence`] for a manifest of `layers` at `durable_sequence`.
 pub(super) fn find_purged_sequence(layers: &[Layer], durable_sequence: Sequence) -> Sequence {
-    layers.iter().map(|layer| layer.sequences[0]).fold(durable_sequence, Sequence::min)
+    layers.iter().map(Layer::get_purged_sequence).fold(durable_sequence, Sequence::min)
 }
 
 impl State {
@@ -105,6 +107,12 @@ impl State {
 
     /// Hides rows of the current layers from `sequence` on, and makes the running merges hide them in their outputs.
     pub fn hide_rows(&mut self, sequence: Sequence, masks_by_layer: BTreeMap<u64, Vec<Mask>>, commit: &MissedCommit) {
+        let has_matcher =
+            matches!(commit, MissedCommit::Deletion(filter) if matches!(**filter, DeletionFilter::Events(_)));
+        self.publish_change(|state| {
+            let earlier_views = if has_matcher { state.list_latest_views() } else { Vec::new() };
+            Change::Removal { sequence, commit: commit.clone(), earlier_views }
+        });
         self.missed_commits.values_mut().for_each(|commits| commits.push((sequence, commit.clone())));
         for (layer_id, masks) in masks_by_layer {
             if let Some(layer) = self.find_layer(layer_id).filter(|layer| layer.is_current()) {
@@ -116,11 +124,25 @@ impl State {
 
 impl Layer {
     fn predates(&self, sequence: Sequence) -> bool {
-        self.list_durable_layers().iter().any(|layer| layer.sequences[0] < sequence)
+        self.list_durable_layers().iter().any(|layer| layer.get_purged_sequence() < sequence)
+    }
+
+    /// Returns a sequence such that the layer's runs have no byte of the events deleted up to it.
+    fn get_purged_sequence(&self) -> Sequence {
+        let early_sequences = self.iter_mask_sequences().filter(|sequence| *sequence < self.sequences[0]);
+        early_sequences.min().map_or(self.sequences[0], |sequence| Sequence(sequence.0.saturating_sub(1)))
+    }
+
+    /// Returns, for each of [`Self::list_all_runs`], its rows that `commit` hides.
+    pub fn find_hidden_rows(&self, commit: &MissedCommit) -> Result<Vec<Mask>> {
+        match commit {
+            MissedCommit::Load(runs, key) => self.find_copies(runs, key),
+            MissedCommit::Deletion(filter) => self.find_deleted_rows(filter),
+        }
     }
 
     /// Returns, for each of [`Self::list_all_runs`], its rows that match `filter`.
-    pub fn find_deleted_rows(&self, filter: &DeletionFilter) -> Result<Vec<Mask>> {
+    fn find_deleted_rows(&self, filter: &DeletionFilter) -> Result<Vec<Mask>> {
         let runs = self.list_all_runs();
         match filter {
             DeletionFilter::Users(user_ids) => {

@@ -1,10 +1,10 @@
 //! A layer: runs that become visible, are merged and are retired together. Their hash ranges are disjoint, except that
-//! the time slices of a user with many distinct strings may be in several runs.
+//! the time slices of a user with many distinct strings may be in several runs, as may the combined rows of a load.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use userseq_model::{HashRange, Sequence};
+use userseq_model::{DeclaredKey, HashRange, Sequence};
 
 use super::RunFile;
 use crate::duplicates::find_copies;
@@ -90,6 +90,11 @@ impl Layer {
         }
     }
 
+    /// Returns an empty layer for the runs of a prepared load.
+    pub fn create_uncommitted() -> Self {
+        Self::new(u64::MAX, vec![Sequence::MAX], Vec::new())
+    }
+
     pub fn is_current(&self) -> bool {
         self.retired_at.is_none()
     }
@@ -123,7 +128,7 @@ impl Layer {
     }
 
     /// Returns the sequences at which rows were hidden.
-    fn iter_mask_sequences(&self) -> impl Iterator<Item = Sequence> {
+    pub fn iter_mask_sequences(&self) -> impl Iterator<Item = Sequence> {
         self.runs.iter().flat_map(|run| &run.masks).map(|(sequence, _)| *sequence)
     }
 
@@ -181,8 +186,8 @@ impl Layer {
     }
 
     /// Returns, for each of [`Self::list_all_runs`], its rows whose identity is also in `others`.
-    pub fn find_copies(&self, others: &[RunView]) -> Result<Vec<Mask>> {
-        self.list_all_runs().iter().map(|run| find_copies(&run.get_view(Sequence::ZERO), others)).collect()
+    pub fn find_copies(&self, others: &[RunView], key: &DeclaredKey) -> Result<Vec<Mask>> {
+        self.list_all_runs().iter().map(|run| find_copies(&run.get_view(Sequence::ZERO), others, key)).collect()
     }
 
     /// Hides the rows of `masks`, one for each of [`Self::list_all_runs`], from `sequence` on, which must not precede
@@ -198,6 +203,11 @@ impl Layer {
         }
     }
 
+    /// Removes the runs whose rows are all hidden. No snapshot may have read the layer yet.
+    pub fn remove_hidden_runs(&mut self) {
+        self.runs.retain(|run| run.masks.last().is_none_or(|(_, mask)| mask.hidden_count() < run.run.event_count()));
+    }
+
     /// Drops the masks and cached data that no snapshot from `floor` on reads.
     pub fn release_history(&mut self, floor: Sequence) {
         if self.backing_layers.iter().flat_map(|layer| &layer.runs).any(|run| run.masks.len() > 1) {
@@ -205,6 +215,10 @@ impl Layer {
         }
         for run in &mut self.runs {
             let superseded_count = run.masks.partition_point(|(sequence, _)| *sequence <= floor).saturating_sub(1);
+            // A purge must still find a mask that precedes the layer.
+            if superseded_count > 0 && run.masks[0].0 < self.sequences[0] {
+                run.masks[superseded_count].0 = run.masks[0].0;
+            }
             run.masks.drain(..superseded_count);
             if let Some(mut cache) = run.history_cache.try_lock() {
                 cache.take_if(|(sequence, _)| *sequence < floor);

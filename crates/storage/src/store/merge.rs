@@ -13,7 +13,7 @@ use super::layer::{Layer, LayerRun};
 use super::policy::{
     MergeChoice, charge_scans, choose_backing_layers, choose_disk_merge, choose_memory_merge, choose_swap,
 };
-use super::state::{MissedCommit, State};
+use super::state::State;
 use crate::build::BuildPlan;
 use crate::{Result, RunView, StoreOptions};
 
@@ -153,10 +153,7 @@ impl<'a> Merge<'a> {
             }
             drop(state);
             for (sequence, commit) in commits {
-                let masks = match commit {
-                    MissedCommit::Load(runs) => output.find_copies(&runs)?,
-                    MissedCommit::Deletion(filter) => output.find_deleted_rows(&filter)?,
-                };
+                let masks = output.find_hidden_rows(&commit)?;
                 output.hide_rows(sequence, masks);
             }
         }

@@ -13,7 +13,9 @@ mod apply;
 mod deletion;
 mod directory;
 mod flush;
+mod kept_columns;
 mod layer;
+mod load;
 mod manifest;
 mod merge;
 mod policy;
@@ -27,12 +29,12 @@ use std::sync::atomic::Ordering;
 
 use userseq_model::{AtomicSequence, HashRange, Sequence};
 
-pub use apply::PreparedLoad;
 use deletion::{PreparedDeletion, find_purged_sequence};
 pub(crate) use directory::{Directory, RunFile, RunFileWriter};
 use directory::{INCOMPLETE_MARKER_NAME, MANIFEST_NAME};
 use flush::Checkpoint;
 use layer::Layer;
+pub use load::PreparedLoad;
 use manifest::Manifest;
 use state::State;
 pub use transfer::{Export, Installer};

@@ -1,11 +1,12 @@
 //! The mutable state of a store. Every method is quick, because it runs under the store's lock.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{DeletionFilter, Sequence};
+use userseq_model::{DeclaredKey, DeletionFilter, Sequence};
 
+use super::kept_columns::ChangeQueue;
 use super::layer::Layer;
 use crate::{Result, RunView, StorageError};
 
@@ -85,11 +86,11 @@ impl RetainedSequences {
     }
 }
 
-/// A commit that hid rows of a running merge's inputs.
+/// A commit that hid rows of the inputs of a running merge or a prepared load.
 #[derive(Clone, Debug)]
 pub(super) enum MissedCommit {
-    /// The runs of a bulk load, and the events that it deletes.
-    Load(Vec<RunView>),
+    /// The runs of a bulk load and the events that it deletes, and the key that identifies them.
+    Load(Vec<RunView>, DeclaredKey),
     Deletion(Arc<DeletionFilter>),
 }
 
@@ -100,6 +101,8 @@ pub(super) struct State {
     pub layers: Vec<Layer>,
     /// For each running merge, by the id of its output: the commits since it read its inputs, with their sequences.
     pub missed_commits: BTreeMap<u64, Vec<(Sequence, MissedCommit)>>,
+    /// One for each prepared load.
+    pub change_queues: Vec<Weak<ChangeQueue>>,
     /// The number of full compactions that wait for the running merges to end.
     pub waiting_compaction_count: usize,
     pub next_layer_id: u64,
@@ -121,6 +124,11 @@ impl State {
 
     pub fn iter_current_layers(&self) -> impl DoubleEndedIterator<Item = &Layer> {
         self.layers.iter().filter(|layer| layer.is_current())
+    }
+
+    /// Returns the runs of the newest snapshot.
+    pub fn list_latest_views(&self) -> Vec<RunView> {
+        self.iter_current_layers().flat_map(Layer::iter_latest_views).collect()
     }
 
     pub fn find_layer(&mut self, id: u64) -> Option<&mut Layer> {

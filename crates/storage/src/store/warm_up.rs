@@ -82,10 +82,11 @@ impl Store {
     /// Caches the parts of `load` that are cached of the store. If none is, it caches the users in `expected_ranges`,
     /// while there is room.
     pub fn warm_up_load(&self, load: &PreparedLoad, expected_ranges: &[HashRange]) -> Result<()> {
-        if self.warm_up_runs(&load.runs)? {
+        let runs = load.list_runs();
+        if self.warm_up_runs(&runs)? {
             return Ok(());
         }
-        self.read_columns(&load.runs, expected_ranges, Some(self.get_spare_budget()), |_| true).map(drop)
+        self.read_columns(&runs, expected_ranges, Some(self.get_spare_budget()), |_| true).map(drop)
     }
 
     /// Caches `columns` of the users in `ranges`. Returns `false` if it stopped at the limits of `budget`.

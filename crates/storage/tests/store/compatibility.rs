@@ -113,7 +113,10 @@ fn check_sample(version: u32) -> Result<()> {
     store.set_floor(Sequence::MAX);
     for (name, file) in store.export()?.files {
         let bytes = disk.read(&format!("{DIRECTORY}/{name}"))?;
-        assert!(u32::from(bytes[file.byte_count() - 12]) > LAST_REWRITTEN_VERSION, "format {version}: {name} was not rewritten");
+        assert!(
+            u32::from(bytes[file.byte_count() - 12]) > LAST_REWRITTEN_VERSION,
+            "format {version}: {name} was not rewritten"
+        );
     }
     store.compact()?;
     assert_eq!(export_events(&store)?, exported);
@@ -133,7 +136,8 @@ pub fn export_events(store: &Store) -> Result<Vec<Event>> {
 #[test]
 fn exported_ids_of_each_format_identify_their_rows() -> Result<()> {
     for version in 1..=NEWEST_VERSION {
-        let (store, schema) = (open_store(&read_store(&get_sample_directory(version))?, DIRECTORY)?, create_full_schema());
+        let (store, schema) =
+            (open_store(&read_store(&get_sample_directory(version))?, DIRECTORY)?, create_full_schema());
         let mut events = export_events(&store)?;
         assert!(events.iter().any(|event| event.event_id.as_id().is_generated()));
         events.iter_mut().for_each(|event| event.properties.clear());

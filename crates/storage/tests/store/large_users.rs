@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
-use userseq_model::{DeclaredKey, Event, EventBatch, GeneratedId, HashRange, OwnedId, PropertyType, Schema, Sequence, Value};
+use userseq_model::{
+    DeclaredKey, Event, EventBatch, GeneratedId, HashRange, OwnedId, PropertyType, Schema, Sequence, Value,
+};
 use userseq_storage::{
     MemoryDisk, MergeInput, Origins, PageLimits, ReadPosition, Slice, Snapshot, Store, StoreOptions,
 };
@@ -128,9 +130,7 @@ fn assert_same_load_as_one_block(slices: &[Slice], key: &DeclaredKey) -> Result<
         // The input order is that of the origins, which is the reverse of that of the inputs.
         let inputs = slices.iter().zip(0..).map(|(slice, index)| MergeInput::new(slice.clone(), Origins::Fixed(index)));
         let inputs = Vec::from_iter(Vec::from_iter(inputs).into_iter().rev());
-        let load = store.prepare_load_in_jobs(&create_schema()?, key.clone(), 1, |_| {
-            Ok(inputs.clone())
-        })?;
+        let load = store.prepare_load_in_jobs(&create_schema()?, key.clone(), 1, |_| Ok(inputs.clone()))?;
         let counts = load.get_counts().clone();
         store.apply_load(store.applied_sequence().next(), load)?;
         Ok(counts)
@@ -167,11 +167,13 @@ fn loads_rank_the_positions_of_one_timestamp_and_drop_a_repeated_file() -> Resul
     for url_count in [1, EVENT_COUNT] {
         let mut events = create_copies(&OwnedId::MISSING, url_count);
         for (event, index) in events.iter_mut().zip(0..) {
-            event.event_id = OwnedId::Generated(GeneratedId::from_position(create_source(index % 2), index * 7919 % EVENT_COUNT));
+            event.event_id =
+                OwnedId::Generated(GeneratedId::from_position(create_source(index % 2), index * 7919 % EVENT_COUNT));
         }
         let slices = create_slices(&[&events[..], &events].concat())?;
         assert_eq!(assert_same_load_as_one_block(&slices, &DeclaredKey::default())?, events.len());
-        let keys = BTreeSet::from_iter(events.iter().map(|event| (event.timestamp, &event.event_type, &event.properties)));
+        let keys =
+            BTreeSet::from_iter(events.iter().map(|event| (event.timestamp, &event.event_type, &event.properties)));
         assert_eq!(assert_same_load_as_one_block(&slices, &DeclaredKey::new(["url"]))?, keys.len());
     }
     Ok(())
@@ -181,7 +183,8 @@ fn loads_rank_the_positions_of_one_timestamp_and_drop_a_repeated_file() -> Resul
 fn an_id_matches_its_copy_with_other_values_in_any_time_slice() -> Result<()> {
     let events = create_events(KEY_FUNCTIONS[3]);
     let pairs = events.iter().zip(events.iter().rev());
-    let changed = Vec::from_iter(pairs.map(|(event, other)| Event { properties: other.properties.clone(), ..event.clone() }));
+    let changed =
+        Vec::from_iter(pairs.map(|(event, other)| Event { properties: other.properties.clone(), ..event.clone() }));
     let (store, schema) = (open_store(&MemoryDisk::new(), MAX_DICTIONARY_BYTES)?, create_schema()?);
     store.apply_live(Sequence(1), &schema, &create_slices(&[&events[..], &changed].concat())?)?;
     store.apply_live(Sequence(2), &schema, &create_slices(&changed)?)?;

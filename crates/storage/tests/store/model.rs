@@ -7,8 +7,13 @@ use anyhow::ensure;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use userseq_model::{DeclaredKey, DeletionFilter, Event, EventBatch, GeneratedId, HashRange, OwnedId, PropertyType, Schema, Sequence, SourceId, Value};
-use userseq_storage::{ColumnCache, MemoryDisk, MergeInput, Origins, PreparedLoad, Result, Slice, Snapshot, Store, StoreOptions};
+use userseq_model::{
+    DeclaredKey, DeletionFilter, Event, EventBatch, GeneratedId, HashRange, OwnedId, PropertyType, Schema, Sequence,
+    SourceId, Value,
+};
+use userseq_storage::{
+    ColumnCache, MemoryDisk, MergeInput, Origins, PreparedLoad, Result, Slice, Snapshot, Store, StoreOptions,
+};
 
 use crate::scan::scan_snapshot;
 
@@ -136,10 +141,14 @@ impl Commit {
 
     pub fn create_batches(&self) -> Vec<EventBatch> {
         let mark_position = |event: &Event| match self.get_position(event) {
-            Some(id) => Event { event_id: OwnedId::Generated(GeneratedId::from_position(id.source, id.number)), ..event.clone() },
+            Some(id) => Event {
+                event_id: OwnedId::Generated(GeneratedId::from_position(id.source, id.number)),
+                ..event.clone()
+            },
             None => event.clone(),
         };
-        let create_batch = |events: &Vec<_>| EventBatch::from_events(&self.schema, &Vec::from_iter(events.iter().map(mark_position)));
+        let create_batch =
+            |events: &Vec<_>| EventBatch::from_events(&self.schema, &Vec::from_iter(events.iter().map(mark_position)));
         self.batches.iter().map(create_batch).collect()
     }
 
@@ -217,9 +226,12 @@ impl Model {
     /// Appends `commit` to the log under the next even sequence.
     pub fn commit(&mut self, mut commit: Commit) -> &Commit {
         let (stored, rows, key) = (&self.snapshots[&self.last_sequence()], commit.list_ranked_rows(), &commit.key);
-        let mut identities = BTreeSet::from_iter(stored.iter().filter(|_| !commit.is_bulk).map(|event| get_identity(event, key)));
+        let mut identities =
+            BTreeSet::from_iter(stored.iter().filter(|_| !commit.is_bulk).map(|event| get_identity(event, key)));
         let mut events = Vec::from_iter(rows.iter().filter(|row| identities.insert(get_identity(row, key))).cloned());
-        events.extend(stored.iter().filter(|event| !commit.is_bulk || !identities.contains(&get_identity(event, key))).cloned());
+        events.extend(
+            stored.iter().filter(|event| !commit.is_bulk || !identities.contains(&get_identity(event, key))).cloned(),
+        );
         events.sort_by_cached_key(get_sort_key);
         drop(identities);
         events.retain(|event| match commit.deletion.as_deref() {
@@ -254,7 +266,14 @@ impl Model {
             DeletionFilter::Before(events[0].timestamp.min(events[1].timestamp))
         };
         let deletion = Some(Arc::new(filter));
-        self.commit(Commit { sequence: 0, is_bulk: false, schema, key: self.key.clone(), batches: vec![Vec::new()], deletion })
+        self.commit(Commit {
+            sequence: 0,
+            is_bulk: false,
+            schema,
+            key: self.key.clone(),
+            batches: vec![Vec::new()],
+            deletion,
+        })
     }
 
     /// Applies the commits that `store` lacks.

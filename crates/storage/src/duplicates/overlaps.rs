@@ -1,0 +1,97 @@
+//! Finds the rows of a load that may repeat a stored event, although they do not have its identity.
+
+use std::ops::Range;
+
+use userseq_model::{DeclaredKey, EventPosition, Overlaps};
+
+use super::{Side, find_copies, visit_ties};
+use crate::identity::{IdentityReader, RowIdentity};
+use crate::mask::Mask;
+use crate::{Result, RunView};
+
+/// A set of the kinds of [`RowIdentity`], with one bit for each.
+type Kinds = u8;
+
+const GENERATED_KIND: Kinds = 1;
+
+fn get_kind(identity: RowIdentity) -> Kinds {
+    match identity {
+        RowIdentity::Generated(_) => GENERATED_KIND,
+        RowIdentity::Explicit(_) => 2,
+        RowIdentity::Key(_) => 4,
+    }
+}
+
+/// Counts the rows of `target` that have no copy in `stored_views`, and are ties of a visible row of `remaining_views`. Two
+/// ties that both have a key, or both have only an `event_id`, are known to be distinct and do not count.
+pub(crate) fn count_overlaps(
+    target: &RunView,
+    remaining_views: &[RunView],
+    stored_views: &[RunView],
+    key: &DeclaredKey,
+) -> Result<Overlaps> {
+    let mut overlaps = Mask::default();
+    for other in remaining_views {
+        let mark_ties = |side: Side, other_side: Side, ties: &[[Range<usize>; 2]]| {
+            ties.iter().cloned().try_for_each(|[rows, other_rows]| {
+                mark_overlaps(side, rows, read_kinds(other_side, other_rows, key)?, key, &mut overlaps)
+            })
+        };
+        for [spans, other_spans] in visit_ties(target, other, |_, _| true, mark_ties)? {
+            let mut other_kinds = 0;
+            for span in other_spans {
+                other_kinds |= span.read(other, |side| read_kinds(side, span.get_rows(), key))?;
+            }
+            for span in spans {
+                span.read(target, |side| mark_overlaps(side, span.get_rows(), other_kinds, key, &mut overlaps))?;
+            }
+        }
+    }
+    if overlaps.hidden_count() > 0 {
+        overlaps.subtract(&find_copies(target, stored_views, key)?);
+    }
+    let example = overlaps.find_first_row().map(|address| read_position(target, address)).transpose()?;
+    Ok(Overlaps { row_count: overlaps.hidden_count() as u64, example })
+}
+
+/// Returns the kinds of those of `rows` that are visible.
+fn read_kinds(side: Side, rows: Range<usize>, key: &DeclaredKey) -> Result<Kinds> {
+    let (reader, hidden, mut kinds) = (IdentityReader::new(side.section, key), side.get_hidden_rows(), 0);
+    for row in rows.filter(|&row| hidden.is_none_or(|hidden| hidden.get_raw(row) == 0)) {
+        kinds |= get_kind(reader.read(row)?);
+        if kinds & GENERATED_KIND != 0 {
+            break;
+        }
+    }
+    Ok(kinds)
+}
+
+fn mark_overlaps(
+    side: Side,
+    rows: Range<usize>,
+    other_kinds: Kinds,
+    key: &DeclaredKey,
+    overlaps: &mut Mask,
+) -> Result<()> {
+    let (reader, mut marked_rows) = (IdentityReader::new(side.section, key), Vec::new());
+    for row in rows {
+        if other_kinds & GENERATED_KIND != 0 || other_kinds & !get_kind(reader.read(row)?) != 0 {
+            marked_rows.push(row);
+        }
+    }
+    overlaps.hide_rows(side.block.index(), side.section, marked_rows.into_iter());
+    Ok(())
+}
+
+fn read_position(view: &RunView, (block_index, type_code, row): (usize, u32, usize)) -> Result<EventPosition> {
+    let reader = view.run.open_transient_reader();
+    let block = reader.read_block(block_index)?;
+    let section = block.find_section(type_code).expect("the mask is of this run");
+    let offsets = section.user_offsets()?;
+    let entry = offsets.partition_point(0..offsets.len(), |offset| offset as usize <= row) - 1;
+    Ok(EventPosition {
+        user_id: block.user_ids()?.get(section.user_indexes()?.get(entry) as usize).into(),
+        timestamp: section.timestamps()?.get(row),
+        event_type: view.run.event_types()[type_code as usize].clone(),
+    })
+}
