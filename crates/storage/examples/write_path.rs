@@ -86,7 +86,7 @@ fn measure_load(disk: Arc<dyn Disk>, paths: &[String]) -> Result<()> {
         batches.map(move |batch| {
             let batch = assign_file_ids(batch?, file_index, row_count);
             row_count += batch.len() as u64;
-            Ok(batch)
+            anyhow::Ok(batch)
         })
     });
     loop {

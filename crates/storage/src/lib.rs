@@ -16,6 +16,7 @@ mod mask;
 mod migration;
 mod options;
 mod packed;
+mod rounded_ranges;
 mod run;
 mod selection;
 mod slice;

@@ -105,12 +105,12 @@ impl Snapshot {
     pub fn from_batches(schema: &Schema, batches: &[EventBatch]) -> Result<Self> {
         let slices: Vec<Slice> = batches.chunks(1).map(Slice::from_batches).collect::<Result<_>>()?;
         let inputs = MergeInput::from_slices(&slices);
-        Self::from_plan(&BuildPlan::for_load(schema, IdentityPrecision::Exact.into(), &inputs))
+        Self::from_plan(&BuildPlan::for_load(schema, IdentityPrecision::Exact, &inputs))
     }
 
     /// Builds an in-memory snapshot from `inputs`, read as live commits.
     pub fn from_live_inputs(schema: &Schema, inputs: &[MergeInput]) -> Result<Self> {
-        Self::from_plan(&BuildPlan::for_live_commits(schema, IdentityPrecision::Exact.into(), inputs))
+        Self::from_plan(&BuildPlan::for_live_commits(schema, IdentityPrecision::Exact, inputs))
     }
 
     fn from_plan(plan: &BuildPlan) -> Result<Self> {

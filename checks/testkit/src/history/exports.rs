@@ -20,8 +20,9 @@ fn check_events(dataset: &Dataset, export: &Export) -> Result<()> {
     let actual = export.batches.iter().flat_map(EventBatch::iter_events).map(|event| (event, 1));
     let mut surplus_counts: HashMap<Event, i64> = HashMap::new();
     for (mut event, count) in expected.chain(actual) {
-        if let (OwnedId::Generated(id), false) = (&mut event.event_id, export.has_occurrences) {
-            *id = userseq_model::GeneratedId::MISSING;
+        if let OwnedId::Generated(id) = &mut event.event_id {
+            *id =
+                userseq_model::GeneratedId::from_occurrence(if export.has_occurrences { id.number as u32 } else { 0 });
         }
         *surplus_counts.entry(event).or_default() += count;
     }

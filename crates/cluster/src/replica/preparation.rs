@@ -143,6 +143,7 @@ impl LoadPreparer {
                 let outcome = store.prepare_load_in_jobs(
                     &dataset.schema,
                     precision,
+                    Default::default(),
                     job_count.next_power_of_two() as usize,
                     read_inputs,
                 );
@@ -160,7 +161,7 @@ impl LoadPreparer {
                 Ok(prepared_load) => {
                     drop(permit);
                     self.replicas.warm_up_requests.add_dataset(load.dataset_id);
-                    self.summarize_load(store, load.id, prepared_load, earlier_sequence, required_sequence).await
+                    self.summarize_load(store, prepared_load, earlier_sequence, required_sequence).await
                 }
                 // The store is intact, and the next selection copies the damaged rows from a peer.
                 Err(StorageError::Corrupt { .. }) if selection.is_damaged() => continue,
@@ -174,7 +175,6 @@ impl LoadPreparer {
     async fn summarize_load(
         &self,
         store: &Arc<OpenStore>,
-        load_id: LoadId,
         mut load: PreparedLoad,
         earlier_sequence: Sequence,
         required_sequence: Sequence,
@@ -208,7 +208,7 @@ impl LoadPreparer {
             return Ok(true);
         }
         if let Some((load, _)) = store.take_prepared_load(load_id, |_| true) {
-            let preparation = self.summarize_load(store, load_id, load, Sequence::ZERO, required_sequence).await?;
+            let preparation = self.summarize_load(store, load, Sequence::ZERO, required_sequence).await?;
             store.preparations.lock().insert(load_id, preparation);
             self.replicas.notify_change();
         }

@@ -144,6 +144,7 @@ impl Replica {
 }
 
 /// How far one store has come with one sealed load.
+#[expect(clippy::large_enum_variant, reason = "a store has one for each open load")]
 pub(super) enum Preparation {
     /// The last attempt could not read the staged slices or had no room for the runs.
     Failed(FetchError),

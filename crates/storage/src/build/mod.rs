@@ -98,7 +98,6 @@ impl<'a> BuildPlan<'a> {
     }
 
     /// Makes the runs store, as the origin of each row, the entry of `origins` at its new origin.
-    #[allow(dead_code)]
     pub fn with_stored_origins(self, origins: Arc<[u32]>) -> Self {
         Self { output_origins: Origins::Mapped(origins), ..self }
     }

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use userseq_model::{DictionaryBuilder, GeneratedId, IdentityPrecision, Property, PropertyType};
+use userseq_model::{Amount, DictionaryBuilder, GeneratedId, IdentityPrecision, Property, PropertyType};
 
 use super::Origins;
 use super::users::{UserGroups, UserSpans};
@@ -18,12 +18,16 @@ pub(super) struct TableProperty {
 }
 
 impl TableProperty {
-    /// Returns a number that orders the value of `row` among those of the property, unless it is null.
+    /// Returns the code of the string of `row`, or its number in trillionths, unless it is null.
     #[inline]
     pub fn get_sort_key(&self, row: u32, precision: IdentityPrecision) -> Option<i128> {
         let cell = self.cells.get(row);
         let number = cell.to_number()?;
-        Some(if self.cells.is_string { cell.code.into() } else { precision.to_key(number) })
+        Some(match self.property.property_type {
+            PropertyType::String => cell.code.into(),
+            PropertyType::Decimal => precision.to_key(number),
+            _ => Amount::from_integer(cell.number.into()).0,
+        })
     }
 }
 

@@ -13,7 +13,7 @@ use super::{Side, TieGroup, visit_ties};
 use crate::build::sort_by_spread_key;
 use crate::identity::{IdentityReader, RowIdentity};
 use crate::mask::Mask;
-use crate::{Result, RunView, compare_ties};
+use crate::{Result, RunView};
 
 /// Rows with an `event_id` are searched one by one among this many times as many.
 const MIN_SEARCH_RATIO: usize = 32;
@@ -83,10 +83,10 @@ fn search_event_ids(sides: [Side; 2], rows: &[Range<usize>; 2], matches: &mut Ma
         return Ok(false);
     }
     for row in rows[small].clone() {
-        let mut candidates = rows[large].clone();
+        let (event_id, mut candidates) = (sides[small].section.read_event_id(row)?, rows[large].clone());
         while !candidates.is_empty() {
             let middle = candidates.start.midpoint(candidates.end);
-            match compare_ties((sides[small].section, row), (sides[large].section, middle))? {
+            match event_id.cmp(&sides[large].section.read_event_id(middle)?) {
                 Ordering::Less => candidates.end = middle,
                 Ordering::Greater => candidates.start = middle + 1,
                 Ordering::Equal => {

@@ -3,11 +3,14 @@
 use serde::Deserialize;
 use userseq_model::{HashRange, IdentityPrecision, PrecisionMap, Property};
 
-use crate::format::{PlainTextsDescriptor, ColumnDescriptor, Footer, IdPage, IdsDescriptor, LayoutDescriptor, Pages};
+use crate::format::{ColumnDescriptor, Footer, IdPage, IdsDescriptor, LayoutDescriptor, Pages, PlainTextsDescriptor};
 use crate::{BlockInfo, format, run, slice};
 
 /// Decodes the footer `bytes` of format `version`, and the precision of the [occurrences](super::occurrences) of a run.
-pub(crate) fn decode_legacy_footer<F: Footer>(version: u32, bytes: &[u8]) -> Result<(F, PrecisionMap), Box<dyn std::error::Error>> {
+pub(crate) fn decode_legacy_footer<F: Footer>(
+    version: u32,
+    bytes: &[u8],
+) -> Result<(F, PrecisionMap), Box<dyn std::error::Error>> {
     Ok(match version {
         1 | 2 => (postcard::from_bytes_exact::<F::Legacy>(bytes)?.into(), IdentityPrecision::Rounded.into()),
         3 => (postcard::from_bytes_exact(bytes)?, IdentityPrecision::Rounded.into()),

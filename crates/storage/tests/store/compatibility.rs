@@ -49,7 +49,8 @@ fn describe_store(store: &Store, version: u32, slice: Slice) -> Result<String> {
         let mut events = scan_snapshot(&store.snapshot(Sequence(sequence))?)?;
         events.sort_by_cached_key(get_sort_key);
         text += &format!("snapshot {sequence}: {} events\n", events.len());
-        text.extend(events.iter().filter(|event| !previous_events.contains(*event)).map(describe_event));
+        let events = Vec::from_iter(events.iter().map(describe_event));
+        text.extend(events.iter().filter(|event| !previous_events.contains(*event)).cloned());
         previous_events = events;
     }
     Ok(text)

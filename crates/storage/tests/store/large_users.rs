@@ -130,7 +130,8 @@ fn assert_same_load_as_one_block(slices: &[Slice], key: &DeclaredKey) -> Result<
         // The input order is that of the origins, which is the reverse of that of the inputs.
         let inputs = slices.iter().zip(0..).map(|(slice, index)| MergeInput::new(slice.clone(), Origins::Fixed(index)));
         let inputs = Vec::from_iter(Vec::from_iter(inputs).into_iter().rev());
-        let load = store.prepare_load_in_jobs(&create_schema()?, key.clone(), 1, |_| Ok(inputs.clone()))?;
+        let load = store
+            .prepare_load_in_jobs(&create_schema()?, key.clone(), Default::default(), 1, |_| Ok(inputs.clone()))?;
         let counts = load.get_counts().clone();
         store.apply_load(store.applied_sequence().next(), load)?;
         Ok(counts)

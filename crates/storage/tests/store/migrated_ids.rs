@@ -39,8 +39,10 @@ fn commit_events(store: &Store, precision: &PrecisionMap, is_bulk: bool, events:
     let slice = Slice::from_batches(&[EventBatch::from_events(&schema, events)])?;
     let inputs = vec![MergeInput::new(slice, Origins::Fixed(0))];
     if is_bulk {
-        store
-            .apply_load(sequence, store.prepare_load_in_jobs(&schema, precision.clone(), 1, |_| Ok(inputs.clone()))?)?;
+        store.apply_load(
+            sequence,
+            store.prepare_load_in_jobs(&schema, precision.clone(), Default::default(), 1, |_| Ok(inputs.clone()))?,
+        )?;
     } else {
         store.apply_live_inputs(sequence, &schema, precision.clone(), &inputs)?;
     }

@@ -173,7 +173,7 @@ impl Commit {
     }
 
     pub fn prepare_load(&self, store: &Store) -> Result<PreparedLoad> {
-        store.prepare_load_in_jobs(&self.schema, self.key.clone(), 1, |_| Ok(self.create_inputs()))
+        store.prepare_load_in_jobs(&self.schema, self.key.clone(), Default::default(), 1, |_| Ok(self.create_inputs()))
     }
 
     pub fn apply(&self, store: &Store) -> Result<()> {
