@@ -1,6 +1,5 @@
 //! One method per endpoint.
 
-use std::collections::BTreeSet;
 use std::convert::identity;
 use std::sync::Arc;
 use std::time::Duration;
@@ -137,33 +136,6 @@ impl Client {
     pub async fn add_columns(&self, dataset: &str, definition: &DatasetDefinition) -> Result<Dataset> {
         let customize = |request: RequestBuilder| request.query(&[("add_columns", true)]).json(definition);
         self.fetch_once((Method::PUT, &["datasets", dataset]), customize).await
-    }
-
-    /// Records the (property, column) names in `columns`. Fails if one of these properties has the values of another column.
-    /// `load_id` is their load, if they are not live.
-    pub async fn record_source_columns(
-        &self,
-        dataset: &str,
-        columns: &BTreeSet<(String, String)>,
-        load_id: Option<u64>,
-    ) -> Result<()> {
-        let customize = |request: RequestBuilder| request.query(&[("load_id", load_id)]).json(columns);
-        self.execute((Method::PUT, &["datasets", dataset, "source-columns"]), customize).await
-    }
-
-    /// Returns the reason for which [`Self::record_source_columns`] would refuse the `columns` of a new load, if it would.
-    pub async fn find_source_column_conflict(
-        &self,
-        dataset: &str,
-        columns: &BTreeSet<(String, String)>,
-    ) -> Result<Option<String>> {
-        let customize = |request: RequestBuilder| request.query(&[("dry_run", true)]).json(columns);
-        match self.execute((Method::PUT, &["datasets", dataset, "source-columns"]), customize).await {
-            Err(error) if error.code() == Some(ErrorCode::InvalidRequest) => Ok(Some(error.to_string())),
-            // Releases before 0.4.0 lack the endpoint.
-            Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
-            outcome => outcome.map(|()| None),
-        }
     }
 
     /// Commits one live batch. Without `idempotency_key`, a random one covers the retries of this call.

@@ -64,17 +64,6 @@ impl Client {
         self.fetch((Method::POST, &path), |request| request.query(&[("survey", true)]).json(input)).await
     }
 
-    /// Records how a part reads ambiguous values. Fails with `conflict` if another part of the load differs.
-    pub async fn record_load_readings(
-        &self,
-        dataset: &str,
-        load_id: u64,
-        readings: &BTreeMap<String, String>,
-    ) -> Result<(), ClientError> {
-        let path = ["datasets", dataset, "loads", &load_id.to_string(), "readings"];
-        self.execute((Method::PUT, &path), |request| request.json(readings)).await
-    }
-
     /// Records the `fingerprint` of the input of `part`. Fails with `conflict` if another one has the same low 32 bits.
     pub async fn record_part_fingerprint(
         &self,

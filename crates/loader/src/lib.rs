@@ -3,7 +3,6 @@
 //! Slices are numbered in input order, which decides the copy that wins among duplicates. Nothing is visible before
 //! the commit, and the memory in use depends on the concurrency, not on the size of the input.
 
-use std::collections::BTreeSet;
 use std::pin::pin;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -36,20 +35,6 @@ pub fn draw_attempt(fingerprint: Option<u32>) -> u64 {
 /// Returns the fingerprint that [`draw_attempt`] recorded in `attempt`.
 pub fn get_fingerprint(attempt: u64) -> u32 {
     (attempt >> u32::BITS) as u32
-}
-
-/// Records the result of [`EventBatch::list_source_columns`], unless that would merge two columns in one property.
-pub async fn record_source_columns(
-    client: &Client,
-    dataset: &str,
-    load_id: Option<u64>,
-    source_columns: &BTreeSet<(String, String)>,
-) -> Result<(), ClientError> {
-    // Only a load records its plain columns.
-    if source_columns.iter().any(|(_, column)| load_id.is_some() || !column.is_empty()) {
-        client.record_source_columns(dataset, source_columns, load_id).await?;
-    }
-    Ok(())
 }
 
 /// Groups `batches`, which may block, into the contents of slices.
@@ -110,8 +95,6 @@ impl Loader<'_> {
         address: SliceAddress,
         batches: Vec<EventBatch>,
     ) -> Result<u64, LoadError> {
-        record_source_columns(client, self.dataset, Some(self.load_id), &EventBatch::list_source_columns(&batches))
-            .await?;
         let body = tokio::task::spawn_blocking(move || Slice::from_load_batches(&batches)).await??.as_bytes().clone();
         Ok(client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count)
     }

@@ -23,6 +23,7 @@ mod offsets;
 mod panic_guard;
 mod period;
 mod precision;
+mod principal;
 pub mod query;
 mod respelling_column;
 mod result;
@@ -59,6 +60,7 @@ pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use period::Period;
 pub use precision::{PrecisionMap, RoundedRanges};
+pub use principal::{Principal, Role};
 pub use query::Query;
 pub use respelling_column::RESPELLING_COLUMN;
 pub use result::{

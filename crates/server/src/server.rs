@@ -15,6 +15,7 @@ use userseq_catalog::CatalogConfig;
 use userseq_cluster::Node;
 use userseq_runtime::grpc::GrpcTransport;
 use userseq_runtime::{Environment, Rpc};
+use userseq_service::Services;
 use userseq_storage::{Disk, DiskCounters, LocalDisk};
 
 use crate::NodeConfig;
@@ -24,7 +25,7 @@ use crate::listener::accept_connections;
 use crate::memory::{read_machine_memory_bytes, start_column_cache};
 use crate::objects::ObjectReader;
 use crate::resumption::wait_until_restart_is_due;
-use crate::security::{ClusterSecret, NodeTls, Revocations, SecurityError};
+use crate::security::{ClusterSecret, NodeTls, SecurityError};
 use crate::volatile_disk::open_volatile_disk;
 
 /// Holds the connections of a burst of dashboard queries.
@@ -153,9 +154,10 @@ impl Server {
             let fault = wait_until_disk_hangs(&task_counters, || catalog.get_state().last_sequence).await;
             catalog.take_out_of_service(&fault);
         });
-        let api = Api::new(environment.clone(), node.clone(), &node_config, secret, host, objects);
-        let revocations = Revocations::start(&environment, node.catalog().clone(), disk.clone()).await;
-        let router = create_router(api, rpc).layer(axum::Extension(revocations));
+        let token_verifier = secret.map(|secret| Box::new(move |token: &str| secret.verify_token(token)) as _);
+        let services = Services::start(&environment, &node, &node_config, disk.clone(), token_verifier).await;
+        let api = Api::new(environment.clone(), node.clone(), &node_config, services, host, objects);
+        let router = create_router(api, rpc);
         environment.spawn(accept_connections(environment.clone(), listener, acceptor, router));
         tracing::info!(listen = %listen_address, advertise = server.address, zone = config.zone, "the node started");
         Ok((server, node, disk, counters))

@@ -17,7 +17,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tokio::process::{Child, Command};
 use userseq_client::{Client, ClientOptions};
-use userseq_server::security::{Claims, ClusterSecret, Role};
+use userseq_server::security::{ClusterSecret, Principal, Role};
 
 use crate::connection::wait_until;
 use crate::inputs::count_cores;
@@ -228,7 +228,7 @@ pub fn find_free_ports(count: usize) -> Result<Vec<u16>> {
 /// The name is random, so no revocation can prevent a start.
 fn issue_founder_token(secret_file: &Path) -> Result<String> {
     let name = format!("cluster-start-{:08x}", rand::random::<u32>());
-    let claims = Claims { name, role: Role::Admin, datasets: Vec::new(), expires_at: None };
+    let claims = Principal { name, role: Role::Admin, datasets: Vec::new(), expires_at: None };
     Ok(ClusterSecret::read_file(secret_file)?.issue_token(&claims))
 }
 

@@ -469,20 +469,6 @@ class Client:
         properties = _frames.infer_properties(table).items()
         return {"properties": {name: type_name for name, type_name in properties if name not in existing.properties}}
 
-    def _survey_slices(self, load_path: str, slices: Sequence[pa.Table]) -> str | None:
-        """Return what the text of all `slices` proves, or `None` if their column types allow no ambiguous value."""
-        survey: str | None = None
-        # The first request has no rows, so a frame that needs no survey is sent only once.
-        for rows in [pa.Table.from_batches([], slices[0].schema), *slices]:
-            survey = self._send_slice("POST", f"{load_path}/slices/survey", rows, survey)["survey"]
-            if survey is None:
-                break
-        return survey
-
-    def _send_slice(self, method: str, path: str, rows: pa.Table, survey: str | None) -> dict[str, Any]:
-        headers = {"Content-Type": _frames.ARROW_CONTENT_TYPE}
-        return self._request(method, path, _frames.encode_table(rows, survey), headers=headers)
-
     def _stage_table(self, load_path: str, table: pa.Table) -> None:
         # Only a node knows which values have a second reading, which counts against its memory for one slice.
         for divisor in _SLICE_DIVISORS:
@@ -495,11 +481,11 @@ class Client:
     def _stage_attempt(self, load_path: str, table: pa.Table, divisor: int) -> None:
         part_path, attempt = f"{load_path}/parts/0", secrets.randbits(63)
         slices = list(_frames.split_table(table, divisor=divisor))
-        survey = self._survey_slices(load_path, [rows for _, rows in slices]) if len(slices) > 1 else None
         for index, (first_row, rows) in enumerate(slices):
             path = f"{part_path}/attempts/{attempt}/slices/{index}"
             try:
-                self._send_slice("PUT", path, rows, survey)
+                headers = {"Content-Type": _frames.ARROW_CONTENT_TYPE}
+                self._request("PUT", path, _frames.encode_table(rows), headers=headers)
             except RequestError as error:
                 raise _renumber_row(error, first_row) from None
         part = {"attempt": attempt, "slice_count": len(slices), "event_count": table.num_rows}

@@ -17,86 +17,72 @@ use axum::http::uri::Authority;
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::Deserialize;
-use userseq_catalog::TABLE_STORAGE_PREFIX;
-use userseq_model::{Error, ErrorCode, Result, format_timestamp};
+use userseq_model::{Error, ErrorCode, Result};
+use userseq_service::authorize_dataset;
 
 use super::Api;
 use super::error::{ApiError, ApiResult};
 use super::extract::Path;
 use super::reports::{LINK_ROUTE, hide_cause};
 use crate::listener::{ConnectionInfo, Protection};
-use crate::security::{Claims, ClusterSecret, Revocations, Role};
+use crate::security::{Principal, Role};
 
 /// The endpoints that an operator needs while a node cannot reach the catalog, and that neither read nor remove events.
 const RECOVERY_PATHS: [&str; 3] = ["/v1/cluster/init", "/metrics", "/v1/openapi.json"];
 const STATUS_PATH: &str = "/v1/cluster";
 const OVERRIDE_PATH: &str = "/v1/cluster/override-quorum";
 
-/// The verified claims of a request.
-pub(super) type Caller = Extension<Arc<Claims>>;
+/// The verified principal of a request.
+pub(super) type Caller = Extension<Arc<Principal>>;
 
-/// Returns the claims of a request to the API. [`check_validity`] decides whether they still hold.
-pub(super) fn authenticate_client(api: &Api, request: &Request, connection: ConnectionInfo) -> Result<Claims> {
-    let Some(secret) = &api.secret else { return check_origin(api, request).map(|()| Claims::for_loopback()) };
+/// Returns the principal of a request to the API. [`check_validity`] decides whether it is still valid.
+pub(super) fn authenticate_client(api: &Api, request: &Request, connection: ConnectionInfo) -> Result<Principal> {
+    if !api.authenticator.requires_token() {
+        return check_origin(api, request).map(|()| Principal::for_loopback());
+    }
     let route = request.extensions().get::<MatchedPath>().map(MatchedPath::as_str);
     if route == Some(LINK_ROUTE) && request.method() == Method::GET && connection.protection != Protection::Plain {
-        return Ok(Claims::for_report_link());
+        return Ok(Principal::for_report_link());
     }
-    verify_bearer(secret, request, connection)
+    verify_bearer(api, request, connection)
 }
 
-/// Fails if `claims` are expired or revoked, or if this node cannot know that they are not.
+/// Fails if `principal` is expired or revoked, or if this node cannot know that it is not.
 pub(super) async fn check_validity(
     api: &Api,
-    revocations: &Revocations,
-    claims: &Claims,
+    principal: &Principal,
     (method, path): (&Method, &str),
     is_frequent: bool,
 ) -> Result<()> {
-    if api.secret.is_none() {
+    if !api.authenticator.requires_token() {
         return Ok(());
     }
-    check_known_validity(api, revocations, claims)?;
     let is_destructive =
-        method == Method::DELETE || (claims.role == Role::Admin && method != Method::GET && !is_frequent);
-    if path == OVERRIDE_PATH {
-        check_override(api, revocations, claims).await?;
-    } else if RECOVERY_PATHS.contains(&path) {
-        return Ok(());
-    } else if path == STATUS_PATH {
-        api.node.catalog().check_ready()?;
-    } else if is_destructive {
-        revocations.confirm_current().await?;
-    } else if *claims == Claims::for_report_link() {
-        revocations.confirm_recent().await.map_err(hide_cause)?;
-    } else {
-        revocations.confirm_recent().await?;
-    }
-    check_known_validity(api, revocations, claims)
-}
-
-fn check_known_validity(api: &Api, revocations: &Revocations, claims: &Claims) -> Result<()> {
-    let refuse = |reason: &str| Err(Error::new(ErrorCode::Unauthorized, format!("token {:?} {reason}", claims.name)));
-    let now = api.node.get_corrected_time();
-    if let Some(expires_at) = claims.expires_at.filter(|expires_at| *expires_at <= now) {
-        return refuse(&format!("expired at {}", format_timestamp(expires_at)));
-    }
-    if *claims != Claims::for_report_link() && revocations.is_revoked(&claims.name) {
-        return refuse("is revoked; its replacement needs another name");
-    }
-    Ok(())
+        method == Method::DELETE || (principal.role == Role::Admin && method != Method::GET && !is_frequent);
+    let revocations = api.authenticator.revocations();
+    let refresh = async {
+        match path {
+            OVERRIDE_PATH => check_override(api, principal).await,
+            STATUS_PATH => Ok(api.node.catalog().check_ready()?),
+            _ if RECOVERY_PATHS.contains(&path) => Ok(()),
+            _ if is_destructive => revocations.confirm_current().await,
+            _ if *principal == Principal::for_report_link() => revocations.confirm_recent().await.map_err(hide_cause),
+            _ => revocations.confirm_recent().await,
+        }
+    };
+    api.authenticator.check_validity(principal, refresh).await
 }
 
 /// Without the catalog, only a token that was made for this run of the node proves that its bearer has the secret now.
-async fn check_override(api: &Api, revocations: &Revocations, claims: &Claims) -> Result<()> {
+async fn check_override(api: &Api, principal: &Principal) -> Result<()> {
     let name = format!("override-{}", api.node.catalog().boot_id());
-    if claims.name == name || revocations.confirm_current().await.is_ok() {
+    if principal.name == name || api.authenticator.revocations().confirm_current().await.is_ok() {
         return Ok(());
     }
     let message = format!(
         "this node cannot learn whether token {:?} is revoked; send it the request with the token of \
          `userseq token create --secret-file FILE --role admin --expires-in 1h --name {name}`",
-        claims.name
+        principal.name
     );
     Err(Error::new(ErrorCode::Forbidden, message))
 }
@@ -108,7 +94,7 @@ pub(super) async fn authenticate_node(
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    if api.secret.is_none() {
+    if !api.authenticator.requires_token() {
         check_origin(&api, &request)?;
     } else if connection.protection != Protection::NodeCertificate {
         return Err(Error::new(ErrorCode::Unauthorized, "node RPC requires the cluster secret (--secret-file)").into());
@@ -116,14 +102,14 @@ pub(super) async fn authenticate_node(
     Ok(next.run(request).await)
 }
 
-fn verify_bearer(secret: &ClusterSecret, request: &Request, connection: ConnectionInfo) -> Result<Claims> {
+fn verify_bearer(api: &Api, request: &Request, connection: ConnectionInfo) -> Result<Principal> {
     let refuse = |message| Error::new(ErrorCode::Unauthorized, message);
     if connection.protection == Protection::Plain {
         return Err(refuse("this node requires https and a bearer token (USERSEQ_TOKEN)"));
     }
     let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     match credentials {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => secret.verify_token(token),
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => api.authenticator.verify_signature(token),
         _ => Err(refuse("this node requires the header `Authorization: Bearer TOKEN`")),
     }
 }
@@ -153,18 +139,15 @@ fn is_local_host(host: &str, advertised_host: &str) -> bool {
         || host.eq_ignore_ascii_case(advertised_host)
 }
 
-/// The dataset in a request's path. A handler obtains its name only by stating the role that it requires.
+/// The dataset in a request's path, and the caller. A service authorizes them; any other use must call [`Self::authorize`].
 pub(super) struct DatasetAccess {
-    name: String,
-    pub claims: Arc<Claims>,
+    pub name: String,
+    pub principal: Arc<Principal>,
 }
 
 impl DatasetAccess {
     pub fn authorize(&self, role: Role) -> Result<&str> {
-        if self.name.starts_with(TABLE_STORAGE_PREFIX) {
-            return Err(Error::invalid_request(format!("dataset name {:?} must not start with '.'", self.name)));
-        }
-        self.claims.authorize_dataset(role, &self.name).map(|()| self.name.as_str())
+        authorize_dataset(&self.principal, role, &self.name).map(|()| self.name.as_str())
     }
 }
 
@@ -177,7 +160,7 @@ impl<S: Send + Sync> FromRequestParts<S> for DatasetAccess {
             dataset: String,
         }
         let Path(DatasetPath { dataset }) = Path::from_request_parts(parts, state).await?;
-        let claims = parts.extensions.get::<Arc<Claims>>().expect("API routes are behind authentication");
-        Ok(Self { name: dataset, claims: Arc::clone(claims) })
+        let principal = parts.extensions.get::<Arc<Principal>>().expect("API routes are behind authentication");
+        Ok(Self { name: dataset, principal: Arc::clone(principal) })
     }
 }

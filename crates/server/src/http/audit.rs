@@ -10,16 +10,15 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::{Method, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use userseq_service::AUDIT_TARGET;
 
 use super::Api;
 use super::access::{authenticate_client, check_validity};
 use super::body::DrainedBody;
 use super::error::ApiError;
 use crate::listener::ConnectionInfo;
-use crate::security::{Claims, Revocations};
+use crate::security::Principal;
 
-/// The tracing target of the audit log.
-pub(super) const AUDIT_TARGET: &str = "userseq::audit";
 /// The conventional status of a request whose client left before the response.
 const CLIENT_CLOSED_STATUS: u16 = 499;
 
@@ -31,7 +30,7 @@ struct RequestRecord<'a> {
     method: Method,
     uri: Uri,
     route: Option<MatchedPath>,
-    claims: Option<Arc<Claims>>,
+    principal: Option<Arc<Principal>>,
     status: u16,
 }
 
@@ -53,7 +52,7 @@ impl Drop for RequestRecord<'_> {
         let route = self.route.as_ref().map_or("unknown", MatchedPath::as_str);
         let seconds = self.start.elapsed().as_secs_f64();
         self.api.metrics.record_request(route, self.status, seconds);
-        let caller = self.claims.as_ref().map_or("", |claims| claims.name.as_str());
+        let caller = self.principal.as_ref().map_or("", |principal| principal.name.as_str());
         let Self { remote_address, method, uri, status, .. } = &*self;
         if self.is_audited(route) {
             tracing::info!(target: AUDIT_TARGET, caller, %remote_address, %method, path = uri.path(), status, seconds);
@@ -66,7 +65,6 @@ impl Drop for RequestRecord<'_> {
 pub(super) async fn audit_request(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<ConnectionInfo>,
-    Extension(revocations): Extension<Arc<Revocations>>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -78,21 +76,19 @@ pub(super) async fn audit_request(
         method: request.method().clone(),
         uri: request.uri().clone(),
         route: request.extensions().get().cloned(),
-        claims: None,
+        principal: None,
         status: CLIENT_CLOSED_STATUS,
     };
-    let claims = authenticate_client(&api, &request, connection).map(Arc::new);
-    record.claims = claims.clone().ok();
+    let principal = authenticate_client(&api, &request, connection).map(Arc::new);
+    record.principal = principal.clone().ok();
     let is_frequent = record.route.as_ref().is_some_and(|route| is_frequent(route.as_str()));
-    let validate_claims = async {
-        let claims = claims?;
-        check_validity(&api, &revocations, &claims, (&record.method, record.uri.path()), is_frequent)
-            .await
-            .map(|()| claims)
+    let validate_principal = async {
+        let principal = principal?;
+        check_validity(&api, &principal, (&record.method, record.uri.path()), is_frequent).await.map(|()| principal)
     };
-    let response = match validate_claims.await {
-        Ok(claims) => {
-            request.extensions_mut().insert(claims);
+    let response = match validate_principal.await {
+        Ok(principal) => {
+            request.extensions_mut().insert(principal);
             next.run(request).await
         }
         Err(error) => ApiError::from(error).into_response(),

@@ -1,102 +1,37 @@
-//! Reads request bodies within limits on their size, their idle time and the memory of all of them together.
+//! Adapts request bodies to the services.
 
+use std::convert::Infallible;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequest, Request};
+use axum::http::header::CONTENT_TYPE;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use hyper::body::{Frame, SizeHint};
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
-use userseq_api::MAX_EVENT_BODY_BYTES;
-use userseq_model::{Error, ErrorCode, Result};
+use userseq_model::Error;
 use userseq_runtime::Environment;
+use userseq_service::Upload;
 
-const MAX_JSON_BODY_BYTES: usize = 1 << 20;
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Reads a JSON body as text, without a byte-order mark.
-pub(super) async fn read_text(body: Body) -> Result<String> {
-    let bytes = read_bytes(body, MAX_JSON_BODY_BYTES, None).await?;
-    let text = str::from_utf8(&bytes).map_err(|error| Error::invalid_request(format!("the body has {error}")))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
-}
+/// The extractor of an unread body.
+pub(super) struct RequestBody(pub Upload);
 
-async fn read_bytes(body: Body, max_bytes: usize, mut reservation: Option<&mut Reservation<'_>>) -> Result<Bytes> {
-    let declared_bytes = check_size(body.size_hint().lower(), max_bytes)?;
-    let mut buffer = Vec::with_capacity(declared_bytes);
-    let mut chunks = body.into_data_stream();
-    let report_stall = |_| Error::new(ErrorCode::Timeout, format!("no part of the body arrived for {IDLE_TIMEOUT:?}"));
-    while let Some(chunk) = timeout(IDLE_TIMEOUT, chunks.next()).await.map_err(report_stall)? {
-        let chunk = chunk.map_err(|error| Error::invalid_request(format!("the body is incomplete: {error}")))?;
-        check_size((buffer.len() + chunk.len()) as u64, max_bytes)?;
-        if let Some(reservation) = &mut reservation {
-            reservation.grow(chunk.len()).await?;
-        }
-        buffer.extend_from_slice(&chunk);
-    }
-    Ok(buffer.into())
-}
+impl<S: Send + Sync> FromRequest<S> for RequestBody {
+    type Rejection = Infallible;
 
-fn check_size(byte_count: u64, max_bytes: usize) -> Result<usize> {
-    if byte_count > max_bytes as u64 {
-        let message = format!("the body has at least {byte_count} bytes, and the limit is {max_bytes}");
-        return Err(Error::new(ErrorCode::TooLarge, message));
-    }
-    Ok(byte_count as usize)
-}
-
-/// Bounds the bytes of event bodies that a node holds at one time.
-pub(super) struct UploadBudget {
-    available_bytes: Semaphore,
-    /// Lets one body at a time exceed the budget. Bodies that each hold a part of it could otherwise all wait forever.
-    overdraft: Semaphore,
-}
-
-impl UploadBudget {
-    /// The budget always has room for one body of the maximum size.
-    pub fn new(budget_bytes: usize) -> Self {
-        let budget_bytes = budget_bytes.clamp(MAX_EVENT_BODY_BYTES, Semaphore::MAX_PERMITS);
-        Self { available_bytes: Semaphore::new(budget_bytes), overdraft: Semaphore::new(1) }
-    }
-
-    /// Reserves memory as the bytes arrive, so a busy node slows its senders down and a slow sender holds only what it
-    /// has sent. Hold the reservation until the events are stored.
-    pub async fn read_body(&self, body: Body) -> Result<(Bytes, Reservation<'_>)> {
-        let mut reservation = Reservation { budget: self, bytes: None, overdraft: None };
-        let bytes = read_bytes(body, MAX_EVENT_BODY_BYTES, Some(&mut reservation)).await?;
-        Ok((bytes, reservation))
-    }
-}
-
-/// The share of one body in an [`UploadBudget`].
-pub(super) struct Reservation<'a> {
-    budget: &'a UploadBudget,
-    bytes: Option<SemaphorePermit<'a>>,
-    overdraft: Option<SemaphorePermit<'a>>,
-}
-
-impl Reservation<'_> {
-    async fn grow(&mut self, byte_count: usize) -> Result<()> {
-        if self.overdraft.is_some() {
-            return Ok(());
-        }
-        tokio::select! {
-            biased;
-            Ok(permit) = self.budget.available_bytes.acquire_many(byte_count as u32) => match &mut self.bytes {
-                Some(bytes) => bytes.merge(permit),
-                None => self.bytes = Some(permit),
-            },
-            Ok(permit) = self.budget.overdraft.acquire() => self.overdraft = Some(permit),
-            () = tokio::time::sleep(RESERVATION_TIMEOUT) => {
-                return Err(Error::new(ErrorCode::Overloaded, "this node has too many uploads in progress"));
-            }
-        }
-        Ok(())
+    async fn from_request(request: Request, _: &S) -> Result<Self, Infallible> {
+        let content_type = request.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+        let convert_error = |error| Error::invalid_request(format!("the body is incomplete: {error}"));
+        Ok(Self(Upload {
+            content_type: content_type.unwrap_or_default().to_owned(),
+            min_byte_count: request.body().size_hint().lower(),
+            chunks: request.into_body().into_data_stream().map_err(convert_error).boxed(),
+        }))
     }
 }
 
@@ -114,7 +49,7 @@ impl HttpBody for DrainedBody {
     fn poll_frame(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
-    ) -> Poll<Option<std::result::Result<Frame<Bytes>, axum::Error>>> {
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         Pin::new(&mut self.body).poll_frame(context)
     }
 
@@ -129,52 +64,5 @@ impl Drop for DrainedBody {
             let chunks = std::mem::take(&mut self.body).into_data_stream();
             self.environment.spawn(timeout(DRAIN_TIMEOUT, chunks.try_for_each(|_| async { Ok(()) })));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::convert::Infallible;
-
-    use futures::future::{join_all, pending};
-    use futures::{FutureExt, stream};
-
-    use super::*;
-
-    const CHUNK_BYTES: usize = 1 << 20;
-
-    /// Returns a body without a declared length. With `is_stalled`, it never ends after its chunks.
-    fn create_chunked_body(chunk_count: usize, is_stalled: bool) -> Body {
-        let chunks = stream::repeat(Bytes::from(vec![0; CHUNK_BYTES])).take(chunk_count);
-        let chunks = chunks.then(|chunk| tokio::task::yield_now().map(|()| chunk));
-        Body::from_stream(chunks.chain(stream::once(pending()).take(is_stalled.into())).map(Ok::<_, Infallible>))
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn slow_uploads_hold_only_the_bytes_that_they_have_sent() {
-        let budget = UploadBudget::new(0);
-        let upload = async {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            budget.read_body(create_chunked_body(2, false)).await.map(|(bytes, _)| bytes.len())
-        };
-        let stalled_uploads = join_all((0..16).map(|_| budget.read_body(create_chunked_body(1, true))));
-        assert_eq!(tokio::join!(upload, stalled_uploads).0, Ok(2 * CHUNK_BYTES));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn large_uploads_that_exceed_the_budget_together_all_finish() {
-        let (budget, chunk_count) = (UploadBudget::new(0), MAX_EVENT_BODY_BYTES / CHUNK_BYTES / 2);
-        let upload = |_| budget.read_body(create_chunked_body(chunk_count, false)).map(|outcome| outcome.is_ok());
-        assert_eq!(join_all((0..5).map(upload)).await, [true; 5]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_upload_is_refused_while_others_hold_the_whole_budget() -> Result<()> {
-        let budget = UploadBudget::new(0);
-        let _full_body = budget.read_body(create_chunked_body(MAX_EVENT_BODY_BYTES / CHUNK_BYTES, false)).await?;
-        let _overdrawn_body = budget.read_body(create_chunked_body(1, false)).await?;
-        let outcome = budget.read_body(create_chunked_body(1, false)).await;
-        assert_eq!(outcome.err().map(|error| error.code), Some(ErrorCode::Overloaded));
-        Ok(())
     }
 }

@@ -30,8 +30,8 @@ pub(super) async fn check_readiness(State(api): ApiState) -> ApiResult<Json<Empt
 
 /// Returns the nodes, replication and lag of the cluster.
 #[utoipa::path(get, path = "/v1/cluster", responses((status = OK, body = ClusterStatus)))]
-pub(super) async fn get_cluster(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<ClusterStatus>> {
-    claims.authorize_cluster(Role::Read)?;
+pub(super) async fn get_cluster(State(api): ApiState, Extension(principal): Caller) -> ApiResult<Json<ClusterStatus>> {
+    principal.authorize_cluster(Role::Read)?;
     let status = api.node.get_status().await?;
     let nodes = status.nodes.into_iter().map(|node| NodeStatus {
         id: node.id.to_string(),
@@ -53,7 +53,9 @@ pub(super) async fn get_cluster(State(api): ApiState, Extension(claims): Caller)
         snapshot: status.snapshot,
         watermark: format_timestamp(status.watermark),
         lag_seconds: get_lag_seconds(status.watermark, api.environment.get_wall_time()),
-        losses: list_losses(&api.node.catalog().get_state(), |name| claims.authorize_dataset(Role::Read, name).is_ok()),
+        losses: list_losses(&api.node.catalog().get_state(), |name| {
+            principal.authorize_dataset(Role::Read, name).is_ok()
+        }),
     }))
 }
 
@@ -93,8 +95,11 @@ pub(super) async fn get_snapshot(State(api): ApiState, _: Caller) -> ApiResult<J
 
 /// Returns the partitions and their replicas.
 #[utoipa::path(get, path = "/v1/cluster/partitions", responses((status = OK, body = PartitionList)))]
-pub(super) async fn list_partitions(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<PartitionList>> {
-    claims.authorize_cluster(Role::Read)?;
+pub(super) async fn list_partitions(
+    State(api): ApiState,
+    Extension(principal): Caller,
+) -> ApiResult<Json<PartitionList>> {
+    principal.authorize_cluster(Role::Read)?;
     api.node.catalog().check_ready()?;
     let state = api.node.catalog().get_state();
     let find_url = |node_id| state.get_peer(node_id).map(|peer| format_url(&api, &peer.address));
@@ -115,10 +120,10 @@ pub(super) async fn list_partitions(State(api): ApiState, Extension(claims): Cal
 )]
 pub(super) async fn init_cluster(
     State(api): ApiState,
-    Extension(claims): Caller,
+    Extension(principal): Caller,
     JsonBody(InitRequest { node_count }): JsonBody<InitRequest>,
 ) -> ApiResult<Json<InitResponse>> {
-    claims.authorize_cluster(Role::Admin)?;
+    principal.authorize_cluster(Role::Admin)?;
     if node_count == 0 {
         return Err(Error::invalid_request("node_count is 0, expected at least 1").into());
     }
@@ -135,10 +140,10 @@ pub(super) async fn init_cluster(
 )]
 pub(super) async fn remove_node(
     State(api): ApiState,
-    Extension(claims): Caller,
+    Extension(principal): Caller,
     JsonBody(NodeRemoval { node }): JsonBody<NodeRemoval>,
 ) -> ApiResult<Json<Empty>> {
-    claims.authorize_cluster(Role::Admin)?;
+    principal.authorize_cluster(Role::Admin)?;
     api.node.remove_node(&parse_node_name(&node)).await?;
     Ok(Json(Empty {}))
 }
@@ -152,10 +157,10 @@ pub(super) async fn remove_node(
 )]
 pub(super) async fn abandon_data(
     State(api): ApiState,
-    Extension(claims): Caller,
+    Extension(principal): Caller,
     JsonBody(DataAbandonment { lost_nodes }): JsonBody<DataAbandonment>,
 ) -> ApiResult<Json<Empty>> {
-    claims.authorize_cluster(Role::Admin)?;
+    principal.authorize_cluster(Role::Admin)?;
     let (node, names) = (api.node.clone(), Vec::from_iter(lost_nodes.iter().map(|text| parse_node_name(text))));
     // A task continues between the two catalog commands even if the client disconnects.
     let outcome = api.environment.spawn(async move { node.abandon_data(&names).await }).await;
@@ -170,13 +175,13 @@ fn parse_node_name(text: &str) -> String {
 
 /// Restores a lost quorum. Commits that only the unreachable voters know of are lost.
 #[utoipa::path(post, path = "/v1/cluster/override-quorum", responses((status = OK, body = Empty)))]
-pub(super) async fn override_quorum(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<Empty>> {
-    claims.authorize_cluster(Role::Admin)?;
+pub(super) async fn override_quorum(State(api): ApiState, Extension(principal): Caller) -> ApiResult<Json<Empty>> {
+    principal.authorize_cluster(Role::Admin)?;
     api.node.catalog().override_quorum().await?;
     Ok(Json(Empty {}))
 }
 
 /// Either every node of a cluster has the secret or none has, so they all use this node's scheme.
 fn format_url(api: &Api, address: &str) -> String {
-    format!("{}://{address}", if api.secret.is_some() { "https" } else { "http" })
+    format!("{}://{address}", if api.authenticator.requires_token() { "https" } else { "http" })
 }

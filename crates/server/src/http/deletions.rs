@@ -1,6 +1,4 @@
-//! Erases users, expires events and drops datasets. The audit log records who asked, but never a user id.
-
-use std::time::Duration;
+//! Erases users, expires events and drops datasets.
 
 use axum::extract::State;
 use axum::{Extension, Json};
@@ -9,12 +7,10 @@ use userseq_api::{
 };
 use userseq_catalog::DeletionKind;
 use userseq_cluster::UnpurgedNode;
-use userseq_model::{MICROS_PER_SECOND, Sequence, format_bounds, format_timestamp, parse_duration};
+use userseq_model::{Sequence, format_bounds, format_timestamp};
 
 use super::ApiState;
 use super::access::{Caller, DatasetAccess};
-use super::audit::AUDIT_TARGET;
-use super::datasets::describe_dataset;
 use super::error::ApiResult;
 use super::extract::{IdempotencyKey, JsonBody, Path, RequestKey};
 use crate::security::Role;
@@ -30,16 +26,10 @@ use crate::security::Role;
 pub(super) async fn delete_events(
     State(api): ApiState,
     access: DatasetAccess,
-    IdempotencyKey(key): IdempotencyKey,
-    request_key: RequestKey,
+    RequestKey(key): RequestKey,
     JsonBody(request): JsonBody<DeletionRequest>,
 ) -> ApiResult<Json<DeletionCommit>> {
-    let (dataset, caller) = (access.authorize(Role::Admin)?, access.claims.name.as_str());
-    let filter = request.into_filter(&api.node.resolve_request_target(dataset, request_key.bind(&())).await?.schema)?;
-    let description = format!("{filter:?}");
-    let sequence = api.node.delete_events(dataset, filter, key.as_deref()).await?;
-    tracing::info!(target: AUDIT_TARGET, caller, dataset, sequence = sequence.0, "deleted {description}");
-    Ok(Json(DeletionCommit { sequence: sequence.0 }))
+    Ok(Json(api.writes.delete_events(&access.principal, &access.name, request, key).await?))
 }
 
 /// Returns the deletions of the last day, expiries included.
@@ -74,10 +64,7 @@ pub(super) async fn drop_dataset(
     access: DatasetAccess,
     IdempotencyKey(key): IdempotencyKey,
 ) -> ApiResult<Json<DeletionCommit>> {
-    let (dataset, caller) = (access.authorize(Role::Admin)?, access.claims.name.as_str());
-    let sequence = api.node.drop_dataset(dataset, key.as_deref()).await?;
-    tracing::info!(target: AUDIT_TARGET, caller, dataset, sequence = sequence.0, "dropped the dataset");
-    Ok(Json(DeletionCommit { sequence: sequence.0 }))
+    Ok(Json(api.writes.drop_dataset(&access.principal, &access.name, key.as_deref()).await?))
 }
 
 /// Sets or removes the age at which events are deleted. Events that are already older are deleted at once.
@@ -91,27 +78,20 @@ pub(super) async fn drop_dataset(
 pub(super) async fn set_time_to_live(
     State(api): ApiState,
     access: DatasetAccess,
-    key: RequestKey,
-    JsonBody(TimeToLive { time_to_live }): JsonBody<TimeToLive>,
+    RequestKey(key): RequestKey,
+    JsonBody(request): JsonBody<TimeToLive>,
 ) -> ApiResult<Json<Dataset>> {
-    let (dataset, caller) = (access.authorize(Role::Admin)?, access.claims.name.as_str());
-    let micros = time_to_live.as_deref().map(parse_duration).transpose();
-    let micros = micros.map_err(|error| error.with_context("time_to_live"))?;
-    let seconds = micros.map(|micros| micros.unsigned_abs().div_ceil(MICROS_PER_SECOND.unsigned_abs()));
-    let updated_dataset =
-        api.node.set_time_to_live(dataset, seconds.map(Duration::from_secs), key.bind(&seconds)).await?;
-    tracing::info!(target: AUDIT_TARGET, caller, dataset, ?time_to_live, "set the time to live");
-    Ok(Json(describe_dataset(&api, &updated_dataset)))
+    Ok(Json(api.writes.set_time_to_live(&access.principal, &access.name, request, key).await?))
 }
 
 /// Asks every member whether the bytes of the events that were deleted up to `sequence` have left its disk.
 #[utoipa::path(get, path = "/v1/cluster/purges/{sequence}", responses((status = OK, body = PurgeStatus)))]
 pub(super) async fn get_purge_status(
     State(api): ApiState,
-    Extension(claims): Caller,
+    Extension(principal): Caller,
     Path(sequence): Path<u64>,
 ) -> ApiResult<Json<PurgeStatus>> {
-    claims.authorize_cluster(Role::Admin)?;
+    principal.authorize_cluster(Role::Admin)?;
     let nodes = api.node.list_unpurged_nodes(Sequence(sequence)).await?.into_iter();
     let pending_nodes = Vec::from_iter(nodes.map(|UnpurgedNode { address, reason }| PendingNode { address, reason }));
     Ok(Json(PurgeStatus { is_complete: pending_nodes.is_empty(), pending_nodes }))

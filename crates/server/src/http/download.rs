@@ -5,7 +5,6 @@
 mod result_body;
 
 use std::io::{self, Write};
-use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,10 +20,10 @@ use userseq_cluster::Export;
 use userseq_formats::{EventWriter, Format, RowWriter};
 use userseq_model::{Error, ErrorCode, EventBatch, Result, Sequence, catch_panic};
 use userseq_runtime::Environment;
+use userseq_service::{AdmittedExport, ExportPermit};
 
 pub(super) use self::result_body::ResultBody;
 use super::Api;
-use super::export_budget::ExportPermit;
 
 /// An export or a result whose client reads nothing for this long is aborted if another request needs its memory.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -82,20 +81,6 @@ impl FileWriter {
             Self::Table(writer) => writer.write_table_rows(&batch)?,
         }
         Ok(Some(self))
-    }
-}
-
-/// An export, and the memory that is reserved for it.
-pub(super) struct AdmittedExport {
-    pub export: Export,
-    pub permit: ExportPermit,
-}
-
-impl Deref for AdmittedExport {
-    type Target = Export;
-
-    fn deref(&self) -> &Export {
-        &self.export
     }
 }
 

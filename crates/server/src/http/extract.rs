@@ -3,12 +3,11 @@
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::header::IF_NONE_MATCH;
 use axum::http::request::Parts;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use userseq_api::IDEMPOTENCY_KEY_HEADER;
 use userseq_model::Error;
 
-use super::body::read_text;
+use super::body::RequestBody;
 use super::error::{ApiError, ApiResult};
 
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
@@ -41,8 +40,9 @@ pub(super) struct JsonBody<T>(pub T);
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     type Rejection = ApiError;
 
-    async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
-        let text = read_text(request.into_body()).await?;
+    async fn from_request(request: Request, state: &S) -> ApiResult<Self> {
+        let Ok(RequestBody(body)) = RequestBody::from_request(request, state).await;
+        let text = body.read_text().await?;
         let reject = |reason: String| Error::invalid_request(format!("invalid request body: {reason}"));
         let mut parser = serde_json::Deserializer::from_str(if text.trim().is_empty() { "{}" } else { &text });
         let value = serde_path_to_error::deserialize(&mut parser).map_err(|error| reject(error.to_string()))?;
@@ -70,14 +70,7 @@ impl<S: Send + Sync> FromRequestParts<S> for IdempotencyKey {
 }
 
 /// The optional `Idempotency-Key` header, with the method and the URL of its request.
-pub(super) struct RequestKey(Option<[String; 3]>);
-
-impl RequestKey {
-    /// Returns a key that only the copies of this request have. `content` is what its body asks for.
-    pub fn bind(&self, content: &impl Serialize) -> Option<userseq_catalog::IdempotencyKey> {
-        self.0.as_ref().map(|request| userseq_catalog::IdempotencyKey::hash_request(&(request, content)))
-    }
-}
+pub(super) struct RequestKey(pub userseq_service::RequestKey);
 
 impl<S: Send + Sync> FromRequestParts<S> for RequestKey {
     type Rejection = ApiError;
@@ -85,7 +78,7 @@ impl<S: Send + Sync> FromRequestParts<S> for RequestKey {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
         let IdempotencyKey(key) = IdempotencyKey::from_request_parts(parts, state).await?;
         let target = parts.uri.path_and_query().map(ToString::to_string).unwrap_or_default();
-        Ok(Self(key.map(|key| [key, parts.method.to_string(), target])))
+        Ok(Self(userseq_service::RequestKey::new(key, parts.method.to_string(), target)))
     }
 }
 

@@ -98,8 +98,8 @@ impl Metrics {
 
 /// Returns this node's metrics as OpenMetrics text.
 #[utoipa::path(get, path = "/metrics", responses((status = OK)))]
-pub(super) async fn get_metrics(State(api): ApiState, Extension(claims): Caller) -> ApiResult<impl IntoResponse> {
-    claims.authorize_cluster(Role::Read)?;
+pub(super) async fn get_metrics(State(api): ApiState, Extension(principal): Caller) -> ApiResult<impl IntoResponse> {
+    principal.authorize_cluster(Role::Read)?;
     let mut gauges = collect_gauges(&api).await;
     register_rpc_traffic(&api, &mut gauges);
     let mut text = String::new();
@@ -129,7 +129,7 @@ async fn collect_gauges(api: &Api) -> Registry {
     let mut registry = Registry::with_prefix(PREFIX);
     let mut add = |name: &str, help: &str, value: f64| registry.register(name, help, ConstGauge::new(value));
     add("ready", "Whether this node can answer queries", f64::from(api.node.check_ready().is_ok()));
-    add("running_queries", "Queries that this node is coordinating", api.running_queries.count() as f64);
+    add("running_queries", "Queries that this node is coordinating", api.queries.count_running_queries() as f64);
 
     let (event_count, byte_count) =
         progress.ranges.iter().fold((0, 0), |sums, range| (sums.0 + range.event_count, sums.1 + range.byte_count));

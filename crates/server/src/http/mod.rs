@@ -12,22 +12,18 @@ mod download;
 mod error;
 mod events;
 mod export;
-mod export_budget;
 mod extract;
 mod flat_results;
-mod load_columns;
 mod loads;
 mod metrics;
 mod objects;
 mod offsets;
 mod openapi;
 mod queries;
-mod readings;
 mod reports;
 mod response_file;
 mod response_length;
 mod revocations;
-mod source_columns;
 mod tables;
 
 use std::sync::Arc;
@@ -37,23 +33,17 @@ use axum::routing::get;
 use axum::{Json, Router};
 use tokio::sync::Semaphore;
 use userseq_cluster::{Node, NodeConfig};
-use userseq_formats::BodyBudget;
 use userseq_runtime::{Environment, Rpc, grpc};
+use userseq_service::{Authenticator, QueryService, Services, WriteService};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::body::UploadBudget;
-use self::export_budget::ExportBudget;
 use self::metrics::Metrics;
-use self::queries::RunningQueries;
 use self::response_length::ResponseBudget;
 use crate::objects::ObjectReader;
-use crate::security::ClusterSecret;
 
 /// The memory for request bodies on a node without a memory limit.
 const DEFAULT_UPLOAD_BYTES: u64 = 2 << 30;
-/// Decoded bodies may take half of the memory limit, and at least this, which holds a full slice of a client's load.
-const MIN_DECODED_BODY_BYTES: u64 = 256 << 20;
 /// One object per GiB of the memory limit is read at a time. Each takes about 300 MB.
 const MEMORY_BYTES_PER_OBJECT: u64 = 1 << 30;
 
@@ -61,18 +51,14 @@ const MEMORY_BYTES_PER_OBJECT: u64 = 1 << 30;
 pub(crate) struct Api {
     environment: Environment,
     node: Node,
-    secret: Option<ClusterSecret>,
+    authenticator: Arc<Authenticator>,
+    queries: Arc<QueryService>,
+    writes: Arc<WriteService>,
     advertised_host: String,
-    uploads: UploadBudget,
-    decoded_bodies: BodyBudget,
-    exports: Arc<ExportBudget>,
     buffered_responses: ResponseBudget,
-    /// Bounds the bodies that are parsed at one time, and with them the threads and the memory for decompression.
-    parser_slots: Arc<Semaphore>,
     objects: ObjectReader,
     /// Bounds the objects that are downloaded or parsed at one time.
     object_slots: Semaphore,
-    running_queries: RunningQueries,
     metrics: Metrics,
 }
 
@@ -84,7 +70,7 @@ impl Api {
         environment: Environment,
         node: Node,
         config: &NodeConfig,
-        secret: Option<ClusterSecret>,
+        Services { authenticator, queries, writes }: Services,
         advertised_host: &str,
         objects: ObjectReader,
     ) -> Arc<Self> {
@@ -94,19 +80,13 @@ impl Api {
         Arc::new(Self {
             environment,
             node,
-            secret,
+            authenticator,
+            queries,
+            writes,
             advertised_host: advertised_host.to_owned(),
-            uploads: UploadBudget::new(body_budget_bytes),
-            decoded_bodies: BodyBudget::new(
-                config.memory_limit.map_or(u64::MAX, |limit| (limit / 2).max(MIN_DECODED_BODY_BYTES)),
-            ),
-            exports: ExportBudget::new(config),
             buffered_responses: ResponseBudget::new(body_budget_bytes, objects.download_directory.clone()),
-            // A live batch need not wait for the slices of a bulk load, even on one core.
-            parser_slots: Arc::new(Semaphore::new(config.thread_count + 2)),
             objects,
             object_slots: Semaphore::new(config.thread_count.min(max_object_count).max(1)),
-            running_queries: RunningQueries::default(),
             metrics: Metrics::new(),
         })
     }
@@ -167,9 +147,6 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(loads::add_slice))
         .routes(routes!(loads::finish_part))
         .routes(routes!(loads::record_part_fingerprint))
-        .routes(routes!(readings::record_readings))
-        .routes(routes!(readings::survey_slice))
-        .routes(routes!(source_columns::record_source_columns))
         .routes(routes!(loads::commit_load))
         .routes(routes!(loads::abort_load))
         .routes(routes!(objects::list_objects))

@@ -13,15 +13,14 @@ use userseq_catalog::{Dataset, LoadId, LoadPart, PartAttempt};
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
 use userseq_model::{Error, ErrorCode, EventBatch, Result, Schema};
+use userseq_service::read_dataset;
 use userseq_storage::Slice;
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
-use super::datasets::read_dataset;
 use super::error::ApiResult;
 use super::extract::{JsonBody, Path, QueryString};
-use super::loads::{PartPath, authorize_load};
-use super::source_columns::check_source_columns;
+use super::loads::PartPath;
 use super::{Api, ApiState};
 use crate::objects::Requester;
 use crate::security::Role;
@@ -68,7 +67,7 @@ pub(super) async fn infer_definition(
     QueryString(InferenceParameters { evidence, survey }): QueryString<InferenceParameters>,
     JsonBody(request): JsonBody<ObjectInput>,
 ) -> ApiResult<Response> {
-    let schema = match read_dataset(&api, access.authorize(Role::Write)?).await {
+    let schema = match read_dataset(&api.node, access.authorize(Role::Write)?).await {
         Err(error) if error.code == ErrorCode::NotFound => Schema::default(),
         outcome => outcome?.schema.clone(),
     };
@@ -114,7 +113,7 @@ pub(super) async fn load_object(
     Path(PartPath { load_id, part }): Path<PartPath>,
     JsonBody(request): JsonBody<ObjectInput>,
 ) -> ApiResult<Json<ReadReport<FinishedPart>>> {
-    authorize_load(&api, &access, load_id).await?;
+    api.writes.authorize_load(&access.principal, &access.name, load_id).await?;
     let _slot = api.object_slots.acquire().await;
     // An object is not read again if its reading depends on the schema, so that must be current.
     api.node.refresh_dataset(access.authorize(Role::Write)?).await?;
@@ -151,8 +150,7 @@ async fn stage_object(
             break;
         }
         rounded_value_count += EventBatch::count_rounded_values(&group);
-        check_source_columns(api, &dataset, Some(LoadId(load_id)), EventBatch::list_source_columns(&group)).await?;
-        let slice = api.environment.run_blocking(move || Slice::from_batches(&group)).await;
+        let slice = api.environment.run_blocking(move || Slice::from_load_batches(&group)).await;
         let slice = slice.map_err(Error::from)?.as_bytes().clone();
         let address = SliceAddress { part, attempt, slice_index: slice_count };
         event_count += api.node.add_load_slice(load_id, address, slice).await?;

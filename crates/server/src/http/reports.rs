@@ -5,11 +5,11 @@
 use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
+use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderValue;
 use axum::http::header::CACHE_CONTROL;
 use axum::response::Response;
-use axum::{Extension, Json};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -19,15 +19,15 @@ use userseq_api::{Empty, ReportDefinition, ReportList};
 use userseq_catalog::{CatalogState, ChangeReport, DatasetId, IdempotencyKey, Report, ReportLink, RequestedChange};
 use userseq_model::query::QueryType;
 use userseq_model::{Error, ErrorCode, Result, format_timestamp};
+use userseq_service::{describe_dataset, read_dataset};
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
-use super::datasets::{describe_dataset, read_dataset};
 use super::error::ApiResult;
 use super::extract::{CreateOnly, JsonBody, Path, QueryString, RequestKey};
 use super::queries::{FormatParameter, answer_query, parse_result_format};
 use super::{Api, ApiState};
-use crate::security::{Revocations, Role};
+use crate::security::{Principal, Role};
 
 /// `GET` on this route needs no bearer token.
 pub(super) const LINK_ROUTE: &str = "/v1/datasets/{dataset}/reports/{report}/link";
@@ -50,12 +50,13 @@ pub(super) struct LinkParameters {
 }
 
 /// Returns whether `link` has neither expired nor lost its creator.
-fn is_link_active(api: &Api, revocations: &Revocations, link: &ReportLink) -> bool {
+fn is_link_active(api: &Api, link: &ReportLink) -> bool {
     let now = api.node.get_corrected_time();
-    link.expires_at.is_none_or(|expires_at| now < expires_at) && !revocations.is_revoked(&link.creator)
+    link.expires_at.is_none_or(|expires_at| now < expires_at)
+        && !api.authenticator.revocations().is_revoked(&link.creator)
 }
 
-fn describe_report(api: &Api, revocations: &Revocations, name: &str, report: &Report) -> userseq_api::Report {
+fn describe_report(api: &Api, name: &str, report: &Report) -> userseq_api::Report {
     let convert_json = |json: &String| RawValue::from_string(json.clone()).expect("a report holds valid JSON");
     userseq_api::Report {
         name: name.to_owned(),
@@ -63,7 +64,7 @@ fn describe_report(api: &Api, revocations: &Revocations, name: &str, report: &Re
         query: convert_json(&report.query_json),
         view: report.view_json.as_ref().map(convert_json),
         saved_at: format_timestamp(report.saved_at),
-        has_link: report.link.as_ref().is_some_and(|link| is_link_active(api, revocations, link)),
+        has_link: report.link.as_ref().is_some_and(|link| is_link_active(api, link)),
     }
 }
 
@@ -77,7 +78,7 @@ async fn open_report(
 ) -> Result<(DatasetId, Result<Arc<Report>>)> {
     let dataset_id = api.node.resolve_request_target(access.authorize(Role::Read)?, key).await?.id;
     let report = api.node.catalog().get_state().get_report(dataset_id, name).cloned();
-    if let Some(Report { owner, .. }) = report.as_deref().ok().filter(|report| report.owner != access.claims.name) {
+    if let Some(Report { owner, .. }) = report.as_deref().ok().filter(|report| report.owner != access.principal.name) {
         access
             .authorize(Role::Admin)
             .map_err(|error| error.with_context(format!("report {name:?} belongs to {owner:?}")))?;
@@ -97,7 +98,7 @@ fn create_change(api: &Api, dataset_id: DatasetId, name: &str, report: Report, e
 async fn store_link(
     api: &Api,
     access: &DatasetAccess,
-    key: &RequestKey,
+    key: &userseq_service::RequestKey,
     name: &str,
     link: Option<ReportLink>,
     is_protected: impl Fn(&ReportLink) -> bool,
@@ -136,15 +137,10 @@ fn check_query_kind(query_json: &str) -> Result<()> {
 
 /// Returns the reports of a dataset.
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/reports", responses((status = OK, body = ReportList)))]
-pub(super) async fn list_reports(
-    State(api): ApiState,
-    Extension(revocations): Extension<Arc<Revocations>>,
-    access: DatasetAccess,
-) -> ApiResult<Json<ReportList>> {
-    let dataset_id = read_dataset(&api, access.authorize(Role::Read)?).await?.id;
+pub(super) async fn list_reports(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<ReportList>> {
+    let dataset_id = read_dataset(&api.node, access.authorize(Role::Read)?).await?.id;
     let state = api.node.catalog().get_state();
-    let reports =
-        state.iter_reports(dataset_id).map(|(name, report)| describe_report(&api, &revocations, name, report));
+    let reports = state.iter_reports(dataset_id).map(|(name, report)| describe_report(&api, name, report));
     Ok(Json(ReportList { reports: reports.collect() }))
 }
 
@@ -158,16 +154,15 @@ pub(super) async fn list_reports(
 )]
 pub(super) async fn put_report(
     State(api): ApiState,
-    Extension(revocations): Extension<Arc<Revocations>>,
     CreateOnly(is_create_only): CreateOnly,
     access: DatasetAccess,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
-    key: RequestKey,
+    RequestKey(key): RequestKey,
     JsonBody(ReportDefinition { query, view, owner, is_unchecked }): JsonBody<ReportDefinition>,
 ) -> ApiResult<Json<userseq_api::Report>> {
     let key = key.bind(&(query.get(), view.as_deref().map(RawValue::get), &owner, is_create_only));
     let (dataset_id, previous) = open_report(&api, &access, key, &name).await?;
-    if owner.as_ref().is_some_and(|owner| *owner != access.claims.name) {
+    if owner.as_ref().is_some_and(|owner| *owner != access.principal.name) {
         access.authorize(Role::Admin)?;
     }
     // The catalog refuses to create a report that exists.
@@ -175,14 +170,14 @@ pub(super) async fn put_report(
     let (query_json, now) = (query.get().to_owned(), api.environment.get_wall_time());
     check_query_kind(&query_json)?;
     if !is_unchecked {
-        let dataset = describe_dataset(&api, &*api.node.get_dataset(&dataset).await?);
+        let dataset = describe_dataset(&api.node, &*api.node.get_dataset(&dataset).await?);
         let parse = move || dataset.parse_query(query.get(), now).map(drop);
         api.environment.run_blocking(parse).await.map_err(|error| error.with_context("query"))?;
     }
     let report = Report {
         owner: owner
             .or(previous.as_ref().map(|report| report.owner.clone()))
-            .unwrap_or_else(|| access.claims.name.clone()),
+            .unwrap_or_else(|| access.principal.name.clone()),
         query_json: userseq_api::redact_user_id(&query_json),
         view_json: view.map(|view| view.get().to_owned()),
         saved_at: now,
@@ -194,7 +189,7 @@ pub(super) async fn put_report(
         ErrorCode::Conflict if is_create_only => Error::new(error.code, format!("report {name:?} already exists")),
         _ => error,
     })?;
-    Ok(Json(describe_report(&api, &revocations, &name, &report)))
+    Ok(Json(describe_report(&api, &name, &report)))
 }
 
 /// Deletes a report, with its link.
@@ -207,7 +202,7 @@ pub(super) async fn put_report(
 pub(super) async fn delete_report(
     State(api): ApiState,
     access: DatasetAccess,
-    key: RequestKey,
+    RequestKey(key): RequestKey,
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
 ) -> ApiResult<Json<Empty>> {
     let (dataset_id, report) = open_report(&api, &access, key.bind(&()), &name).await?;
@@ -226,9 +221,9 @@ pub(super) async fn run_report(
     QueryString(FormatParameter { format }): QueryString<FormatParameter>,
 ) -> ApiResult<Response> {
     let (dataset, format) = (access.authorize(Role::Read)?, parse_result_format(format.as_deref())?);
-    let dataset_id = read_dataset(&api, dataset).await?.id;
+    let dataset_id = read_dataset(&api.node, dataset).await?.id;
     let query_json = api.node.catalog().get_state().get_report(dataset_id, &name)?.query_json.clone();
-    Ok(answer_query(&api, dataset, &access.claims.name, query_json, format).await?)
+    Ok(answer_query(&api, &access.principal, dataset, &query_json, format).await?)
 }
 
 fn compute_digest(token: &str) -> [u8; 32] {
@@ -245,18 +240,17 @@ fn compute_digest(token: &str) -> [u8; 32] {
 )]
 pub(super) async fn create_link(
     State(api): ApiState,
-    Extension(revocations): Extension<Arc<Revocations>>,
     CreateOnly(is_create_only): CreateOnly,
     access: DatasetAccess,
-    key: RequestKey,
+    RequestKey(key): RequestKey,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
 ) -> ApiResult<Json<userseq_api::ReportLink>> {
     let mut random_bytes = [0; TOKEN_BYTES];
     aws_lc_rs::rand::fill(&mut random_bytes)
         .map_err(|_| Error::new(ErrorCode::Internal, "cannot draw a random token"))?;
-    let (token, expires_at) = (URL_SAFE_NO_PAD.encode(random_bytes), access.claims.expires_at);
-    let link = ReportLink { token_digest: compute_digest(&token), creator: access.claims.name.clone(), expires_at };
-    let is_protected = |previous: &ReportLink| is_create_only && is_link_active(&api, &revocations, previous);
+    let (token, expires_at) = (URL_SAFE_NO_PAD.encode(random_bytes), access.principal.expires_at);
+    let link = ReportLink { token_digest: compute_digest(&token), creator: access.principal.name.clone(), expires_at };
+    let is_protected = |previous: &ReportLink| is_create_only && is_link_active(&api, previous);
     let dataset_id = store_link(&api, &access, &key, &name, Some(link.clone()), is_protected).await?;
     if api.node.catalog().get_state().get_report(dataset_id, &name)?.link != Some(link) {
         let message = "another request, or an earlier copy of this one, has set the link; use a new Idempotency-Key";
@@ -277,7 +271,7 @@ pub(super) async fn create_link(
 pub(super) async fn revoke_link(
     State(api): ApiState,
     access: DatasetAccess,
-    key: RequestKey,
+    RequestKey(key): RequestKey,
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
 ) -> ApiResult<Json<Empty>> {
     store_link(&api, &access, &key, &name, None, |_| false).await?;
@@ -288,14 +282,12 @@ pub(super) async fn revoke_link(
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/reports/{report}/link", params(LinkParameters), responses((status = OK)))]
 pub(super) async fn follow_link(
     State(api): ApiState,
-    Extension(revocations): Extension<Arc<Revocations>>,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
     QueryString(LinkParameters { token, format }): QueryString<LinkParameters>,
 ) -> ApiResult<Response> {
     api.node.catalog().check_ready().map_err(hide_cause)?;
     let find_query = |state: &CatalogState| {
-        let is_valid =
-            |link: &ReportLink| link.token_digest == compute_digest(&token) && is_link_active(&api, &revocations, link);
+        let is_valid = |link: &ReportLink| link.token_digest == compute_digest(&token) && is_link_active(&api, link);
         let report = state.get_dataset(&dataset).and_then(|dataset| state.get_report(dataset.id, &name)).ok()?;
         report.link.as_ref().is_some_and(is_valid).then(|| report.query_json.clone())
     };
@@ -308,8 +300,9 @@ pub(super) async fn follow_link(
     let query_json =
         query_json.ok_or_else(|| Error::new(ErrorCode::Unauthorized, "the link is wrong, revoked or expired"))?;
     let format = parse_result_format(format.as_deref().or(Some("csv")))?;
-    let caller = format!("link of report {name}");
-    let mut response = answer_query(&api, &dataset, &caller, query_json, format).await.map_err(hide_cause)?;
+    let (name, datasets) = (format!("link of report {name}"), vec![dataset.clone()]);
+    let principal = Principal { name, datasets, ..Principal::for_report_link() };
+    let mut response = answer_query(&api, &principal, &dataset, &query_json, format).await.map_err(hide_cause)?;
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(response)
 }

@@ -4,10 +4,10 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use userseq_api::{Empty, Revocation, RevocationList};
 use userseq_catalog::RevokeToken;
+use userseq_service::AUDIT_TARGET;
 
 use super::ApiState;
 use super::access::Caller;
-use super::audit::AUDIT_TARGET;
 use super::error::ApiResult;
 use super::extract::JsonBody;
 use crate::security::Role;
@@ -21,12 +21,12 @@ use crate::security::Role;
 )]
 pub(super) async fn revoke_token(
     State(api): ApiState,
-    Extension(claims): Caller,
+    Extension(principal): Caller,
     JsonBody(Revocation { name }): JsonBody<Revocation>,
 ) -> ApiResult<Json<Empty>> {
-    claims.authorize_cluster(Role::Admin)?;
+    principal.authorize_cluster(Role::Admin)?;
     api.node.catalog().propose(RevokeToken { name: name.clone() }).await?;
-    tracing::info!(target: AUDIT_TARGET, caller = claims.name, name, "revoked a token");
+    tracing::info!(target: AUDIT_TARGET, caller = principal.name, name, "revoked a token");
     Ok(Json(Empty {}))
 }
 
@@ -34,9 +34,9 @@ pub(super) async fn revoke_token(
 #[utoipa::path(get, path = "/v1/cluster/revocations", responses((status = OK, body = RevocationList)))]
 pub(super) async fn list_revocations(
     State(api): ApiState,
-    Extension(claims): Caller,
+    Extension(principal): Caller,
 ) -> ApiResult<Json<RevocationList>> {
-    claims.authorize_cluster(Role::Admin)?;
+    principal.authorize_cluster(Role::Admin)?;
     let state = api.node.catalog().read_linearizable().await?;
     Ok(Json(RevocationList { names: state.revoked_token_names.iter().cloned().collect() }))
 }

@@ -1,18 +1,15 @@
 //! Authentication and encryption, all derived from one cluster secret. `docs/security.md` describes the model.
 
-mod claims;
-mod revocations;
 mod secret;
 mod tls;
 
 use std::io;
 use std::path::PathBuf;
 
-pub use claims::{Claims, Role};
-pub(crate) use revocations::Revocations;
 pub use secret::ClusterSecret;
 pub(crate) use tls::NodeTls;
 pub use userseq_catalog::validate_token_name;
+pub use userseq_model::{Principal, Role};
 
 /// The reason that a secret or a certificate could not be read or made. No message quotes the secret.
 #[derive(Debug, thiserror::Error)]

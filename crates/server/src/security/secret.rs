@@ -15,7 +15,7 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use userseq_api::Token;
 use userseq_model::{Error, ErrorCode};
 
-use super::{Claims, SecurityError};
+use super::{Principal, SecurityError};
 
 pub(super) const MIN_SECRET_BYTES: usize = 32;
 
@@ -54,7 +54,7 @@ impl ClusterSecret {
     }
 
     /// Returns a bearer token that grants `claims`.
-    pub fn issue_token(&self, claims: &Claims) -> String {
+    pub fn issue_token(&self, claims: &Principal) -> String {
         let claims = serde_json::to_vec(claims).expect("claims are serializable as JSON");
         let signature = hmac::sign(&self.token_key, &claims).as_ref().to_vec();
         Token { claims, signature, authority_certificate: self.authority.der().to_vec() }.to_string()
@@ -66,7 +66,7 @@ impl ClusterSecret {
     }
 
     /// Returns the claims of the token `text`, if this secret signed it. It may be expired or revoked.
-    pub(crate) fn verify_token(&self, text: &str) -> userseq_model::Result<Claims> {
+    pub(crate) fn verify_token(&self, text: &str) -> userseq_model::Result<Principal> {
         let refuse = |message: String| Error::new(ErrorCode::Unauthorized, message);
         let token = Token::parse(text).map_err(|error| refuse(error.to_string()))?;
         hmac::verify(&self.token_key, &token.claims, &token.signature)

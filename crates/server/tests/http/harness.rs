@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use userseq_client::wire::{Commit, DatasetDefinition};
 use userseq_client::{Client, ClientOptions};
-use userseq_server::security::{Claims, ClusterSecret, Role};
+use userseq_server::security::{ClusterSecret, Principal, Role};
 use userseq_server::{NodeConfig, Server};
 
 pub const DATASET: &str = "ads";
@@ -159,5 +159,5 @@ pub fn create_client(server: &Server, token: Option<String>) -> Client {
 /// Returns a token that is named after its role.
 pub fn issue_token(secret: &ClusterSecret, role: Role, datasets: &[&str]) -> String {
     let datasets = datasets.iter().map(|name| (*name).to_owned()).collect();
-    secret.issue_token(&Claims { name: role.to_string(), role, datasets, expires_at: None })
+    secret.issue_token(&Principal { name: role.to_string(), role, datasets, expires_at: None })
 }

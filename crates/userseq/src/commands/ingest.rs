@@ -15,7 +15,6 @@ use serde::Serialize;
 use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, ReadReport};
 use userseq_formats::{BatchGroup, Format, ReadOptions, Units, encode_live_body, open_inputs, read_stream};
-use userseq_loader::record_source_columns;
 use userseq_model::{EventBatch, IdentityPrecision, PrecisionMap, Schema, assign_occurrences};
 
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
@@ -168,7 +167,6 @@ async fn send_batches(
     });
     while let Some(body) = bodies.recv().await {
         let (body, batches) = body?;
-        record_source_columns(client, dataset, None, &EventBatch::list_source_columns(&batches)).await?;
         let commit = client.send_events(dataset, Format::Arrow.content_type(), body, None).await?;
         summary.sequence = Some(commit.sequence);
         summary.event_count += commit.event_count;

@@ -147,12 +147,6 @@ impl LoadArguments {
         let schema = schema.map(|schema| self.choose_schema(Some(schema), &inputs)).transpose()?;
         let spinner = start_spinner("Checking");
         let mut report = check_inputs(&inputs, schema.as_ref(), self.conflicts.on_conflict)?;
-        if let Some(client) = client.as_ref().filter(|_| schema.is_some())
-            && let Some(problem) = client.find_source_column_conflict(&self.dataset, &report.source_columns).await?
-        {
-            report.problems.push(problem);
-            report.problem_count += 1;
-        }
         if let Some(range) = replaced_range {
             let (client, selection) = (
                 client.map_or_else(|| arguments.create_reader(), Ok)?,

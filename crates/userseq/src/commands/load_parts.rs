@@ -9,7 +9,7 @@ use clap::Args;
 use serde_json::json;
 use userseq_client::wire::{DatasetDefinition, Empty, Load, LoadRequest, ReadReport, parse_range};
 use userseq_client::{Client, ClientError, generate_idempotency_key};
-use userseq_formats::{Input, ReadOptions, open_inputs};
+use userseq_formats::{ReadOptions, open_inputs};
 use userseq_loader::{Loader, get_fingerprint};
 use userseq_model::ErrorCode;
 
@@ -116,11 +116,7 @@ impl AddArguments {
             return print_json(&json!({"part": self.part, "already_finished": true}));
         }
         ensure!(load.committed.is_none(), "load {:?} is already committed", self.name.key);
-        let part = self.source.read_part(inputs.clone(), &schema).await?;
-        let readings = Input::list_part_readings(&inputs, &schema)?;
-        if !readings.is_empty() {
-            client.record_load_readings(loader.dataset, loader.load_id, &readings).await?;
-        }
+        let part = self.source.read_part(inputs, &schema).await?;
         let ReadReport { outcome: totals, rounded_value_count } =
             part.upload(&loader, self.part, Some(fingerprint), || self.input.report_rejected_rows(&options)).await?;
         // The first attempt to finish counts, and that of another process may have had other files.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use userseq_client::wire::Empty;
 use userseq_model::parse_duration;
-use userseq_server::security::{Claims, ClusterSecret, Role, validate_token_name};
+use userseq_server::security::{ClusterSecret, Principal, Role, validate_token_name};
 
 use crate::connection::ClientArguments;
 use crate::output::{OutputFormat, print_json, print_outcome, print_text};
@@ -70,7 +70,7 @@ impl TokenCommand {
             Self::Create { secret_file, name, role, datasets, lifetime_micros } => {
                 validate_token_name(&name)?;
                 let expires_at = lifetime_micros.map(|micros| jiff::Timestamp::now().as_microsecond() + micros);
-                let claims = Claims { name, role, datasets, expires_at };
+                let claims = Principal { name, role, datasets, expires_at };
                 print_text(ClusterSecret::read_file(&secret_file)?.issue_token(&claims) + "\n")
             }
             Self::Revoke { name } => {

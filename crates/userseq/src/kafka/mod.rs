@@ -15,7 +15,6 @@ mod decode;
 mod metrics;
 mod probe;
 mod reader;
-mod refusals;
 mod worker;
 
 use std::collections::BTreeSet;

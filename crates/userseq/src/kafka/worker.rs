@@ -11,13 +11,11 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, encode_live_body};
-use userseq_loader::record_source_columns;
 use userseq_model::{ErrorCode, EventBatch, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
 
 use super::Consumer;
 use super::decode::{InvalidMessage, decode_messages};
 use super::reader::{Position, Positions, TopicReader, compute_positions};
-use super::refusals::find_refused_messages;
 
 /// A commit compares only the offsets that it advances, so all of them are compared at this interval.
 const OFFSET_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -178,18 +176,7 @@ impl Worker {
                 [message] => {
                     self.reject_messages(&[InvalidMessage { message, reason: error.to_string() }], dead_letters).await?
                 }
-                // Without a dead-letter topic, the messages before the first invalid one are committed.
-                _ if self.consumer.dead_letter_topic.is_none() => return Ok(false),
-                _ => {
-                    let valid_messages = list_pending_messages(messages, dead_letters);
-                    let refused_messages =
-                        find_refused_messages(&self.consumer, &self.client, &valid_messages, &schema).await;
-                    match refused_messages {
-                        Ok(messages) if !messages.is_empty() => self.reject_messages(&messages, dead_letters).await?,
-                        // The halves meet any error again, unless it was due to the size of the group.
-                        _ => return Ok(false),
-                    }
-                }
+                _ => return Ok(false),
             }
         }
     }
@@ -200,7 +187,6 @@ impl Worker {
 
     async fn commit_events(&self, batches: Vec<EventBatch>, ranges: &[OffsetRange]) -> Result<()> {
         let Consumer { dataset, source, summary, .. } = &*self.consumer;
-        record_source_columns(&self.client, dataset, None, &EventBatch::list_source_columns(&batches)).await?;
         // The explicit occurrence keeps an event's identity independent of where the batch was cut.
         let body = tokio::task::block_in_place(|| encode_live_body(&batches))?.into();
         let update = OffsetUpdate { source: source.clone(), partitions: ranges.to_vec() };

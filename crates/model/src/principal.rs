@@ -1,10 +1,11 @@
-//! What the bearer of a token may do.
+//! The caller of a request, and its permissions.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, Result, Timestamp};
+
+use crate::{Error, ErrorCode, Result, Timestamp};
 
 /// A level of access. Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,10 +38,11 @@ impl FromStr for Role {
     }
 }
 
-/// The content of a token. Unknown fields are refused, since a later release may use them to restrict access.
+/// An authenticated caller, and the claims of its token. Unknown fields are refused, since a later release may use
+/// them to restrict access.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Claims {
+pub struct Principal {
     /// The name of the bearer in the audit log, by which the token is revoked.
     pub name: String,
     /// The level of access.
@@ -51,19 +53,19 @@ pub struct Claims {
     pub expires_at: Option<Timestamp>,
 }
 
-impl Claims {
-    /// Returns the claims of every caller of a node that has no secret.
-    pub(crate) fn for_loopback() -> Self {
+impl Principal {
+    /// Returns the principal of every caller of a node that has no secret.
+    pub fn for_loopback() -> Self {
         Self { name: "loopback".to_owned(), role: Role::Admin, datasets: Vec::new(), expires_at: None }
     }
 
-    /// Returns the claims of a request for the link of a report. They cover no dataset, since none has an empty name.
-    pub(crate) fn for_report_link() -> Self {
+    /// Returns the principal of a request for the link of a report. It covers no dataset, since none has an empty name.
+    pub fn for_report_link() -> Self {
         Self { name: "report link".to_owned(), role: Role::Read, datasets: vec![String::new()], expires_at: None }
     }
 
     /// Checks that the bearer has `role` on `dataset`.
-    pub(crate) fn authorize_dataset(&self, role: Role, dataset: &str) -> Result<()> {
+    pub fn authorize_dataset(&self, role: Role, dataset: &str) -> Result<()> {
         if !self.datasets.is_empty() && !self.datasets.iter().any(|allowed| allowed == dataset) {
             return Err(self.create_forbidden_error(format!("does not cover dataset {dataset:?}")));
         }
@@ -71,7 +73,7 @@ impl Claims {
     }
 
     /// Checks that the bearer has `role` and is not limited to some datasets.
-    pub(crate) fn authorize_cluster(&self, role: Role) -> Result<()> {
+    pub fn authorize_cluster(&self, role: Role) -> Result<()> {
         if !self.datasets.is_empty() {
             return Err(self.create_forbidden_error(format!("is limited to datasets {:?}", self.datasets)));
         }

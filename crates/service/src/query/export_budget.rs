@@ -29,8 +29,8 @@ pub(super) struct ExportBudget {
     waiting_count: AtomicUsize,
 }
 
-/// The share of one export in an [`ExportBudget`].
-pub(super) struct ExportPermit {
+/// The memory that is reserved for one export.
+pub struct ExportPermit {
     budget: Arc<ExportBudget>,
     /// The encoded size at which the export must end a row group.
     pub max_row_group_bytes: usize,

@@ -7,9 +7,10 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use userseq_catalog::Catalog;
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Environment, frame};
@@ -22,7 +23,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Follows the revocations of the catalog.
-pub(crate) struct Revocations {
+pub struct Revocations {
     catalog: Catalog,
     /// The names that the file had at the start.
     stored_names: BTreeSet<String>,
@@ -31,7 +32,7 @@ pub(crate) struct Revocations {
 
 impl Revocations {
     /// Reads the names that earlier runs stored on `disk`, and keeps the file up to date.
-    pub async fn start(environment: &Environment, catalog: Catalog, disk: Arc<dyn Disk>) -> Arc<Self> {
+    pub(crate) async fn start(environment: &Environment, catalog: Catalog, disk: Arc<dyn Disk>) -> Arc<Self> {
         let reader = Arc::clone(&disk);
         let stored_names = environment.run_blocking(move || read_names(&*reader)).await.unwrap_or_else(|error| {
             tracing::warn!(%error, path = PATH, "cannot read the revoked names; the catalog will supply them");

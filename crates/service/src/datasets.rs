@@ -1,0 +1,36 @@
+//! Finds and describes datasets. The caller must have authorized the access.
+
+use std::sync::Arc;
+
+use userseq_api::Dataset;
+use userseq_cluster::Node;
+use userseq_model::{ErrorCode, IdentityPrecision, PrecisionMap, Result};
+
+/// Returns a dataset after every acknowledged change or, without a quorum, as this node knows it.
+pub async fn read_dataset(node: &Node, name: &str) -> Result<Arc<userseq_catalog::Dataset>> {
+    match node.refresh_dataset(name).await {
+        Err(error) if error.code == ErrorCode::NoQuorum => node.get_dataset(name).await,
+        outcome => outcome,
+    }
+}
+
+/// Returns what clients see of `dataset`.
+pub fn describe_dataset(node: &Node, dataset: &userseq_catalog::Dataset) -> Dataset {
+    let time_to_live_seconds = dataset.expiry.time_to_live.map(|duration| duration.as_secs());
+    let state = node.catalog().get_state();
+    let warning = userseq_cluster::describe_losses(&state, dataset.id);
+    let tables = state.list_tables(dataset.id, state.last_sequence).iter().map(|table| (&**table).into()).collect();
+    let (has_rounded_identities, rounded_ranges) = match state.get_identity_precision(dataset.id) {
+        PrecisionMap::Uniform(precision) => (precision == IdentityPrecision::Rounded, None),
+        PrecisionMap::Partial(ranges) => (true, Some(ranges)),
+    };
+    Dataset {
+        time_to_live_seconds,
+        tables,
+        warning,
+        has_rounded_identities,
+        rounded_ranges,
+        is_scanning_ranges: state.range_scans.contains_key(&dataset.id),
+        ..Dataset::from_schema(&dataset.name, &dataset.schema)
+    }
+}

@@ -1,0 +1,139 @@
+//! Reads the stored rows of a snapshot, and pins snapshots for exports in parts.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use userseq_catalog::{Dataset, MAX_PINS_PER_DATASET};
+use userseq_cluster::Export;
+use userseq_model::{
+    Error, ErrorCode, EventSelection, HashRange, Principal, RESERVED_COLUMNS, Result, Role, Schema, Sequence, Timestamp,
+};
+
+use super::{ExportPermit, QueryService};
+use crate::authorize_dataset;
+
+/// The snapshot and the users of an export. The default is all users of the newest snapshot.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ExportPart {
+    /// The snapshot.
+    pub snapshot: Option<Sequence>,
+    /// Selects one of `count` disjoint sets of users, counted from 0. It requires `snapshot`.
+    pub index: Option<u32>,
+    /// See `index`.
+    pub count: Option<u32>,
+}
+
+/// A request for events. The default selects all.
+#[derive(Clone, Debug, Default)]
+pub struct ExportRequest {
+    /// The snapshot and the users.
+    pub part: ExportPart,
+    /// Keeps only the first properties, so that all parts have the same columns although properties are added meanwhile.
+    pub property_count: Option<usize>,
+    /// The timestamps of the events.
+    pub range: Option<Range<Timestamp>>,
+    /// A matcher that the events pass.
+    pub matcher_json: Option<String>,
+    /// The properties. Names of reserved columns are ignored.
+    pub columns: Option<Vec<String>>,
+}
+
+/// An export, and the memory that is reserved for it.
+pub struct AdmittedExport {
+    /// The reader of the rows.
+    pub export: Export,
+    /// Hold it until `export` is dropped.
+    pub permit: ExportPermit,
+}
+
+impl QueryService {
+    /// Starts to read events. The schema has the columns that `request` selects.
+    pub async fn export_events(
+        &self,
+        principal: &Principal,
+        name: &str,
+        request: &ExportRequest,
+    ) -> Result<(AdmittedExport, Schema)> {
+        authorize_dataset(principal, Role::Read, name)?;
+        let ExportRequest { part, property_count, range, matcher_json, columns } = request;
+        let start = |dataset: Arc<Dataset>| async move {
+            let selection = (range.is_some() || matcher_json.is_some()).then(|| {
+                let range = range.clone().map_or_else(|| userseq_api::parse_range(None, None), Ok)?;
+                EventSelection::new(range, matcher_json.as_deref(), &dataset.schema)
+            });
+            let admitted = self.start_export(name, *part, selection.transpose()?).await?;
+            let mut schema = admitted.export.schema().clone();
+            schema.properties.truncate(property_count.unwrap_or(usize::MAX));
+            if let Some(columns) = columns {
+                schema = select_columns(&schema, columns).map_err(|error| error.with_context("columns"))?;
+            }
+            Ok((admitted, schema))
+        };
+        let mut dataset = self.node.get_dataset(name).await?;
+        if *property_count > Some(dataset.schema.properties.len()) {
+            // The other parts have properties that this node has yet to learn of.
+            dataset = self.node.refresh_dataset(name).await?;
+        }
+        self.node.retry_if_schema_changed(dataset, start).await
+    }
+
+    /// Starts to read `part` of `dataset`, once the node has the memory.
+    pub(super) async fn start_export(
+        &self,
+        dataset: &str,
+        part: ExportPart,
+        selection: Option<EventSelection>,
+    ) -> Result<AdmittedExport> {
+        let column_count = RESERVED_COLUMNS.len() + self.node.get_dataset(dataset).await?.schema.properties.len();
+        let permit = self.exports.admit_export(column_count).await?;
+        let export = match (part.snapshot, part.index, part.count) {
+            (snapshot, None, None) => self.node.export_selection(dataset, snapshot, selection).await,
+            (Some(snapshot), Some(index), Some(count)) if index < count => {
+                let range = HashRange::FULL.get_part(index.into(), count.into());
+                self.node.export_range(dataset, snapshot, range, selection).await
+            }
+            _ => Err(Error::invalid_request("part requires snapshot and a greater part_count")),
+        };
+        Ok(AdmittedExport { export: export?, permit })
+    }
+
+    /// Keeps `snapshot`, or one with every acknowledged commit, readable by exports for `duration`. Returns its sequence.
+    pub async fn create_pin(
+        &self,
+        principal: &Principal,
+        dataset: &str,
+        pin_id: u64,
+        snapshot: Option<Sequence>,
+        duration: Duration,
+    ) -> Result<Sequence> {
+        authorize_dataset(principal, Role::Read, dataset)?;
+        let state = self.node.catalog().get_state();
+        let pins = state.get_dataset(dataset).into_iter().flat_map(|dataset| state.iter_pins(dataset.id));
+        if pins.filter(|(id, _)| *id != pin_id).count() >= MAX_PINS_PER_DATASET {
+            let message = format!("dataset {dataset:?} has the limit of {MAX_PINS_PER_DATASET} pins");
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        }
+        self.node.create_pin(dataset, pin_id, snapshot, duration).await
+    }
+
+    /// Makes a pin last at least `duration` from now, and returns its snapshot. Zero releases it.
+    pub async fn renew_pin(
+        &self,
+        principal: &Principal,
+        dataset: &str,
+        pin_id: u64,
+        duration: Duration,
+    ) -> Result<Sequence> {
+        authorize_dataset(principal, Role::Read, dataset)?;
+        self.node.renew_pin(dataset, pin_id, duration).await
+    }
+}
+
+fn select_columns(schema: &Schema, columns: &[String]) -> Result<Schema> {
+    let mut selected = Schema { properties: Vec::new(), ..schema.clone() };
+    for name in columns.iter().filter(|name| !RESERVED_COLUMNS.contains(&name.as_str())) {
+        selected.add_property(name, schema.require_property(name)?.1)?;
+    }
+    Ok(selected)
+}

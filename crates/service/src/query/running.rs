@@ -1,0 +1,104 @@
+//! Runs, lists and cancels queries.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use userseq_api::RunningQuery;
+use userseq_cluster::Answer;
+use userseq_model::{Error, ErrorCode, Principal, Result, Role};
+
+use super::{QueryService, run_audited_query};
+use crate::authorize_dataset;
+
+/// The queries that this node is coordinating, by id.
+#[derive(Default)]
+pub(super) struct RunningQueries(Mutex<BTreeMap<String, Arc<QueryEntry>>>);
+
+struct QueryEntry {
+    id: String,
+    dataset: String,
+    caller: String,
+    query_json: String,
+    start: Instant,
+    cancellation: CancellationToken,
+}
+
+impl QueryEntry {
+    /// Callers see their own queries, and an administrator of a dataset sees all of its queries.
+    fn is_visible_to(&self, principal: &Principal) -> bool {
+        let role = if principal.name == self.caller { Role::Read } else { Role::Admin };
+        principal.authorize_dataset(role, &self.dataset).is_ok()
+    }
+}
+
+/// Keeps a query listed until it is answered or its future is dropped.
+struct Registration<'a> {
+    queries: &'a RunningQueries,
+    entry: Arc<QueryEntry>,
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.queries.0.lock().remove(&self.entry.id);
+    }
+}
+
+impl RunningQueries {
+    fn register(&self, entry: QueryEntry) -> Registration<'_> {
+        let entry = Arc::new(entry);
+        self.0.lock().insert(entry.id.clone(), Arc::clone(&entry));
+        Registration { queries: self, entry }
+    }
+}
+
+impl QueryService {
+    /// Answers a query. Dropping the future cancels it on every node.
+    pub async fn run_query(&self, principal: &Principal, dataset: &str, query_json: &str) -> Result<Arc<Answer>> {
+        authorize_dataset(principal, Role::Read, dataset)?;
+        let registration = self.running_queries.register(QueryEntry {
+            id: format!("{:016x}", self.environment.generate_random()),
+            dataset: dataset.to_owned(),
+            caller: principal.name.clone(),
+            query_json: query_json.to_owned(),
+            start: Instant::now(),
+            cancellation: CancellationToken::new(),
+        });
+        let QueryEntry { id, caller, cancellation, .. } = &*registration.entry;
+        let execution = async {
+            let outcome = cancellation.run_until_cancelled(self.node.query(dataset, query_json)).await;
+            outcome.ok_or_else(|| Error::new(ErrorCode::Cancelled, format!("query {id} was cancelled")))?
+        };
+        run_audited_query(&self.environment, &self.node, (caller, dataset, Some(id)), query_json, execution).await
+    }
+
+    /// Returns the number of queries that this node is coordinating, for its metrics.
+    pub fn count_running_queries(&self) -> usize {
+        self.running_queries.0.lock().len()
+    }
+
+    /// Returns those of this node's queries that `principal` may see, oldest first.
+    pub fn list_running_queries(&self, principal: &Principal) -> Vec<RunningQuery> {
+        let mut entries = Vec::from_iter(self.running_queries.0.lock().values().cloned());
+        entries.sort_by_key(|entry| entry.start);
+        let queries = entries.iter().filter(|entry| entry.is_visible_to(principal)).map(|entry| RunningQuery {
+            id: entry.id.clone(),
+            dataset: entry.dataset.clone(),
+            caller: entry.caller.clone(),
+            elapsed_seconds: entry.start.elapsed().as_secs_f64(),
+            query: entry.query_json.clone(),
+        });
+        queries.collect()
+    }
+
+    /// Cancels a query that this node is coordinating.
+    pub fn cancel_query(&self, principal: &Principal, query_id: &str) -> Result<()> {
+        let entry = self.running_queries.0.lock().get(query_id).filter(|entry| entry.is_visible_to(principal)).cloned();
+        let create_error =
+            || Error::new(ErrorCode::NotFound, format!("query {query_id:?} is not running on this node"));
+        entry.ok_or_else(create_error)?.cancellation.cancel();
+        Ok(())
+    }
+}

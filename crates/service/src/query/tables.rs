@@ -1,0 +1,68 @@
+//! Lists and reads tables and audiences.
+
+use std::sync::Arc;
+
+use userseq_api::{TableDefinition, TableList, TableSummary};
+use userseq_catalog::{DatasetId, format_storage_name};
+use userseq_model::{Principal, Result, Role, Sequence, Table};
+
+use super::{AdmittedExport, ExportPart, QueryService};
+use crate::authorize_dataset;
+
+fn get_storage_id(table: &Table) -> DatasetId {
+    DatasetId(table.version.storage_id)
+}
+
+impl QueryService {
+    /// Returns the tables of `dataset` and counts their rows. The default `snapshot` has every acknowledged commit.
+    pub async fn list_tables(
+        &self,
+        principal: &Principal,
+        dataset: &str,
+        snapshot: Option<Sequence>,
+    ) -> Result<TableList> {
+        authorize_dataset(principal, Role::Read, dataset)?;
+        let (tables, snapshot) = self.node.list_tables(dataset, snapshot).await?;
+        let state = self.node.catalog().get_state();
+        let find_sequence = |table: &Table| {
+            let sequences = state.find_stored_table(get_storage_id(table))?.sequences.as_ref()?;
+            Some((table.name.clone(), sequences.start.0))
+        };
+        let sequences = tables.iter().filter_map(|table| find_sequence(table)).collect();
+        let mut summaries = Vec::new();
+        for table in tables {
+            summaries.push(self.summarize_table(&table, snapshot).await?);
+        }
+        Ok(TableList { snapshot: snapshot.0, tables: summaries, sequences })
+    }
+
+    async fn summarize_table(&self, table: &Table, snapshot: Sequence) -> Result<TableSummary> {
+        let (storage_id, query_json) =
+            (get_storage_id(table), format!(r#"{{"type": "count", "snapshot": {snapshot}}}"#));
+        let row_count = self.node.query(&format_storage_name(storage_id), &query_json).await?.stats.event_count;
+        let TableDefinition { name, key, columns } = table.into();
+        let has_losses = self.node.catalog().get_state().iter_effective_losses(storage_id).next().is_some();
+        let warning =
+            has_losses.then(|| format!("table {name:?} is incomplete: an operator abandoned some of its rows"));
+        Ok(TableSummary { name, key, columns, row_count, warning })
+    }
+
+    /// Starts to read the rows of the table `name`, as events whose `user_id` is the key. The default snapshot has every
+    /// acknowledged commit.
+    pub async fn export_table(
+        &self,
+        principal: &Principal,
+        dataset: &str,
+        name: &str,
+        mut part: ExportPart,
+    ) -> Result<(AdmittedExport, Arc<Table>)> {
+        authorize_dataset(principal, Role::Read, dataset)?;
+        let (tables, sequence) = self.node.list_retained_tables(dataset, part.snapshot).await?;
+        let table = Table::find(&tables, name)?;
+        if part.index.is_none() {
+            part.snapshot = Some(sequence);
+        }
+        let export = self.start_export(&format_storage_name(get_storage_id(table)), part, None).await?;
+        Ok((export, Arc::clone(table)))
+    }
+}

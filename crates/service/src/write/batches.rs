@@ -1,0 +1,119 @@
+//! Commits live batches.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use userseq_api::{Commit, ReadReport};
+use userseq_catalog::Dataset;
+use userseq_cluster::BatchKey;
+use userseq_formats::{Body, Format};
+use userseq_model::{ErrorCode, EventBatch, OffsetUpdate, Principal, PropertyType, Result, Role, count_conflicts};
+
+use super::WriteService;
+use super::new_columns::find_new_columns;
+use crate::{Upload, authorize_dataset};
+
+/// The options of a live batch.
+#[derive(Clone, Debug, Default)]
+pub struct BatchRequest {
+    /// A request with this key and the same body gets the first reply for an hour, on any node.
+    pub idempotency_key: Option<String>,
+    /// The offsets that commit atomically with the batch.
+    pub offsets: Option<OffsetUpdate>,
+    /// Adds the columns that the dataset lacks in every spelling of their names.
+    pub adds_columns: bool,
+}
+
+/// A request, and its body.
+pub(super) struct LiveBatch {
+    pub request: BatchRequest,
+    pub format: Format,
+    pub bytes: Bytes,
+}
+
+impl WriteService {
+    /// Commits the events in `body` atomically. After `no_quorum` or `partition_unavailable` they may or may not commit.
+    pub async fn commit_batch(
+        &self,
+        principal: &Principal,
+        name: &str,
+        request: BatchRequest,
+        body: Upload,
+    ) -> Result<ReadReport<Commit>> {
+        authorize_dataset(principal, Role::Write, name)?;
+        let (dataset, format) = (self.node.get_dataset(name).await?, body.parse_format()?);
+        let (bytes, _reservation) = self.uploads.read_body(body).await?;
+        let batch = &LiveBatch { request, format, bytes };
+        let commit = |dataset| self.parse_and_commit(Arc::clone(&dataset), dataset, batch);
+        let mut outcome = self.node.retry_if_schema_changed(dataset, commit).await;
+        if batch.request.adds_columns && outcome.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
+            let extend_and_commit = |dataset: Arc<Dataset>| async move {
+                let extended_dataset = self.infer_extended_dataset(&dataset, batch).await?;
+                self.parse_and_commit(dataset, extended_dataset, batch).await
+            };
+            outcome = self.node.retry_if_schema_changed(self.node.get_dataset(name).await?, extend_and_commit).await;
+        }
+        match outcome {
+            Err(error) if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict) => {
+                self.find_first_reply(name, batch).await?.ok_or(error)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Parses `batch` with the schema of `extended_dataset`, which is `dataset` with any new columns. Commits both to that
+    /// dataset and no successor of its name.
+    async fn parse_and_commit(
+        &self,
+        dataset: Arc<Dataset>,
+        extended_dataset: Arc<Dataset>,
+        batch: &LiveBatch,
+    ) -> Result<ReadReport<Commit>> {
+        let ticket = self.node.issue_ingest_ticket()?;
+        let (body, key, mut reply) = self.parse_batch(Arc::clone(&extended_dataset), batch).await?;
+        if body.has_provisional_column {
+            self.node.confirm_schema(&dataset, None).await?;
+        }
+        let (new_columns, offsets) = (find_new_columns(&dataset, &extended_dataset), batch.request.offsets.clone());
+        let receipt = self.node.ingest_with_offsets(ticket, dataset, body.batches, key, offsets, new_columns).await?;
+        reply.outcome.sequence = receipt.sequence.0;
+        Ok(reply)
+    }
+
+    /// Returns the events of `batch`, its bound key, and its reply without the sequence.
+    async fn parse_batch(
+        &self,
+        dataset: Arc<Dataset>,
+        batch: &LiveBatch,
+    ) -> Result<(Body, Option<BatchKey>, ReadReport<Commit>)> {
+        let key = batch.request.idempotency_key.clone();
+        let inspect = move |body: &Body| {
+            let event_count = body.batches.iter().map(|batch| batch.len() as u64).sum();
+            let outcome = Commit { sequence: 0, event_count, conflict_count: count_conflicts(&body.batches) };
+            let reply = ReadReport { outcome, rounded_value_count: EventBatch::count_rounded_values(&body.batches) };
+            (key.map(|text| BatchKey { text, body_hash: body.hash_bytes() }), reply)
+        };
+        let (body, (key, reply)) =
+            self.parse_with_schema(dataset, None, batch.format, batch.bytes.clone(), inspect).await?;
+        Ok((body, key, reply))
+    }
+
+    /// Returns the first reply to a refused `batch`, if the dataset `name` has committed it under an earlier schema.
+    async fn find_first_reply(&self, name: &str, batch: &LiveBatch) -> Result<Option<ReadReport<Commit>>> {
+        if batch.request.idempotency_key.is_none() {
+            return Ok(None);
+        }
+        // A `string` holds any value, so this schema gives the number of rows whatever types the properties have now.
+        let mut dataset = Arc::unwrap_or_clone(self.node.get_dataset(name).await?);
+        dataset.schema.properties.iter_mut().for_each(|property| property.property_type = PropertyType::String);
+        let dataset = Arc::new(dataset);
+        let (key, mut reply) = match self.parse_batch(Arc::clone(&dataset), batch).await {
+            Ok((_, Some(key), reply)) => (key, reply),
+            Err(error) if error.code != ErrorCode::InvalidRequest => return Err(error),
+            _ => return Ok(None),
+        };
+        let Some(sequence) = self.node.find_batch_sequence(&dataset, &key).await? else { return Ok(None) };
+        reply.outcome.sequence = sequence.0;
+        Ok(Some(reply))
+    }
+}

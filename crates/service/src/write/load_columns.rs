@@ -1,0 +1,103 @@
+//! The properties that the begin of a load defines. An existing dataset gets them only with the load's commit.
+
+use std::sync::Arc;
+
+use userseq_catalog::{
+    CatalogError, CatalogState, CreateDataset, ExtendDataset, ExtendLoad, LoadId, LoadStatus, PutDataset, Rejection,
+    create_schema_conflict,
+};
+use userseq_cluster::{CommitOptions, LoadReceipt};
+use userseq_formats::is_same_name;
+use userseq_model::{Property, Result};
+
+use super::WriteService;
+
+impl WriteService {
+    /// Creates a provisional dataset from `definition`. If the dataset exists, it only checks that it could be extended so.
+    pub(super) async fn create_or_check_dataset(&self, definition: &PutDataset) -> Result<()> {
+        let catalog = self.node.catalog();
+        catalog.check_ready()?;
+        loop {
+            let state = catalog.read_linearizable().await?;
+            let dataset = state.datasets.get(&definition.name).cloned();
+            let command = self.build_extension(dataset.clone(), definition.clone()).await?;
+            let command = ExtendDataset { is_provisional: true, ..command };
+            let outcome = match dataset {
+                Some(_) => CatalogState::clone(&state).apply(&command).map_err(CatalogError::Rejected),
+                None => catalog.propose(CreateDataset(command)).await,
+            };
+            match outcome {
+                Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
+                outcome => return Ok(outcome.map(drop)?),
+            }
+        }
+    }
+
+    /// Adds `properties` to the schema of an uncommitted load, except those that it has under another spelling. Fails if the
+    /// dataset has gained another spelling of a property that the load added before.
+    pub(super) async fn extend_load(&self, load_id: LoadId, properties: &[Property]) -> Result<()> {
+        let catalog = self.node.catalog();
+        loop {
+            let state = catalog.get_state();
+            let load = state.get_load(load_id)?;
+            if matches!(load.status, LoadStatus::Committed(_)) {
+                return Ok(());
+            }
+            let dataset = state.get_load_dataset(load)?;
+            let choose_names = |dataset: &Arc<userseq_catalog::Dataset>, properties: &[Property]| {
+                let definition =
+                    PutDataset { name: dataset.name.clone(), properties: properties.to_vec(), event_order: None };
+                self.build_extension(Some(Arc::clone(dataset)), definition)
+            };
+            let has_uncompared_properties = state.has_uncompared_properties(load_id);
+            if has_uncompared_properties {
+                let earlier = state.list_load_properties(load_id);
+                let committed_dataset = state.get_dataset_by_id(dataset.id)?;
+                let outcome = choose_names(committed_dataset, earlier).await;
+                let kept =
+                    outcome.map_err(|error| create_schema_conflict(load_id, &error.message))?.definition.properties;
+                // The column of such a property would fill the dataset's from now on.
+                let has_moved_column = |Property { name, .. }: &Property| {
+                    let Some(source) = state.find_source_column(dataset.id, name) else { return false };
+                    let mut others = committed_dataset.schema.properties.iter().filter(|other| other.name != *name);
+                    others.any(|other| is_same_name(&other.name, &source.name))
+                };
+                let is_respelled = |property: &&Property| !kept.contains(property) || has_moved_column(property);
+                if let Some(Property { name, .. }) = earlier.iter().find(is_respelled) {
+                    return Err(create_schema_conflict(load_id, &format!("property {name:?} has another spelling")));
+                }
+            }
+            let mut properties = choose_names(&dataset, properties).await?.definition.properties;
+            properties.retain(|property| !dataset.schema.properties.contains(property));
+            if properties.is_empty() && !has_uncompared_properties {
+                return Ok(());
+            }
+            let known_names = dataset.schema.properties.iter().map(|property| property.name.clone()).collect();
+            match catalog.propose(ExtendLoad { load_id, properties, known_names }).await {
+                // The local state now has the properties that were added meanwhile.
+                Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+
+    /// Commits a load, unless its dataset has gained another spelling of one of the load's new properties.
+    pub(super) async fn commit_with_columns(&self, load_id: LoadId, options: CommitOptions) -> Result<LoadReceipt> {
+        let compare_names = || async {
+            if self.node.catalog().get_state().has_uncompared_properties(load_id) {
+                self.extend_load(load_id, &[]).await?;
+            }
+            Ok(())
+        };
+        loop {
+            // A load that already conflicts is not prepared.
+            compare_names().await?;
+            let outcome = self.node.commit_validated_load(load_id.0, options, compare_names).await;
+            // The current state cannot show the cause: another copy of the request may have compared the names since.
+            if outcome.as_ref().err() != Some(&ExtendLoad::create_uncompared_error(load_id)) {
+                return outcome;
+            }
+            self.node.catalog().read_linearizable().await?;
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Parses and stages the slices of a bulk load.
+
+use std::sync::Arc;
+
+use userseq_api::{ReadReport, SLICE_CONTENT_TYPE, StagedSlice};
+use userseq_catalog::{Dataset, LoadId, PartAttempt};
+use userseq_cluster::SliceAddress;
+use userseq_formats::{Body, BodyBudget, find_table_key_type};
+use userseq_model::{Error, ErrorCode, EventBatch, Principal, PropertyType, Result};
+use userseq_storage::{Slice, StorageError};
+
+use super::WriteService;
+use crate::Upload;
+
+impl WriteService {
+    /// Stages `body`, which is an encoded [`Slice`] or a file of events, at `address` of a load of the dataset `name`.
+    pub async fn add_slice(
+        &self,
+        principal: &Principal,
+        name: &str,
+        load_id: u64,
+        address: SliceAddress,
+        body: Upload,
+    ) -> Result<ReadReport<StagedSlice>> {
+        self.authorize_load(principal, name, load_id).await?;
+        let format = (body.content_type != SLICE_CONTENT_TYPE).then(|| body.parse_format()).transpose()?;
+        let (bytes, _reservation) = self.uploads.read_body(body).await?;
+        let Some(format) = format else {
+            let outcome = StagedSlice { event_count: self.node.add_load_slice(load_id, address, bytes).await? };
+            return Ok(ReadReport { outcome, rounded_value_count: 0 });
+        };
+        let (SliceAddress { part, attempt, slice_index: index }, bytes) = (address, &bytes);
+        let encode =
+            |body: &Body| (Slice::from_load_batches(&body.batches), EventBatch::count_rounded_values(&body.batches));
+        let stage = |dataset: Arc<Dataset>, slice: Slice, rounded_value_count| async move {
+            let event_count =
+                self.node.add_parsed_slice(load_id, address, slice.as_bytes().clone(), &dataset.schema).await?;
+            Ok(ReadReport { outcome: StagedSlice { event_count }, rounded_value_count })
+        };
+        let part = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
+        let parse_and_stage = |dataset| async move {
+            let (body, (slice, rounded_value_count)) =
+                self.parse_with_schema(Arc::clone(&dataset), Some(part), format, bytes.clone(), encode).await?;
+            drop(body.batches);
+            if body.has_provisional_column {
+                self.node.confirm_schema(&dataset, Some(part)).await?;
+            }
+            stage(dataset, slice?, rounded_value_count).await
+        };
+        let error = match self.node.retry_if_load_schema_changed(part, parse_and_stage).await {
+            Err(error) if is_refusal(&error) => error,
+            outcome => return outcome,
+        };
+        // A repeated body has the rows of its first copy only under the schema of that copy.
+        let state = self.node.catalog().read_linearizable().await.map_err(Error::from)?;
+        let Some(dataset) = state.find_slice_dataset(part, index).map(Arc::new) else { return Err(error) };
+        let dataset = &dataset;
+        let stage_repeat = |parsed: Result<(Body, EncodedBody)>| async move {
+            let (body, (slice, rounded_value_count)) = parsed?;
+            drop(body.batches);
+            stage(Arc::clone(dataset), slice?, rounded_value_count).await
+        };
+        let parsed = self.parse_with_schema(Arc::clone(dataset), Some(part), format, bytes.clone(), encode).await;
+        let mut outcome = stage_repeat(parsed).await;
+        // The keys of a table follow a property of its owner, which may have been absent or narrower. The recorded hash of the
+        // slice shows which.
+        if let Some(table) = state.find_stored_table(dataset.id) {
+            let earlier_types: &[_] =
+                match find_table_key_type(&state.get_dataset_by_id(table.owner_id)?.schema, &table.key) {
+                    None => &[],
+                    Some(PropertyType::Decimal) => &[Some(PropertyType::Integer), Some(PropertyType::Unknown), None],
+                    Some(_) => &[Some(PropertyType::Unknown), None],
+                };
+            for &key_type in earlier_types {
+                if !outcome.as_ref().is_err_and(is_refusal) {
+                    break;
+                }
+                let (key, dataset, bytes) = (table.key.clone(), Arc::clone(dataset), bytes.clone());
+                let parse = move |budget: &BodyBudget| -> Result<_> {
+                    let (_, body) =
+                        budget.read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?;
+                    let encoded = encode(&body);
+                    Ok((body, encoded))
+                };
+                outcome = stage_repeat(self.run_parser(parse).await).await;
+            }
+        }
+        outcome.map_err(|failure| if is_refusal(&failure) { error } else { failure })
+    }
+}
+
+/// The slice of a body, and the number of its rounded values.
+type EncodedBody = (std::result::Result<Slice, StorageError>, u64);
+
+fn is_refusal(error: &Error) -> bool {
+    matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict)
+}
