@@ -7,7 +7,7 @@ use userseq_catalog::{
     Catalog, CatalogState, CommitKey, Dataset, DrainMember, ExtendDataset, KEY_CONFLICT, Lifecycle, LoadStatus,
     OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, Sequence,
 };
-use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, Result};
+use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Principal, Property, Result};
 use userseq_runtime::{Rpc, Traffic, frame};
 use userseq_storage::{CacheStatistics, Disk, StoreStatistics};
 use xxhash_rust::xxh3::xxh3_128;
@@ -222,9 +222,15 @@ impl Node {
         self.context.refresh_state().await?.get_dataset(name).cloned()
     }
 
-    /// Answers `query_json` over a dataset. Dropping the future cancels the query on every node.
+    /// Answers `query_json` over a dataset, which `principal` must be authorized to read. Dropping the future cancels the
+    /// query on every node.
+    pub async fn query_as(&self, principal: &Principal, dataset_name: &str, query_json: &str) -> Result<Arc<Answer>> {
+        self.coordinator.query(principal, dataset_name, query_json).await
+    }
+
+    /// Like [`Self::query_as`], for a query of this node itself.
     pub async fn query(&self, dataset_name: &str, query_json: &str) -> Result<Arc<Answer>> {
-        self.coordinator.query(dataset_name, query_json).await
+        self.query_as(&Principal::for_node(), dataset_name, query_json).await
     }
 
     /// Commits `batches`, whose derived ids are already numbered, as one live batch.

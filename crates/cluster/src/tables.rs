@@ -10,7 +10,7 @@ use userseq_catalog::{
     RequestedChange, Sequence,
 };
 use userseq_model::{
-    DictionaryColumn, Error, ErrorCode, EventBatch, Id, Property, Result, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP,
+    DictionaryColumn, Error, ErrorCode, EventBatch, Id, Principal, Property, Result, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP,
     TABLE_ROW_TYPE, Table, USER_KEY, UserRow,
 };
 use userseq_storage::Slice;
@@ -170,12 +170,13 @@ impl Node {
     /// Creates or replaces the audience `name` with all users of `query_json`, a query for users or with a `sample`.
     pub async fn save_audience(
         &self,
+        principal: &Principal,
         dataset_name: &str,
         name: &str,
         query_json: &str,
         options: CommitOptions,
     ) -> Result<LoadReceipt> {
-        let listing = self.coordinator.list_users(dataset_name, query_json).await?;
+        let listing = self.coordinator.list_users(principal, dataset_name, query_json).await?;
         let table = TableDefinition { name: name.to_owned(), key: USER_KEY.to_owned(), columns: Vec::new() };
         let load_id = self
             .begin_derived_load(self.create_own_load(listing.dataset_id), table, Some(listing.sequence))

@@ -59,6 +59,11 @@ impl Principal {
         Self { name: "loopback".to_owned(), role: Role::Admin, datasets: Vec::new(), expires_at: None }
     }
 
+    /// Returns the principal of the queries that a node runs for itself.
+    pub fn for_node() -> Self {
+        Self { name: "node".to_owned(), ..Self::for_loopback() }
+    }
+
     /// Returns the principal of a request for the link of a report. It covers no dataset, since none has an empty name.
     pub fn for_report_link() -> Self {
         Self { name: "report link".to_owned(), role: Role::Read, datasets: vec![String::new()], expires_at: None }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use userseq_model::Result;
+use userseq_model::{Principal, Result};
 use userseq_runtime::{NodeId, Peer, Request};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -105,10 +105,18 @@ impl Admission {
     }
 
     /// Returns a permit that is not in any queue yet.
-    pub fn create_permit(self: &Arc<Self>, query_hash: Option<u64>, is_lookup: bool, needs_shares: bool) -> Permit {
+    pub fn create_permit(
+        self: &Arc<Self>,
+        principal: &Principal,
+        query_hash: Option<u64>,
+        is_lookup: bool,
+        needs_shares: bool,
+    ) -> Permit {
         let (id, zone_hash) =
             (self.context.environment().generate_random(), xxh3_64(self.context.config.catalog.zone.as_bytes()));
-        let ticket = Ticket { id, coordinator: self.context.node_id(), zone_hash, query_hash, is_lookup };
+        let principal_hash = xxh3_64(principal.name.as_bytes());
+        let ticket =
+            Ticket { id, principal_hash, coordinator: self.context.node_id(), zone_hash, query_hash, is_lookup };
         Permit {
             admission: Arc::clone(self),
             ticket,

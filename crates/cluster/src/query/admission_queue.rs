@@ -40,6 +40,8 @@ const REFUSAL_DECAY_TIME: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Ticket {
     pub id: u64,
+    /// The hash of the name of the query's principal.
+    pub principal_hash: u64,
     pub coordinator: NodeId,
     /// The hash of the coordinator's zone.
     pub zone_hash: u64,
@@ -231,6 +233,7 @@ mod tests {
                 self.next_id += 1;
                 let ticket = Ticket {
                     id: self.next_id,
+                    principal_hash: 0,
                     coordinator: NodeId(number),
                     zone_hash: number % 3,
                     query_hash: Some(self.next_id),

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_engine::{Outcome, ScanRequest};
 use userseq_model::query::QueryType;
-use userseq_model::{Error, ErrorCode, HashRange, Query, QueryResult, Result, UserRow};
+use userseq_model::{Error, ErrorCode, HashRange, Principal, Query, QueryResult, Result, UserRow};
 
 use super::plan::Share;
 use super::protocol::Round;
@@ -32,6 +32,7 @@ const MAX_CONCURRENT_PAGES: usize = 64;
 /// The users that a query selects in one snapshot, which the replicas retain meanwhile.
 pub(crate) struct UserListing {
     coordinator: Arc<Coordinator>,
+    principal: Arc<Principal>,
     pub dataset_id: DatasetId,
     pub sequence: Sequence,
     request: Arc<ScanRequest>,
@@ -59,9 +60,14 @@ async fn run_with_timeout<T>(
 
 impl Coordinator {
     /// Validates `query_json`, which must be of the type `users` or have a `sample`, and pins its snapshot.
-    pub async fn list_users(self: &Arc<Self>, dataset: &str, query_json: &str) -> Result<UserListing> {
+    pub async fn list_users(
+        self: &Arc<Self>,
+        principal: &Principal,
+        dataset: &str,
+        query_json: &str,
+    ) -> Result<UserListing> {
         let start = Instant::now();
-        let pinned = self.pin_query(dataset, query_json, start).await?;
+        let pinned = self.pin_query(principal, dataset, query_json, start).await?;
         let (dataset_id, sequence, query) = (pinned.dataset_id, pinned.snapshot.sequence, pinned.first_request.query());
         if query.query_type() != QueryType::Users {
             return Err(Error::invalid_request("the query of an audience must have the type users, or a sample"));
@@ -70,12 +76,13 @@ impl Coordinator {
         let has_timeout = serde_json::from_str::<TimeoutField>(query_json).is_ok_and(|field| field.timeout.is_some());
         let deadline = has_timeout.then(|| start + query.timeout);
         let count_json = format!(r#"{{"type": "count", "snapshot": {sequence}, "timeout": "1h"}}"#);
-        let count = run_with_timeout(query, deadline, self.query(dataset, &count_json)).await?;
+        let count = run_with_timeout(query, deadline, self.query(principal, dataset, &count_json)).await?;
         let QueryResult::Count { rows, .. } = &count.result else { unreachable!("the query is a count") };
         let page_count =
             rows[0].users.div_ceil(if query.sample.is_some() { SAMPLE_PAGE_USER_COUNT } else { PAGE_USER_COUNT });
         let request = Arc::new(ScanRequest::clone(&pinned.first_request).with_all_users());
-        Ok(UserListing { coordinator: self.clone(), dataset_id, sequence, request, page_count, deadline, _pin: pin })
+        let (coordinator, principal) = (self.clone(), pinned.principal.clone());
+        Ok(UserListing { coordinator, principal, dataset_id, sequence, request, page_count, deadline, _pin: pin })
     }
 }
 
@@ -87,7 +94,7 @@ impl UserListing {
         stream::iter(0..round_count).then(move |round| {
             // The pages of a round lie far apart, and so on different nodes.
             let pages = (round..self.page_count).step_by(round_count as usize);
-            let permit = self.coordinator.executor.admission.create_permit(None, false, false);
+            let permit = self.coordinator.executor.admission.create_permit(&self.principal, None, false, false);
             let pages = permit.run_when_admitted(move |grant| {
                 try_join_all(pages.map(|page| self.read_page(page, grant.arrival_time)))
             });

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use userseq_catalog::{Completeness, DatasetId, PublishedSnapshot};
 use userseq_engine::{Outcome, ScanRequest};
 use userseq_model::query::QueryType;
-use userseq_model::{ErrorCode, MIN_TIMESTAMP, QueryResponse, QueryStats, Result, Sequence, Timestamp};
+use userseq_model::{ErrorCode, MIN_TIMESTAMP, Principal, QueryResponse, QueryStats, Result, Sequence, Timestamp};
 use userseq_runtime::{Encoding, NodeId, Request, frame};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,6 +31,8 @@ use crate::context::Context;
 /// A valid query and the snapshot that it reads.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PinnedQuery {
+    /// It affects admission and never the answer, so the queries of different principals may share an execution.
+    pub principal: Arc<Principal>,
     pub dataset_id: DatasetId,
     pub query_json: Arc<str>,
     pub first_request: Arc<ScanRequest>,
@@ -102,7 +104,8 @@ impl Executor {
     fn create_permit(&self, pinned: &PinnedQuery, is_shared: bool) -> Permit {
         let query_hash = is_shared.then(|| xxh3_64(&frame::encode(&pinned.get_key())));
         let is_lookup = pinned.first_request.query().query_type() == QueryType::Timeline;
-        self.admission.create_permit(query_hash, is_lookup, self.tree.planner.divides_partitions(pinned.dataset_id))
+        let needs_shares = self.tree.planner.divides_partitions(pinned.dataset_id);
+        self.admission.create_permit(&pinned.principal, query_hash, is_lookup, needs_shares)
     }
 
     async fn share_execution(self: &Arc<Self>, pinned: &PinnedQuery) -> Result<Answer> {

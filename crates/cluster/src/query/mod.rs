@@ -39,7 +39,7 @@ use tokio::time::{Instant, timeout_at};
 use userseq_catalog::{CatalogState, Dataset, DatasetId, PublishedSnapshot, Sequence};
 use userseq_engine::ScanRequest;
 use userseq_model::query::Scope;
-use userseq_model::{Error, ErrorCode, Query, Result, Table, Timestamp, get_lag_seconds};
+use userseq_model::{Error, ErrorCode, Principal, Query, Result, Table, Timestamp, get_lag_seconds};
 
 pub use self::answer::Answer;
 pub(crate) use self::audiences::UserListing;
@@ -87,13 +87,24 @@ impl Coordinator {
     }
 
     /// Answers `query_json` over `dataset`. Dropping the future cancels the query on every node.
-    pub async fn query(self: &Arc<Self>, dataset: &str, query_json: &str) -> Result<Arc<Answer>> {
+    pub async fn query(
+        self: &Arc<Self>,
+        principal: &Principal,
+        dataset: &str,
+        query_json: &str,
+    ) -> Result<Arc<Answer>> {
         let start = Instant::now();
-        self.context.retry_if_recreated(dataset, || self.answer_query(dataset, query_json, start)).await
+        self.context.retry_if_recreated(dataset, || self.answer_query(principal, dataset, query_json, start)).await
     }
 
-    async fn answer_query(self: &Arc<Self>, dataset: &str, query_json: &str, start: Instant) -> Result<Arc<Answer>> {
-        let pinned = self.pin_query(dataset, query_json, start).await?;
+    async fn answer_query(
+        self: &Arc<Self>,
+        principal: &Principal,
+        dataset: &str,
+        query_json: &str,
+        start: Instant,
+    ) -> Result<Arc<Answer>> {
+        let pinned = self.pin_query(principal, dataset, query_json, start).await?;
         let request = Arc::clone(&pinned.first_request);
         let query = request.query();
         let response = timeout_at(start + query.timeout, self.join_or_execute(pinned, start)).await;
@@ -112,7 +123,13 @@ impl Coordinator {
     }
 
     /// Validates a query that arrived at `start`, and chooses its snapshot.
-    async fn pin_query(&self, dataset: &str, query_json: &str, start: Instant) -> Result<PinnedQuery> {
+    async fn pin_query(
+        &self,
+        principal: &Principal,
+        dataset: &str,
+        query_json: &str,
+        start: Instant,
+    ) -> Result<PinnedQuery> {
         self.context.catalog.check_ready()?;
         let (query_json, now) = (Arc::from(query_json), Some(self.context.read_corrected_time().await));
         let request = self.prepare_query(dataset, &query_json, now).await?;
@@ -126,7 +143,8 @@ impl Coordinator {
         let first_request = self.update_request(dataset_id, &query_json, &request, snapshot.sequence).await?;
         let oldest_snapshot = snapshot.min(*self.newest_returned.lock().get_or_insert(state.published));
         let completeness = state.get_completeness(dataset_id, snapshot);
-        Ok(PinnedQuery { dataset_id, query_json, first_request, snapshot, completeness, oldest_snapshot })
+        let principal = Arc::new(principal.clone());
+        Ok(PinnedQuery { principal, dataset_id, query_json, first_request, snapshot, completeness, oldest_snapshot })
     }
 
     /// A dataset, property or table may have been created through another node a moment ago, so an error is confirmed

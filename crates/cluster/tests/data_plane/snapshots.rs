@@ -66,8 +66,14 @@ async fn an_audience_that_a_widening_overtakes_has_the_same_users() {
     let (cluster, _) = start_cluster().await;
     let node = cluster.node(0);
     let query_json = format!(r#"{{"type": "users", "user_filters": [{{{VERSION_FILTER}, "max_count": 0}}]}}"#);
-    let mut suspended =
-        Box::pin(node.save_audience(DATASET, "small", &query_json, CommitOptions::new(ConflictPolicy::Fail)));
+    let principal = userseq_model::Principal::for_node();
+    let mut suspended = Box::pin(node.save_audience(
+        &principal,
+        DATASET,
+        "small",
+        &query_json,
+        CommitOptions::new(ConflictPolicy::Fail),
+    ));
     assert!(futures::poll!(&mut suspended).is_pending());
     widen_version(node).await;
     assert_eq!(suspended.await.unwrap().event_count, 97);

@@ -85,7 +85,8 @@ async fn a_restarted_node_aborts_the_load_of_its_audience_and_none_of_a_client()
     let node = cluster.node(1).clone();
     let client_load_id = node.begin_table_load(DATASET, table, None).await.unwrap().load_id;
     let options = userseq_cluster::CommitOptions::new(userseq_model::ConflictPolicy::Fail);
-    let mut save = Box::pin(node.save_audience(DATASET, "all", r#"{"type": "users"}"#, options));
+    let principal = userseq_model::Principal::for_node();
+    let mut save = Box::pin(node.save_audience(&principal, DATASET, "all", r#"{"type": "users"}"#, options));
     tokio::select! {
         biased;
         _ = node.catalog().wait_until(|state| state.loads.values().any(|load| load.parts.len() == 1)) => {}

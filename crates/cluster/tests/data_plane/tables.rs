@@ -48,7 +48,8 @@ async fn saving_an_audience_ends_at_the_timeout_of_its_query() {
     cluster.check_events().await;
     let query_json = format!(r#"{{"type": "users", "timeout": "2s", "min_snapshot": {sequence}}}"#);
     let options = CommitOptions::new(ConflictPolicy::Fail);
-    let mut suspended = Box::pin(cluster.node(0).save_audience(DATASET, "all", &query_json, options));
+    let principal = userseq_model::Principal::for_node();
+    let mut suspended = Box::pin(cluster.node(0).save_audience(&principal, DATASET, "all", &query_json, options));
     assert!(futures::poll!(&mut suspended).is_pending());
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     assert_eq!(suspended.await.unwrap_err().code, ErrorCode::Timeout);

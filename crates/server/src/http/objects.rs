@@ -161,7 +161,7 @@ async fn stage_object(
 }
 
 fn authorize_requester(access: &DatasetAccess) -> Result<Requester<'_>> {
-    let may_write_all_datasets = access.claims.authorize_cluster(Role::Write).is_ok();
+    let may_write_all_datasets = access.principal.authorize_cluster(Role::Write).is_ok();
     Ok(Requester { dataset: access.authorize(Role::Write)?, may_write_all_datasets })
 }
 

@@ -67,7 +67,7 @@ async fn a_refused_commit_widens_no_type() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_commit_is_refused_only_if_it_would_add_a_second_spelling_of_an_event() {
+async fn a_commit_is_refused_if_a_batch_has_stored_its_event_in_any_spelling() {
     const LOCAL: &str = "user_id,timestamp,event_type,shipped\nana,2026-11-01,buy,2026-03-01 02:00:00+01:00\n";
     const UTC: &str = "user_id,timestamp,event_type,shipped\nana,2026-11-01,buy,2026-03-01T01:00:00Z\n";
     const JANUARY: &str = "user_id,timestamp,event_type,shipped\nana,2026-11-01,buy,2026-01-03T01:00:00Z\n";
@@ -76,39 +76,31 @@ async fn a_commit_is_refused_only_if_it_would_add_a_second_spelling_of_an_event(
     const REPLACEMENT: &str = r#"{"replace": {"from": "2026-11-01", "to": "2026-11-02"}}"#;
     let cluster = TestCluster::start_single_node().await;
     let path = format!("/v1/datasets/{DATASET}");
-    for (slice, batch, status) in
-        [(LOCAL, UTC, 409), (LOCAL, LOCAL, 200), (LOCAL, JANUARY, 200), (LOCAL, BOTH, 200), (BOTH, UTC, 200)]
-    {
+    for (slice, batch) in [(LOCAL, UTC), (LOCAL, LOCAL), (LOCAL, JANUARY), (LOCAL, BOTH), (BOTH, UTC)] {
         cluster.send(Method::DELETE, &path, "").await.expect_json();
         cluster.send(Method::PUT, &path, r#"{"properties": {"shipped": "string"}}"#).await.expect_json();
         let load_path = begin_load(&cluster, "{}").await;
         add_part(&cluster, &load_path, 0, slice).await;
         let request = cluster.build_request(0, Method::POST, &format!("{path}/events"));
         Reply::receive(request.header("content-type", "text/csv").body(batch)).await.expect_json();
-        assert_eq!(
-            cluster.send(Method::POST, &format!("{load_path}/commit"), "").await.status,
-            status,
-            "{slice}{batch}"
-        );
-        if status == 409 {
-            let load_path = begin_load(&cluster, REPLACEMENT).await;
-            add_part(&cluster, &load_path, 0, slice).await;
-            cluster.send(Method::POST, &format!("{load_path}/commit"), "").await.expect_json();
-        }
+        assert_eq!(cluster.send(Method::POST, &format!("{load_path}/commit"), "").await.status, 409, "{slice}{batch}");
+        let load_path = begin_load(&cluster, REPLACEMENT).await;
+        add_part(&cluster, &load_path, 0, slice).await;
+        cluster.send(Method::POST, &format!("{load_path}/commit"), "").await.expect_json();
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_commit_is_refused_only_if_its_slice_would_now_be_refused_for_another_reading() {
+async fn a_commit_is_refused_if_a_batch_has_stored_its_event_with_any_values() {
     let cluster = TestCluster::start_single_node().await;
     let path = format!("/v1/datasets/{DATASET}");
     let build_body = |values| &*format!("timestamp,event_type,user_id,price,label\n2026-11-01,buy,{values}\n").leak();
-    for (slice, batch, status) in [
-        ("ana,1.250,\n2026-11-01,buy,bo,0.5,", "ana,1250,", 409),
-        ("ana,1.25,\n2026-11-01,buy,bo,1.250,", "ana,1250,", 200),
-        ("ana,1.250,\n2026-11-01,buy,bo,0.5,", "ana,1250,\n2026-11-01,buy,ana,1.25,", 200),
-        ("ana,1,NA", "ana,1,", 409),
-        ("ana,1,NA", "ana,2,", 200),
+    for (slice, batch) in [
+        ("ana,1.250,\n2026-11-01,buy,bo,0.5,", "ana,1250,"),
+        ("ana,1.25,\n2026-11-01,buy,bo,1.250,", "ana,1250,"),
+        ("ana,1.250,\n2026-11-01,buy,bo,0.5,", "ana,1250,\n2026-11-01,buy,ana,1.25,"),
+        ("ana,1,NA", "ana,1,"),
+        ("ana,1,NA", "ana,2,"),
     ] {
         cluster.send(Method::DELETE, &path, "").await.expect_json();
         cluster
@@ -119,11 +111,7 @@ async fn a_commit_is_refused_only_if_its_slice_would_now_be_refused_for_another_
         add_part(&cluster, &load_path, 0, build_body(slice)).await;
         let request = cluster.build_request(0, Method::POST, &format!("{path}/events"));
         Reply::receive(request.header("content-type", "text/csv").body(build_body(batch))).await.expect_json();
-        assert_eq!(
-            cluster.send(Method::POST, &format!("{load_path}/commit"), "").await.status,
-            status,
-            "{slice} {batch}"
-        );
+        assert_eq!(cluster.send(Method::POST, &format!("{load_path}/commit"), "").await.status, 409, "{slice} {batch}");
         let dataset = cluster.send(Method::GET, &path, "").await.expect_json();
         assert_eq!(dataset["properties"].as_object().unwrap().len(), 2);
     }

@@ -68,7 +68,7 @@ impl QueryService {
         });
         let QueryEntry { id, caller, cancellation, .. } = &*registration.entry;
         let execution = async {
-            let outcome = cancellation.run_until_cancelled(self.node.query(dataset, query_json)).await;
+            let outcome = cancellation.run_until_cancelled(self.node.query_as(principal, dataset, query_json)).await;
             outcome.ok_or_else(|| Error::new(ErrorCode::Cancelled, format!("query {id} was cancelled")))?
         };
         run_audited_query(&self.environment, &self.node, (caller, dataset, Some(id)), query_json, execution).await

@@ -31,15 +31,16 @@ impl QueryService {
         let sequences = tables.iter().filter_map(|table| find_sequence(table)).collect();
         let mut summaries = Vec::new();
         for table in tables {
-            summaries.push(self.summarize_table(&table, snapshot).await?);
+            summaries.push(self.summarize_table(principal, &table, snapshot).await?);
         }
         Ok(TableList { snapshot: snapshot.0, tables: summaries, sequences })
     }
 
-    async fn summarize_table(&self, table: &Table, snapshot: Sequence) -> Result<TableSummary> {
+    async fn summarize_table(&self, principal: &Principal, table: &Table, snapshot: Sequence) -> Result<TableSummary> {
         let (storage_id, query_json) =
             (get_storage_id(table), format!(r#"{{"type": "count", "snapshot": {snapshot}}}"#));
-        let row_count = self.node.query(&format_storage_name(storage_id), &query_json).await?.stats.event_count;
+        let row_count =
+            self.node.query_as(principal, &format_storage_name(storage_id), &query_json).await?.stats.event_count;
         let TableDefinition { name, key, columns } = table.into();
         let has_losses = self.node.catalog().get_state().iter_effective_losses(storage_id).next().is_some();
         let warning =

@@ -74,7 +74,7 @@ impl WriteService {
                     TableDefinition::from(&**table).check_audience()?;
                 }
                 let options = create_commit_options(key, is_create_only);
-                let execution = self.node.save_audience(dataset, &name, query_json, options);
+                let execution = self.node.save_audience(principal, dataset, &name, query_json, options);
                 run_audited_query(
                     &self.environment,
                     &self.node,
