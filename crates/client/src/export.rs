@@ -7,7 +7,7 @@ use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response};
 
 use crate::connection::{Connection, Route, parse_header};
-use crate::wire::{Dataset, ExportFilter, Pin, PinRenewal, PinRequest, SNAPSHOT_HEADER};
+use crate::wire::{Dataset, ExportFilter, Pin, PinRenewal, PinRequest, SNAPSHOT_HEADER, WARNING_HEADER};
 use crate::{Client, ClientError};
 
 /// An export in progress.
@@ -19,6 +19,12 @@ pub struct Export {
 }
 
 impl Export {
+    /// Returns the remarks on the file's content.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let values = self.response.headers().get_all(WARNING_HEADER);
+        values.iter().map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned()).collect()
+    }
+
     /// Returns the next bytes of the file, or `None` once it is complete. After an error, the file is incomplete.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
         self.connection.read_chunk(&mut self.response).await

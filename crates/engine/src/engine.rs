@@ -11,12 +11,13 @@ use crate::derived::derive_fields;
 use crate::dictionary::DictionaryCache;
 use crate::partial::ScanSummary;
 use crate::pool::Pool;
-use crate::request::{Round, list_event_types};
+use crate::request::Round;
 use crate::round_cache::RoundCache;
 use crate::scan::Plan;
 use crate::scan_output::ScanOutput;
 use crate::tasks::Tasks;
 use crate::top_groups::GroupRound;
+use crate::warnings::Observations;
 use crate::{Evictor, MemoryPool, Partial, Reservation, ScanControl, ScanError, ScanRequest};
 
 /// The scan threads and caches of one node.
@@ -158,10 +159,10 @@ impl Engine {
         let evict_finished_outputs = &|| self.outputs.evict_finished_entries();
         let output =
             analysis.scan(&Scan { request, plan: &plan, pool: &self.pool, control, evict_finished_outputs })?;
-        let known_event_types =
-            list_event_types(query).into_iter().filter(|name| plan.event_types.contains(name)).cloned().collect();
-        let mut summary = ScanSummary { known_event_types, ..ScanSummary::default() };
-        for (snapshot, range) in control.list_kept_inputs(inputs) {
+        let inputs = control.list_kept_inputs(inputs);
+        let observations = Observations::collect(query, &inputs, |name| plan.event_types.contains(name))?;
+        let mut summary = ScanSummary { observations, ..ScanSummary::default() };
+        for (snapshot, range) in inputs {
             summary.event_count += snapshot.count_events_in(range)?;
             if let Some(bound) = request.timestamp_bound {
                 summary.latest_timestamp = summary.latest_timestamp.max(snapshot.find_latest_timestamp(range, bound)?);

@@ -26,6 +26,7 @@ mod scan_output;
 mod tail;
 mod tasks;
 mod top_groups;
+mod warnings;
 
 pub use control::{PoolUsage, ScanControl, ScanError};
 pub use derived::{LookupTable, TableRows};

@@ -1,7 +1,5 @@
 //! The aggregate that a node returns for one round.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use userseq_model::{Result, Timestamp};
 
@@ -9,6 +7,7 @@ use crate::Reservation;
 use crate::analyses::paths::PathPartial;
 use crate::lookups::{Page, UserRanking};
 use crate::top_groups::GroupPartial;
+use crate::warnings::Observations;
 
 /// The aggregate of the users in some hash ranges.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -24,8 +23,7 @@ pub struct Partial {
 pub(crate) struct ScanSummary {
     /// The number of events in the hash ranges, whether or not the query read them.
     pub event_count: u64,
-    /// The event types that the query names and the scanned runs hold.
-    pub known_event_types: BTreeSet<String>,
+    pub observations: Observations,
     /// The greatest timestamp up to the request's bound, if it has one.
     pub latest_timestamp: Option<Timestamp>,
 }
@@ -82,7 +80,7 @@ impl Partial {
     /// aggregate of another shape is dropped.
     pub fn merge(&mut self, other: Self) {
         self.summary.event_count = self.summary.event_count.wrapping_add(other.summary.event_count);
-        self.summary.known_event_types.extend(other.summary.known_event_types);
+        self.summary.observations.merge(other.summary.observations);
         self.summary.latest_timestamp = self.summary.latest_timestamp.max(other.summary.latest_timestamp);
         match (&mut self.aggregate, other.aggregate) {
             (Aggregate::Groups(groups), Aggregate::Groups(other)) => groups.merge(other),

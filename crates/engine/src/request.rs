@@ -1,6 +1,5 @@
 //! The request that travels to the nodes, and how the aggregate of a round becomes a result or the next request.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -223,9 +222,7 @@ impl ScanRequest {
             Some(_) => Ok(Conclusion::Done(aggregate.into_users().build_result(|_| None))),
             None => get_analysis(query).conclude_round(self, aggregate, complete_until),
         })??;
-        let unknown_types =
-            list_event_types(query).into_iter().filter(|name| !summary.known_event_types.contains(*name));
-        let warnings = unknown_types.map(|name| format!("the dataset has no events of type {name:?}")).collect();
+        let warnings = summary.observations.list_warnings(query);
         Ok(match conclusion {
             Conclusion::Done(mut result) => {
                 mark_rows(query, &mut result, complete_until);
@@ -234,9 +231,4 @@ impl ScanRequest {
             Conclusion::NextRound(request) => Outcome::NextRound(request),
         })
     }
-}
-
-/// Returns the event types that the matchers of `query` name.
-pub(crate) fn list_event_types(query: &Query) -> BTreeSet<&String> {
-    query.list_matchers().into_iter().flat_map(|matcher| matcher.event_types.iter().flatten()).collect()
 }

@@ -9,6 +9,8 @@ use tempfile::NamedTempFile;
 use userseq_client::Export;
 use userseq_formats::Format;
 
+use crate::render::escape_text;
+
 /// Returns the format that the extension of `path` names, or CSV for `-`.
 pub fn find_file_format(path: &Path) -> Result<Format> {
     if path == "-" {
@@ -22,6 +24,9 @@ pub fn find_file_format(path: &Path) -> Result<Format> {
 
 /// Writes `download` to `path`, or to standard output for `-`. The file appears only once it is complete and durable.
 pub async fn save_download(download: Export, path: &Path) -> Result<()> {
+    for warning in download.list_warnings() {
+        eprintln!("warning: {}", escape_text(&warning));
+    }
     if path == "-" {
         return match copy_chunks(download, &mut io::stdout()).await {
             Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => Ok(()),

@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 from playwright.sync_api import expect
 
-from events import START, create_event, create_events
+from events import MARKUP, START, create_event, create_events
 from harness import Workbench
 
 IMPRESSION, CLICK, PURCHASE = ({"event": name} for name in ["impression", "click", "purchase"])
@@ -235,9 +235,12 @@ def test_unapplied_text_outlasts_the_page_and_blocks_the_download(workbench: Wor
 
 
 def test_a_held_computed_property_without_values_is_named(workbench: Workbench) -> None:
-    computed = [{"name": "initial", "property": "campaign", "extract": "^(.)"}]
-    workbench.open_query({**FUNNEL, "computed": computed, "hold_constant": {"property": "initial"}})
-    expect(workbench.page.locator(".warning")).to_contain_text("No event of step 3 has initial")
+    computed = [{"name": "initial", "property": "campaign", "extract": "^(s)"}]
+    query = {**FUNNEL, "computed": computed, "hold_constant": {"property": "initial"}}
+    workbench.open_query(query)
+    expect(workbench.page.locator(".warning")).to_contain_text('type "purchase" has the property "campaign"')
+    workbench.open_query({**query, "steps": [CLICK, {"event": MARKUP}]})
+    expect(workbench.page.locator(".warning")).to_contain_text("No event of step 2 has initial")
 
 
 @pytest.mark.parametrize(

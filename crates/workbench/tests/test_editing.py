@@ -47,7 +47,7 @@ def test_a_new_step_is_not_held_and_a_held_step_without_the_property_is_named(wo
     workbench.find_button("Add step").click()
     workbench.expect_column(1, ["20", "12", "12"])
     workbench.open_query({**FUNNEL, **hold})
-    expect(workbench.page.locator(".warning")).to_contain_text("No event of step 3 has campaign")
+    expect(workbench.page.locator(".warning")).to_contain_text('type "purchase" has the property "campaign"')
 
 
 @pytest.mark.parametrize("query", [{**FUNNEL, "steps": [CLICK, PURCHASE]}, {"type": "count", "events": CLICK}])

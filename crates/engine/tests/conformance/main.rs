@@ -74,7 +74,8 @@ impl StoredDataset {
             let snapshots = layout.get_snapshots(case.sequence)?;
             let answer = scatter_query(case, &snapshots, layout.user_hashes(), &mut self.random);
             let mut answer = answer.with_context(|| format!("layout {layout}"))?;
-            self.event_types.check_warnings(case, &std::mem::take(&mut answer.warnings))?;
+            let type_warnings = answer.warnings.extract_if(.., |warning| warning.starts_with("the dataset has no"));
+            self.event_types.check_warnings(case, &Vec::from_iter(type_warnings))?;
             answers.push(answer);
             let (first, last) = (&answers[0], &answers[answers.len() - 1]);
             ensure!(first == last, "the plain layout gives\n{first:?}\nbut layout {layout} gives\n{last:?}");
@@ -119,6 +120,7 @@ impl TestDataset for StoredDataset {
         let stored_count = self.layouts[0].count_events(self.sequence)?;
         ensure!(answer.event_count == stored_count, "event_count is {}, expected {stored_count}", answer.event_count);
         log_answer(json, &answer)?;
+        self.check_property_warning(&case)?;
         self.earlier_answers.push((case, answer.clone()));
         Ok((answer.result, watermark))
     }

@@ -1,12 +1,15 @@
-//! Decides which warnings about unknown event types an answer must have, and which it must not.
+//! Decides which warnings about unknown event types and absent properties an answer must have, and which it must not.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use userseq_model::{Event, EventBatch, Schema};
+use rand::seq::IteratorRandom;
+use serde_json::json;
+use userseq_model::{Event, EventBatch, QueryResult, Schema};
 use userseq_reference::{Commit, Dataset};
 use userseq_testkit::{CommitKind, parse_query};
 
+use crate::StoredDataset;
 use crate::scatter::QueryCase;
 
 /// The event types of each snapshot of a dataset.
@@ -32,8 +35,7 @@ impl EventTypeHistory {
         self.types_by_sequence.insert(sequence, names);
     }
 
-    /// A type that no commit has must get a warning, and one that the snapshot has must not. A type that only deleted
-    /// events or later commits have may get one, depending on the merges so far.
+    /// Exactly the types that the snapshot lacks must get a warning.
     pub fn check_warnings(&self, case: &QueryCase, warnings: &[String]) -> Result<()> {
         let query = parse_query(&case.json, &case.schema)?;
         let names: BTreeSet<&String> =
@@ -41,13 +43,31 @@ impl EventTypeHistory {
         let mut expected = Vec::new();
         for name in names {
             let warning = format!("the dataset has no events of type {name:?}");
-            let is_committed = self.types_by_sequence.values().any(|types| types.contains(name));
             let is_visible = self.types_by_sequence.get(&case.sequence).is_some_and(|types| types.contains(name));
-            if !is_committed || !is_visible && warnings.contains(&warning) {
+            if !is_visible {
                 expected.push(warning);
             }
         }
         ensure!(warnings == expected, "warnings are {warnings:?}, expected {expected:?}");
+        Ok(())
+    }
+}
+
+impl StoredDataset {
+    /// Checks, for a random type and property, that the warning appears exactly if no event of the snapshot has both.
+    pub fn check_property_warning(&mut self, case: &QueryCase) -> Result<()> {
+        let event_types = self.event_types.types_by_sequence.get(&case.sequence).into_iter().flatten();
+        let event_type = event_types.choose(&mut self.random);
+        let Some((event_type, property)) = event_type.zip(case.schema.properties.iter().choose(&mut self.random))
+        else {
+            return Ok(());
+        };
+        let events = json!({"event": event_type, "where": [{"property": property.name, "op": "is_not_null"}]});
+        let json = json!({"type": "count", "events": events}).to_string();
+        let answer =
+            self.query_layouts(&QueryCase { json, schema: case.schema.clone(), tables: case.tables.clone(), ..*case })?;
+        let QueryResult::Count { rows, .. } = &answer.result else { unreachable!("the query is a count") };
+        ensure!(answer.warnings.len() == usize::from(rows[0].events == 0), "{events} gives {answer:?}");
         Ok(())
     }
 }

@@ -74,6 +74,8 @@ pub struct Query {
     pub limit: usize,
     /// The conditions that a user must all pass.
     pub user_filters: Vec<UserFilter>,
+    /// Whether the query has `first_time`, which is among `user_filters` too.
+    pub is_first_time: bool,
     /// The fields that are not stored. The one at offset `i` has the index [`FIRST_DERIVED_INDEX`] plus `i`.
     pub derived_fields: Vec<DerivedField>,
     /// Wait until this sequence is visible.
@@ -293,6 +295,11 @@ impl Query {
 
     /// Returns every matcher of the query, alternatives and those of the user filters included.
     pub fn list_matchers(&self) -> Vec<&Matcher> {
+        self.list_root_matchers().into_iter().flat_map(Matcher::list_nested_matchers).collect()
+    }
+
+    /// Like [`Self::list_matchers`], without the alternatives.
+    pub fn list_root_matchers(&self) -> Vec<&Matcher> {
         let mut matchers: Vec<&Matcher> = match &self.analysis {
             Analysis::Count(count) => vec![&count.events],
             Analysis::Users(Users { events }) | Analysis::Timeline(Timeline { events, .. }) => vec![events],
@@ -307,7 +314,7 @@ impl Query {
             }
         };
         matchers.extend(self.user_filters.iter().map(|filter| &filter.matcher));
-        matchers.into_iter().flat_map(Matcher::list_nested_matchers).collect()
+        matchers
     }
 
     /// Returns the query with no limit on the users of its `sample`, or else of its result.

@@ -143,6 +143,7 @@ impl CommonFields {
             // The rank of a row depends on the users who are scanned, so a sample may cut no row.
             limit: if sample.is_some() { MAX_LIMIT } else { limit },
             user_filters,
+            is_first_time: false,
             derived_fields: fields.context.derived_fields.take(),
             min_snapshot: self.min_snapshot,
             snapshot: self.snapshot,
@@ -156,6 +157,7 @@ impl CommonFields {
 /// Adds to `query` the user filter that rejects the users with a match of `matcher` before its range.
 pub(super) fn exclude_earlier_users(fields: &Fields, mut query: Query, matcher: Option<Matcher>) -> Result<Query> {
     let range = UNBOUNDED_RANGE.start..query.range.start;
+    query.is_first_time = matcher.is_some();
     query.user_filters.extend(matcher.filter(|_| !range.is_empty()).map(|matcher| UserFilter {
         matcher,
         counts: 0..=0,

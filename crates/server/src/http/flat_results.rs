@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use axum::response::{IntoResponse, Response};
+use axum::response::{AppendHeaders, IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
-use userseq_api::{LAG_HEADER, WATERMARK_HEADER};
+use userseq_api::{LAG_HEADER, WARNING_HEADER, WATERMARK_HEADER};
 use userseq_cluster::{Answer, describe_losses};
 use userseq_formats::{Format, RowWriter};
 use userseq_model::query::Scope;
@@ -17,6 +17,9 @@ use super::download::{PendingOutput, ResultBody, stream_file};
 const CHUNK_RECORD_COUNT: usize = 16 << 10;
 /// A chunk ends early once it has this much text. Each record has its own copy of its group's strings.
 const CHUNK_TEXT_BYTES: usize = 8 << 20;
+/// Clients and proxies limit the size of a response's headers.
+const MAX_WARNING_HEADER_COUNT: usize = 10;
+const MAX_WARNING_LENGTH: usize = 300;
 
 /// The limits that a query sets itself.
 #[derive(Deserialize)]
@@ -81,6 +84,8 @@ pub(super) fn send_flat_result(
     let writer = Some(RowWriter::new(output.clone(), format, layout.columns.clone())?);
     let headers =
         [(WATERMARK_HEADER, format_timestamp(answer.watermark)), (LAG_HEADER, answer.lag_seconds.to_string())];
+    let warnings =
+        AppendHeaders(format_warnings(&answer.warnings).into_iter().map(|text| (WARNING_HEADER, text.into_bytes())));
     let pool = answer.get_memory_pool().clone();
     let (encoder, environment) = (Encoder { answer, layout, next_row: 0, writer, output }, api.environment.clone());
     let encode = move |encoder: Encoder| {
@@ -88,5 +93,12 @@ pub(super) fn send_flat_result(
         async move { environment.run_blocking(|| encoder.encode_next_chunk()).await }
     };
     let chunks = ResultBody::new(&pool, futures::stream::try_unfold(encoder, encode));
-    Ok((headers, stream_file(format, snapshot, chunks)).into_response())
+    Ok((headers, warnings, stream_file(format, snapshot, chunks)).into_response())
+}
+
+/// Returns `warnings` as header values.
+fn format_warnings(warnings: &[String]) -> Vec<String> {
+    let (listed, omitted) = warnings.split_at(warnings.len().min(MAX_WARNING_HEADER_COUNT));
+    let values = listed.iter().map(|warning| format!("{warning:.MAX_WARNING_LENGTH$}").replace(char::is_control, " "));
+    values.chain((!omitted.is_empty()).then(|| format!("the JSON form has {} more warnings", omitted.len()))).collect()
 }

@@ -4,6 +4,7 @@ mod block;
 mod dictionary;
 mod entry_dictionaries;
 mod index;
+mod presence;
 mod property_order;
 mod read_ahead;
 mod reader;

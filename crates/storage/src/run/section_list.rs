@@ -159,8 +159,20 @@ impl SectionList {
 
     /// Iterates over the sections, decoding one page at a time.
     pub fn iter(&self) -> impl Iterator<Item = SharedSection> {
-        let pages =
-            [self.decoded_page.clone()].into_iter().chain(self.compressed_pages.iter().map(CompressedPage::decode));
+        self.iter_pages(|_| true)
+    }
+
+    /// Like [`Self::iter`], for the sections of the sorted `type_codes`. It decodes no other page.
+    pub fn iter_types(&self, type_codes: &[u32]) -> impl Iterator<Item = SharedSection> {
+        let is_selected = |type_code: u32| type_codes.binary_search(&type_code).is_ok();
+        let sections =
+            self.iter_pages(move |page| page.row_counts.iter().any(|(type_code, _)| is_selected(*type_code)));
+        sections.filter(move |section| is_selected(section.type_code))
+    }
+
+    fn iter_pages(&self, is_selected: impl Fn(&&CompressedPage) -> bool) -> impl Iterator<Item = SharedSection> {
+        let pages = self.compressed_pages.iter().filter(is_selected).map(CompressedPage::decode);
+        let pages = [self.decoded_page.clone()].into_iter().chain(pages);
         pages.flat_map(|page| (0..page.len()).map(move |index| SharedSection { page: page.clone(), index }))
     }
 

@@ -28,3 +28,4 @@ mod security;
 mod shell;
 mod tables;
 mod upgrade;
+mod warnings;

@@ -57,8 +57,9 @@ export function replaceSteps(query, steps) {
   return removedRules;
 }
 
-/** Resolves to a warning for each held step whose events never have the property, so that nobody can reach it. */
+/** Resolves to a warning for each held step whose matches never have a value, unless the answer already says why. */
 export async function loadWarnings({ dataset, query, response, rows, signal }) {
+  if (response.warnings.some((warning) => warning.startsWith("no event "))) return [];
   const checkStep = async (number) => {
     const [{ event, where, any }, { property }] = [query.steps[number - 1], query.hold_constant];
     const events = { event, any, where: [...toList(where), { property, op: "is_not_null" }] };
