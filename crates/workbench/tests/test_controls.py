@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from events import MARKUP, START, create_event, create_events
-from harness import Workbench
+from harness import Workbench, wait_until
 
 IMPRESSION, CLICK, PURCHASE = ({"event": name} for name in ["impression", "click", "purchase"])
 FUNNEL = {"type": "funnel", "steps": [IMPRESSION, CLICK, PURCHASE]}
@@ -103,11 +103,42 @@ def test_a_held_value_goes_when_its_steps_are_separated(workbench: Workbench) ->
     workbench.expect_column(1, [str(count_users("impression")), str(count_users("purchase")), "0"])
 
 
-def test_the_breakdown_follows_the_first_step(workbench: Workbench) -> None:
-    workbench.open_query({"type": "funnel", "steps": [CLICK, IMPRESSION], "breakdown": ["event_type"]})
+def test_a_breakdown_stays_at_step_1_and_follows_a_later_step(workbench: Workbench) -> None:
+    query = {"type": "funnel", "steps": [CLICK, IMPRESSION], "breakdown": ["event_type"]}
+    workbench.open_query(query)
+    workbench.find_button("Move up").last.click()
+    expect(workbench.page.locator("tbody td")).to_contain_text(["impression", str(count_users("impression"))])
+    assert workbench.read_query() == {**query, "steps": [IMPRESSION, CLICK]}
+
+    workbench.open_query({**query, "steps": [IMPRESSION, PURCHASE, CLICK], "breakdown_step": 3})
     workbench.find_button("Move up").last.click()
     expect(workbench.page.locator("tbody td")).to_contain_text(["click", str(count_users("click"))])
     assert workbench.read_query()["breakdown_step"] == 2
+
+
+@pytest.mark.parametrize(("name", "value"), [("account", 7199), ("revenue", 10.2), ("campaign", "spr")])
+def test_enter_picks_exactly_the_typed_value(workbench: Workbench, name: str, value: object) -> None:
+    workbench.open_query({"type": "count", "events": {"where": [{"property": name, "op": "in", "value": []}]}})
+    workbench.find_button("Choose…").click()
+    workbench.page.get_by_label(f"Search {name}").fill(str(value))
+    workbench.page.keyboard.press("Enter")
+    expect(workbench.find_button("Choose…")).to_have_count(0)
+    wait_until(lambda: workbench.read_query()["events"]["where"][0]["value"])
+    assert workbench.read_query()["events"]["where"][0]["value"] == [value]
+
+
+def test_enter_picks_no_zone_that_only_contains_the_text(workbench: Workbench) -> None:
+    page = workbench.page
+    workbench.open_query(FUNNEL)
+    page.locator("[data-field=timezone] button").click()
+    for text in ["EST", "MST"]:
+        page.get_by_label("Search time zones").fill(text)
+        page.keyboard.press("Enter")
+        expect(page.get_by_text(f"“{text}” is not a choice")).to_be_in_viewport()
+    assert workbench.read_query() == FUNNEL
+    page.keyboard.press("ArrowDown")
+    page.keyboard.press("Enter")
+    expect(page.locator("[data-field=timezone] button")).to_have_text("Europe/Amsterdam")
 
 
 def test_a_double_click_removes_one_step(workbench: Workbench) -> None:

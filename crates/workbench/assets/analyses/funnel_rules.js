@@ -8,12 +8,6 @@ function listHeldSteps({ hold_constant: hold, steps }) {
   return hold ? (hold.steps ?? steps.map((_, index) => index + 1)) : [];
 }
 
-/** Returns whether the other options of a funnel can be combined with a `breakdown_step` above 1. */
-function allowsLaterBreakdownStep({ interval, time_to_convert, attempts, first_time, hold_constant, order }) {
-  const isHeldInSequence = hold_constant && order !== "adjacent";
-  return !(interval || time_to_convert || attempts === "first" || first_time || isHeldInSequence);
-}
-
 /**
  * Replaces the steps of `query` by `steps`, which holds the same objects in any order, less or plus some. Returns the
  * names of the rules that it removed because their steps are gone or at positions that the query does not allow.
@@ -45,11 +39,10 @@ export function replaceSteps(query, steps) {
   if (exclusions.length > 0) query.exclude = exclusions;
   else delete query.exclude;
 
-  // In any order, every step gives the group.
-  if (toList(query.breakdown).length > 0 && query.order !== "any") {
-    query.breakdown_step = renumber(query.breakdown_step ?? 1);
-    if (query.breakdown_step === 0 || (query.breakdown_step > 1 && !allowsLaterBreakdownStep(query)))
-      removeRule(query, "breakdown_step", "the step of the breakdown");
+  // A later step would leave out the users who do not reach it, so a breakdown at step 1 stays there.
+  if (query.breakdown_step > 1) {
+    query.breakdown_step = renumber(query.breakdown_step);
+    if (query.breakdown_step === 0) removeRule(query, "breakdown_step", "the step of the breakdown");
     if (query.breakdown_step === 1) delete query.breakdown_step;
   }
   if (steps[0].within) removeRule(steps[0], "within", `the time limit of ${describeMatcher(steps[0])}`);

@@ -132,6 +132,7 @@ function createTimeZonePicker(form, query) {
   const zones = new Set(["UTC", localZone, ...Intl.supportedValuesOf("timeZone").map(renameZone)]);
   return createPickerButton(query.timezone ?? "UTC", {
     label: "Search time zones",
+    isExact: true,
     listChoices: () => [...zones].map((zone) => ({ value: zone, label: zone, detail: zone === localZone && "local" })),
     isSelected: (zone) => zone === (query.timezone ?? "UTC"),
     onPick: (zone) => form.setField(query, "timezone", zone === "UTC" ? undefined : zone),

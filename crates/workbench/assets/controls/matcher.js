@@ -28,6 +28,7 @@ function describeValuePicker(dataset, property, event, firstChoices = []) {
       ...firstChoices,
       ...(await suggestValues(dataset, property, { event, searchText })).map(toChoice),
     ],
+    isExact: property !== "event_type",
     parseCustom: { string: String, integer: parseNumber, decimal: parseNumber }[getPropertyType(dataset, property)],
   };
 }

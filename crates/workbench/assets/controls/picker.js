@@ -25,8 +25,10 @@ function positionPopover(popover, anchor) {
  * - `parseCustom(searchText)`, if given, returns the value that typed text stands for, or undefined.
  * - `onPick(value)` receives the choice. `isSelected(value)` marks choices.
  * - With `onToggle(value)`, each choice also has a checkbox, which calls it and keeps the picker open.
+ * - Enter picks what was typed, or else the only choice that starts with it. With `isExact`, it completes nothing.
  */
-export function openPicker(anchor, { label, listChoices, parseCustom, onPick, onToggle, isSelected = () => false }) {
+export function openPicker(anchor, options) {
+  const { label, listChoices, parseCustom, onPick, onToggle, isExact, isSelected = () => false } = options;
   let [choices, activeIndex, searchTimer, pendingSearch] = [[], 0, 0, null];
   const input = html.input({ type: "search", placeholder: label, "aria-label": label, autocomplete: "off" });
   const list = html.div({ class: "choices", role: "listbox" }, html.p({}, "Loading…"));
@@ -73,8 +75,11 @@ export function openPicker(anchor, { label, listChoices, parseCustom, onPick, on
     const matches = listed.filter((choice) => normalizeText(choice.label).includes(normalizeText(text)));
     choices = matches.toSorted((left, right) => (right.label === text) - (left.label === text));
     const value = text === "" || choices[0]?.label === text ? undefined : parseCustom?.(text);
-    if (value !== undefined) choices.push({ value, label: text, detail: "as typed" });
-    [activeIndex, pendingSearch] = [0, null];
+    if (value !== undefined) choices.unshift({ value, label: text, detail: "as typed" });
+    const completions = matches.filter((choice) => normalizeText(choice.label).startsWith(normalizeText(text)));
+    if (!isExact && completions.length === 1) activeIndex = choices.indexOf(completions[0]);
+    else activeIndex = text === "" || choices[0]?.label === text ? 0 : -1;
+    pendingSearch = null;
     renderChoices(errorMessage);
   }
 
@@ -84,8 +89,12 @@ export function openPicker(anchor, { label, listChoices, parseCustom, onPick, on
     event.preventDefault();
     await pendingSearch;
     if (choices.length === 0) return;
+    if (!step && activeIndex < 0) {
+      renderChoices(`“${input.value}” is not a choice. Select one from the list.`);
+      return list.lastChild.scrollIntoView({ block: "nearest" });
+    }
     if (!step) return pickChoice(choices[activeIndex]);
-    activeIndex = (activeIndex + step + choices.length) % choices.length;
+    activeIndex = (Math.max(activeIndex + step, -1) + choices.length) % choices.length;
     renderChoices();
     list.children[activeIndex].scrollIntoView({ block: "nearest" });
   }
