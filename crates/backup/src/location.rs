@@ -1,7 +1,6 @@
 //! A directory, or a prefix in an S3 bucket.
 
 use std::fmt;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +8,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
-use userseq_s3::S3Url;
+use userseq_s3::{Bucket, S3Url};
 
 use crate::{BackupError, Result};
 
@@ -19,8 +18,12 @@ const STAGING_PREFIX: &str = ".unfinished-";
 /// Where the files of one backup or export are. A file appears whole and durable, or not at all.
 pub struct Location {
     name: String,
-    store: Arc<dyn ObjectStore>,
-    is_local: bool,
+    store: Store,
+}
+
+enum Store {
+    Directory(PrefixStore<LocalFileSystem>),
+    S3 { bucket: Box<Bucket>, prefix: Path },
 }
 
 impl Location {
@@ -28,46 +31,59 @@ impl Location {
     /// directory is created by the first write. A request to S3 is repeated for `retry_timeout`.
     pub fn open(name: &str, retry_timeout: Duration) -> Result<Self> {
         let refuse = |reason: &dyn fmt::Display| BackupError::Refused(format!("invalid location {name:?}: {reason}"));
-        let store: Arc<dyn ObjectStore> = match name.split_once("://") {
+        let store = match name.split_once("://") {
             Some(("s3", _)) => {
                 let url: S3Url = name.parse()?;
-                Arc::new(PrefixStore::new(url.open_bucket(retry_timeout)?, url.path))
+                Store::S3 { bucket: Box::new(url.open_bucket(retry_timeout)?), prefix: url.path }
             }
             Some(_) => return Err(refuse(&"expected a directory or s3://BUCKET/PREFIX")),
             None => {
                 let prefix = resolve_directory(name.as_ref()).map_err(|error| refuse(&error))?;
                 let prefix = Path::from_absolute_path(prefix).map_err(|error| refuse(&error))?;
-                Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix))
+                Store::Directory(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix))
             }
         };
-        Ok(Self { name: name.trim_end_matches('/').to_owned(), store, is_local: !name.contains("://") })
+        Ok(Self { name: name.trim_end_matches('/').to_owned(), store })
     }
 
     /// Returns the names of the files and the directories.
     pub(crate) async fn list_files(&self) -> Result<Vec<String>> {
-        let listing = self.store.list_with_delimiter(None).await?;
-        let paths = listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
+        let pages = match &self.store {
+            Store::Directory(directory) => vec![directory.list_with_delimiter(None).await?],
+            Store::S3 { bucket, prefix } => bucket.list_directory(prefix).await?,
+        };
+        let paths = pages
+            .iter()
+            .flat_map(|page| page.objects.iter().map(|object| &object.location).chain(&page.common_prefixes));
         // The root of a new ext4 file system has this directory.
         let names = paths.filter_map(Path::filename).filter(|name| *name != "lost+found");
         Ok(names.filter(|name| !name.starts_with(STAGING_PREFIX)).map(str::to_owned).collect())
     }
 
     pub(crate) async fn read_file(&self, name: &str) -> Result<Bytes> {
-        Ok(self.store.get(&name.into()).await?.bytes().await?)
+        Ok(match &self.store {
+            Store::Directory(directory) => directory.get(&name.into()).await?.bytes().await?,
+            Store::S3 { bucket, prefix } => bucket.read_object(&prefix.clone().join(name), None, None).await?.0,
+        })
     }
 
     pub(crate) async fn write_file(&self, name: &str, content: Bytes) -> Result<()> {
-        if !self.is_local {
-            return Ok(self.store.put(&name.into(), content.into()).await.map(drop)?);
+        match &self.store {
+            Store::Directory(directory) => {
+                // The library's own temporary file, which a killed process leaves behind, is named after its destination.
+                let staging_path = Path::from(format!("{STAGING_PREFIX}{name}.tmp"));
+                directory.put(&staging_path, content.into()).await?;
+                Ok(directory.rename(&staging_path, &name.into()).await?)
+            }
+            Store::S3 { bucket, prefix } => Ok(bucket.write_object(&prefix.clone().join(name), content).await?),
         }
-        // The library's own temporary file, which a killed process leaves behind, is named after its destination.
-        let staging_path = Path::from(format!("{STAGING_PREFIX}{name}.tmp"));
-        self.store.put(&staging_path, content.into()).await?;
-        Ok(self.store.rename(&staging_path, &name.into()).await?)
     }
 
     pub(crate) async fn remove_file(&self, name: &str) -> Result<()> {
-        Ok(self.store.delete(&name.into()).await?)
+        match &self.store {
+            Store::Directory(directory) => Ok(directory.delete(&name.into()).await?),
+            Store::S3 { bucket, prefix } => Ok(bucket.delete_object(&prefix.clone().join(name)).await?),
+        }
     }
 }
 

@@ -3,21 +3,18 @@
 //! Invariant: the endpoint and the credentials come from the `AWS_*` variables of this process, never from a URL or a
 //! request, and no source of credentials is contacted unless a variable names it.
 
+mod bucket;
 mod transport;
 
 use std::fmt;
 use std::str::FromStr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
-use object_store::{BackoffConfig, RetryConfig};
 
-use self::transport::{Connector, escape_key, unescape_key};
-
-const DEFAULT_REGION: &str = "us-east-1";
-const MAX_BACKOFF: Duration = Duration::from_secs(2);
+pub use self::bucket::{Bucket, is_transient};
+use self::transport::{escape_key, unescape_key};
 
 /// Each entry is a set of options that selects a source of credentials.
 const CREDENTIAL_SOURCES: [&[AmazonS3ConfigKey]; 5] = [
@@ -65,20 +62,13 @@ impl S3Url {
     }
 
     /// Creates a client of the whole bucket. It does not connect yet. A request that is throttled or fails is repeated
-    /// for `retry_timeout`.
-    pub fn open_bucket(&self, retry_timeout: Duration) -> Result<AmazonS3, S3Error> {
+    /// for `retry_timeout` from its first failure.
+    pub fn open_bucket(&self, retry_timeout: Duration) -> Result<Bucket, S3Error> {
         let builder = AmazonS3Builder::from_env().with_bucket_name(&self.bucket);
         if !has_credentials(&builder) {
             return Err(S3Error::MissingCredentials);
         }
-        let region = builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| DEFAULT_REGION.to_owned());
-        let connector = Connector { region, retry_timeout, credentials: Arc::default() };
-        let backoff = BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() };
-        let builder = builder.with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout });
-        let bucket = builder.with_http_connector(connector.clone()).build();
-        let bucket = bucket.map_err(|error| S3Error::Configuration(Box::new(error)))?;
-        connector.credentials.get_or_init(|| bucket.credentials().clone());
-        Ok(bucket)
+        Bucket::open(builder, retry_timeout).map_err(|error| S3Error::Configuration(Box::new(error)))
     }
 }
 

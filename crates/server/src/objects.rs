@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryError};
+use object_store::ObjectMeta;
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 use tokio::sync::{Mutex, watch};
 use userseq_api::StoredObject;
 use userseq_formats::{TABLE_LOGS, describe_table_format, is_hidden_name};
 use userseq_model::{Error, ErrorCode, Result};
-use userseq_s3::{S3Error, S3Url};
+use userseq_s3::{Bucket, S3Error, S3Url, is_transient};
 
 const MAX_OBJECT_COUNT: usize = 100_000;
 /// The first page of a listing.
@@ -55,7 +54,7 @@ pub(crate) struct Requester<'a> {
 
 /// The allowed locations, each with a client of its bucket.
 pub(crate) struct ObjectReader {
-    locations: Vec<(AllowedLocation, AmazonS3)>,
+    locations: Vec<(AllowedLocation, Bucket)>,
     pub download_directory: PathBuf,
     disk_budget: DiskBudget,
 }
@@ -129,7 +128,7 @@ impl ObjectReader {
         })
     }
 
-    fn authorize_url(&self, requester: Requester<'_>, text: &str) -> Result<(S3Url, &AmazonS3)> {
+    fn authorize_url(&self, requester: Requester<'_>, text: &str) -> Result<(S3Url, &Bucket)> {
         let url: S3Url = text.parse().map_err(|error: S3Error| Error::invalid_request(error.to_string()))?;
         let Requester { dataset, may_write_all_datasets } = requester;
         let is_allowed = |location: &AllowedLocation| {
@@ -156,10 +155,13 @@ impl ObjectReader {
             etag: object.e_tag,
         };
         self.check_table_format(requester, &url, bucket).await?;
+        let mut missing_error = Error::new(ErrorCode::NotFound, format!("{url} has no objects"));
         if !text.ends_with('/') && !url.path.as_ref().is_empty() {
-            match bucket.head(&url.path).await {
+            match bucket.read_metadata(&url.path).await {
                 Ok(object) if object.size > 0 => return Ok(vec![describe(object)]),
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                // A policy for `ads/*` does not cover the key `ads`.
+                Err(error @ object_store::Error::PermissionDenied { .. }) => missing_error = convert_error(&url, error),
                 Err(error) => return Err(convert_error(&url, error)),
             }
         }
@@ -167,26 +169,26 @@ impl ObjectReader {
             let mut segments = object.location.prefix_match(&url.path).into_iter().flatten();
             object.size > 0 && !segments.any(|segment| is_hidden_name(segment.as_ref()))
         };
-        let listing = bucket.list(Some(&url.path)).map_err(|error| convert_error(&url, error));
+        let listing = bucket.list_objects(&url.path).map_err(|error| convert_error(&url, error));
         let listing = listing
             .try_filter_map(async |object| check_object(&url, &object).map(|()| is_data(&object).then_some(object)));
         let mut objects: Vec<StoredObject> = listing.take(MAX_OBJECT_COUNT + 1).map_ok(describe).try_collect().await?;
         objects.sort_by(|left, right| left.url.cmp(&right.url));
         match objects.len() {
-            0 => Err(Error::new(ErrorCode::NotFound, format!("{url} has no objects"))),
+            0 => Err(missing_error),
             1..=MAX_OBJECT_COUNT => Ok(objects),
             _ => Err(Error::new(ErrorCode::TooLarge, format!("{url} has more than {MAX_OBJECT_COUNT} objects"))),
         }
     }
 
     /// Fails if `url` is within a table whose log this node may list.
-    async fn check_table_format(&self, requester: Requester<'_>, url: &S3Url, bucket: &AmazonS3) -> Result<()> {
+    async fn check_table_format(&self, requester: Requester<'_>, url: &S3Url, bucket: &Bucket) -> Result<()> {
         let segments = Vec::from_iter(url.path.parts());
         for (length, (log_name, _)) in (0..segments.len()).flat_map(|length| TABLE_LOGS.map(|log| (length, log))) {
             let log = url.with_path(segments[..length].iter().cloned().chain([log_name.into()]).collect());
             if self.authorize_url(requester, &log.to_string()).is_ok() {
                 // Credentials that may list only `url` must suffice, so a refusal counts as no log.
-                let mut entries = bucket.list(Some(&log.path)).take(MAX_LOG_ENTRY_COUNT);
+                let mut entries = bucket.list_objects(&log.path).take(MAX_LOG_ENTRY_COUNT);
                 while let Some(entry) = entries.next().await {
                     match entry {
                         Ok(object) => check_object(url, &object)?,
@@ -214,12 +216,9 @@ impl ObjectReader {
         let reservation = self.disk_budget.reserve_bytes(&url, *byte_count, read_available_bytes).await?;
         let read_range = async |start: u64| {
             let range = start..(start + RANGE_BYTES).min(*byte_count);
-            let options = GetOptions { if_match: etag.clone(), range: Some(range.into()), ..GetOptions::default() };
-            let response = bucket.get_opts(&url.path, options).await.map_err(|error| convert_error(&url, error))?;
-            if response.meta.size != *byte_count {
-                return Err(create_change_error(&url));
-            }
-            response.bytes().await.map_err(|error| convert_error(&url, error))
+            let outcome = bucket.read_object(&url.path, Some(range), etag.clone()).await;
+            let (bytes, object_bytes) = outcome.map_err(|error| convert_error(&url, error))?;
+            if object_bytes == *byte_count { Ok(bytes) } else { Err(create_change_error(&url)) }
         };
         let starts = (first_byte..*byte_count).step_by(RANGE_BYTES as usize);
         let mut ranges = stream::iter(starts).map(read_range).buffered(CONCURRENT_RANGE_COUNT);
@@ -247,11 +246,6 @@ fn create_change_error(url: &S3Url) -> Error {
     Error::invalid_request(format!("{url} has changed since it was listed"))
 }
 
-/// A failure without a status is one of the connection.
-fn is_temporary(error: Option<&RetryError>) -> bool {
-    error.and_then(RetryError::status).is_none_or(|status| matches!(status.as_u16(), 408 | 429 | 500..))
-}
-
 fn convert_error(url: &S3Url, error: object_store::Error) -> Error {
     let code = match error {
         object_store::Error::Precondition { .. } => return create_change_error(url),
@@ -259,7 +253,7 @@ fn convert_error(url: &S3Url, error: object_store::Error) -> Error {
         object_store::Error::PermissionDenied { .. } | object_store::Error::Unauthenticated { .. } => {
             ErrorCode::Forbidden
         }
-        object_store::Error::Generic { ref source, .. } if is_temporary(source.downcast_ref()) => ErrorCode::Overloaded,
+        _ if is_transient(&error) => ErrorCode::Overloaded,
         _ => ErrorCode::Internal,
     };
     Error::new(code, format!("cannot read {url}: {error}"))
