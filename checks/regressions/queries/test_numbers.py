@@ -283,6 +283,9 @@ def test_tiny_bound_does_not_select_zero(cluster):
             count = count_events(build_matcher(name, bound))
             expected_count = sum(getattr(operator, name)(cost, bound) for cost in costs)
             assert count == expected_count, f"{name} {bound} matches {count} events, expected {expected_count}"
+    for name, text, expected_count in [("ge", "1e-400", 1), ("le", "-1e-400", 1), ("ge", "0e-400", 2)]:
+        query = json.dumps({"type": "count", "events": build_matcher(name, None)}).replace("null", text)
+        assert cluster.query("ads", query)[1]["rows"][0]["events"] == expected_count, query
     sequence = cluster.request("POST", f"{PATH}/deletions", {"events": build_matcher("ge", BOUND)})[1]["sequence"]
     assert count_events({}) == 2, "the deletion removed the cost 0"
 

@@ -70,12 +70,15 @@ def test_impossible_period_or_model_selector_is_refused():
     path = "/v1/datasets/ads"
     hourly_count = {"type": "count", "interval": "hour", "timezone": "Europe/Berlin"}
     attribution = {"type": "attribution", "conversion": {"event": "purchase"}, "touches": [{"event": "click"}]}
+    retention = {"type": "retention", "start": {}, "return": {}}
     # The query, the cell, the selector's field, its value in the result's row, and the value under test.
     cases = [
         ({"type": "count", "interval": "day"}, "/users", "period", "2025-06-16", "2025-06-16T00:00:00Z"),
         (hourly_count, "/users", "period", "2025-06-16T14:00:00+02:00", "2025-06-16T14:00:00"),
         (hourly_count, "/users", "period", "2025-06-16T14:00:00+02:00", "2025-06-16T12:00:00Z"),
         (attribution, "/conversions", "model", "last_touch", "linear"),
+        ({**retention, "interval": "week"}, "/cohort_size", "cohort", "2025-06-16", "2025-06-17"),
+        ({**retention, "interval": "month"}, "/cohort_size", "cohort", "2025-06-01", "2025-06-16"),
     ]
     with Cluster(1) as cluster:
         assert cluster.request("PUT", path, {})[0] == 200

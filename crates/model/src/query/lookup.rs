@@ -191,6 +191,11 @@ impl Sample {
             {
                 return Err(fields.reject(&format!("sample.rows[{index}].period"), format!("expected {expected}")));
             }
+            if let (Some(cohort), Analysis::Retention(retention)) = (row.cohort, analysis)
+                && let Some(expected) = describe_expected_period(Period::Date(cohort), retention.interval)
+            {
+                return Err(fields.reject(&format!("sample.rows[{index}].cohort"), format!("expected {expected}")));
+            }
             if row.model.is_some_and(|model| !models.contains(&model)) {
                 return Err(fields.reject(&format!("sample.rows[{index}].model"), "expected one of the query's models"));
             }

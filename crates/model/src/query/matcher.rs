@@ -160,10 +160,10 @@ impl ConditionJson {
             operands.into_iter().map(|operand| check_operand(fields, &self.property, operand)).collect()
         };
         let predicate = match self.op {
-            Operator::Ge if self.find_underflow() > 0.0 => Predicate::Greater(read_operand()?),
-            Operator::Lt if self.find_underflow() > 0.0 => Predicate::LessOrEqual(read_operand()?),
-            Operator::Le if self.find_underflow() < 0.0 => Predicate::Less(read_operand()?),
-            Operator::Gt if self.find_underflow() < 0.0 => Predicate::GreaterOrEqual(read_operand()?),
+            Operator::Ge if self.find_underflow() > 0 => Predicate::Greater(read_operand()?),
+            Operator::Lt if self.find_underflow() > 0 => Predicate::LessOrEqual(read_operand()?),
+            Operator::Le if self.find_underflow() < 0 => Predicate::Less(read_operand()?),
+            Operator::Gt if self.find_underflow() < 0 => Predicate::GreaterOrEqual(read_operand()?),
             Operator::Eq => Predicate::In(vec![read_operand()?]),
             Operator::Ne => Predicate::NotIn(vec![read_operand()?]),
             Operator::In => Predicate::In(read_operands()?),
@@ -184,10 +184,12 @@ impl ConditionJson {
         Ok(Condition { field: self.property, predicate })
     }
 
-    /// Returns `value` if it is a number that rounds to zero, such as `1e-15`, and otherwise 0.
-    fn find_underflow(&self) -> f64 {
+    /// Returns the sign of `value` if it is a number that rounds to zero, such as `1e-15`, and otherwise 0.
+    fn find_underflow(&self) -> i8 {
         let text = self.value.as_deref().map_or("", RawValue::get);
-        text.parse().ok().filter(|_| Amount::parse(text) == Some(Amount(0))).unwrap_or(0.0)
+        let mut mantissa = text.bytes().take_while(|byte| !matches!(byte, b'e' | b'E'));
+        let is_underflow = Amount::parse(text) == Some(Amount(0)) && mantissa.any(|byte| matches!(byte, b'1'..=b'9'));
+        i8::from(is_underflow) * if text.starts_with('-') { -1 } else { 1 }
     }
 
     fn decode_value(&self, fields: &Fields) -> Result<Value> {
