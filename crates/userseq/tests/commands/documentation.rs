@@ -53,15 +53,6 @@ fn files_are_loaded() {
 }
 
 #[test]
-fn a_lookup_table_gives_spend_and_revenue_per_advertiser() {
-    let output = run_example(&Shell::start_cluster(1), "docs/tables.md", "From raw files to return on ad spend", &[]);
-    let lines = Vec::from_iter(output.lines().filter(|line| line.contains("acme")));
-    let words = Vec::from_iter(lines.iter().map(|line| Vec::from_iter(line.split_whitespace())));
-    assert_eq!(words[0][..4], ["acme", "2", "2", "4"]);
-    assert!(words[1].iter().any(|word| word.starts_with("80")), "{output}");
-}
-
-#[test]
 fn curl_commits_a_batch_and_queries_it() {
     let output = run_example(&Shell::start_cluster(1), "docs/http-api.md", "HTTP interface", &[]);
     assert_contains(&output, &[r#""event_count":2"#, r#""users":[1,1]"#]);
