@@ -214,11 +214,8 @@ def test_open_replacement_does_not_block_purge_past_its_deadline():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="`override-quorum` brings back a user whose erasure only the lost voters knew"
-)
-def test_override_quorum_keeps_erasure():
-    """`override-quorum` keeps an erasure.
+def test_override_quorum_warns_of_lost_erasure_that_can_be_repeated():
+    """`override-quorum` warns of a lost erasure, which can then be repeated.
 
     Steps: three nodes and the events of two users. Kill one node, erase a user, and destroy the other two. Start the
     first and run `cluster override-quorum` and `abandon-data`.
@@ -239,14 +236,19 @@ def test_override_quorum_keeps_erasure():
         cluster.kill_nodes(*lost_indexes)
         cluster.restart_nodes(survivor)
         arguments = ["cluster", "override-quorum", "--accept-data-loss", "--url", cluster.urls[survivor]]
-        wait_until(lambda: cluster.run_command(*arguments).returncode == 0, 30, "the override")
+
+        def run_override():
+            result = cluster.run_command(*arguments)
+            assert result.stderr.startswith("warning: an override can bring erased users back")
+            return result.returncode == 0
+
+        wait_until(run_override, 30, "the override")
         arguments[1:2] = ["abandon-data", *(cluster.urls[index] for index in lost_indexes)]
         wait_until(lambda: cluster.run_command(*arguments).returncode == 0, 30, "the removal of the lost nodes")
         query = {"type": "count", "min_snapshot": 2}
         wait_until(lambda: cluster.query("ads", query, index=survivor)[0] == 200, 30, "an answer")
-        user_count = cluster.query("ads", query, index=survivor)[1]["rows"][0]["users"]
-        if user_count != 1:
-            pytest.fail(f"expected 1 user after the erasure, got {user_count}")
+        cluster.run_checked_command("erase", "ads", "ana", "--yes", "--url", cluster.urls[survivor])
+        assert cluster.query("ads", query, index=survivor)[1]["rows"][0]["users"] == 1
 
 
 @pytest.mark.slow

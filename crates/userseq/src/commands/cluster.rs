@@ -42,7 +42,7 @@ pub enum ClusterCommand {
     },
     /// Resume commits when a majority of the catalog's voters is lost for good
     OverrideQuorum {
-        /// Confirm that commits known only to the lost voters may be lost, and that those voters stay off
+        /// Confirm that commits known only to the lost voters, erasures included, may be lost, and that those voters stay off
         #[arg(long, required = true)]
         accept_data_loss: bool,
     },
@@ -64,7 +64,12 @@ impl ClusterCommand {
             Self::Launch(launch) => return launch.run().await,
             Self::Check(check) => return check.run(arguments).await,
             Self::Init { nodes } => return init_cluster(arguments, nodes.get()).await,
-            Self::OverrideQuorum { .. } => arguments.create_reader()?.override_quorum().await?,
+            Self::OverrideQuorum { .. } => {
+                eprintln!(
+                    "warning: an override can bring erased users back; repeat each erasure whose purge was not complete"
+                );
+                arguments.create_reader()?.override_quorum().await?;
+            }
             Self::AbandonData { lost_nodes, .. } => arguments.create_writer()?.abandon_data(lost_nodes).await?,
             Self::RemoveNode { node } => {
                 let _spinner = start_spinner("Draining the node");
