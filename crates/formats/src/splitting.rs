@@ -44,6 +44,16 @@ pub(crate) fn get_text(column: &PropertyColumn, row: usize) -> Option<&str> {
     }
 }
 
+/// Returns only `rows` of `batch`, with all that it records about its input.
+pub fn select_rows(batch: EventBatch, rows: &[usize]) -> EventBatch {
+    if rows.len() == batch.len() {
+        return batch;
+    }
+    let EventBatch { user_ids, timestamps, event_types, event_ids, properties, .. } =
+        copy_values(&batch, rows.iter().copied());
+    EventBatch { user_ids, timestamps, event_types, event_ids, properties, ..batch }
+}
+
 /// Returns `rows` of `batch`, with only the dictionary entries that they use.
 pub(crate) fn copy_values(batch: &EventBatch, rows: impl Iterator<Item = usize> + Clone) -> EventBatch {
     let copy_ids = |ids: &IdColumn| {

@@ -3,10 +3,10 @@
 use foldhash::HashMap;
 use userseq_model::{DEFAULT_EVENT_ORDER, DictionaryColumn, EventBatch, IdColumn, PropertyColumn, Timestamp};
 
-use crate::Generator;
 use crate::behavior::Action;
 use crate::population::User;
 use crate::properties::{Values, list_properties};
+use crate::{Generator, IdStyle, KEY_PROPERTY};
 
 /// An event as numbers.
 #[derive(Clone, Copy)]
@@ -29,19 +29,32 @@ impl Generator {
         let (start, resolution) = (self.config.start, self.config.timestamp_resolution);
         let round_timestamp =
             |event: &GeneratedEvent| event.timestamp - (event.timestamp - start).rem_euclid(resolution);
+        let key_column = self.config.has_key.then(|| (KEY_PROPERTY.to_owned(), self.move_ids_to_key(&mut event_ids)));
         let properties = list_properties(self.config.shape);
         EventBatch {
             user_ids,
             timestamps: events.iter().map(round_timestamp).collect(),
             event_types: build_dictionary(events.iter().map(|event| Some(get_type_rank(event.action))), format_type),
             event_ids,
+            source_position: None,
             rounded_value_count: 0,
             file_columns: Default::default(),
             respellings: Vec::new(),
             source_columns: Vec::new(),
             properties: properties
                 .map(|(name, values)| (name.to_string(), self.build_column(values, events)))
+                .chain(key_column)
                 .collect(),
+        }
+    }
+
+    /// Returns `event_ids` as a property, and leaves them missing.
+    fn move_ids_to_key(&self, event_ids: &mut IdColumn) -> PropertyColumn {
+        let missing_ids = IdColumn { words: vec![IdColumn::GENERATED_TAG; event_ids.len()], ..IdColumn::default() };
+        let IdColumn { words, texts, .. } = std::mem::replace(event_ids, missing_ids);
+        match self.config.id_style {
+            IdStyle::Integer => PropertyColumn::Integer(words.iter().map(|word| Some(word.cast_signed())).collect()),
+            IdStyle::Text | IdStyle::Uuid => PropertyColumn::String(texts.iter().map(Some).collect()),
         }
     }
 

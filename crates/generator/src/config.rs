@@ -90,6 +90,8 @@ pub struct Config {
     pub bot_event_count: Option<u64>,
     /// How ids are spelled.
     pub id_style: IdStyle,
+    /// Whether events have their id in the property [`KEY_PROPERTY`](crate::KEY_PROPERTY), and no `event_id`.
+    pub has_key: bool,
     /// Every timestamp is `start` plus a multiple of this many microseconds.
     pub timestamp_resolution: i64,
     /// The share of live events that arrive up to 48 hours late.
@@ -117,6 +119,7 @@ impl Default for Config {
             bot_count: 10,
             bot_event_count: None,
             id_style: IdStyle::Integer,
+            has_key: false,
             timestamp_resolution: 1_000,
             late_share: 0.05,
             duplicate_share: 0.005,

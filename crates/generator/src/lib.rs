@@ -21,12 +21,14 @@ pub use behavior::DEVICES;
 pub use config::{Config, IdStyle, Shape};
 pub use feed::{FeedPart, MAX_LATENESS};
 pub use properties::{ADVERTISER_COUNT, CHANNELS};
-use userseq_model::{Result, Schema, Timestamp};
+use userseq_model::{DeclaredKey, PropertyType, Result, Schema, Timestamp};
 
 use crate::behavior::Behavior;
 use crate::ids::Ids;
 use crate::population::Population;
 
+/// See [`Config::has_key`].
+pub const KEY_PROPERTY: &str = "request_id";
 /// The events of one part of the history or of the nightly file.
 const PART_EVENT_COUNT: u64 = 1_000_000;
 
@@ -57,7 +59,18 @@ impl Generator {
 
     /// The schema of every batch.
     pub fn schema(&self) -> Schema {
-        properties::build_schema(self.config.shape)
+        let mut schema = properties::build_schema(self.config.shape);
+        if self.config.has_key {
+            let key_type =
+                if self.config.id_style == IdStyle::Integer { PropertyType::Integer } else { PropertyType::String };
+            schema.add_property(KEY_PROPERTY, key_type).expect("the property name is valid");
+        }
+        schema
+    }
+
+    /// The key that the dataset must declare.
+    pub fn key(&self) -> DeclaredKey {
+        DeclaredKey::new(self.config.has_key.then_some(KEY_PROPERTY))
     }
 
     /// The number of users in the history, bots included. The live feed adds 2% more.

@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DictionaryColumn, Event, IdColumn, Property, PropertyColumn, PropertyType, Schema, Timestamp, Value};
+use crate::{
+    DeclaredKey, DictionaryColumn, Event, IdColumn, IdKind, Property, PropertyColumn, PropertyType, Schema, SourceId,
+    Timestamp, Value,
+};
 
 /// Events in input order. Every column has one entry per event.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,6 +30,9 @@ pub struct EventBatch {
     pub file_columns: Arc<BTreeSet<String>>,
     /// The number of decimals that had more than 12 places in the input.
     pub rounded_value_count: u64,
+    /// The file of a load that the rows were read from, and the position of the first one. See [`Self::assign_source`].
+    #[serde(skip)]
+    pub source_position: Option<(SourceId, u64)>,
     /// The values that an earlier write may have read otherwise.
     pub respellings: Vec<Respelling>,
     /// The (property, column) names of the input's columns that were matched without their punctuation, if they had any.
@@ -105,6 +111,29 @@ impl EventBatch {
             }
         }
         Some(self)
+    }
+
+    /// Generates the missing ids of rows that a load has read from `source` at `position`, which it advances.
+    pub fn assign_source(&mut self, source: SourceId, position: &mut u64) {
+        self.event_ids.take_occurrences();
+        self.event_ids.assign_positions(source, *position);
+        self.source_position = Some((source, *position));
+        *position += self.len() as u64;
+    }
+
+    /// Returns a function that tells what identifies a row in a dataset that has `key`.
+    pub fn classify_ids(&self, key: &DeclaredKey) -> impl Fn(usize) -> IdKind {
+        let columns: Option<Vec<_>> = key.get_names().iter().map(|name| self.find_property(name)).collect();
+        let columns = columns.unwrap_or_default();
+        move |row| {
+            if !columns.is_empty() && columns.iter().all(|column| column.has_value(row)) {
+                IdKind::Key
+            } else if self.event_ids.words[row] < IdColumn::GENERATED_TAG {
+                IdKind::EventId
+            } else {
+                IdKind::Generated
+            }
+        }
     }
 
     /// Returns the number of events.

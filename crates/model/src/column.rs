@@ -284,6 +284,16 @@ impl PropertyColumn {
         }
     }
 
+    /// Returns whether `row` is not null.
+    #[inline]
+    pub fn has_value(&self, row: usize) -> bool {
+        match self {
+            Self::String(texts) => texts.codes[row] != 0,
+            Self::Integer(numbers) | Self::Decimal(numbers) | Self::Boolean(numbers) => numbers.validity[row],
+            Self::Sparse(column) => column.find_row(row).is_some_and(|index| column.values.has_value(index)),
+        }
+    }
+
     /// Returns the value of `row`.
     pub fn get(&self, row: usize) -> Value {
         let value = match self {

@@ -38,6 +38,8 @@ pub enum ErrorCode {
     Internal,
     /// The idempotency key was used for other events, or another consumer has committed the batch's offsets.
     Conflict,
+    /// The write may count events twice. The message names the declarations that resolve this.
+    AmbiguousIdentity,
 }
 
 impl ErrorCode {
@@ -49,7 +51,7 @@ impl ErrorCode {
             Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
-            Self::Cancelled | Self::Conflict => 409,
+            Self::Cancelled | Self::Conflict | Self::AmbiguousIdentity => 409,
             Self::SnapshotExpired => 410,
             Self::TooLarge => 413,
             Self::Overloaded => 429,

@@ -182,6 +182,17 @@ impl IdColumn {
         if word & KEPT_TAG == KEPT_TAG { word ^ Self::KEPT_OCCURRENCE_FLAG } else { word.min(Self::GENERATED_TAG) }
     }
 
+    /// Returns whether a row's id is [`Id::MISSING`].
+    pub fn has_missing(&self) -> bool {
+        self.words.contains(&Self::GENERATED_TAG)
+    }
+
+    /// Makes the id of each row that has only an occurrence number [`Id::MISSING`], and returns those numbers in order.
+    pub fn take_occurrences(&mut self) -> Vec<u32> {
+        let words = self.words.iter_mut().filter(|word| (Self::GENERATED_TAG..Self::ASSIGNED_TAG).contains(word));
+        words.map(|word| std::mem::replace(word, Self::GENERATED_TAG) as u32).collect()
+    }
+
     /// Gives each row whose id is [`Id::MISSING`] the id that `create_id` returns for its index.
     pub fn assign_missing(&mut self, mut create_id: impl FnMut(usize) -> GeneratedId) {
         for (row, word) in self.words.iter_mut().enumerate().filter(|(_, word)| **word == Self::GENERATED_TAG) {

@@ -17,6 +17,7 @@ mod generated_id;
 mod hash_range;
 mod id;
 mod identity;
+mod identity_declaration;
 mod measure;
 mod occurrence;
 mod offsets;
@@ -34,6 +35,7 @@ mod sparse_column;
 mod table;
 mod time;
 mod value;
+mod write_history;
 
 pub use batch::{EventBatch, OldValue, Respelling};
 pub use column::{DictionaryColumn, NumberColumn, PropertyColumn, TextColumn};
@@ -54,8 +56,9 @@ pub use generated_id::{GENERATED_ID_COLUMN, GeneratedId, SourceId};
 pub use hash_range::HashRange;
 pub use id::{Id, IdColumn, OwnedId};
 pub use identity::{DeclaredKey, IdentityRules, KeyCollision};
+pub use identity_declaration::{IdentityDeclaration, create_ambiguity_error, describe_ambiguity};
 pub use measure::Measure;
-pub use occurrence::{OccurrenceCounter, assign_occurrences, fingerprint_events, fingerprint_rows};
+pub use occurrence::{OccurrenceCounter, assign_occurrences, fingerprint_events, fingerprint_rows, hash_row_values};
 pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use period::Period;
@@ -80,6 +83,9 @@ pub use time::{
     get_lag_seconds, parse_duration, parse_instant, parse_timestamp,
 };
 pub use value::Value;
+pub use write_history::{AmbiguousRows, Coverage, FileDigest, IdKind, PartHistory, WriteHistory, hash_event_type};
 
 /// Starts the idempotency key of a load that restores a backup. Such a load has a higher limit on event types.
 pub const RESTORE_KEY_PREFIX: &str = "restore-";
+/// Starts an idempotency key that a client draws only for its retries. It does not distinguish a batch from an equal one.
+pub const RETRY_KEY_PREFIX: &str = "retry-";

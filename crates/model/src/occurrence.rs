@@ -50,7 +50,7 @@ pub fn assign_occurrences<E>(
     if !batch.event_ids.words.iter().any(is_derived) {
         return Ok(());
     }
-    let fingerprints = hash_rows(batch, false, precision);
+    let fingerprints = hash_rows(batch, false, precision, |text| Some(text));
     for (word, fingerprint) in batch.event_ids.words.iter_mut().zip(fingerprints).filter(|pair| is_derived(pair.0)) {
         *word = IdColumn::GENERATED_TAG | u64::from(add_row(fingerprint)?);
     }
@@ -62,17 +62,27 @@ pub fn assign_occurrences<E>(
 pub fn fingerprint_events(batches: &[EventBatch]) -> u128 {
     batches
         .iter()
-        .flat_map(|batch| hash_rows(batch, true, &IdentityPrecision::Exact.into()))
+        .flat_map(|batch| hash_rows(batch, true, &IdentityPrecision::Exact.into(), |text| Some(text)))
         .fold(0, u128::wrapping_add)
 }
 
 /// Returns a fingerprint of each event of `batch`, with its id and all its values.
 pub fn fingerprint_rows(batch: &EventBatch) -> impl Iterator<Item = u32> {
-    hash_rows(batch, true, &IdentityPrecision::Exact.into()).into_iter().map(|hash| hash as u32)
+    hash_rows(batch, true, &IdentityPrecision::Exact.into(), |text| Some(text)).into_iter().map(|hash| hash as u32)
+}
+
+/// Returns a hash of each event of `batch`, with its id and all its values. `normalize` returns what to hash of a string.
+pub fn hash_row_values(batch: &EventBatch, normalize: impl Fn(&str) -> Option<&str> + Copy) -> Vec<u128> {
+    hash_rows(batch, true, &IdentityPrecision::Exact.into(), normalize)
 }
 
 /// Hashes each row's user id, timestamp, type and optional event id, followed by its values in the order of their names.
-fn hash_rows(batch: &EventBatch, has_event_id: bool, precision: &PrecisionMap) -> Vec<u128> {
+fn hash_rows(
+    batch: &EventBatch,
+    has_event_id: bool,
+    precision: &PrecisionMap,
+    normalize: impl Fn(&str) -> Option<&str> + Copy,
+) -> Vec<u128> {
     let mut properties = Vec::from_iter(&batch.properties);
     properties.sort_by_key(|(name, _)| name);
     let (mut encodings, mut hashes) = (vec![RowEncoding::default(); CHUNK_LEN.min(batch.len())], Vec::new());
@@ -90,9 +100,9 @@ fn hash_rows(batch: &EventBatch, has_event_id: bool, precision: &PrecisionMap) -
                 let [start, end] =
                     [rows.start, rows.end].map(|end| column.rows.partition_point(|&row| row < end as u32));
                 let get_position = |index: usize| column.rows[index] as usize - first_row;
-                add_values(name, &column.values, start..end, get_position, encodings);
+                add_values(name, &column.values, start..end, get_position, encodings, normalize);
             } else {
-                add_values(name, column, rows.clone(), |row| row - first_row, encodings);
+                add_values(name, column, rows.clone(), |row| row - first_row, encodings, normalize);
             }
         }
         hashes.extend(encodings.iter().map(|encoding| xxh3_128(&encoding.0)));
@@ -107,6 +117,7 @@ fn add_values(
     indexes: Range<usize>,
     get_position: impl Fn(usize) -> usize,
     encodings: &mut [RowEncoding],
+    normalize: impl Fn(&str) -> Option<&str> + Copy,
 ) {
     if let PropertyColumn::String(DictionaryColumn { codes, dictionary }) = column
         && !dictionary.is_empty()
@@ -118,7 +129,7 @@ fn add_values(
         let precision = encoding.1;
         let to_number = |decimal| precision.to_key(decimal);
         match column {
-            PropertyColumn::String(texts) => encoding.add_property(name, texts.get(index)),
+            PropertyColumn::String(texts) => encoding.add_property(name, texts.get(index).and_then(normalize)),
             PropertyColumn::Decimal(numbers) => encoding.add_property(name, numbers.get_decimal(index).map(to_number)),
             PropertyColumn::Integer(numbers) | PropertyColumn::Boolean(numbers) => {
                 encoding.add_property(name, numbers.get(index).map(StoredDecimal::from_integer).map(to_number));

@@ -146,4 +146,8 @@ define_commands![
     FreezePrecision,
     CommitIncompleteLoad,
     AbortIdleLoads,
+    DeclareKey,
+    DeclareAppend,
+    RecordLiveRows,
+    RecordPartHistory,
 ];

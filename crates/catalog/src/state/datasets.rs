@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, Property, Schema};
+use userseq_model::{Error, ErrorCode, IdentityDeclaration, Property, Schema};
 
 use super::{CatalogState, ExpiryPolicy, Proposal, Sequence, define_id};
 use crate::Rejection;
@@ -37,6 +37,12 @@ pub struct Dataset {
     pub expiry: ExpiryPolicy,
     /// Whether it exists only for its uncommitted loads. Aborting the last of them drops it.
     pub is_provisional: bool,
+    /// How its rows without an `event_id` are identified.
+    #[serde(default)]
+    pub identity: IdentityDeclaration,
+    /// The last commit to which its key does not apply. See [`Self::get_key_at`].
+    #[serde(default)]
+    pub key_sequence: Sequence,
 }
 
 impl Dataset {
@@ -196,6 +202,8 @@ impl PutDataset {
             deleted_sequence: Sequence::ZERO,
             expiry,
             is_provisional: true,
+            identity: IdentityDeclaration::default(),
+            key_sequence: Sequence::ZERO,
         })
     }
 }

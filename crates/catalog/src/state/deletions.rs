@@ -152,6 +152,7 @@ impl CatalogState {
         if matches!(kind, DeletionKind::Selection(..) | DeletionKind::Drop) {
             self.event_type_hashes.remove(&dataset.id);
         }
+        filter.iter().for_each(|filter| self.remove_deleted_times(dataset.id, filter));
         let deletion = Deletion { dataset_id: dataset.id, kind, filter, committed_at: self.clock, key };
         self.record_deletion(sequence, dataset, deletion);
         self.log.insert(sequence, LogRecord::Deletion(sequence));
@@ -186,6 +187,7 @@ impl CatalogState {
         });
         self.offsets.remove(&dataset.id);
         self.losses.remove(&dataset.id);
+        self.dataset_writes.remove(&dataset.id);
         self.record_predecessor(&dataset);
         self.exact_datasets.remove(&dataset.id);
         self.rounded_ranges.remove(&dataset.id);

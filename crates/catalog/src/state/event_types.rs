@@ -10,8 +10,7 @@ use std::collections::BTreeSet;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode};
-use xxhash_rust::xxh3::xxh3_64;
+use userseq_model::{Error, ErrorCode, hash_event_type};
 
 use super::{CatalogState, DatasetId, LoadId, LoadStatus, Proposal};
 use crate::Rejection;
@@ -21,11 +20,6 @@ const MAX_DEFERRED_TYPE_COUNT: usize = 16;
 const NO_LIMIT: usize = usize::MAX;
 /// A restore records one in this many of its types, which raises its limit by this factor and keeps the catalog small.
 const RESTORE_SAMPLE_INTERVAL: u64 = 256;
-
-/// Returns the hash by which the catalog identifies the event type `name`.
-pub fn hash_event_type(name: &str) -> u64 {
-    xxh3_64(name.as_bytes())
-}
 
 /// Identifies one attempt to stage a part of a load.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, LoadReport, Timestamp};
+use userseq_model::{Coverage, Error, ErrorCode, LoadReport, Timestamp, WriteHistory};
 
 use super::{
-    CatalogState, Dataset, DatasetId, IdempotencyKey, InheritLoss, LogRecord, PartAttempt, Proposal, Sequence,
-    define_id,
+    CatalogState, Dataset, DatasetId, IdempotencyKey, InheritLoss, LogRecord, OverlapCheck, PartAttempt, Proposal,
+    Sequence, define_id,
 };
 use crate::Rejection;
 
@@ -39,6 +39,12 @@ pub struct Load {
     /// The key that began it.
     pub key: IdempotencyKey,
     last_activity: Duration,
+    /// What [`super::RecordPartHistory`] has recorded, by part number and attempt. The commit clears it.
+    #[serde(default)]
+    pub(super) part_histories: OrdMap<(u32, u64), Arc<WriteHistory>>,
+    /// Its rows, once it is committed.
+    #[serde(default)]
+    pub(super) coverage: Arc<Coverage>,
 }
 
 /// How far a load has come.
@@ -164,8 +170,16 @@ impl Proposal for BeginLoad {
             state.loads.remove(&load.id);
         }
         let (id, last_activity) = (LoadId(state.allocate_id()), state.clock);
-        let load =
-            Arc::new(Load { id, dataset_id, status: LoadStatus::Open, parts: OrdMap::new(), key, last_activity });
+        let load = Arc::new(Load {
+            id,
+            dataset_id,
+            status: LoadStatus::Open,
+            parts: OrdMap::new(),
+            key,
+            last_activity,
+            part_histories: OrdMap::new(),
+            coverage: Arc::default(),
+        });
         state.loads.insert(id, load.clone());
         state.prune_staged_event_types();
         state.prune_load_readings();
@@ -272,12 +286,15 @@ pub struct CommitLoad {
     pub placement_version: u64,
     /// The greatest timestamp of the load's events that is not in the future.
     pub latest_timestamp: Option<Timestamp>,
+    /// What decides whether the load may count events twice.
+    #[serde(default)]
+    pub overlap_check: OverlapCheck,
 }
 
 impl CommitLoad {
     /// Returns the command for a load without a latest timestamp.
     pub fn new(load_id: LoadId, placement_version: u64) -> Self {
-        Self { load_id, placement_version, latest_timestamp: None }
+        Self { load_id, placement_version, latest_timestamp: None, overlap_check: OverlapCheck::default() }
     }
 }
 
@@ -292,6 +309,7 @@ impl Proposal for CommitLoad {
             LoadStatus::Sealed => state.check_placement_version(self.placement_version)?,
         }
         let dataset_id = state.get_load(load_id)?.dataset_id;
+        state.commit_load_history(load_id, self.overlap_check)?;
         state.commit_load_types(load_id)?;
         state.confirm_dataset(dataset_id)?;
         state.freeze_identity_precision(dataset_id);

@@ -13,6 +13,7 @@ mod branches;
 mod command;
 mod completeness;
 mod datasets;
+mod declarations;
 mod deletions;
 mod earlier_events;
 mod epochs;
@@ -44,6 +45,7 @@ mod source_columns;
 mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
+mod write_histories;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,6 +61,7 @@ pub use command::{Command, Proposal};
 use completeness::LatestTimestamps;
 pub use completeness::{Completeness, RecordUpgrade};
 pub use datasets::*;
+pub use declarations::{DeclareAppend, DeclareKey};
 pub use deletions::*;
 pub use earlier_events::RecordLatestTimestamp;
 pub use epochs::*;
@@ -88,7 +91,8 @@ pub use requests::*;
 pub use revocations::*;
 pub use source_columns::RecordSourceColumns;
 pub use tables::*;
-pub use userseq_model::Sequence;
+pub use userseq_model::{Sequence, hash_event_type};
+pub use write_histories::{OverlapCheck, RecordLiveRows, RecordPartHistory};
 
 /// The position of an entry in the Raft log.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -207,6 +211,8 @@ pub struct CatalogState {
     pinned_table_deadlines: OrdMap<DatasetId, Duration>,
     /// The replaced entries of `displaced_members` whose disks may still exist. Read them with [`Self::iter_unpurged_peers`].
     unpurged_member_ids: OrdSet<NodeId>,
+    /// Read them with [`Self::get_write_history`].
+    dataset_writes: OrdMap<DatasetId, write_histories::DatasetWrites>,
 }
 
 impl CatalogState {

@@ -206,6 +206,8 @@ impl Proposal for BeginTableLoad {
             deleted_sequence: Sequence::ZERO,
             expiry: ExpiryPolicy::default(),
             is_provisional: true,
+            identity: Default::default(),
+            key_sequence: Sequence::ZERO,
         };
         state.datasets.insert(storage.name.clone(), Arc::new(storage));
         let source_sequence = self.source_sequence;

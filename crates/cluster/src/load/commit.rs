@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use userseq_catalog::{
     AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitIncompleteLoad, CommitLoad, InheritLoss, LoadId,
-    LoadStatus, Partition, RecordLoadReport, Rejection, RequestedChange, SealLoad, Sequence, StoredTable,
+    LoadStatus, OverlapCheck, Partition, RecordLoadReport, Rejection, RequestedChange, SealLoad, Sequence, StoredTable,
 };
 use userseq_model::{
     ConflictPolicy, DuplicateCounts, Error, ErrorCode, LoadReport, MAX_LOOKUP_KEY_COUNT, Result, Timestamp, TypeCounts,
@@ -112,7 +112,8 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
     options: CommitOptions,
     validate: impl Fn() -> F,
 ) -> Result<Option<Sequence>> {
-    let (counts, replaced_count) = sum_counts(polls);
+    let summaries = select_summaries(polls);
+    let (counts, replaced_count) = sum_counts(&summaries);
     let load = state.get_load(load_id)?;
     let (row_count, event_count) = (counts.sum_types().row_count, load.count_events());
     if row_count != event_count {
@@ -126,16 +127,20 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         Some(table) => check_table_rows(table, counts.sum_types(), options.on_conflict)?,
         None => counts.check_policy(options.on_conflict)?,
     }
-    context
-        .catalog
-        .propose(RecordLoadReport { load_id, report: Arc::new(LoadReport::new(&counts, replaced_count)) })
-        .await?;
+    let report = Arc::new(LoadReport::new(&counts, replaced_count));
+    let overlap_check = OverlapCheck {
+        probed_sequence: summaries.iter().map(|summary| summary.counted_sequence).min().unwrap_or_default(),
+        adds_no_events: report.inserted_count == 0,
+        allows_reread: options.allows_reread,
+    };
+    context.catalog.propose(RecordLoadReport { load_id, report }).await?;
     let wall_time = context.read_commit_time().await;
     let min_timestamp = options.min_complete_until.min(Some(wall_time));
     let command = CommitLoad {
         load_id,
         placement_version: state.placement.version,
         latest_timestamp: find_latest_timestamp(polls).max(min_timestamp).min(Some(options.complete_until)),
+        overlap_check,
     };
     validate().await?;
     let outcome = match options.request_key {
@@ -172,17 +177,22 @@ fn check_table_rows(table: &StoredTable, counts: TypeCounts, on_conflict: Confli
     Ok(())
 }
 
-/// Returns the load's rows and the number of events that it replaces, from the most advanced store of each hash range.
-fn sum_counts(polls: &Polls) -> (DuplicateCounts, u64) {
+/// Returns the summary of the most advanced store of each hash range.
+fn select_summaries(polls: &Polls) -> Vec<&PreparationSummary> {
     let outcomes = polls.values().flatten().flatten();
     let mut summaries = Vec::from_iter(outcomes.filter_map(|(range, outcome)| Some((range, outcome.as_ref().ok()?))));
     summaries.retain(|(_, summary)| summary.is_exact());
     // Ranges are only ever split, so two of them are either disjoint or nested.
     summaries.sort_by_key(|(range, summary)| (range.first, Reverse(range.last), Reverse(summary.counted_sequence)));
     summaries.dedup_by(|(range, _), (kept_range, _)| kept_range.covers(**range));
+    summaries.into_iter().map(|(_, summary)| summary).collect()
+}
+
+/// Returns the load's rows and the number of events that it replaces.
+fn sum_counts(summaries: &[&PreparationSummary]) -> (DuplicateCounts, u64) {
     let mut counts = DuplicateCounts::default();
-    summaries.iter().for_each(|(_, summary)| counts.add(DuplicateCounts::clone(&summary.counts)));
-    (counts, summaries.iter().map(|(_, summary)| summary.replaced_count).sum())
+    summaries.iter().for_each(|summary| counts.add(DuplicateCounts::clone(&summary.counts)));
+    (counts, summaries.iter().map(|summary| summary.replaced_count).sum())
 }
 
 fn find_latest_timestamp(polls: &Polls) -> Option<Timestamp> {
@@ -278,6 +288,6 @@ mod tests {
             };
             (NodeId(node_id), Ok(vec![(HashRange::FULL, Ok(summary))]))
         });
-        assert_eq!(sum_counts(&polls.into()).1, 7);
+        assert_eq!(sum_counts(&select_summaries(&polls.into())).1, 7);
     }
 }

@@ -103,6 +103,8 @@ pub struct CommitOptions {
     pub is_create_only: bool,
     /// Whether the commit marks the dataset as restored from one that had lost events. It excludes the previous two fields.
     pub is_incomplete: bool,
+    /// Whether a file that was loaded before may now give other users, timestamps or event types.
+    pub allows_reread: bool,
 }
 
 impl CommitOptions {
@@ -115,6 +117,7 @@ impl CommitOptions {
             request_key: None,
             is_create_only: false,
             is_incomplete: false,
+            allows_reread: false,
         }
     }
 }

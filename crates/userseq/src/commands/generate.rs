@@ -57,6 +57,9 @@ pub struct DataArguments {
     /// How user ids and event ids are spelled [default: integer; wide: uuid]
     #[arg(long = "ids", value_name = "integer|text|uuid")]
     id_style: Option<IdStyle>,
+    /// Give events the property request_id in place of an event_id. A benchmark declares it as the key
+    #[arg(long = "declared-key")]
+    has_key: bool,
     /// The resolution of timestamps [default: 1ms; wide: 1us]
     #[arg(long = "resolution", value_name = "DURATION", value_parser = parse_duration)]
     timestamp_resolution: Option<i64>,
@@ -100,6 +103,7 @@ impl DataArguments {
             page_count: self.page_count.unwrap_or(defaults.page_count),
             bot_count: self.bot_count,
             bot_event_count: self.bot_event_count,
+            has_key: self.has_key,
             id_style: self.id_style.unwrap_or(defaults.id_style),
             timestamp_resolution: self.timestamp_resolution.unwrap_or(defaults.timestamp_resolution),
             late_share: self.late_share,

@@ -1,0 +1,93 @@
+//! Gives the rows without an `event_id` their [`GeneratedId`]. Each function here is stored, and must never change.
+//!
+//! | rows | source | number |
+//! |---|---|---|
+//! | of a file | its bytes and directory values | the position |
+//! | of a live batch | its rows in any format and order, and the client's key | the rank among ties |
+//! | of a stream, or with `_occurrence` | the row's own values | the index among identical rows |
+
+use std::io;
+
+use userseq_model::{EventBatch, GeneratedId, Id, RETRY_KEY_PREFIX, SourceId, hash_row_values};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::{Body, Error, Input, Result};
+
+impl Input {
+    /// Hashes the bytes of the input and the values in the names of its directories.
+    pub fn hash_content(&self) -> Result<u64> {
+        let hash = || {
+            let mut hasher = Xxh3Default::new();
+            io::copy(&mut io::BufReader::with_capacity(1 << 18, self.open_bytes()?), &mut hasher)?;
+            for partition_value in self.partition_values() {
+                serde_json::to_writer(&mut hasher, partition_value)?;
+            }
+            Ok(hasher.digest())
+        };
+        hash().map_err(|cause| Error::from_read(self.name(), cause))
+    }
+
+    /// Returns the argument of [`EventBatch::assign_source`] for the rows of this file. It reads the whole file.
+    pub fn compute_source_id(&self) -> Result<SourceId> {
+        Ok(SourceId::from_parts(&[b"file", &self.hash_content()?.to_le_bytes()]))
+    }
+}
+
+impl Body {
+    /// Generates the ids of a live batch that has the idempotency `key`.
+    pub fn assign_live_ids(&mut self, key: Option<&str>) {
+        if !self.has_occurrence_column {
+            return assign_batch_ids(&mut self.batches, key);
+        }
+        for batch in &mut self.batches {
+            let mut occurrences = batch.event_ids.take_occurrences().into_iter();
+            let _ = assign_stream_ids(batch, |_| 0, |_| occurrences.next().ok_or(()));
+        }
+    }
+}
+
+/// Generates the ids of `batches`, which are one live batch with the idempotency `key`.
+pub fn assign_batch_ids(batches: &mut [EventBatch], key: Option<&str>) {
+    if !batches.iter().any(|batch| batch.event_ids.has_missing()) {
+        return;
+    }
+    let fingerprint = batches.iter().flat_map(hash_rows).fold(0, u128::wrapping_add);
+    let key = key.filter(|key| !key.starts_with(RETRY_KEY_PREFIX)).unwrap_or_default();
+    let source = SourceId::from_parts(&[b"batch", &fingerprint.to_le_bytes(), key.as_bytes()]);
+    let mut tie_counts = foldhash::HashMap::<_, u64>::default();
+    tie_counts.reserve(batches.iter().map(EventBatch::len).sum());
+    for EventBatch { user_ids, timestamps, event_types, event_ids, .. } in batches {
+        let (user_ids, event_types) = (&*user_ids, &*event_types);
+        event_ids.assign_missing(|row| {
+            let tie_count = tie_counts.entry((user_ids.get(row), timestamps[row], event_types.get(row))).or_default();
+            GeneratedId { source, number: std::mem::replace(tie_count, *tie_count + 1) }
+        });
+    }
+}
+
+/// Generates ids that do not depend on how a stream is cut into batches. Both functions get the hash of each row without
+/// an id. `get_salt` distinguishes the stream from others, and `count_row` returns the number of its earlier identical rows.
+pub fn assign_stream_ids<E>(
+    batch: &mut EventBatch,
+    mut get_salt: impl FnMut(u128) -> u128,
+    mut count_row: impl FnMut(u128) -> std::result::Result<u32, E>,
+) -> std::result::Result<(), E> {
+    if !batch.event_ids.has_missing() {
+        return Ok(());
+    }
+    let mut ids = vec![GeneratedId::MISSING; batch.len()];
+    for (row, hash) in
+        hash_rows(batch).into_iter().enumerate().filter(|(row, _)| batch.event_ids.get(*row) == Id::MISSING)
+    {
+        let source = SourceId::from_parts(&[b"row", &hash.to_le_bytes(), &get_salt(hash).to_le_bytes()]);
+        ids[row] = GeneratedId { source, number: count_row(hash)?.into() };
+    }
+    batch.event_ids.assign_missing(|row| ids[row]);
+    Ok(())
+}
+
+/// Ignores the words that are null until their property becomes a `string`, so that a repeated body keeps its ids.
+fn hash_rows(batch: &EventBatch) -> Vec<u128> {
+    const NULL_WORDS: [&str; 5] = ["null", "nan", "<na>", "n/a", "#n/a"];
+    hash_row_values(batch, |text| (!NULL_WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))).then_some(text))
+}

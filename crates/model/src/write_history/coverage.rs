@@ -1,0 +1,197 @@
+//! The hours in which some rows lie, by event type and by whether the rows have an id.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::intervals::TimeIntervals;
+use crate::{DeclaredKey, EventBatch, MICROS_PER_SECOND, Timestamp, describe_range};
+
+/// Times are rounded outwards to this, so a feed changes its dataset's coverage about once an hour.
+const RESOLUTION: i64 = 3_600 * MICROS_PER_SECOND;
+/// Further event types share the entry [`ANY_TYPE`].
+const MAX_TYPE_COUNT: usize = 1_024;
+const ANY_TYPE: u64 = 0;
+
+/// Returns the hash by which the catalog identifies the event type `name`, so that no purge has to remove a name.
+pub fn hash_event_type(name: &str) -> u64 {
+    xxh3_64(name.as_bytes())
+}
+
+/// A superset of the times of some rows, by the hash of their event type.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage(BTreeMap<u64, TypeCoverage>);
+
+/// What identifies a row besides its user, timestamp and type. The order of the variants is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdKind {
+    /// Only a generated id.
+    Generated,
+    /// An `event_id`.
+    EventId,
+    /// The declared key.
+    Key,
+    /// The row was written before the key was declared, and is assumed to have the key or an `event_id`.
+    Assumed,
+}
+
+impl IdKind {
+    const ALL: [Self; 4] = [Self::Generated, Self::EventId, Self::Key, Self::Assumed];
+
+    /// Returns whether rows of the two kinds are recognised as one event if they come from different sources.
+    fn is_comparable_to(self, other: Self) -> bool {
+        ![self, other].contains(&Self::Generated) && (self == other || [self, other].contains(&Self::Assumed))
+    }
+}
+
+/// The times of the rows of each [`IdKind`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct TypeCoverage([TimeIntervals; IdKind::ALL.len()]);
+
+impl TypeCoverage {
+    fn is_empty(&self) -> bool {
+        self.0.iter().all(TimeIntervals::is_empty)
+    }
+
+    fn find_ambiguous_interval(&self, other: &Self, distance: i64) -> Option<Range<Timestamp>> {
+        let pairs = IdKind::ALL.into_iter().flat_map(|kind| IdKind::ALL.map(|other_kind| (kind, other_kind)));
+        pairs.filter(|(kind, other_kind)| !kind.is_comparable_to(*other_kind)).find_map(|(kind, other_kind)| {
+            self.0[kind as usize].find_nearby_interval(&other.0[other_kind as usize], distance)
+        })
+    }
+}
+
+/// Rows of one [`Coverage`] that may be the same events as rows of another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AmbiguousRows {
+    type_hash: u64,
+    range: Range<Timestamp>,
+}
+
+impl AmbiguousRows {
+    /// Describes the rows, with their event type if that is among `type_names`.
+    pub fn describe<'a>(&self, type_names: impl IntoIterator<Item = &'a str>) -> String {
+        let name = type_names.into_iter().find(|name| hash_event_type(name) == self.type_hash);
+        format!("{}events {}", name.map_or(String::new(), |name| format!("{name:?} ")), describe_range(&self.range))
+    }
+}
+
+impl Coverage {
+    /// Returns the coverage of `batches` in a dataset that has `key`.
+    pub fn from_batches(batches: &[EventBatch], key: &DeclaredKey) -> Self {
+        let mut coverage = Self::default();
+        for batch in batches {
+            let get_kind = batch.classify_ids(key);
+            let mut types = vec![TypeCoverage::default(); batch.event_types.dictionary.len()];
+            for (row, (&time, &code)) in batch.timestamps.iter().zip(&batch.event_types.codes).enumerate() {
+                let intervals = &mut types[code as usize - 1].0[get_kind(row) as usize];
+                if !intervals.contains(&(time..time + 1)) {
+                    let start = time - time.rem_euclid(RESOLUTION);
+                    intervals.insert(start..start + RESOLUTION);
+                }
+            }
+            for (name, entry) in batch.event_types.dictionary.iter().zip(&types).filter(|(_, entry)| !entry.is_empty())
+            {
+                coverage.merge_type(hash_event_type(name), entry);
+            }
+        }
+        coverage
+    }
+
+    /// Returns whether it covers no row.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds the rows of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(type_hash, entry)| self.merge_type(*type_hash, entry));
+    }
+
+    fn merge_type(&mut self, type_hash: u64, other: &TypeCoverage) {
+        let has_entry = self.0.len() < MAX_TYPE_COUNT || self.0.contains_key(&type_hash);
+        let entry = self.0.entry(if has_entry { type_hash } else { ANY_TYPE }).or_default();
+        entry.0.iter_mut().zip(&other.0).for_each(|(times, other_times)| times.merge(other_times));
+    }
+
+    /// Returns whether it has all rows of `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.0.iter().all(|(type_hash, other)| {
+            let entry = self.0.get(type_hash).or_else(|| self.0.get(&ANY_TYPE));
+            entry.is_some_and(|it| it.0.iter().zip(&other.0).all(|(times, other_times)| times.covers(other_times)))
+        })
+    }
+
+    /// Returns rows that are less than `distance` from a row of `other` of their type, and whose ids cannot be compared.
+    pub fn find_ambiguous_rows(&self, other: &Self, distance: i64) -> Option<AmbiguousRows> {
+        self.0.iter().find_map(|(&type_hash, entry)| {
+            let type_hashes = type_hash..=if type_hash == ANY_TYPE { u64::MAX } else { type_hash };
+            let mut others = other.0.range(type_hashes).map(|(_, other)| other).chain(other.0.get(&ANY_TYPE));
+            let range = others.find_map(|other| entry.find_ambiguous_interval(other, distance))?;
+            Some(AmbiguousRows { type_hash, range })
+        })
+    }
+
+    /// Removes the rows in `range` that have one of `type_names`, or else any type.
+    pub fn remove_range(&mut self, range: &Range<Timestamp>, type_names: Option<&[String]>) {
+        self.0.retain(|type_hash, entry| {
+            if type_names.is_none_or(|names| names.iter().any(|name| hash_event_type(name) == *type_hash)) {
+                entry.0.iter_mut().for_each(|times| times.remove(range));
+            }
+            !entry.is_empty()
+        });
+    }
+
+    /// Counts every row as one with an id.
+    pub(super) fn assume_ids(&mut self) {
+        for TypeCoverage([other_kinds @ .., assumed]) in self.0.values_mut() {
+            other_kinds.iter_mut().for_each(|times| assumed.merge(&std::mem::take(times)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Event, Id, PropertyType, Schema, Value};
+
+    /// Each row has a type, an hour and an optional value of the key.
+    fn create_coverage(rows: &[(&str, i64, Option<i64>)]) -> Coverage {
+        let schema = Schema::with_properties([("auction_id", PropertyType::Integer)]).unwrap();
+        let create_event = |&(event_type, hour, key): &(&str, i64, Option<i64>)| Event {
+            user_id: Id::Integer(1).into(),
+            timestamp: hour * RESOLUTION + 5,
+            event_type: event_type.into(),
+            event_id: Id::MISSING.into(),
+            properties: key.map(|key| ("auction_id".into(), Value::Integer(key))).into_iter().collect(),
+        };
+        let batch = EventBatch::from_events(&schema, &Vec::from_iter(rows.iter().map(create_event)));
+        Coverage::from_batches(&[batch], &DeclaredKey::new(["auction_id"]))
+    }
+
+    #[test]
+    fn rows_are_ambiguous_only_with_one_type_nearby_times_and_a_missing_id() {
+        let stored = create_coverage(&[("click", -1, Some(1)), ("view", 10, None)]);
+        for (row, expected) in [
+            (("click", -1, None), true),
+            (("click", -1, Some(2)), false),
+            (("click", 10, None), false),
+            (("view", 11, Some(1)), true),
+            (("view", 12, None), false),
+        ] {
+            assert_eq!(stored.find_ambiguous_rows(&create_coverage(&[row]), RESOLUTION).is_some(), expected, "{row:?}");
+        }
+    }
+
+    #[test]
+    fn types_beyond_the_limit_stay_ambiguous() {
+        let names = Vec::from_iter((0..2 * MAX_TYPE_COUNT).map(|index| format!("type_{index}")));
+        let stored = create_coverage(&Vec::from_iter(names.iter().map(|name| (name.as_str(), 0, None))));
+        let last = create_coverage(&[(names.last().unwrap(), 0, None)]);
+        assert_eq!(stored.0.len(), MAX_TYPE_COUNT + 1);
+        assert!(stored.covers(&last));
+        assert!(stored.find_ambiguous_rows(&last, 0).is_some() && last.find_ambiguous_rows(&stored, 0).is_some());
+    }
+}

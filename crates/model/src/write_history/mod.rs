@@ -1,0 +1,121 @@
+//! What a dataset remembers of its writes, so that it can refuse one that may count events twice.
+//!
+//! Its size is bounded, and it holds no user id, name or value.
+
+mod coverage;
+mod intervals;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use self::coverage::{AmbiguousRows, Coverage, IdKind, hash_event_type};
+use crate::{DeclaredKey, EventBatch, SourceId, Timestamp};
+
+/// Beyond this number, the files with the oldest events are forgotten.
+const MAX_FILE_COUNT: usize = 10_000;
+
+/// The writes of a dataset, of a load or of a part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteHistory {
+    /// The rows of bulk loads.
+    pub loaded: Coverage,
+    /// The rows of live batches.
+    pub live: Coverage,
+    /// What each file was read as.
+    pub files: BTreeMap<SourceId, FileDigest>,
+}
+
+/// Summarises the rows that were read from a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileDigest {
+    /// The sum of a hash of each row's user, timestamp and type.
+    checksum: u64,
+    /// The times of the rows.
+    pub range: Range<Timestamp>,
+}
+
+impl FileDigest {
+    fn from_batch(batch: &EventBatch) -> Option<Self> {
+        let type_hashes = Vec::from_iter(batch.event_types.dictionary.iter().map(hash_event_type));
+        let hash_row = |row: usize| {
+            let words = [batch.user_ids.get(row).hash_user(), batch.timestamps[row] as u64].map(u64::to_le_bytes);
+            xxh3_64_with_seed(words.as_flattened(), type_hashes[batch.event_types.codes[row] as usize - 1])
+        };
+        let range = *batch.timestamps.iter().min()?..batch.timestamps.iter().max()? + 1;
+        Some(Self { checksum: (0..batch.len()).map(hash_row).fold(0, u64::wrapping_add), range })
+    }
+
+    fn add(&mut self, Self { checksum, range }: &Self) {
+        self.checksum = self.checksum.wrapping_add(*checksum);
+        self.range = self.range.start.min(range.start)..self.range.end.max(range.end);
+    }
+}
+
+impl WriteHistory {
+    /// Adds the later writes `other`.
+    pub fn merge(&mut self, other: &Self) {
+        self.loaded.merge(&other.loaded);
+        self.live.merge(&other.live);
+        self.files.extend(other.files.clone());
+        if self.files.len() > MAX_FILE_COUNT {
+            let mut files = Vec::from_iter(std::mem::take(&mut self.files));
+            files.sort_by_key(|(_, digest)| std::cmp::Reverse(digest.range.end));
+            // Removing a tenth at once makes a sequence of merges take linear time.
+            self.files = files.into_iter().take(MAX_FILE_COUNT - MAX_FILE_COUNT / 10).collect();
+        }
+    }
+
+    /// Forgets the rows in `range` that have one of `type_names`, or else any type.
+    pub fn remove_range(&mut self, range: &Range<Timestamp>, type_names: Option<&[String]>) {
+        self.loaded.remove_range(range, type_names);
+        self.live.remove_range(range, type_names);
+        if type_names.is_none() {
+            self.files.retain(|_, digest| digest.range.start < range.start || range.end < digest.range.end);
+        }
+    }
+
+    /// Returns the digest of a file that `other` has read as other users, times or types.
+    pub fn find_changed_file(&self, other: &Self) -> Option<&FileDigest> {
+        other.files.iter().find_map(|(source, digest)| self.files.get(source).filter(|known| *known != digest))
+    }
+
+    /// Counts every row as one with an id, because a key was declared.
+    pub fn assume_ids(&mut self) {
+        self.loaded.assume_ids();
+        self.live.assume_ids();
+    }
+}
+
+/// Builds the history of a part of a load from its slices, in any order.
+#[derive(Debug, Default)]
+pub struct PartHistory {
+    loaded: Coverage,
+    /// By [`EventBatch::source_position`], so that a second copy of a file changes nothing.
+    digests: BTreeMap<(SourceId, u64), FileDigest>,
+}
+
+impl PartHistory {
+    /// Summarises one slice of a dataset that has `key`.
+    pub fn from_batches(batches: &[EventBatch], key: &DeclaredKey) -> Self {
+        let digests = batches.iter().filter_map(|batch| Some((batch.source_position?, FileDigest::from_batch(batch)?)));
+        Self { loaded: Coverage::from_batches(batches, key), digests: digests.collect() }
+    }
+
+    /// Adds the slices of `other`.
+    pub fn merge(&mut self, other: Self) {
+        self.loaded.merge(&other.loaded);
+        self.digests.extend(other.digests);
+    }
+
+    /// Returns the history. Each of its files must be complete.
+    pub fn finish(self) -> WriteHistory {
+        let mut files = BTreeMap::<_, FileDigest>::new();
+        for ((source, _), digest) in self.digests {
+            files.entry(source).and_modify(|total| total.add(&digest)).or_insert(digest);
+        }
+        WriteHistory { loaded: self.loaded, live: Coverage::default(), files }
+    }
+}
