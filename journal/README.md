@@ -26,6 +26,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [The log of live batches](live-log.md)
 - [Keys that are reused for other events](idempotency-keys.md)
 - [Exactly-once consumption, and loads from object storage](source-offsets.md)
+- [Where S3 requests are retried](s3-retries.md)
 - [How far the data reaches](completeness.md)
 - [The live feed in a large cluster](live-feed-at-scale.md)
 - [Surviving an overload of the live feed](overload.md)
@@ -33,6 +34,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 ## Query execution
 
 - [How an analysis sees a user](engine-pieces.md)
+- [Warning of a property that the events never have](answer-warnings.md)
 - [Funnel algorithms](funnel-algorithms.md)
 - [Attribution: linear time and identical bits](attribution-arithmetic.md)
 - [Exact top paths without sending them all](path-pruning.md)
