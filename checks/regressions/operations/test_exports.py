@@ -315,11 +315,6 @@ ROW_COUNT = 400_000
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A running export of a table is cut off once the table has been replaced and the snapshot retention has "
-    "passed",
-)
 def test_running_table_export_keeps_its_replaced_table():
     """A running table export keeps its replaced table.
 
@@ -349,8 +344,7 @@ def test_running_table_export_keeps_its_replaced_table():
                         time.sleep(0.5)
             except (http.client.IncompleteRead, ConnectionError) as error:
                 pytest.fail(f"the export ended after {line_count} of {ROW_COUNT} rows: {error!r}")
-        if line_count != ROW_COUNT + 1:
-            pytest.fail(f"expected {ROW_COUNT + 1} lines, got {line_count}")
+        assert line_count == ROW_COUNT + 1
 
 
 def has_expired(cluster, snapshot):

@@ -264,7 +264,8 @@ impl Node {
             outcome => outcome?,
         };
         let selection = validate_selection(selection, &dataset)?;
-        let pin = PinGuard::acquire(self.context.clone(), dataset.id, sequence).await;
+        let is_table = self.catalog().get_state().get_owner_id(dataset.id) != dataset.id;
+        let pin = PinGuard::acquire(self.context.clone(), dataset.id, sequence, is_table).await;
         Ok(Export {
             _pin: Some(pin),
             ..Export::start_unpinned(self.context.clone(), dataset, sequence, HashRange::FULL, selection)

@@ -54,22 +54,28 @@ pub(crate) fn register_services(context: &Arc<Context>, replicas: &Arc<Replicas>
 pub(crate) struct PinGuard {
     context: Arc<Context>,
     request: PinSnapshot,
+    keeps_tables: bool,
     _renewal: Task<()>,
 }
 
 impl PinGuard {
-    pub async fn acquire(context: Arc<Context>, dataset_id: DatasetId, sequence: Sequence) -> Self {
+    /// With `keeps_tables`, the catalog records the pin too, and so keeps the snapshot's tables if they are replaced.
+    pub async fn acquire(context: Arc<Context>, dataset_id: DatasetId, sequence: Sequence, keeps_tables: bool) -> Self {
         let (pin_id, duration) = (context.environment().generate_random(), context.settings().bulk_rpc_timeout);
         let request = PinSnapshot { dataset_id, pin_id, sequence: Some(sequence), duration };
         call_storing_nodes(&context, request).await;
         let task_context = context.clone();
         let renewal = context.environment().spawn(async move {
             loop {
-                tokio::time::sleep(task_context.settings().rpc_timeout).await;
+                let delay = tokio::time::sleep(task_context.settings().rpc_timeout);
+                if keeps_tables {
+                    record_owner_pin(&task_context, request).await;
+                }
+                delay.await;
                 call_storing_nodes(&task_context, request).await;
             }
         });
-        Self { context, request, _renewal: renewal.abort_on_drop() }
+        Self { context, request, keeps_tables, _renewal: renewal.abort_on_drop() }
     }
 }
 
@@ -77,9 +83,23 @@ impl Drop for PinGuard {
     fn drop(&mut self) {
         if !self.context.environment().is_shut_down() {
             let (context, release) = (self.context.clone(), PinSnapshot { duration: Duration::ZERO, ..self.request });
-            self.context.environment().spawn(async move { call_storing_nodes(&context, release).await });
+            let keeps_tables = self.keeps_tables;
+            self.context.environment().spawn(async move {
+                call_storing_nodes(&context, release).await;
+                if keeps_tables {
+                    record_owner_pin(&context, release).await;
+                }
+            });
         }
     }
+}
+
+/// Records `request` for its dataset, or for the owner of its table. Without a quorum no table is dropped either.
+async fn record_owner_pin(context: &Context, PinSnapshot { dataset_id, pin_id, sequence, duration }: PinSnapshot) {
+    let Some(sequence) = sequence else { return };
+    let dataset_id = context.catalog.get_state().get_owner_id(dataset_id);
+    let proposal = context.catalog.propose(RecordPin { dataset_id, pin_id, sequence, duration });
+    let _ = tokio::time::timeout(context.settings().rpc_timeout, proposal).await;
 }
 
 impl Node {

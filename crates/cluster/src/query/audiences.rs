@@ -72,7 +72,8 @@ impl Coordinator {
         if query.query_type() != QueryType::Users {
             return Err(Error::invalid_request("the query of an audience must have the type users, or a sample"));
         }
-        let pin = PinGuard::acquire(self.context.clone(), dataset_id, sequence).await;
+        let reads_tables = !pinned.first_request.tables().is_empty();
+        let pin = PinGuard::acquire(self.context.clone(), dataset_id, sequence, reads_tables).await;
         let has_timeout = serde_json::from_str::<TimeoutField>(query_json).is_ok_and(|field| field.timeout.is_some());
         let deadline = has_timeout.then(|| start + query.timeout);
         let count_json = format!(r#"{{"type": "count", "snapshot": {sequence}, "timeout": "1h"}}"#);

@@ -355,3 +355,21 @@ async fn check_purge_after_split(user_id: i64) {
     cluster.wait_until_purged(sequence.0).await;
     cluster.shut_down().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_beside_an_unavailable_partition_applies_when_it_returns() {
+    let (mut cluster, voters, others) = crate::abandonment::start_two_groups().await;
+    cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    crate::abandonment::destroy_nodes(&mut cluster, &others).await;
+    let (node, filter) =
+        (cluster.node(voters[0]).clone(), DeletionFilter::Users((0..200).map(|id| id.to_string()).collect()));
+    let sequence = node.delete_events(DATASET, filter.clone(), None).await.unwrap();
+    cluster.commits.push(Commit { sequence: sequence.0, kind: CommitKind::Deletion(filter), batches: Vec::new() });
+    assert!(node.list_unpurged_nodes(sequence).await.unwrap().len() >= others.len());
+    for index in others {
+        cluster.start_node(index).await;
+    }
+    cluster.check_events().await;
+    cluster.wait_until_purged(sequence.0).await;
+}
