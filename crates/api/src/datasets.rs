@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
+use userseq_model::ParseSettings;
 use userseq_model::query::Scope;
 use userseq_model::{
     Error, IdentityPrecision, PrecisionMap, Property, PropertyType, Query, RoundedRanges, Schema, Timestamp,
@@ -23,13 +24,20 @@ pub struct DatasetDefinition {
     /// The order of event types that share a timestamp. It cannot change once the dataset exists.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub event_order: Option<Vec<String>>,
+    /// Parse settings and column aliases to add. Existing ones cannot change here.
+    #[serde(default, skip_serializing_if = "ParseSettings::is_empty")]
+    pub parsing: ParseSettings,
 }
 
 impl DatasetDefinition {
     /// Declares the properties of `schema`, and its event order unless that is the default.
     pub fn from_schema(schema: &Schema) -> Self {
         let has_own_order = schema.event_order != Schema::default().event_order;
-        Self { properties: index_properties(schema), event_order: has_own_order.then(|| schema.event_order.clone()) }
+        Self {
+            properties: index_properties(schema),
+            event_order: has_own_order.then(|| schema.event_order.clone()),
+            parsing: *schema.parsing.clone(),
+        }
     }
 }
 
@@ -43,6 +51,9 @@ pub struct Dataset {
     pub properties: IndexMap<String, PropertyType>,
     /// The event types that come first among events with one timestamp.
     pub event_order: Vec<String>,
+    /// How input is parsed. Absent until a write has needed a setting or an alias.
+    #[serde(default, skip_serializing_if = "ParseSettings::is_empty")]
+    pub parsing: ParseSettings,
     /// The age at which events are deleted. Absent if they are kept forever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_to_live_seconds: Option<u64>,
@@ -72,6 +83,7 @@ impl Dataset {
             name: name.to_owned(),
             properties: index_properties(schema),
             event_order: schema.event_order.clone(),
+            parsing: *schema.parsing.clone(),
             time_to_live_seconds: None,
             tables: Vec::new(),
             warning: None,
@@ -100,7 +112,11 @@ impl Dataset {
     pub fn to_schema(&self) -> Schema {
         let properties =
             self.properties.iter().map(|(name, &property_type)| Property { name: name.clone(), property_type });
-        Schema { properties: properties.collect(), event_order: self.event_order.clone() }
+        Schema {
+            properties: properties.collect(),
+            event_order: self.event_order.clone(),
+            parsing: self.parsing.clone().into(),
+        }
     }
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use indexmap::IndexMap;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
+use userseq_model::ParseSettings;
 use userseq_model::{ConflictPolicy, Error, PropertyType, Timestamp, build_range, format_timestamp, parse_instant};
 use utoipa::ToSchema;
 
@@ -77,6 +78,9 @@ pub struct Load {
     #[serde(default, skip_serializing_if = "IndexMap::is_empty")]
     #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
     pub properties: IndexMap<String, PropertyType>,
+    /// The parse settings that the commit stores. Slices are read with them.
+    #[serde(default, skip_serializing_if = "ParseSettings::is_empty")]
+    pub parsing: ParseSettings,
     /// The snapshot whose events the commit deletes, if the load replaces a time range.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_snapshot: Option<u64>,

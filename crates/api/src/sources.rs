@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use userseq_model::{
+    DateLabels, DateOrder, DecimalSeparator, FloatLabels, ParseOptions, ParseSettings, TimestampRounding, ZeroPadding,
+};
 use utoipa::ToSchema;
 
 /// The request header of a live batch that holds an [`userseq_model::OffsetUpdate`] as JSON.
@@ -60,12 +63,12 @@ pub struct ObjectInput {
     /// The input options.
     #[serde(default)]
     pub settings: ReadSettings,
-    /// Whether the load has other objects. A value that they could settle is then a `conflict` without `load_survey`.
+    /// Whether the load has other objects. A value that they could decide is then a `conflict` without `load_settings`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_siblings: bool,
-    /// The joined surveys of all objects of the load. It serves the command line, and is no stable interface.
+    /// The settings that all objects of the load imply. It serves the command line, and is no stable interface.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub load_survey: Option<serde_json::Value>,
+    pub load_settings: Option<ParseSettings>,
 }
 
 /// The input options of `userseq load`.
@@ -82,16 +85,34 @@ pub struct ReadSettings {
     /// The type of every event.
     pub event_type: Option<String>,
     /// `dmy` or `mdy`.
-    pub date_order: Option<String>,
+    pub date_order: Option<DateOrder>,
     /// `point` or `comma`.
-    pub decimal_separator: Option<String>,
+    pub decimal_separator: Option<DecimalSeparator>,
     /// `standard`, `backslash`, `escaped` or `none`.
     pub quoting: Option<String>,
     /// `integer` or `text`.
-    pub float_labels: Option<String>,
+    pub float_labels: Option<FloatLabels>,
+    /// `date` or `text`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub date_labels: Option<DateLabels>,
+    /// `allow` or `refuse`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zero_padding: Option<ZeroPadding>,
+    /// `round` or `truncate`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timestamp_rounding: Option<TimestampRounding>,
     /// The IANA time zone of timestamps that have no offset.
     pub timezone: Option<String>,
     /// The names whose directory `NAME=NULL` is that text instead of null.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub null_text_partitions: Vec<String>,
+}
+
+impl ReadSettings {
+    /// Returns the options that override the dataset's parse settings.
+    pub fn get_parse_options(&self) -> ParseOptions {
+        let Self { decimal_separator, date_order, timestamp_rounding, float_labels, date_labels, zero_padding, .. } =
+            *self;
+        ParseOptions { decimal_separator, date_order, timestamp_rounding, float_labels, date_labels, zero_padding }
+    }
 }

@@ -251,7 +251,7 @@ async fn read_records(client: &Client, dataset: &str) -> Result<Records> {
     }
     let name = format!("{dataset}_state");
     let properties = [("state".to_owned(), PropertyType::String)].into();
-    client.put_dataset(&name, &DatasetDefinition { properties, event_order: None }).await?;
+    client.put_dataset(&name, &DatasetDefinition { properties, ..Default::default() }).await?;
     let query = json!({
         "type": "count",
         "breakdown": ["state"],

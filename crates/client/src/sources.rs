@@ -58,6 +58,12 @@ impl Client {
         self.fetch((Method::POST, &path), |request| request.query(&[("evidence", true)]).json(input)).await
     }
 
+    /// Returns the columns that the options of `input` name and that it lacks.
+    pub async fn find_absent_columns(&self, dataset: &str, input: &ObjectInput) -> Result<Vec<String>, ClientError> {
+        let path = ["datasets", dataset, "objects", "infer"];
+        self.fetch((Method::POST, &path), |request| request.query(&[("absent_columns", true)]).json(input)).await
+    }
+
     /// Has a node read `input`, and returns what its values prove about the ambiguous values of its load.
     pub async fn survey_object(&self, dataset: &str, input: &ObjectInput) -> Result<serde_json::Value, ClientError> {
         let path = ["datasets", dataset, "objects", "infer"];

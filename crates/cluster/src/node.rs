@@ -196,7 +196,7 @@ impl Node {
     ) -> Result<Arc<Dataset>> {
         self.catalog().check_ready()?;
         let definition = PutDataset { name: name.to_owned(), properties, event_order };
-        Ok(self.catalog().propose(ExtendDataset { definition, is_provisional: false, known_names: None }).await?)
+        Ok(self.catalog().propose(ExtendDataset::from(definition)).await?)
     }
 
     /// Returns a dataset. It exists if any node has acknowledged it, but may lack the newest properties.

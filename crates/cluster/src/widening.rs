@@ -1,4 +1,4 @@
-//! Finds the properties that the commit of a live batch must add to its dataset or widen.
+//! Finds the properties and parse settings that the commit of a live batch must add to its dataset or widen.
 
 use std::sync::Arc;
 
@@ -8,11 +8,10 @@ use userseq_runtime::JobPriority;
 
 use crate::context::Context;
 
-/// Fails if a state no longer allows the names of a batch's new properties. Returns the [`SchemaChange::source_columns`]. It
-/// may block.
-type ColumnCheck = Arc<dyn Fn(&CatalogState) -> Result<Vec<(String, String)>> + Send + Sync>;
+/// Fails if a state no longer allows the names of a batch's new properties. It may block.
+type ColumnCheck = Arc<dyn Fn(&CatalogState) -> Result<()> + Send + Sync>;
 
-/// The columns of a live batch that its dataset lacks, or has not recorded as the source of a property.
+/// The columns of a live batch that its dataset lacks.
 pub struct NewColumns {
     /// The properties that the dataset lacks.
     pub properties: Vec<Property>,
@@ -41,8 +40,7 @@ impl SchemaPlan {
             let state = context.catalog.get_state();
             let properties = &state.get_dataset_by_id(change.dataset_id)?.schema.properties;
             change.known_names = Some(properties.iter().map(|property| property.name.clone()).collect());
-            change.source_columns =
-                context.environment().run_blocking_at(JobPriority::Feed, move || check(&state)).await?;
+            context.environment().run_blocking_at(JobPriority::Feed, move || check(&state)).await?;
         }
         Ok(change)
     }
@@ -56,15 +54,19 @@ pub(crate) async fn plan_schema_change(
     new_columns: Option<NewColumns>,
 ) -> Result<Option<SchemaPlan>> {
     let (new_properties, check) = new_columns.map(|columns| (columns.properties, columns.check)).unzip();
-    let mut additions = Schema { properties: new_properties.unwrap_or_default(), event_order: Vec::new() };
+    let mut additions = Schema { properties: new_properties.unwrap_or_default(), ..Schema::default() };
     let (added, existing): (Vec<_>, _) = inputs
         .iter()
         .flat_map(EventBatch::iter_properties)
         .partition(|property| additions.find_property(&property.name).is_some());
     additions.widen(added)?;
     let properties = [additions.properties, list_wider_properties(context, dataset, existing).await?].concat();
-    let change = SchemaChange { dataset_id: dataset.id, properties, known_names: None, source_columns: Vec::new() };
-    Ok((!change.properties.is_empty() || check.is_some()).then_some(SchemaPlan { change, check }))
+    let settings = Box::new(EventBatch::join_parse_settings(inputs)?);
+    // The commit reports a contradiction, since `dataset` may be out of date.
+    let has_new_settings = dataset.schema.parsing.clone().merge(&settings).unwrap_or(true);
+    let change =
+        SchemaChange { dataset_id: dataset.id, properties, known_names: None, source_columns: Vec::new(), settings };
+    Ok((!change.properties.is_empty() || has_new_settings || check.is_some()).then_some(SchemaPlan { change, check }))
 }
 
 /// Returns those of `properties` whose types `dataset` does not hold; it must have all of them. If there are any, the local

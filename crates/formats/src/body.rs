@@ -1,18 +1,15 @@
 //! Request bodies: read whole, and therefore bounded in every dimension that compression can inflate.
 
-use std::collections::BTreeSet;
 use std::io::{self, Read};
 
 use bytes::Bytes;
-use userseq_model::{EventBatch, PropertyType, Schema, fingerprint_events};
+use userseq_model::{EventBatch, ParseOptions, PropertyType, Schema};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::arrow::{ParquetFile, count_decompressed_ipc_bytes};
-use crate::binding::check_header;
 use crate::grouping::{count_batch_bytes, count_text_bytes};
 use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
 use crate::names::Reserved;
-use crate::reader::Block;
 use crate::source::{Content, Source};
 use crate::{
     BodyBudget, BodyReservation, Error, Format, Input, ReadOptions, Result, infer_schema, infer_schema_with_notes,
@@ -25,8 +22,6 @@ const STEP_BYTES: u64 = 1 << 20;
 const BATCH_COPY_COUNT: usize = 2;
 /// The memory that numbering identical rows, and later sorting them by user, takes for each row.
 const WORKING_ROW_BYTES: usize = 64;
-/// The memory of a second reading, with its column's name and its text.
-const RESPELLING_BYTES: usize = 150;
 
 /// The events of a request body.
 #[derive(Debug)]
@@ -48,27 +43,6 @@ impl Body {
     pub fn hash_bytes(&self) -> u128 {
         xxh3_128(&self.bytes)
     }
-
-    /// Returns a fingerprint of the events of a CSV body that was read with `schema`, with each property that has only
-    /// nulls read as a `string`. Unlike [`fingerprint_events`], it is the same whichever type such a property gets.
-    pub fn fingerprint_with_null_words(&self, schema: &Schema) -> Result<u128> {
-        let columns = self.batches.iter().flat_map(|batch| &batch.properties);
-        let (used_names, mut schema) = (BTreeSet::from_iter(columns.map(|(name, _)| name)), schema.clone());
-        for property in schema.properties.iter_mut().filter(|property| !used_names.contains(&property.name)) {
-            property.property_type = PropertyType::String;
-        }
-        let input = Input::from_bytes(
-            BODY_NAME,
-            self.bytes.clone(),
-            Some(Format::Csv),
-            &ReadOptions::default().adapt_to_schema(&schema),
-        )?;
-        let mut fingerprint = 0_u128;
-        for batch in input.read_batches(&schema)? {
-            fingerprint = fingerprint.wrapping_add(fingerprint_events(&[batch?]));
-        }
-        Ok(fingerprint)
-    }
 }
 
 /// Like [`BodyBudget::read_body`], without a budget.
@@ -79,17 +53,18 @@ pub fn read_body(bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> 
 impl BodyBudget {
     /// Decompresses, decodes and validates a whole request body, within the body [`limits`](crate::limits).
     pub fn read_body(&self, bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> {
-        self.read_body_with_options(bytes, format, schema, ReadOptions::default())
+        self.read_body_with_options(bytes, format, schema, ParseOptions::default())
     }
 
-    /// Like [`Self::read_body`], with `options` instead of the default ones.
+    /// Like [`Self::read_body`], with options that override the settings of `schema`.
     pub fn read_body_with_options(
         &self,
         bytes: Bytes,
         format: Format,
         schema: &Schema,
-        options: ReadOptions,
+        parsing: ParseOptions,
     ) -> Result<Body> {
+        let options = ReadOptions { parsing, ..ReadOptions::default() };
         let mut reservation = self.create_reservation();
         let bytes = decompress_body(bytes, &mut reservation)?;
         let input = open_body(bytes.clone(), Some(format), &options.adapt_to_schema(schema), &mut reservation)?;
@@ -97,30 +72,16 @@ impl BodyBudget {
     }
 
     /// Returns the schema that the columns of a request body imply, with the names of a dataset that has `schema`.
-    pub fn infer_body_schema(&self, bytes: Bytes, format: Format, schema: &Schema) -> Result<Schema> {
-        let mut reservation = self.create_reservation();
-        let input = open_body(bytes, Some(format), &ReadOptions::default().adapt_to_schema(schema), &mut reservation)?;
+    pub fn infer_body_schema(
+        &self,
+        bytes: Bytes,
+        format: Format,
+        schema: &Schema,
+        parsing: ParseOptions,
+    ) -> Result<Schema> {
+        let (mut reservation, options) = (self.create_reservation(), ReadOptions { parsing, ..ReadOptions::default() });
+        let input = open_body(bytes, Some(format), &options.adapt_to_schema(schema), &mut reservation)?;
         Ok(infer_schema_with_notes(&[input], schema)?.0)
-    }
-
-    /// Returns the survey of an Arrow slice of a frame, joined with the one in its metadata `userseq.survey`, as the
-    /// next value of that metadata. Returns `None` if no value of its column types can be ambiguous under `schema`.
-    pub fn survey_slice(&self, bytes: Bytes, schema: &Schema) -> Result<Option<String>> {
-        let (mut reservation, options) = (self.create_reservation(), ReadOptions::default().adapt_to_schema(schema));
-        let input = open_body(bytes, Some(Format::Arrow), &options, &mut reservation)?;
-        let (reader, mut cell_count) = (input.open_reader()?, 0);
-        check_header(BODY_NAME, &reader.layout.get_header(), &options)?;
-        if !input.may_have_ambiguous_values(schema)? {
-            return Ok(None);
-        }
-        for block in reader.blocks {
-            let (Block::Arrow { batches, .. }, _) = block? else { continue };
-            for batch in batches {
-                cell_count += batch.map(|batch| (batch.num_rows() * batch.num_columns()) as u64)?;
-                check_limit(cell_count, MAX_BODY_CELL_COUNT, "values")?;
-            }
-        }
-        Ok(Some(input.encode_survey()?.to_string()))
     }
 
     /// Like [`Self::read_body`], for the rows of a table whose key column is `key`. Returns them with `schema`, or else
@@ -153,7 +114,9 @@ fn open_body(
     let decoded_bytes = count_decoded_bytes(&bytes);
     check_byte_count(decoded_bytes)?;
     reservation.grow(decoded_bytes - bytes.len() as u64)?;
-    Input::from_bytes(BODY_NAME, bytes, format, options)
+    let mut input = Input::from_bytes(BODY_NAME, bytes, format, options)?;
+    input.is_body = true;
+    Ok(input)
 }
 
 fn read_input(input: &Input, bytes: Bytes, schema: &Schema, mut reservation: BodyReservation) -> Result<Body> {
@@ -161,20 +124,18 @@ fn read_input(input: &Input, bytes: Bytes, schema: &Schema, mut reservation: Bod
     let (mut batches, mut cell_count, mut text_byte_count) = (Vec::new(), 0, 0);
     for unit in &mut units {
         for batch in unit?.read_batches() {
-            let mut batch = batch?;
-            if batch.iter_respelled_rows().next().is_none() {
-                batch.respellings = Vec::new();
-            }
+            let batch = batch?;
             cell_count += (batch.len() * (batch.properties.len() + Reserved::ALL.len())) as u64;
             check_limit(cell_count, MAX_BODY_CELL_COUNT, "values")?;
             text_byte_count += count_text_bytes(&batch) as u64;
             check_byte_count(text_byte_count)?;
             reservation
                 .grow((BATCH_COPY_COUNT * count_batch_bytes(&batch) + batch.len() * WORKING_ROW_BYTES) as u64)?;
-            reservation.grow((batch.respellings.len() * RESPELLING_BYTES) as u64)?;
             batches.push(batch);
         }
     }
+    let file_columns = units.list_bound_properties();
+    batches.iter_mut().for_each(|batch| batch.file_columns = file_columns.clone());
     let (has_occurrence_column, has_provisional_column) =
         (units.has_occurrence_column(), units.has_provisional_column());
     Ok(Body { batches, has_occurrence_column, has_provisional_column, reservation, bytes })

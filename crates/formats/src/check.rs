@@ -1,6 +1,6 @@
 //! A dry run: reads inputs as a load would, and reports instead of loading.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -48,9 +48,6 @@ pub struct CheckReport {
     pub problem_count: u64,
     /// The first problems of each input.
     pub problems: Vec<String>,
-    /// The distinct [`EventBatch::source_columns`], which only a caller with a cluster can check.
-    #[serde(skip)]
-    pub source_columns: BTreeSet<(String, String)>,
 }
 
 /// Reads `inputs` under `schema`, or under the one inferred from them, and goes on past invalid rows.
@@ -71,8 +68,7 @@ pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>, on_conflict: Conf
         problems.extend(rejected_rows.get_examples().iter().map(ToString::to_string));
         problems.extend(outcome.err().map(|error| error.to_string()));
     }
-    let Totals { source_columns, event_types, time_range, rounded_value_count, properties, conflicts } =
-        totals.into_inner();
+    let Totals { event_types, time_range, rounded_value_count, properties, conflicts } = totals.into_inner();
     notes.extend(conflicts.is_sampled().then(|| "duplicates and conflicts are estimated from a sample".to_owned()));
     let counts = conflicts.finish(&event_types, |identity_hashes| find_events(inputs, &schema, identity_hashes));
     let TypeCounts { duplicate_count, conflict_count, conflict, .. } = counts.sum_types();
@@ -100,7 +96,6 @@ pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>, on_conflict: Conf
         notes,
         problem_count,
         problems,
-        source_columns,
     })
 }
 
@@ -166,7 +161,6 @@ struct Totals {
     time_range: Option<[Timestamp; 2]>,
     rounded_value_count: u64,
     properties: HashSet<Property>,
-    source_columns: BTreeSet<(String, String)>,
     conflicts: ConflictFinder,
 }
 
@@ -175,7 +169,6 @@ impl Totals {
         self.conflicts.add(batch, rows);
         self.rounded_value_count += batch.rounded_value_count;
         self.properties.extend(batch.iter_properties());
-        self.source_columns.extend(batch.source_columns.iter().cloned());
         let mut counts = vec![0; batch.event_types.dictionary.len()];
         batch.event_types.codes.iter().for_each(|&code| counts[code as usize - 1] += 1);
         for (name, count) in batch.event_types.dictionary.iter().zip(counts).filter(|(_, count)| *count > 0) {

@@ -39,6 +39,10 @@ pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input
         return Err(Error::from_input(first.name(), "the file is empty"));
     }
     inputs.retain(|input| input.byte_count() > 0);
+    let find_absent = |names, input: &Input| input.find_absent_columns(names);
+    let absent_columns = inputs.iter().try_fold(options.list_named_columns(), find_absent)?;
+    options
+        .check_absent_columns(if let [input] = &inputs[..] { input.name() } else { "the files" }, &absent_columns)?;
     Input::join_load(&mut inputs);
     Ok(inputs)
 }
@@ -50,18 +54,6 @@ impl Input {
         let has_marker = |name: &str| partitions.contains(&(name.to_owned(), HIVE_NULL_PARTITION));
         let texts = partitions.iter().filter(|(name, value)| *value == NULL_WORD && has_marker(name));
         texts.map(|(name, _)| name.clone()).collect()
-    }
-
-    /// Returns each name for which a local file is below `name=NULL` or Hive's marker, and whether `NULL` is then text.
-    pub(crate) fn list_null_word_readings(&self) -> Vec<(String, bool)> {
-        let path = resolve_path(Path::new(self.name()));
-        let readings = parse_partitions(&path).into_iter().filter_map(|(name, spelling)| {
-            let (_, value) = self.partition_values().iter().find(|(other, _)| *other == name)?;
-            [NULL_WORD, HIVE_NULL_PARTITION]
-                .contains(&spelling)
-                .then_some((name, spelling != NULL_WORD || value.is_some()))
-        });
-        readings.collect()
     }
 }
 

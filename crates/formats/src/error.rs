@@ -19,9 +19,12 @@ pub enum Error {
     /// One row is invalid.
     #[error(transparent)]
     Row(Box<RowError>),
-    /// A row of a stream contradicts the reading of earlier rows, so skipping it would hide their wrong values.
+    /// A row contradicts a setting. It is never skipped, since other rows may have been misread under that setting.
     #[error(transparent)]
-    ContradictedReading(Box<RowError>),
+    ContradictedSetting(Box<RowError>),
+    /// A row needs the result of [`Input::infer_load_settings`](crate::Input::infer_load_settings).
+    #[error(transparent)]
+    NeedsSurvey(Box<RowError>),
     /// The input as a whole is unreadable, truncated, corrupt or has the wrong columns.
     #[error("{input}: {message}")]
     Input {
@@ -67,7 +70,8 @@ impl Error {
 impl From<Error> for userseq_model::Error {
     fn from(error: Error) -> Self {
         let code = match error {
-            Error::Row(_) | Error::ContradictedReading(_) | Error::Input { .. } => ErrorCode::InvalidRequest,
+            Error::Row(_) | Error::ContradictedSetting(_) | Error::Input { .. } => ErrorCode::InvalidRequest,
+            Error::NeedsSurvey(_) => ErrorCode::Conflict,
             Error::TooLarge { .. } => ErrorCode::TooLarge,
             Error::Overloaded => ErrorCode::Overloaded,
             Error::Write(_) => ErrorCode::Internal,
@@ -120,14 +124,15 @@ impl RowProblem {
         Box::new(Self { column: column.map(shorten_text), value: value.map(shorten_text), problem })
     }
 
-    /// Returns whether the problem is an [`Error::ContradictedReading`].
-    pub(crate) fn contradicts_earlier_rows(&self) -> bool {
-        matches!(self.problem, Problem::ContradictedFractions(_) | Problem::ContradictedFloatIds)
-    }
-
-    pub(crate) fn locate(self, input: &str, row: u64) -> RowError {
+    /// Returns an [`Error::Row`], unless the problem concerns other rows too.
+    pub(crate) fn locate(self, input: &str, row: u64) -> Error {
         let Self { column, value, problem } = self;
-        RowError { file: input.to_owned(), row, column, value, message: problem.to_string() }
+        let error = Box::new(RowError { file: input.to_owned(), row, column, value, message: problem.to_string() });
+        match problem {
+            Problem::ContradictedSetting(_) | Problem::MixedIds => Error::ContradictedSetting(error),
+            Problem::NeedsSurvey => Error::NeedsSurvey(error),
+            _ => Error::Row(error),
+        }
     }
 }
 

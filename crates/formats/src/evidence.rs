@@ -1,40 +1,38 @@
 //! What the values of a column prove about its type and its decimal separator.
 
-use std::ops::{BitOr, BitOrAssign};
-
+use bitflags::bitflags;
 use serde::{Deserialize, Serialize};
-use userseq_model::PropertyType;
+use userseq_model::{DecimalSeparator, PropertyType};
 
-use crate::DecimalSeparator;
-use crate::parse::{Cell, Number, NumberReadings, is_null_marker, is_null_name};
+use crate::parse::{Cell, Number, NumberReadings, is_ip_address, is_null_marker, is_null_name};
 
-/// A set of observations. It is a union over values, so no order or division of the rows changes it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Evidence(u16);
+bitflags! {
+    /// A set of observations. It is a union over values, so no order or division of the rows changes it.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+    pub(crate) struct Evidence: u16 {
+        /// A value that only a `string` can hold unchanged.
+        const TEXT = 1;
+        const BOOLEAN = 1 << 1;
+        const NUMBER = 1 << 2;
+        /// A word such as `NA`, which is null beside numbers and text beside text.
+        const NULL_MARKER = 1 << 3;
+        const QUOTED_NULL_MARKER = 1 << 4;
+        /// An unquoted null marker that is also an ordinary value. See [`is_null_name`].
+        const NULL_NAME = 1 << 5;
+        /// A number that is valid under one separator only.
+        const POINT_ONLY = 1 << 6;
+        const COMMA_ONLY = 1 << 7;
+        /// A number that has a fraction or an exponent, if the separator is this one.
+        const POINT_FRACTION = 1 << 8;
+        const COMMA_FRACTION = 1 << 9;
+        /// A number such as `1.234` outside a file with semicolons: ambiguous, but usually a fraction.
+        const USUALLY_POINT = 1 << 10;
+        /// Any other number whose value depends on the separator.
+        const AMBIGUOUS_NUMBER = 1 << 11;
+    }
+}
 
 impl Evidence {
-    /// A value that only a `string` can hold unchanged.
-    const TEXT: Self = Self(1);
-    const BOOLEAN: Self = Self(1 << 1);
-    const NUMBER: Self = Self(1 << 2);
-    /// A word such as `NA`, which is null beside numbers and text beside text.
-    const NULL_MARKER: Self = Self(1 << 3);
-    pub(crate) const QUOTED_NULL_MARKER: Self = Self(1 << 9);
-    /// An unquoted null marker that is also an ordinary value. See [`is_null_name`].
-    const NULL_NAME: Self = Self(1 << 10);
-    /// A number that is valid under one separator only.
-    const POINT_ONLY: Self = Self(1 << 4);
-    const COMMA_ONLY: Self = Self(1 << 5);
-    /// A number that has a fraction or an exponent, if the separator is this one.
-    const POINT_FRACTION: Self = Self(1 << 6);
-    const COMMA_FRACTION: Self = Self(1 << 7);
-    /// A number that contains a comma.
-    const COMMA_CHARACTER: Self = Self(1 << 8);
-    /// A number such as `1.234`, whose value depends on the separator.
-    const AMBIGUOUS_NUMBER: Self = Self(1 << 11);
-    /// A text such as `12.750.000`. It makes a new property a `string`, but proves a decimal comma in a numeric one.
-    const POINT_GROUPS: Self = Self(1 << 12);
-
     pub(crate) fn from_type(property_type: PropertyType) -> Self {
         match property_type {
             PropertyType::String => Self::TEXT,
@@ -65,8 +63,7 @@ impl Evidence {
 
     #[inline]
     fn observe_text(text: &str, is_semicolon_delimited: bool) -> Self {
-        let readings @ NumberReadings { point, comma } = &NumberReadings::parse(text);
-        let has_comma = || text.contains(',');
+        let NumberReadings { point, comma } = &NumberReadings::parse(text);
         let evidence = match (point, comma) {
             (None, None) if is_null_name(text) => return Self::NULL_MARKER | Self::NULL_NAME,
             (None, None) if is_null_marker(text) => return Self::NULL_MARKER,
@@ -76,28 +73,19 @@ impl Evidence {
             // An amount with its unit is text, but counts as a number too, so that the load warns.
             (None, None) if is_amount(text) => return Self::TEXT | Self::NUMBER,
             (None, None) => return Self::TEXT,
-            // In other files, text such as 192.168.100.200 is more probably an address than a number.
-            (None, Some(_)) if !is_semicolon_delimited && !has_comma() => return Self::TEXT | Self::POINT_GROUPS,
-            _ => Self::observe_separators(readings),
+            (None, Some(_)) if !is_semicolon_delimited && is_ip_address(text) => return Self::TEXT,
+            // `12.750.000` makes a new property a `string`, but proves a decimal comma in a numeric one.
+            (None, Some(_)) if !is_semicolon_delimited && !text.contains(',') => return Self::TEXT | Self::COMMA_ONLY,
+            (None, Some(_)) => Self::COMMA_ONLY,
+            (Some(_), None) => Self::POINT_ONLY,
+            _ if point == comma => Self::empty(),
+            _ if is_semicolon_delimited || text.contains(',') => Self::AMBIGUOUS_NUMBER,
+            _ => Self::USUALLY_POINT,
         };
         let observe = |plain: Option<&str>, fraction| {
             plain.map_or(Self::default(), |plain| Self::observe_reading(plain, fraction))
         };
-        evidence
-            | observe(point.as_deref(), Self::POINT_FRACTION)
-            | observe(comma.as_deref(), Self::COMMA_FRACTION)
-            | if has_comma() { Self::COMMA_CHARACTER } else { Self::default() }
-    }
-
-    /// Returns what a number with `readings` proves about the decimal separator.
-    #[inline]
-    pub(crate) fn observe_separators(readings: &NumberReadings<'_>) -> Self {
-        match (&readings.point, &readings.comma) {
-            (None, Some(_)) => Self::COMMA_ONLY,
-            (Some(_), None) => Self::POINT_ONLY,
-            (point, comma) if point != comma => Self::AMBIGUOUS_NUMBER,
-            _ => Self::default(),
-        }
+        evidence | observe(point.as_deref(), Self::POINT_FRACTION) | observe(comma.as_deref(), Self::COMMA_FRACTION)
     }
 
     /// Observes a plain number; `fraction` is the observation to add if it is not spelled as an integer.
@@ -114,110 +102,66 @@ impl Evidence {
         }
     }
 
-    fn has(self, observation: Self) -> bool {
-        self.0 & observation.0 != 0
-    }
-
-    pub(crate) fn has_text(self) -> bool {
-        self.has(Self::TEXT)
-    }
-
     /// Returns whether the column has null markers, and none that is an error while it has no type.
     pub(crate) fn has_null_marker(self) -> bool {
-        self.has(Self::NULL_MARKER) && !self.has(Self::NULL_NAME)
-    }
-
-    /// Returns whether the column has a word that is text in a `string` property, and null in any other.
-    pub(crate) fn has_null_word(self) -> bool {
-        self.has(Self::NULL_MARKER | Self::QUOTED_NULL_MARKER)
+        self.contains(Self::NULL_MARKER) && !self.contains(Self::NULL_NAME)
     }
 
     pub(crate) fn replace_null_name(self, replacement: Self) -> Self {
-        if self.has(Self::NULL_NAME) { Self(self.0 & !Self::NULL_NAME.0) | replacement } else { self }
+        if self.contains(Self::NULL_NAME) { (self - Self::NULL_NAME) | replacement } else { self }
     }
 
-    pub(crate) fn has_number(self) -> bool {
-        self.has(Self::NUMBER)
+    /// Returns whether the column has numbers in a property of `property_type`.
+    pub(crate) fn is_numeric(self, property_type: PropertyType) -> bool {
+        match property_type {
+            PropertyType::Integer | PropertyType::Decimal => true,
+            PropertyType::Unknown => !self.resolve(None).contains(Self::TEXT),
+            PropertyType::String | PropertyType::Boolean => false,
+        }
     }
 
-    pub(crate) fn proves_both_separators(self) -> bool {
-        self.proves_separator(DecimalSeparator::Point) && self.proves_separator(DecimalSeparator::Comma)
-    }
-
-    /// Returns what the text of a numeric property proves about the separator.
-    pub(crate) fn keep_point_groups(self) -> Self {
-        Self(self.0 & Self::POINT_GROUPS.0)
-    }
-
-    fn proves_any_separator(self) -> bool {
-        self.proves_separator(DecimalSeparator::Point) || self.proves_separator(DecimalSeparator::Comma)
-    }
-
-    /// Returns the separator that the column's values prove, else the one that `file` (the evidence of all
-    /// numeric columns) proves, else a point where that is the only usual reading. `file` never overrides that point.
-    pub(crate) fn get_decimal_separator(self, file: Self, is_semicolon_delimited: bool) -> Option<DecimalSeparator> {
-        let decisive = if self.proves_any_separator() { self } else { file };
-        let is_point_usual = !is_semicolon_delimited && !self.has(Self::COMMA_CHARACTER | Self::POINT_GROUPS);
-        match (decisive.proves_separator(DecimalSeparator::Point), decisive.proves_separator(DecimalSeparator::Comma)) {
+    /// Returns the separator, if exactly one is proven.
+    pub(crate) fn find_proven_separator(self) -> Option<DecimalSeparator> {
+        match (self.contains(Self::POINT_ONLY), self.contains(Self::COMMA_ONLY)) {
             (true, false) => Some(DecimalSeparator::Point),
-            (false, true) if !is_point_usual => Some(DecimalSeparator::Comma),
-            (false, false) if is_point_usual => Some(DecimalSeparator::Point),
-            _ => None,
-        }
-    }
-
-    /// Like [`Self::get_decimal_separator`], by the rule of the releases up to 0.3.0.
-    pub(crate) fn get_legacy_decimal_separator(
-        self,
-        file: Self,
-        is_semicolon_delimited: bool,
-    ) -> Option<DecimalSeparator> {
-        let decisive = if self.has(Self::POINT_ONLY | Self::COMMA_ONLY) { self } else { file };
-        let is_point_usual = !is_semicolon_delimited && !self.has(Self::COMMA_CHARACTER);
-        match (decisive.has(Self::POINT_ONLY), decisive.has(Self::COMMA_ONLY)) {
             (false, true) => Some(DecimalSeparator::Comma),
-            (has_point, false) if has_point || is_point_usual => Some(DecimalSeparator::Point),
             _ => None,
         }
     }
 
-    pub(crate) fn has_ambiguous_number(self) -> bool {
-        self.has(Self::AMBIGUOUS_NUMBER)
-    }
-
-    /// Returns whether the column has an ambiguous number, and no value that proves a separator.
-    pub(crate) fn needs_decimal_separator(self) -> bool {
-        self.has_ambiguous_number() && !self.proves_any_separator()
-    }
-
-    pub(crate) fn proves_separator(self, separator: DecimalSeparator) -> bool {
-        self.has(match separator {
-            DecimalSeparator::Point => Self::POINT_ONLY,
-            DecimalSeparator::Comma => Self::COMMA_ONLY | Self::POINT_GROUPS,
-        })
+    /// Returns the separator that the numeric `columns` of a write prove, or else a point where that is the usual reading.
+    /// A column such as `3,7` may be a list, so it never turns the `1.234` of another column into thousands.
+    pub(crate) fn infer_decimal_separator(columns: &[Self]) -> Option<DecimalSeparator> {
+        let joined = Self::from_iter(columns.iter().copied());
+        let expects_point = |column: &Self| {
+            column.contains(Self::USUALLY_POINT) && !column.intersects(Self::COMMA_ONLY | Self::AMBIGUOUS_NUMBER)
+        };
+        match joined.find_proven_separator() {
+            Some(DecimalSeparator::Comma) if columns.iter().any(expects_point) => None,
+            None if !joined.intersects(Self::COMMA_ONLY | Self::AMBIGUOUS_NUMBER) => Some(DecimalSeparator::Point),
+            separator => separator,
+        }
     }
 
     /// Replaces the observations that depend on the separator, so that the evidence of several files can be joined.
     /// An ambiguous number without a `separator` counts as a decimal; reading it is an error.
     pub(crate) fn resolve(self, separator: Option<DecimalSeparator>) -> Self {
         let (fraction, conflict) = match separator {
-            Some(DecimalSeparator::Point) => (Self::POINT_FRACTION, self.has(Self::COMMA_ONLY)),
-            Some(DecimalSeparator::Comma) => (Self::COMMA_FRACTION, self.has(Self::POINT_ONLY)),
-            None => {
-                (Self::POINT_FRACTION | Self::COMMA_FRACTION, self.has(Self::POINT_ONLY) && self.has(Self::COMMA_ONLY))
-            }
+            Some(DecimalSeparator::Point) => (Self::POINT_FRACTION, self.contains(Self::COMMA_ONLY)),
+            Some(DecimalSeparator::Comma) => (Self::COMMA_FRACTION, self.contains(Self::POINT_ONLY)),
+            None => (
+                Self::POINT_FRACTION | Self::COMMA_FRACTION,
+                self.contains(Self::POINT_ONLY) && self.contains(Self::COMMA_ONLY),
+            ),
         };
-        let kept = Self(
-            self.0
-                & (Self::TEXT
-                    | Self::BOOLEAN
-                    | Self::NUMBER
-                    | Self::NULL_MARKER
-                    | Self::QUOTED_NULL_MARKER
-                    | Self::NULL_NAME)
-                    .0,
-        );
-        match (conflict, self.has(fraction)) {
+        let kept = self
+            & (Self::TEXT
+                | Self::BOOLEAN
+                | Self::NUMBER
+                | Self::NULL_MARKER
+                | Self::QUOTED_NULL_MARKER
+                | Self::NULL_NAME);
+        match (conflict, self.contains(fraction)) {
             (true, _) => kept | Self::TEXT,
             (false, true) => kept | Self::from_type(PropertyType::Decimal),
             (false, false) => kept,
@@ -226,11 +170,11 @@ impl Evidence {
 
     /// Returns the narrowest type that holds every value of resolved evidence.
     pub(crate) fn get_property_type(self) -> PropertyType {
-        match (self.has(Self::TEXT), self.has(Self::BOOLEAN), self.has(Self::NUMBER)) {
+        match (self.contains(Self::TEXT), self.contains(Self::BOOLEAN), self.contains(Self::NUMBER)) {
             (false, true, false) => PropertyType::Boolean,
-            (false, false, true) if !self.has(Self::POINT_FRACTION) => PropertyType::Integer,
+            (false, false, true) if !self.contains(Self::POINT_FRACTION) => PropertyType::Integer,
             (false, false, true) => PropertyType::Decimal,
-            (false, false, false) if !self.has(Self::QUOTED_NULL_MARKER) => PropertyType::Unknown,
+            (false, false, false) if !self.contains(Self::QUOTED_NULL_MARKER) => PropertyType::Unknown,
             _ => PropertyType::String,
         }
     }
@@ -245,18 +189,4 @@ fn is_amount(text: &str) -> bool {
             NumberReadings::parse(number.trim()),
             NumberReadings { point: Some(_), .. } | NumberReadings { comma: Some(_), .. }
         )
-}
-
-impl BitOr for Evidence {
-    type Output = Self;
-
-    fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-}
-
-impl BitOrAssign for Evidence {
-    fn bitor_assign(&mut self, other: Self) {
-        self.0 |= other.0;
-    }
 }

@@ -6,8 +6,6 @@ use userseq_model::{EventBatch, PropertyColumn, PropertyType, TextColumn};
 
 const SLICE_ROW_COUNT: usize = 1_000_000;
 const SLICE_BYTE_COUNT: usize = 64 << 20;
-/// About the size of one other reading in a slice.
-const RESPELLING_BYTES: usize = 48;
 const FIXED_COLUMN_BYTES: usize = 3 * size_of::<u64>() + size_of::<u32>();
 
 /// Takes the content of one slice. It is empty once `batches` has ended.
@@ -17,7 +15,7 @@ pub fn take_slice_batches<E>(batches: &mut impl Iterator<Item = Result<EventBatc
         && byte_count < SLICE_BYTE_COUNT
         && let Some(batch) = batches.next().transpose()?
     {
-        byte_count += count_batch_bytes(&batch) + batch.iter_respelled_rows().count() * RESPELLING_BYTES;
+        byte_count += count_batch_bytes(&batch);
         row_count += batch.len();
         group.extend((!batch.is_empty()).then_some(batch));
     }

@@ -1,21 +1,25 @@
 //! Files, which can be read many times, and streams, which can be read once.
 
-mod parts;
-
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use userseq_model::Schema;
+use parking_lot::Mutex;
+use userseq_model::{ParseSettings, Schema, is_same_name};
 
 use crate::directory::{parse_partition_values, resolve_path};
-use crate::infer::{LazySchema, infer_lazily};
-use crate::reader::{BlockReader, Descriptor};
+use crate::load::Load;
+use crate::names::is_within;
+use crate::parallel::map_in_parallel;
+use crate::parse::Inference;
+use crate::reader::{Block, BlockReader, Descriptor};
 use crate::source::Source;
-use crate::survey::{LazyLoadSurvey, LazySurvey, Survey, join_surveys_lazily};
+use crate::survey::Survey;
+use crate::unit::stop_after_error;
 use crate::{Batches, Error, Format, ReadOptions, Result, Units};
 
 /// The bytes of text in a unit.
@@ -27,11 +31,13 @@ pub struct Input {
     pub(crate) descriptor: Descriptor,
     source: Source,
     byte_count: u64,
-    pub(crate) survey: LazySurvey,
+    survey: Arc<OnceLock<Result<Survey>>>,
     /// Set by [`Self::join_load`].
-    load_schema: Option<LazySchema>,
-    /// Set by [`Self::join_load`].
-    load_survey: Option<LazyLoadSurvey>,
+    load: Option<Arc<Load>>,
+    /// Set by [`Self::set_load_settings`].
+    pub(crate) inference: Option<Inference>,
+    /// Whether the caller sets [`EventBatch::file_columns`](userseq_model::EventBatch::file_columns) itself.
+    pub(crate) is_body: bool,
 }
 
 impl Input {
@@ -66,34 +72,8 @@ impl Input {
         let byte_count = source.get_byte_count().map_err(|cause| Error::from_read(&name, cause))?;
         let partition_values = parse_partition_values(path, &options.null_text_partitions);
         let options = ReadOptions { partition_values, ..options.clone() };
-        Ok(Self::from_descriptor(
-            Descriptor { name, format, options, min_chunk_bytes: CHUNK_BYTES },
-            source,
-            byte_count,
-        ))
-    }
-
-    fn from_descriptor(descriptor: Descriptor, source: Source, byte_count: u64) -> Self {
-        let (survey_descriptor, survey_source) = (descriptor.clone(), source.clone());
-        let survey: LazySurvey =
-            Arc::new(LazyLock::new(Box::new(move || Survey::run(&survey_descriptor, &survey_source))));
-        Self { descriptor, source, byte_count, survey, load_schema: None, load_survey: None }
-    }
-
-    /// Returns `inputs`, which are one load, as if opened with [`ReadOptions::adapt_to_schema`], if that changes them.
-    pub(crate) fn adapt_load_to_schema(inputs: &[Self], schema: &Schema) -> Option<Vec<Self>> {
-        if !ReadOptions::default().adapt_to_schema(schema).requires_exact_event_id
-            || inputs.iter().all(|input| input.descriptor.options.requires_exact_event_id)
-        {
-            return None;
-        }
-        let mut inputs =
-            Vec::from_iter(inputs.iter().cloned().map(|Self { mut descriptor, source, byte_count, .. }| {
-                descriptor.options = descriptor.options.adapt_to_schema(schema);
-                Self::from_descriptor(descriptor, source, byte_count)
-            }));
-        Self::join_load(&mut inputs);
-        Some(inputs)
+        let descriptor = Descriptor { name, format, options, min_chunk_bytes: CHUNK_BYTES };
+        Ok(Self { descriptor, source, byte_count, survey: Arc::default(), load: None, inference: None, is_body: false })
     }
 
     /// The name by which errors refer to the input.
@@ -126,21 +106,74 @@ impl Input {
         Ok(self.read_units(schema)?.into_batches())
     }
 
-    /// Declares `inputs` one load, so that the values of them all settle ambiguous values, and decide the type of a
-    /// property that has none yet.
+    /// Declares `inputs` one load, so that the values of them all decide the types and settings that the dataset lacks.
     pub(crate) fn join_load(inputs: &mut [Self]) {
-        let survey = join_surveys_lazily(inputs);
-        inputs.iter_mut().for_each(|input| input.load_survey = Some(survey.clone()));
-        let schema = infer_lazily(inputs.to_vec());
-        inputs.iter_mut().for_each(|input| input.load_schema = Some(schema.clone()));
+        let load = Load::new(inputs.to_vec());
+        inputs.iter_mut().for_each(|input| input.load = Some(load.clone()));
     }
 
-    pub(crate) fn get_load_survey(&self) -> LazyLoadSurvey {
-        self.load_survey.clone().unwrap_or_else(|| join_surveys_lazily(std::slice::from_ref(self)))
+    /// Declares that other processes read the other inputs of the load. Without the `settings` of
+    /// [`Self::infer_load_settings`], a value that needs them is an [`Error::NeedsSurvey`].
+    pub fn set_load_settings(&mut self, settings: Option<ParseSettings>) {
+        self.inference = Some(Inference::Remote(settings.map(Arc::new)));
     }
 
-    pub(crate) fn get_inferred_schema(&self) -> LazySchema {
-        self.load_schema.clone().unwrap_or_else(|| infer_lazily(vec![self.clone()]))
+    pub(crate) fn get_load(&self) -> Arc<Load> {
+        self.load.clone().unwrap_or_else(|| Load::new(vec![self.clone()]))
+    }
+
+    pub(crate) fn get_survey(&self) -> Result<&Survey> {
+        self.survey.get_or_init(|| Survey::run(&self.descriptor, &self.source)).as_ref().map_err(Error::clone)
+    }
+
+    /// Returns those of `names` that are no column, object or directory of the input.
+    pub fn find_absent_columns(&self, mut names: Vec<String>) -> Result<Vec<String>> {
+        let is_absent = |name: &String, columns: &BTreeSet<String>| {
+            let mut columns = columns.iter().chain(self.partition_values().iter().map(|(column, _)| column));
+            !columns.any(|column| is_same_name(column, name) || is_within(column, name))
+        };
+        if !names.is_empty() {
+            // A dropped object would be skipped without its members.
+            let mut input = self.clone();
+            input
+                .descriptor
+                .options
+                .renames
+                .iter_mut()
+                .filter(|(_, to)| to.is_empty())
+                .for_each(|(_, to)| to.push('?'));
+            let columns = input.list_columns(|columns| !names.iter().any(|name| is_absent(name, columns)))?;
+            names.retain(|name| is_absent(name, &columns));
+        }
+        Ok(names)
+    }
+
+    /// Returns the names of the columns. The rows of NDJSON are read until `is_sufficient` holds for the keys so far.
+    pub(crate) fn list_columns(
+        &self,
+        is_sufficient: impl Fn(&BTreeSet<String>) -> bool + Sync,
+    ) -> Result<BTreeSet<String>> {
+        let reader = self.open_reader()?;
+        let columns = Mutex::new(BTreeSet::from_iter(reader.layout.get_header()));
+        if reader.layout.is_fixed() || is_sufficient(&columns.lock()) {
+            return Ok(columns.into_inner());
+        }
+        let add_keys = |block: Result<(Block, u64)>| {
+            let (Block::Text { syntax, chunk }, _) = block? else { return Ok(()) };
+            let mut key_count = 0;
+            syntax.visit_records(&chunk, |record| {
+                if let Some(row) = record.row.ok().filter(|row| row.header.len() > key_count) {
+                    columns.lock().extend(row.header[key_count..].iter().cloned());
+                    key_count = row.header.len();
+                }
+                Ok(())
+            })
+        };
+        let mut blocks = stop_after_error(reader.blocks);
+        // The first block usually has all keys.
+        blocks.next().map_or(Ok(()), add_keys)?;
+        map_in_parallel(blocks.take_while(|_| !is_sufficient(&columns.lock())), add_keys)?;
+        Ok(columns.into_inner())
     }
 
     pub(crate) fn open_reader(&self) -> Result<BlockReader> {
@@ -160,8 +193,7 @@ fn find_format_by_extension(path: &Path) -> Option<Format> {
 
 /// Reads `reader` once, and returns a unit as soon as complete rows have arrived. Blocks until the header has.
 ///
-/// The rest of a stream cannot settle an ambiguous date or number, as the rest of a file can; only `options` do.
-/// See `StreamEvidence` for the values that have a default reading.
+/// Later rows cannot decide a setting, as those of a file can.
 pub fn read_stream(name: &str, reader: Box<dyn Read + Send>, options: &ReadOptions, schema: &Schema) -> Result<Units> {
     let descriptor = Descriptor { name: name.to_owned(), format: None, options: options.clone(), min_chunk_bytes: 1 };
     Units::new(&descriptor, BlockReader::open(&descriptor, reader, None)?, None, schema)

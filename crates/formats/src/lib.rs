@@ -4,8 +4,9 @@
 //! to [`EventBatch`](userseq_model::EventBatch)es under a dataset's schema, on any thread. [`infer_schema`] finds the
 //! schema of a new dataset, and [`check_inputs`] is a dry run. [`EventWriter`] writes what these read.
 //!
-//! A value is never guessed: one that can be read in two ways is settled by a [`ReadOptions`] field or by other values
-//! of the same load, or else is an error that names the option.
+//! A value depends only on its cell, the type of its property and the [`ParseSettings`](userseq_model::ParseSettings) of
+//! the schema, which [`ReadOptions::parsing`] overrides. A setting that the schema lacks is inferred from the rows of the
+//! write, and reported in each batch that depends on it.
 
 mod arrow;
 mod binding;
@@ -22,7 +23,9 @@ mod generated_ids;
 mod grouping;
 mod infer;
 mod input;
+mod label_evidence;
 pub mod limits;
+mod load;
 mod names;
 mod naming;
 mod options;
@@ -30,8 +33,7 @@ mod parallel;
 mod parse;
 mod reader;
 mod rejected;
-mod reload;
-mod respellings;
+mod reserved;
 mod source;
 mod splitting;
 mod survey;
@@ -47,17 +49,15 @@ pub use directory::{TABLE_LOGS, describe_table_format, is_hidden_name, open_inpu
 pub use error::{Error, Result, RowError};
 pub use generated_ids::{assign_batch_ids, assign_stream_ids};
 pub use grouping::{BatchGroup, take_slice_batches};
-pub use infer::{add_new_properties, describe_null_words, find_earlier_name, infer_schema, infer_schema_with_notes};
+pub use infer::{describe_null_words, infer_schema, infer_schema_with_notes};
 pub use input::{Input, read_stream};
-pub use names::is_same_name;
-pub use naming::name_header_properties;
-pub use options::{DateOrder, DecimalSeparator, FloatLabels, Format, Quoting, ReadOptions};
-pub use parse::{format_instant_key, is_float_spelling, is_same_loaded_instant, may_be_instant};
+pub use naming::{add_new_properties, extend_schema, name_header_properties};
+pub use options::{Format, Quoting, ReadOptions};
+pub use parse::is_float_spelling;
 pub use rejected::RejectedRows;
-pub use reload::{ReloadFilter, check_reload, list_reload_errors};
 pub use splitting::select_rows;
 pub use table_key::find_table_key_type;
-pub use text::list_restyled_rows;
 pub use unit::{Batches, Unit, Units};
 use userseq_model::formula;
+pub use userseq_model::is_same_name;
 pub use write::{EventWriter, RowWriter, WriteOptions, encode_batches, encode_live_body};

@@ -1,9 +1,12 @@
 //! Maps the column names of a file to the event model's: renames first, then other spellings of the same name.
+//!
+//! The role of an event's column depends on its name, the options and the schema, and never on the other columns.
 
-use heck::ToSnakeCase;
 use serde::{Deserialize, Serialize};
+use userseq_model::{TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, is_same_name};
 
 use crate::ReadOptions;
+use crate::parse::Cell;
 
 /// The column in which pandas stores a data frame's unnamed index.
 const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
@@ -41,7 +44,7 @@ impl Reserved {
             .or((name == "_occurrence").then_some(Self::Occurrence))
     }
 
-    fn find_similar(name: &str) -> Option<Self> {
+    pub(crate) fn find_similar(name: &str) -> Option<Self> {
         Self::ALL.into_iter().find(|&reserved| reserved != Self::Occurrence && is_same_name(reserved.name(), name))
     }
 }
@@ -50,25 +53,19 @@ impl Reserved {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Role {
     Reserved(Reserved),
-    /// `name` is what a new dataset calls the property, and `spelling` what the file calls it after renames.
-    Property {
-        name: String,
-        spelling: String,
-    },
+    /// With its name after renames.
+    Property(String),
     Dropped,
 }
 
-/// The naming rules of one input, fixed by its header (in NDJSON, the keys of its first row).
+/// The naming rules of one input.
 #[derive(Clone, Debug)]
 pub(crate) struct ColumnNames {
     renames: Vec<(String, String)>,
     user_id_columns: Vec<String>,
-    /// The reserved columns that the header spells exactly. A similar name beside one of them is a property.
-    exact_columns: Vec<Reserved>,
-    /// Whether the header spells reserved columns like `User ID`; properties then become snake case too.
-    is_restyled: bool,
-    /// Whether a row may lack the column `event_id`, and only the dataset's schema makes a similar name a property.
-    has_event_id_property: bool,
+    shadowing_properties: Vec<String>,
+    /// The type of every event, if the options or the path give one.
+    constant_event_type: Option<String>,
     /// If the input is a table: its spelling of the key column, which is then the only reserved one.
     table_key: Option<String>,
     drops_properties: bool,
@@ -85,9 +82,8 @@ impl ColumnNames {
                 .chain(options.renames.iter().cloned())
                 .collect(),
             user_id_columns: options.user_id_columns.clone(),
-            exact_columns: Vec::new(),
-            is_restyled: false,
-            has_event_id_property: false,
+            shadowing_properties: options.shadowing_properties.clone(),
+            constant_event_type: options.event_type.clone(),
             table_key: None,
             drops_properties: options.drops_properties,
         };
@@ -97,62 +93,56 @@ impl ColumnNames {
                 spellings().find(|name| name == key).or_else(|| spellings().find(|name| is_same_name(name, key)));
             return Self { table_key: Some(spelling.unwrap_or(key).to_owned()), ..names };
         }
-        names.exact_columns = header.iter().filter_map(|name| Reserved::find_exact(names.rename(name))).collect();
-        // This precedes the next step, so that the schema does not change the properties of the other columns.
-        names.is_restyled = header.iter().any(|name| names.find_restyled(names.rename(name)).is_some());
-        names.has_event_id_property =
-            options.requires_exact_event_id && !names.exact_columns.contains(&Reserved::EventId);
-        names.exact_columns.extend(names.has_event_id_property.then_some(Reserved::EventId));
+        let is_event_type = |column| names.get_role(column) == Role::Reserved(Reserved::EventType);
+        let partition = options.partition_values.iter().find(|(column, _)| is_event_type(column));
+        names.constant_event_type = names.constant_event_type.or_else(|| partition?.1.clone());
         names
     }
 
-    /// Adapts the rules to an input whose rows need not have the columns of its header, such as `event_id`.
-    pub(crate) fn allow_missing_columns(&mut self, options: &ReadOptions) {
-        self.has_event_id_property = options.requires_exact_event_id && self.table_key.is_none();
-    }
-
-    /// Returns whether the header spells a reserved column like `User ID`.
-    pub(crate) fn is_restyled(&self) -> bool {
-        self.is_restyled
-    }
-
-    /// Returns whether the rules of an input depend on whether its header has `column`.
-    pub(crate) fn is_rule_column(&self, column: &str) -> bool {
-        Reserved::find_similar(self.rename(column)).is_some()
+    /// Returns whether `columns` spell a reserved one like `User ID`.
+    pub(crate) fn is_restyled<'a>(&self, mut columns: impl Iterator<Item = &'a String>) -> bool {
+        self.table_key.is_none()
+            && columns
+                .any(|column| matches!(self.get_role(column), Role::Reserved(it) if it.name() != self.rename(column)))
     }
 
     pub(crate) fn get_role(&self, column: &str) -> Role {
-        let spelling = self.rename(column);
+        let name = self.rename(column);
         let reserved = match &self.table_key {
-            Some(key) => (spelling == key).then_some(Reserved::UserId),
-            None => Reserved::find_exact(spelling).or_else(|| self.find_restyled(spelling)),
+            Some(key) => (name == key).then_some(Reserved::UserId),
+            None => Reserved::find_exact(name).or_else(|| self.find_restyled(name)),
         };
-        if let Some(reserved) = reserved {
-            return Role::Reserved(reserved);
+        match reserved {
+            Some(reserved) => Role::Reserved(reserved),
+            None if self.drops_properties || (name.is_empty() && name != column) || name == PANDAS_INDEX_COLUMN => {
+                Role::Dropped
+            }
+            None => Role::Property(name.to_owned()),
         }
-        let is_renamed = spelling != column;
-        if self.drops_properties || (spelling.is_empty() && is_renamed) || spelling == PANDAS_INDEX_COLUMN {
-            return Role::Dropped;
-        }
-        let restyled = self.is_restyled_column(column).then(|| convert_to_snake_case(spelling));
-        let is_valid = |name: &String| !name.split('.').any(str::is_empty) && Reserved::find_exact(name).is_none();
-        let name = restyled.filter(is_valid).unwrap_or_else(|| spelling.to_owned());
-        Role::Property { name, spelling: spelling.to_owned() }
-    }
-
-    /// Returns whether `column` is also matched by its snake-case name, which has no punctuation.
-    pub(crate) fn is_restyled_column(&self, column: &str) -> bool {
-        self.is_restyled && self.rename(column) == column
-    }
-
-    /// Returns whether `column` was the event id in release 0.3.0, and before the dataset had a property of its name.
-    pub(crate) fn was_event_id(&self, column: &str) -> bool {
-        self.has_event_id_property && Reserved::find_similar(self.rename(column)) == Some(Reserved::EventId)
     }
 
     /// Returns whether `column` is a name such as `eventId`, which a later schema can make a property.
     pub(crate) fn is_restyled_event_id(&self, column: &str) -> bool {
-        self.table_key.is_none() && self.find_restyled(self.rename(column)) == Some(Reserved::EventId)
+        self.table_key.is_none()
+            && self.rename(column) != Reserved::EventId.name()
+            && self.find_restyled(self.rename(column)) == Some(Reserved::EventId)
+    }
+
+    /// Returns the value of a reserved column that the input lacks.
+    #[inline]
+    pub(crate) fn get_constant(&self, reserved: Reserved) -> Cell<'_> {
+        match reserved {
+            Reserved::Timestamp if self.table_key.is_some() => Cell::Timestamp(TABLE_ROW_TIMESTAMP),
+            Reserved::EventType if self.table_key.is_some() => Cell::String(TABLE_ROW_TYPE),
+            Reserved::EventId if self.table_key.is_some() => Cell::Integer(TABLE_ROW_ID as i64),
+            Reserved::EventType => self.constant_event_type.as_deref().map_or(Cell::Null, Cell::String),
+            _ => Cell::Null,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn has_user_id_option(&self) -> bool {
+        !self.user_id_columns.is_empty()
     }
 
     /// Returns the index of `column` among the columns that `user_id` is taken from.
@@ -190,29 +180,23 @@ impl ColumnNames {
             && !self.renames.iter().any(|(from, _)| is_within(from, column))
     }
 
-    /// Returns the value that the input's path gives for `event_type`.
-    pub(crate) fn find_partition_event_type<'a>(&self, options: &'a ReadOptions) -> Option<&'a str> {
-        let mut values = options.partition_values.iter();
-        values.find(|(name, _)| self.get_role(name) == Role::Reserved(Reserved::EventType))?.1.as_deref()
-    }
-
+    /// A property takes every spelling of the optional `event_id`, but only its own of a required column.
     fn find_restyled(&self, name: &str) -> Option<Reserved> {
-        Reserved::find_similar(name).filter(|reserved| !self.exact_columns.contains(reserved))
+        Reserved::find_similar(name).filter(|reserved| {
+            let is_match = |property: &String| {
+                property == name || (*reserved == Reserved::EventId && is_same_name(property, name))
+            };
+            !self.shadowing_properties.iter().any(is_match)
+        })
     }
-}
-
-/// Returns `column` in snake case, without any punctuation but the dots between nested names.
-pub(crate) fn convert_to_snake_case(column: &str) -> String {
-    Vec::from_iter(column.split('.').map(str::to_snake_case)).join(".")
 }
 
 /// Returns the required columns that `header` lacks.
 pub(crate) fn find_missing_columns(header: &[String], options: &ReadOptions) -> Vec<Reserved> {
     let names = ColumnNames::new(header, options);
-    let has_constant_type = options.event_type.is_some() || names.find_partition_event_type(options).is_some();
     [Reserved::UserId, Reserved::Timestamp, Reserved::EventType]
         .into_iter()
-        .filter(|&reserved| reserved != Reserved::EventType || !has_constant_type)
+        .filter(|&reserved| reserved != Reserved::EventType || names.constant_event_type.is_none())
         .filter(|&reserved| reserved == Reserved::UserId || options.table_key.is_none())
         .filter(|&reserved| !names.has_column(header, reserved))
         .collect()
@@ -231,30 +215,7 @@ pub(crate) fn describe_missing_columns(header: &[String], options: &ReadOptions)
     Some(format!("no column {}; the columns are {found:?}; {fix}", missing.join(" or ")))
 }
 
-/// Returns the message for two columns of one input that snake case would merge, such as `$os` and `os`.
-pub(crate) fn describe_merged_columns(left: &Role, right: &Role) -> Option<String> {
-    let (Role::Property { name, spelling: left }, Role::Property { name: other_name, spelling: right }) = (left, right)
-    else {
-        return None;
-    };
-    (name == other_name && !is_same_name(left, right)).then(|| {
-        format!("the columns {left:?} and {right:?} would both be the property {name:?}; map them with --rename")
-    })
-}
-
 /// Returns whether `column` is a flattened member of `object`, at any depth.
 pub(crate) fn is_within(column: &str, object: &str) -> bool {
     column.match_indices('.').any(|(index, _)| is_same_name(&column[..index], object))
-}
-
-/// Compares names without regard to letter case and word separators.
-pub fn is_same_name(left: &str, right: &str) -> bool {
-    fold_name(left).eq(fold_name(right))
-}
-
-/// Returns the characters of `name` that [`is_same_name`] compares.
-pub(crate) fn fold_name(name: &str) -> impl Iterator<Item = char> {
-    name.chars()
-        .filter(|&character| !character.is_whitespace() && !"_-".contains(character))
-        .flat_map(char::to_lowercase)
 }

@@ -5,10 +5,10 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use jiff::tz::TimeZone;
-use userseq_model::{PropertyType, Schema, Timestamp};
+use userseq_model::{ParseOptions, PropertyType, Schema, Timestamp};
 
-use crate::RejectedRows;
-use crate::names::{Reserved, is_same_name};
+use crate::names::Reserved;
+use crate::{Error, RejectedRows};
 
 /// A file format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,24 +77,6 @@ impl FromStr for Format {
     }
 }
 
-/// Which number of a date such as `01/02/2024` is the day.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DateOrder {
-    /// `dmy`: 1 February.
-    DayFirst,
-    /// `mdy`: January 2.
-    MonthFirst,
-}
-
-/// The character before the fraction of a number written as text.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DecimalSeparator {
-    /// `point`: `1,234.5`.
-    Point,
-    /// `comma`: `1.234,5`.
-    Comma,
-}
-
 /// How a CSV file writes values that contain its delimiter, a line end or a quote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quoting {
@@ -108,46 +90,27 @@ pub enum Quoting {
     None,
 }
 
-/// What an unquoted CSV field such as `7.0` is in a `string` property.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FloatLabels {
-    /// `integer`: the label `7`, which has passed through a float.
-    Integer,
-    /// `text`: the text `7.0`, such as a version.
-    Text,
-    /// `verbatim`: like `text`, and also for an id or event type whose column has no id such as `07`.
-    Verbatim,
+impl Quoting {
+    /// The text that parses to this value.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Standard => "standard",
+            Self::Backslash => "backslash",
+            Self::Escaped => "escaped",
+            Self::None => "none",
+        }
+    }
 }
 
-/// Gives the variants of an option their names, in both directions.
-macro_rules! name_variants {
-    ($option:ident, $description:literal, $($variant:ident => $name:literal $(| $alias:literal)?),+) => {
-        impl $option {
-            /// The text that parses to this value.
-            pub fn name(self) -> &'static str {
-                match self {
-                    $(Self::$variant => $name,)+
-                }
-            }
-        }
+impl FromStr for Quoting {
+    type Err = String;
 
-        impl FromStr for $option {
-            type Err = String;
-
-            fn from_str(name: &str) -> Result<Self, String> {
-                match name.to_ascii_lowercase().as_str() {
-                    $($name $(| $alias)? => Ok(Self::$variant),)+
-                    _ => Err(format!("unknown {} {name:?}: expected {}", $description, [$($name),+].join(" or "))),
-                }
-            }
-        }
-    };
+    fn from_str(name: &str) -> Result<Self, String> {
+        let all = [Self::Standard, Self::Backslash, Self::Escaped, Self::None];
+        let quoting = all.into_iter().find(|quoting| quoting.name().eq_ignore_ascii_case(name));
+        quoting.ok_or_else(|| format!("unknown quoting {name:?}: expected {}", all.map(Self::name).join(" or ")))
+    }
 }
-
-name_variants!(DateOrder, "date order", DayFirst => "dmy", MonthFirst => "mdy");
-name_variants!(DecimalSeparator, "decimal separator", Point => "point" | ".", Comma => "comma" | ",");
-name_variants!(Quoting, "quoting", Standard => "standard", Backslash => "backslash", Escaped => "escaped", None => "none");
-name_variants!(FloatLabels, "reading of float labels", Integer => "integer", Text => "text", Verbatim => "verbatim");
 
 /// How to read an input. The default suits any file that is not ambiguous.
 #[derive(Clone, Debug, Default)]
@@ -160,23 +123,16 @@ pub struct ReadOptions {
     pub header: Option<Vec<String>>,
     /// The type of every event of a file that has no `event_type` column.
     pub event_type: Option<String>,
-    /// The order of day and month; by default the one that the file's other dates prove.
-    pub date_order: Option<DateOrder>,
-    /// The decimal separator; by default the one that the file's other numbers prove.
-    pub decimal_separator: Option<DecimalSeparator>,
-    /// Whether numbers are read as by a release up to 0.3.0, to recognise a body that it stored: a spreadsheet's exponent
-    /// or `007` is an integer, `12.750.000` proves no decimal separator, and a float with two shortest spellings has Rust's.
-    pub has_legacy_numbers: bool,
+    /// The values that override the dataset's settings.
+    pub parsing: ParseOptions,
     /// The quoting of a CSV file; by default the only one under which its rows are well-formed.
     pub quoting: Option<Quoting>,
-    /// The reading of labels such as `7.0`; by default the one that the other values of the column prove.
-    pub float_labels: Option<FloatLabels>,
     /// The columns that the input's path gives as `name=value`. An [`Input`](crate::Input) sets them itself.
     pub partition_values: Vec<(String, Option<String>)>,
     /// The names whose directory `name=NULL` is that text. See [`Input::list_null_text_partitions`](crate::Input::list_null_text_partitions).
     pub null_text_partitions: Vec<String>,
-    /// Whether only `event_id` itself is the id, so that a similar name is a property even if the header lacks that.
-    pub requires_exact_event_id: bool,
+    /// The dataset's properties that are named like a reserved column. See [`Self::adapt_to_schema`].
+    pub shadowing_properties: Vec<String>,
     /// The time zone of timestamps that have no offset; by default UTC.
     pub timezone: Option<TimeZone>,
     /// The time range that the load replaces. A row outside it is invalid.
@@ -189,16 +145,30 @@ pub struct ReadOptions {
     pub drops_properties: bool,
     /// Where invalid rows go. By default the first one is an error.
     pub rejected_rows: Option<Arc<RejectedRows>>,
-    /// Whether each row of a stream may have another writer, so that it proves nothing about the other rows.
-    pub has_independent_rows: bool,
 }
 
 impl ReadOptions {
-    /// Sets [`Self::requires_exact_event_id`] if `schema` has a property such as `eventId`. Every read does so; an input
-    /// that is opened with the result also infers the type and the readings of that column as those of a property.
-    pub fn adapt_to_schema(mut self, schema: &Schema) -> Self {
-        self.requires_exact_event_id |=
-            schema.properties.iter().any(|property| is_same_name(&property.name, Reserved::EventId.name()));
+    /// Makes a column such as `eventId` a property if `schema` has that property. Every read does so; an input that is
+    /// opened with the result also infers the type and the settings of that column as those of a property.
+    pub fn adapt_to_schema(self, schema: &Schema) -> Self {
+        self.add_shadowing_properties(schema.properties.iter().map(|property| &property.name))
+    }
+
+    pub(crate) fn add_shadowing_properties<'a>(mut self, properties: impl Iterator<Item = &'a String>) -> Self {
+        let is_shadowing = |name: &&String| Reserved::find_similar(name).is_some_and(|it| it.name() != *name);
+        self.shadowing_properties.extend(properties.filter(is_shadowing).cloned());
         self
+    }
+
+    /// Returns the columns that the options name. Some input of a write must have each.
+    pub fn list_named_columns(&self) -> Vec<String> {
+        self.user_id_columns.iter().chain(self.renames.iter().map(|(from, _)| from)).cloned().collect()
+    }
+
+    /// Fails if there are `absent_columns`, which are those of [`Self::list_named_columns`] that `input` lacks.
+    pub fn check_absent_columns(&self, input: &str, absent_columns: &[String]) -> crate::Result<()> {
+        let Some(column) = absent_columns.first() else { return Ok(()) };
+        let option = if self.user_id_columns.contains(column) { "--user-id" } else { "--rename" };
+        Err(Error::from_input(input, format!("no column {column:?}, which {option} names")))
     }
 }

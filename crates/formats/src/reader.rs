@@ -7,7 +7,7 @@ use arrow_array::{ArrayRef, RecordBatch};
 use arrow_schema::SchemaRef;
 
 use crate::arrow::{EVENT_ORDER_KEY, FILE_MAGIC, IpcReader, ParquetFile, get_header};
-use crate::names::Reserved;
+use crate::names::ColumnNames;
 use crate::source::{self, Content, Source};
 use crate::text::{Chunk, Syntax, TextReader};
 use crate::{Error, Format, ReadOptions, Result};
@@ -57,11 +57,18 @@ impl Layout {
         matches!(self, Self::Arrow(schema) if schema.metadata().contains_key(EVENT_ORDER_KEY))
     }
 
-    /// Returns whether the input starts with the columns of an export, which another program may have saved again.
-    pub(crate) fn may_be_export(&self) -> bool {
-        // NDJSON omits a null `event_id`.
-        let column_count = Reserved::EXPORTED.len() - usize::from(!self.is_fixed());
-        self.get_header().starts_with(&Reserved::EXPORTED.map(|reserved| reserved.name().to_owned())[..column_count])
+    /// Returns the naming rules. In an export, a name such as `eventId` is that of a property.
+    pub(crate) fn create_names(&self, options: &ReadOptions) -> ColumnNames {
+        let header = self.get_header();
+        let properties = header.iter().filter(|_| self.is_export() || self.has_export_header());
+        ColumnNames::new(&header, &options.clone().add_shadowing_properties(properties))
+    }
+
+    /// Parses the JSON that the metadata of Parquet or Arrow has under `key`.
+    pub(crate) fn parse_metadata<T: serde::de::DeserializeOwned>(&self, input: &str, key: &str) -> Result<Option<T>> {
+        let Self::Arrow(schema) = self else { return Ok(None) };
+        let describe = |cause| Error::from_input(input, format!("invalid metadata {key}: {cause}"));
+        schema.metadata().get(key).map(|json| serde_json::from_str(json).map_err(describe)).transpose()
     }
 
     /// Returns whether the input is text without a header or a row.

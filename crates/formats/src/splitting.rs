@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use userseq_model::{EventBatch, Id, IdColumn, PropertyColumn, Respelling};
+use userseq_model::{EventBatch, Id, IdColumn, PropertyColumn};
 
 use crate::grouping::count_text_bytes;
 
@@ -36,7 +36,7 @@ fn count_row_bytes(batch: &EventBatch, row: usize) -> usize {
     count_id_bytes(&batch.user_ids) + count_id_bytes(&batch.event_ids) + value_bytes
 }
 
-pub(crate) fn get_text(column: &PropertyColumn, row: usize) -> Option<&str> {
+fn get_text(column: &PropertyColumn, row: usize) -> Option<&str> {
     match column {
         PropertyColumn::String(texts) => texts.get(row),
         PropertyColumn::Sparse(sparse) => get_text(&sparse.values, sparse.find_row(row)?),
@@ -55,7 +55,7 @@ pub fn select_rows(batch: EventBatch, rows: &[usize]) -> EventBatch {
 }
 
 /// Returns `rows` of `batch`, with only the dictionary entries that they use.
-pub(crate) fn copy_values(batch: &EventBatch, rows: impl Iterator<Item = usize> + Clone) -> EventBatch {
+fn copy_values(batch: &EventBatch, rows: impl Iterator<Item = usize> + Clone) -> EventBatch {
     let copy_ids = |ids: &IdColumn| {
         let mut copy = IdColumn::default();
         rows.clone().for_each(|row| copy.push(ids.get(row)));
@@ -77,22 +77,16 @@ pub(crate) fn copy_values(batch: &EventBatch, rows: impl Iterator<Item = usize> 
 
 /// Like [`copy_values`], with what `batch` records about its input.
 fn copy_rows(batch: &EventBatch, rows: Range<usize>) -> EventBatch {
-    let copy_respelling = |respelling: &Respelling| {
-        let [start, end] =
-            [respelling.rows.start, respelling.rows.end].map(|row| row.clamp(rows.start, rows.end) - rows.start);
-        (start < end).then(|| Respelling { rows: start..end, ..respelling.clone() })
-    };
     EventBatch {
         rounded_value_count: if rows.start == 0 { batch.rounded_value_count } else { 0 },
-        source_columns: batch.source_columns.clone(),
-        respellings: batch.respellings.iter().filter_map(copy_respelling).collect(),
+        parse_settings: batch.parse_settings.clone(),
         ..copy_values(batch, rows.clone())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use userseq_model::{Amount, Event, OldValue, OwnedId, PropertyType, Schema, Value};
+    use userseq_model::{Amount, Event, OwnedId, PropertyType, Schema, Value};
 
     use super::*;
 
@@ -112,16 +106,10 @@ mod tests {
             .into(),
         };
         let events = Vec::from_iter((0..95).map(create_event));
-        let respelling = Respelling { rows: 94..95, column: "page".into(), old_value: OldValue::Null };
-        let batch = EventBatch {
-            rounded_value_count: 2,
-            respellings: vec![respelling.clone()],
-            ..EventBatch::from_events(&schema, &events)
-        };
+        let batch = EventBatch { rounded_value_count: 2, ..EventBatch::from_events(&schema, &events) };
         let batches = split_batch_at(batch, 1000);
         assert!(batches.iter().all(|batch| count_text_bytes(batch) <= 1100));
         assert_eq!(Vec::from_iter(batches.iter().flat_map(EventBatch::iter_events)), events);
         assert_eq!(EventBatch::count_rounded_values(&batches), 2);
-        assert_eq!(batches[9].respellings, [Respelling { rows: 4..5, ..respelling }]);
     }
 }

@@ -1,67 +1,27 @@
-//! One pass over a whole input that records what its values prove: property types, date order, decimal separators.
+//! One pass over a whole input that records what its values prove about types and settings.
 //!
-//! It runs at most once per input, and only to infer a schema or to settle an ambiguous value.
+//! It runs at most once per input, and only to infer a type or a setting that the dataset lacks. A row that is malformed
+//! or has an invalid reserved column proves nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, LazyLock};
+use std::collections::BTreeMap;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use userseq_model::{Property, PropertyType, Schema};
+use userseq_model::{DateOrder, ParseOptions};
 
 use crate::arrow::{ArrowColumn, get_header};
-use crate::binding::find_property;
 use crate::error::shorten_text;
 use crate::evidence::Evidence;
+use crate::label_evidence::LabelEvidence;
 use crate::limits::MAX_COLUMN_COUNT;
-use crate::names::{ColumnNames, Reserved, Role, fold_name};
+use crate::names::{ColumnNames, Reserved, Role};
 use crate::parallel::map_in_parallel;
-use crate::parse::{Cell, DateReadings, LabelEvidence, MAX_NUMBER_LENGTH, is_null_key, parse_plain_date};
-use crate::reader::{Block, BlockReader, Descriptor, Layout};
+use crate::parse::{Cell, CellReader, Conventions, parse_plain_date};
+use crate::reader::{Block, BlockReader, Descriptor};
+use crate::reserved::ReservedCells;
 use crate::source::Source;
 use crate::unit::stop_after_error;
-use crate::{DateOrder, DecimalSeparator, Error, Input, Result};
-
-/// The key of the schema metadata in which a slice of a frame carries the [`Survey`] of other slices, as JSON.
-const FRAME_SURVEY_KEY: &str = "userseq.survey";
-
-/// A survey that runs on first use.
-pub(crate) type LazySurvey = Arc<LazyLock<Result<Survey>, Box<dyn FnOnce() -> Result<Survey> + Send>>>;
-
-/// The joined surveys of the inputs of one load, which run on first use. Files with another delimiter have another
-/// writer, so each delimiter has its own.
-pub(crate) type LazyLoadSurvey = Arc<LazyLock<LoadSurvey, Box<dyn FnOnce() -> LoadSurvey + Send>>>;
-pub(crate) type LoadSurvey = BTreeMap<Option<u8>, Survey>;
-
-pub(crate) fn join_surveys_lazily(inputs: &[Input]) -> LazyLoadSurvey {
-    let surveys = Vec::from_iter(inputs.iter().map(|input| input.survey.clone()));
-    Arc::new(LazyLock::new(Box::new(move || {
-        // If a survey fails, so does the read of the same bytes, which reports the cause.
-        join_surveys(surveys.iter().filter_map(|survey| (***survey).as_ref().ok()))
-    })))
-}
-
-/// Joins the `surveys` of single files.
-pub(crate) fn join_surveys<'a>(surveys: impl Iterator<Item = &'a Survey>) -> LoadSurvey {
-    let (mut joined, mut repeated_keys) = (LoadSurvey::new(), BTreeSet::new());
-    for survey in surveys {
-        let new_survey = || Survey { delimiter: survey.delimiter, ..Survey::default() };
-        joined.entry(survey.delimiter).or_insert_with(new_survey).merge(survey.clone());
-        let mut keys = BTreeSet::new();
-        repeated_keys
-            .extend(survey.columns.iter().flat_map(ColumnSurvey::list_keys).filter_map(|key| keys.replace(key)));
-    }
-    joined.values_mut().for_each(|survey| survey.merge_similar_columns(&repeated_keys));
-    joined
-}
-
-/// What every spelling of a column's name has in common.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum ColumnKey {
-    Reserved(&'static str),
-    ReservedSource(String),
-    Property(String),
-}
+use crate::{Error, ReadOptions, Result};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ColumnSurvey {
@@ -69,65 +29,42 @@ pub(crate) struct ColumnSurvey {
     pub name: String,
     pub role: Role,
     pub evidence: Evidence,
-    pub label_evidence: LabelEvidence,
+    pub labels: LabelEvidence,
     /// The row number and the start of the first value that only a `string` can hold.
     #[serde(skip)]
     pub first_text: Option<(u64, String)>,
-    /// Whether some date is valid only in this order.
-    has_day_first_date: bool,
-    has_month_first_date: bool,
-    /// Whether some date depends on the order.
-    has_ambiguous_date: bool,
     /// In the key of a lookup table, the first spelling of each date, for the day-first and the month-first order.
     #[serde(skip)]
     date_spellings: [BTreeMap<Date, String>; 2],
     /// Whether the key of a lookup table has one date in two spellings.
     #[serde(skip)]
     pub has_repeated_date: bool,
-    /// Whether an unquoted CSV key has spaces around it.
-    #[serde(skip)]
-    pub has_untrimmed_key: bool,
-    /// Whether a key is a [`Cell::String`].
-    #[serde(skip)]
-    pub has_string_key: bool,
 }
 
 impl ColumnSurvey {
-    /// Returns the column's keys in order of preference. The second one distinguishes the columns of `--user-id`.
-    fn list_keys(&self) -> Vec<ColumnKey> {
-        match &self.role {
-            Role::Reserved(reserved) => {
-                vec![ColumnKey::Reserved(reserved.name()), ColumnKey::ReservedSource(fold_name(&self.name).collect())]
-            }
-            Role::Property { spelling, .. } => vec![ColumnKey::Property(fold_name(spelling).collect())],
-            Role::Dropped => Vec::new(),
-        }
-    }
-
-    fn merge_evidence(&mut self, other: &Self) {
-        self.evidence |= other.evidence;
-        self.label_evidence.merge(other.label_evidence);
-        self.has_day_first_date |= other.has_day_first_date;
-        self.has_month_first_date |= other.has_month_first_date;
-        self.has_ambiguous_date |= other.has_ambiguous_date;
-        self.has_repeated_date |= other.has_repeated_date;
-        self.has_untrimmed_key |= other.has_untrimmed_key;
-        self.has_string_key |= other.has_string_key;
-        for (order_index, spellings) in other.date_spellings.iter().enumerate() {
+    /// Adds the survey of `later` rows.
+    pub(crate) fn merge(mut self, later: Self) -> Self {
+        self.evidence |= later.evidence;
+        self.labels |= later.labels;
+        self.first_text = self.first_text.take().or(later.first_text);
+        self.has_repeated_date |= later.has_repeated_date;
+        for (order_index, spellings) in later.date_spellings.iter().enumerate() {
             spellings.iter().for_each(|(date, text)| self.add_date_spelling(order_index, *date, text));
         }
+        self
     }
 
     fn add_date_spelling(&mut self, order_index: usize, date: Date, text: &str) {
         self.has_repeated_date |=
             self.date_spellings[order_index].entry(date).or_insert_with(|| text.to_owned()) != text;
     }
-}
 
-impl ColumnSurvey {
-    /// Returns whether the column's own dates are valid in exactly one order.
-    pub(crate) fn proves_date_order(&self) -> bool {
-        self.has_day_first_date != self.has_month_first_date
+    fn add_key_dates(&mut self, cell: Cell<'_>) {
+        let Cell::Bare(text) = cell else { return };
+        let Some(readings) = parse_plain_date(text.trim_ascii()) else { return };
+        for (order_index, date) in [readings.day_first, readings.month_first].into_iter().enumerate() {
+            date.inspect(|date| self.add_date_spelling(order_index, *date, text.trim_ascii()));
+        }
     }
 }
 
@@ -135,27 +72,25 @@ impl ColumnSurvey {
 pub(crate) struct Survey {
     /// In order of first appearance.
     pub columns: Vec<ColumnSurvey>,
-    pub delimiter: Option<u8>,
-    /// Whether the column of `user_id` is the key of a lookup table, and so has the values of a property.
-    has_property_key: bool,
 }
 
 impl Survey {
-    /// Malformed rows are skipped; reading reports them.
     pub(crate) fn run(descriptor: &Descriptor, source: &Source) -> Result<Self> {
-        let reader = BlockReader::open_source(descriptor, source)?;
-        let (header, delimiter) = (reader.layout.get_header(), reader.layout.get_delimiter());
-        let has_property_key = descriptor.options.table_key_type.is_some();
-        let names = ColumnNames::new(&header, &descriptor.options);
-        let new_survey = || Self { delimiter, has_property_key, ..Self::default() };
-        let parts = map_in_parallel(stop_after_error(reader.blocks), |block| {
-            let mut part = new_survey();
-            part.add_block(&descriptor.name, &names, block?.0)?;
-            Ok(part)
-        })?;
-        let mut survey = new_survey();
-        survey.add_columns(&names, &header);
-        for part in parts.into_iter().chain(decode_frame_survey(&descriptor.name, &reader.layout)?) {
+        let (reader, options) = (BlockReader::open_source(descriptor, source)?, &descriptor.options);
+        let create_conventions = |order| {
+            let parsing = ParseOptions { date_order: options.parsing.date_order.or(Some(order)), ..options.parsing };
+            Conventions { options: ReadOptions { parsing, ..options.clone() }, ..Conventions::default() }
+        };
+        let surveyor = Surveyor {
+            names: reader.layout.create_names(options),
+            conventions: [DateOrder::DayFirst, DateOrder::MonthFirst].map(create_conventions),
+            is_semicolon_delimited: reader.layout.get_delimiter() == Some(b';'),
+            options,
+        };
+        let mut survey = Self::default();
+        survey.add_columns(&surveyor.names, &reader.layout.get_header());
+        let survey_block = |block: Result<(Block, u64)>| surveyor.survey_block(&descriptor.name, block?.0);
+        for part in map_in_parallel(stop_after_error(reader.blocks), survey_block)? {
             survey.merge(part);
             if survey.columns.len() > MAX_COLUMN_COUNT {
                 let message = format!("the rows exceed the limit of {MAX_COLUMN_COUNT} columns");
@@ -165,196 +100,31 @@ impl Survey {
         Ok(survey)
     }
 
-    pub(crate) fn proves_both_date_orders(&self) -> bool {
-        self.proves_date_order(DateOrder::DayFirst) && self.proves_date_order(DateOrder::MonthFirst)
-    }
-
-    pub(crate) fn proves_date_order(&self, order: DateOrder) -> bool {
-        self.columns.iter().any(|column| match order {
-            DateOrder::DayFirst => column.has_day_first_date,
-            DateOrder::MonthFirst => column.has_month_first_date,
-        })
-    }
-
-    /// Returns whether a value is read by the result of [`Self::get_date_order`].
-    pub(crate) fn needs_date_order(&self) -> bool {
-        self.columns
-            .iter()
-            .any(|column| column.has_ambiguous_date && column.label_evidence.are_dates_text() != Some(true))
-    }
-
-    /// Returns the order that the timestamps prove, or else the one that the dates in properties do.
-    pub(crate) fn get_date_order(&self) -> Option<DateOrder> {
-        let get_proofs = |column: &ColumnSurvey| (column.has_day_first_date, column.has_month_first_date);
-        let timestamps = self.columns.iter().find(|column| column.role == Role::Reserved(Reserved::Timestamp));
-        let all_proofs =
-            self.columns.iter().map(get_proofs).fold((false, false), |all, next| (all.0 | next.0, all.1 | next.1));
-        match timestamps.map(get_proofs).filter(|proofs| proofs.0 | proofs.1).unwrap_or(all_proofs) {
-            (true, false) => Some(DateOrder::DayFirst),
-            (false, true) => Some(DateOrder::MonthFirst),
-            _ => None,
-        }
-    }
-
-    pub(crate) fn find_column(&self, name: &str) -> Option<&ColumnSurvey> {
-        self.columns.iter().find(|column| column.name == name)
-    }
-
-    /// Returns the evidence of the columns that have no text, and for whose role `is_string` is false.
-    pub(crate) fn join_number_evidence(&self, is_string: impl Fn(&Role) -> bool) -> Evidence {
-        let numeric_columns =
-            self.columns.iter().filter(|column| !column.evidence.has_text() && !is_string(&column.role));
-        numeric_columns.fold(Evidence::default(), |evidence, column| evidence | column.evidence)
-    }
-
-    /// Like [`Self::join_number_evidence`], for a dataset of `schema`, in whose numeric properties `12.750.000` is a number.
-    pub(crate) fn join_typed_number_evidence(&self, schema: &Schema) -> Evidence {
-        let get_type = |role: &Role| find_role_property(schema, role).map(|property| property.property_type);
-        let evidence = self.join_number_evidence(|role| get_type(role) == Some(PropertyType::String));
-        self.columns
-            .iter()
-            .filter(|column| matches!(get_type(&column.role), Some(PropertyType::Integer | PropertyType::Decimal)))
-            .fold(evidence, |evidence, column| evidence | column.evidence.keep_point_groups())
-    }
-
-    /// `number_evidence` comes from [`Self::join_number_evidence`].
-    pub(crate) fn get_decimal_separator(&self, column: &str, number_evidence: Evidence) -> Option<DecimalSeparator> {
-        self.find_column(column)?.evidence.get_decimal_separator(number_evidence, self.delimiter == Some(b';'))
-    }
-
-    fn add_block(&mut self, input: &str, names: &ColumnNames, block: Block) -> Result<()> {
-        match block {
-            Block::Text { syntax, chunk } => syntax.visit_records(&chunk, |record| {
-                if let Ok(row) = record.row {
-                    self.add_columns(names, row.header);
-                    let is_timestamp = |index: usize| self.columns[index].role == Role::Reserved(Reserved::Timestamp);
-                    let timestamp = row.cells().find(|(column_index, _)| is_timestamp(*column_index));
-                    let has_quoted_timestamp = matches!(timestamp, Some((_, Cell::Quoted(_))));
-                    for (column_index, cell) in row.cells() {
-                        // In such a row, `BatchBuilder` reads a quoted id like an unquoted one.
-                        let is_unquoted = has_quoted_timestamp
-                            && matches!(
-                                self.columns[column_index].role,
-                                Role::Reserved(Reserved::UserId | Reserved::EventId)
-                            );
-                        self.add_cell(column_index, if is_unquoted { cell.remove_quotes() } else { cell }, record.line);
-                    }
-                }
-                Ok(())
-            }),
-            Block::Arrow { batches, mut first_row } => stop_after_error(batches).try_for_each(|batch| {
-                let batch = batch?;
-                self.add_columns(names, &get_header(batch.schema_ref()));
-                for (column_index, (field, array)) in
-                    batch.schema_ref().fields().iter().zip(batch.columns()).enumerate()
-                {
-                    if self.columns[column_index].role != Role::Dropped {
-                        let column = ArrowColumn::new(field, array).map_err(|cause| Error::from_input(input, cause))?;
-                        (0..batch.num_rows())
-                            .for_each(|row| self.add_cell(column_index, column.get_cell(row), first_row + row as u64));
-                    }
-                }
-                first_row += batch.num_rows() as u64;
-                Ok(())
-            }),
-        }
-    }
-
     /// Adds the columns by which `header` has grown.
     #[inline]
     fn add_columns(&mut self, names: &ColumnNames, header: &[String]) {
         for name in &header[self.columns.len()..] {
-            let (role, evidence) = (names.get_role(name), Evidence::default());
             self.columns.push(ColumnSurvey {
                 name: name.clone(),
-                role,
-                evidence,
-                label_evidence: LabelEvidence::default(),
+                role: names.get_role(name),
+                evidence: Evidence::default(),
+                labels: LabelEvidence::default(),
                 first_text: None,
-                has_day_first_date: false,
-                has_month_first_date: false,
-                has_ambiguous_date: false,
                 date_spellings: Default::default(),
                 has_repeated_date: false,
-                has_untrimmed_key: false,
-                has_string_key: false,
             });
-        }
-    }
-
-    #[inline]
-    fn add_cell(&mut self, column_index: usize, cell: Cell<'_>, row: u64) {
-        let column = &mut self.columns[column_index];
-        if matches!(column.role, Role::Reserved(Reserved::UserId)) {
-            column.has_untrimmed_key |= matches!(cell, Cell::Bare(text) if text.trim_ascii().len() < text.len());
-            column.has_string_key |= matches!(cell, Cell::String(_));
-        }
-        match (&column.role, cell) {
-            // Most values of a wide file are words in columns that are known to be text.
-            (Role::Property { .. }, Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text))
-                if column.first_text.is_some() && is_plain_text(text) =>
-            {
-                column.label_evidence.observe(Cell::String(text));
-            }
-            (Role::Reserved(Reserved::UserId), _) if !self.has_property_key => column.label_evidence.observe_id(cell),
-            (Role::Reserved(Reserved::EventId), _) => column.label_evidence.observe_id(cell),
-            (Role::Property { .. } | Role::Reserved(Reserved::UserId), _) => {
-                let evidence = Evidence::observe(cell, self.delimiter == Some(b';'));
-                if evidence.has_text() && column.first_text.is_none() {
-                    column.first_text = cell.format_value().map(|text| (row, shorten_text(&text)));
-                }
-                column.evidence |= evidence;
-                column.label_evidence.observe(cell);
-                if let Cell::Bare(text) = cell {
-                    let readings = parse_plain_date(text.trim_ascii());
-                    if let Some(readings) =
-                        readings.filter(|_| self.has_property_key && column.role == Role::Reserved(Reserved::UserId))
-                    {
-                        for (order_index, date) in [readings.day_first, readings.month_first].into_iter().enumerate() {
-                            date.inspect(|date| column.add_date_spelling(order_index, *date, text.trim_ascii()));
-                        }
-                    }
-                    self.add_date(readings, column_index);
-                }
-            }
-            (Role::Reserved(Reserved::Timestamp), Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text)) => {
-                self.add_date(DateReadings::parse(text.trim_ascii()), column_index);
-            }
-            _ => {}
-        }
-    }
-
-    #[inline]
-    fn add_date(&mut self, readings: Option<DateReadings>, column_index: usize) {
-        let column = &mut self.columns[column_index];
-        column.has_day_first_date |= readings.is_some_and(|readings| readings.month_first.is_none());
-        column.has_month_first_date |= readings.is_some_and(|readings| readings.day_first.is_none());
-        let dates = readings.and_then(|readings| readings.day_first.zip(readings.month_first));
-        column.has_ambiguous_date |= dates.is_some_and(|(day_first, month_first)| day_first != month_first);
-    }
-
-    /// Gives each column the evidence of the other spellings of its name. Those with one of `repeated_keys` are distinct
-    /// columns, since one file has two of them.
-    fn merge_similar_columns(&mut self, repeated_keys: &BTreeSet<ColumnKey>) {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for column in &mut self.columns {
-            if let Some(key) = column.list_keys().into_iter().find(|key| !repeated_keys.contains(key)) {
-                groups.entry(key).or_default().push(column);
-            }
-        }
-        for (first, others) in groups.values_mut().filter_map(|group| group.split_first_mut()) {
-            others.iter().for_each(|other| first.merge_evidence(other));
-            others.iter_mut().for_each(|other| other.merge_evidence(first));
         }
     }
 
     /// Adds the survey of later rows.
     fn merge(&mut self, later: Self) {
         for later_column in later.columns {
-            match self.columns.iter_mut().find(|column| column.name == later_column.name) {
-                Some(column) => {
-                    column.merge_evidence(&later_column);
-                    column.first_text = column.first_text.take().or(later_column.first_text);
+            match self.columns.iter().position(|column| column.name == later_column.name) {
+                Some(index) => {
+                    let merged = self.columns.swap_remove(index).merge(later_column);
+                    let last_index = self.columns.len();
+                    self.columns.push(merged);
+                    self.columns.swap(index, last_index);
                 }
                 None => self.columns.push(later_column),
             }
@@ -362,23 +132,126 @@ impl Survey {
     }
 }
 
-fn decode_frame_survey(input: &str, layout: &Layout) -> Result<Option<Survey>> {
-    let Layout::Arrow(schema) = layout else { return Ok(None) };
-    let Some(json) = schema.metadata().get(FRAME_SURVEY_KEY) else { return Ok(None) };
-    let has_same_columns = |survey: &Survey| survey.columns.iter().map(|column| &column.name).eq(&get_header(schema));
-    let describe =
-        || Error::from_input(input, format!("the metadata {FRAME_SURVEY_KEY} is no survey of these columns"));
-    serde_json::from_str(json).ok().filter(has_same_columns).map(Some).ok_or_else(describe)
+/// Surveys the blocks of one input.
+struct Surveyor<'a> {
+    names: ColumnNames,
+    options: &'a ReadOptions,
+    /// One for each date order. A row is valid if it is under either.
+    conventions: [Conventions; 2],
+    is_semicolon_delimited: bool,
 }
 
-pub(crate) fn find_role_property<'a>(schema: &'a Schema, role: &Role) -> Option<&'a Property> {
-    let Role::Property { name, spelling } = role else { return None };
-    find_property(schema, name, spelling).map(|index| &schema.properties[index])
-}
+impl Surveyor<'_> {
+    fn survey_block(&self, input: &str, block: Block) -> Result<Survey> {
+        let mut survey = Survey::default();
+        match block {
+            Block::Text { syntax, chunk } => syntax.visit_records(&chunk, |record| {
+                if let Ok(row) = record.row {
+                    survey.add_columns(&self.names, row.header);
+                    self.add_row(&mut survey.columns, || row.cells(), record.line);
+                }
+                Ok(())
+            })?,
+            Block::Arrow { batches, mut first_row } => {
+                for batch in stop_after_error(batches) {
+                    let (batch, mut arrays) = (batch?, Vec::new());
+                    survey.add_columns(&self.names, &get_header(batch.schema_ref()));
+                    for (index, (field, array)) in batch.schema_ref().fields().iter().zip(batch.columns()).enumerate() {
+                        if survey.columns[index].role != Role::Dropped {
+                            let describe = |cause| Error::from_input(input, cause);
+                            arrays.push((index, ArrowColumn::new(field, array).map_err(describe)?));
+                        }
+                    }
+                    for row in 0..batch.num_rows() {
+                        let get_cells = || arrays.iter().map(|(index, array)| (*index, array.get_cell(row)));
+                        self.add_row(&mut survey.columns, get_cells, first_row + row as u64);
+                    }
+                    first_row += batch.num_rows() as u64;
+                }
+            }
+        }
+        Ok(survey)
+    }
 
-/// Returns whether `text` is certainly no number, version, date or word for null.
-#[inline]
-fn is_plain_text(text: &str) -> bool {
-    text.len() > MAX_NUMBER_LENGTH
-        || (text.as_bytes().first().is_some_and(u8::is_ascii_alphabetic) && !is_null_key(text))
+    /// Adds the row with the number `row`. Few rows have a new observation, and only those are validated.
+    #[inline]
+    fn add_row<'c, I>(&self, columns: &mut [ColumnSurvey], get_cells: impl Fn() -> I, row: u64)
+    where
+        I: Iterator<Item = (usize, Cell<'c>)>,
+    {
+        let has_property_key = self.options.table_key_type.is_some();
+        let is_known = |(index, cell): (usize, Cell<'_>)| {
+            let (evidence, labels) = self.observe_cell(&columns[index], cell, true);
+            columns[index].evidence.contains(evidence) && columns[index].labels.contains(labels)
+        };
+        if !has_property_key && get_cells().all(is_known) {
+            return;
+        }
+        let mut reserved_cells = ReservedCells::default();
+        for (index, cell) in get_cells() {
+            if let Role::Reserved(reserved) = columns[index].role
+                && reserved_cells.insert(&self.names, reserved, &columns[index].name, cell).is_err()
+            {
+                return;
+            }
+        }
+        // The key of a lookup table is read according to this survey.
+        let is_valid = |conventions| reserved_cells.convert(&self.names, &mut CellReader::new(conventions)).is_ok();
+        if !has_property_key && !self.conventions.iter().any(is_valid) {
+            return;
+        }
+        let has_quoted_timestamp = reserved_cells.has_quoted_timestamp();
+        for (index, cell) in get_cells() {
+            let column = &mut columns[index];
+            let (evidence, labels) = self.observe_cell(column, cell, has_quoted_timestamp);
+            if evidence.contains(Evidence::TEXT) && column.first_text.is_none() {
+                column.first_text = cell.format_value().map(|text| (row, shorten_text(&text)));
+            }
+            column.evidence |= evidence;
+            column.labels |= labels;
+            if has_property_key && column.role == Role::Reserved(Reserved::UserId) {
+                column.add_key_dates(cell);
+            }
+        }
+    }
+
+    /// For `has_quoted_timestamp`, see [`ReservedCells::has_quoted_timestamp`].
+    #[inline(always)]
+    fn observe_cell(
+        &self,
+        column: &ColumnSurvey,
+        cell: Cell<'_>,
+        has_quoted_timestamp: bool,
+    ) -> (Evidence, LabelEvidence) {
+        let labels = match column.role {
+            Role::Property(_) => return self.observe_property(cell),
+            Role::Reserved(Reserved::UserId) if self.options.table_key_type.is_some() => {
+                let (evidence, labels) = self.observe_property(cell);
+                return (evidence, labels | LabelEvidence::observe_table_key(cell));
+            }
+            Role::Reserved(Reserved::UserId) if self.options.table_key.is_some() => {
+                LabelEvidence::observe_id(cell) | LabelEvidence::observe_table_key(cell)
+            }
+            Role::Reserved(Reserved::UserId | Reserved::EventId) if self.options.parsing.float_labels.is_some() => {
+                LabelEvidence::observe_id(match cell {
+                    Cell::Quoted(text) if has_quoted_timestamp => Cell::Bare(text),
+                    _ => cell,
+                })
+            }
+            Role::Reserved(Reserved::Timestamp) => LabelEvidence::observe_timestamp(cell),
+            _ => LabelEvidence::empty(),
+        };
+        (Evidence::empty(), labels)
+    }
+
+    #[inline(always)]
+    fn observe_property(&self, cell: Cell<'_>) -> (Evidence, LabelEvidence) {
+        match cell {
+            Cell::Null => (Evidence::empty(), LabelEvidence::NULL),
+            Cell::Bare(text) | Cell::Number(text) if crate::parse::parse_short_integer(text).is_some() => {
+                (Evidence::NUMBER, LabelEvidence::NON_DATE)
+            }
+            _ => (Evidence::observe(cell, self.is_semicolon_delimited), LabelEvidence::observe(cell)),
+        }
+    }
 }

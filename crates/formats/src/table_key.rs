@@ -3,12 +3,13 @@
 use std::borrow::Cow;
 
 use userseq_model::query::KeyReading;
-use userseq_model::{PropertyType, Schema};
+use userseq_model::{DateOrder, FloatLabels, PropertyType, Schema};
 
-use crate::names::{Reserved, Role};
-use crate::parse::{Cell, Conventions, Problem};
+use crate::Input;
+use crate::label_evidence::LabelEvidence;
+use crate::names::Reserved;
+use crate::parse::{Cell, CellReader, Conventions, Inference, Problem};
 use crate::reader::Layout;
-use crate::{DateOrder, FloatLabels, Input};
 
 /// Returns the [`ReadOptions::table_key_type`](crate::ReadOptions::table_key_type) of `key` in a dataset of `schema`.
 pub fn find_table_key_type(schema: &Schema, key: &str) -> Option<PropertyType> {
@@ -24,45 +25,46 @@ pub(crate) fn list_marker_columns(input: &Input, layout: &Layout) -> Vec<&'stati
     {
         return Vec::new();
     }
-    for survey in input.get_load_survey().values() {
-        for column in survey.columns.iter().filter(|column| column.role == Role::Reserved(Reserved::UserId)) {
-            readings.extend(column.has_untrimmed_key.then_some(KeyReading::TrimmedText));
-            // Outside an export, only a field that has lost an apostrophe is a string.
-            readings
-                .extend((column.has_string_key && !layout.has_export_header()).then_some(KeyReading::UnescapedFormula));
-            let evidence = column.label_evidence;
-            let float_reading = match options.float_labels.or_else(|| evidence.find_label_reading()) {
-                Some(FloatLabels::Integer) => KeyReading::ConvertedFloat,
-                _ => KeyReading::WholeFloat,
-            };
-            readings.extend(evidence.may_have_float_labels(options.float_labels).then_some(float_reading));
-            let has_converted_dates = column.has_repeated_date && evidence.are_dates_text() == Some(false);
-            if has_converted_dates || (evidence.has_respelled_date() && !column.proves_date_order()) {
-                // Without a known order, only dates that both orders read alike are converted.
-                let default_order = has_converted_dates.then_some(DateOrder::DayFirst);
-                readings.extend(options.date_order.or_else(|| survey.get_date_order()).or(default_order).map(
-                    |order| match order {
-                        DateOrder::DayFirst => KeyReading::DayFirstDate,
-                        DateOrder::MonthFirst => KeyReading::MonthFirstDate,
-                    },
-                ));
-            }
-        }
+    let load = input.get_load();
+    let Some(key) = load.get_key_survey() else { return Vec::new() };
+    let labels = key.labels - LabelEvidence::FLOAT_STRING;
+    readings.extend(labels.contains(LabelEvidence::UNTRIMMED_KEY).then_some(KeyReading::TrimmedText));
+    // Outside an export, only a field that has lost an apostrophe is a string.
+    let has_lost_apostrophe = labels.contains(LabelEvidence::STRING_KEY) && !layout.has_export_header();
+    readings.extend(has_lost_apostrophe.then_some(KeyReading::UnescapedFormula));
+    let may_have_float_labels = match options.parsing.float_labels {
+        Some(option) => option == FloatLabels::Integer && labels.contains(LabelEvidence::WHOLE_FLOAT),
+        None => labels.contains(LabelEvidence::LONG_WHOLE_FLOAT),
+    };
+    readings.extend(may_have_float_labels.then(
+        || match options.parsing.float_labels.or(labels.infer_float_labels()) {
+            Some(FloatLabels::Integer) => KeyReading::ConvertedFloat,
+            _ => KeyReading::WholeFloat,
+        },
+    ));
+    let has_converted_dates = key.has_repeated_date && !labels.contains(LabelEvidence::NON_DATE);
+    if has_converted_dates || (labels.contains(LabelEvidence::NON_ISO_DATE) && labels.infer_date_order().is_none()) {
+        // Without a known order, only dates that both orders read alike are converted.
+        let order = options.parsing.date_order.or_else(|| load.compute_settings(&Schema::default()).date_order);
+        readings.extend(order.or(has_converted_dates.then_some(DateOrder::DayFirst)).map(|order| match order {
+            DateOrder::DayFirst => KeyReading::DayFirstDate,
+            DateOrder::MonthFirst => KeyReading::MonthFirstDate,
+        }));
     }
     KeyReading::MARKER_COLUMNS.iter().filter(|(reading, _)| readings.contains(reading)).map(|(_, name)| *name).collect()
 }
 
-/// Returns the spelling of the value that `cell` of the file's `column` has in a property of `key_type`. A cell that
+/// Returns the spelling of the value that `cell` has in a property of `key_type`. A cell that
 /// the type cannot hold, or reads as null, keeps its text, and matches no event. While the property is `unknown`, the
 /// key is spelled as in a `string`, and its [`KeyReading`] must be the number that events would read from `cell`.
 pub(crate) fn format_table_key<'a>(
     cell: Cell<'a>,
-    column: &str,
     key_type: PropertyType,
-    conventions: &Conventions,
+    reader: &mut CellReader<'_>,
 ) -> Result<Option<Cow<'a, str>>, Problem> {
+    let (column, conventions) = (Reserved::UserId.name(), reader.conventions);
     if key_type == PropertyType::Unknown {
-        let format_as = |key_type| format_table_key(cell, column, key_type, conventions);
+        let mut format_as = |key_type| format_table_key(cell, key_type, reader);
         let text = format_as(PropertyType::String)?;
         if let Some(key) = text.as_deref().filter(|key| !is_dotted_name(key, conventions))
             && let Some(number) =
@@ -75,17 +77,20 @@ pub(crate) fn format_table_key<'a>(
     }
     if key_type == PropertyType::String {
         // Events keep the text of a date if their column has other text too, and that spelling must match as well.
-        let has_date_reading = || {
-            conventions.proves_date_order(column)
-                || cell.format_value().is_some_and(|key| KeyReading::UnorderedDate.format_key(&key).is_some())
-        };
-        return match cell.respell_label(column, conventions)? {
+        let keeps_date_text = || {
+            let Inference::Survey(load) = &conventions.inference else { return false };
             // Two spellings of a date become one key, so that the put compares their rows.
-            Some(Cell::Date(_)) if has_date_reading() && !conventions.has_repeated_date(column) => cell.to_text(),
-            respelled => respelled.unwrap_or(cell).to_text(),
+            load.get_key_survey().filter(|key| !key.has_repeated_date).is_some_and(|key| {
+                key.labels.infer_date_order().is_some()
+                    || cell.format_value().is_some_and(|text| KeyReading::UnorderedDate.format_key(&text).is_some())
+            })
+        };
+        return match reader.normalize_label(cell, column)? {
+            Cell::Date(_) if keeps_date_text() => cell.to_text(),
+            normalized => normalized.to_text(),
         };
     }
-    match cell.to_number(key_type, column, conventions) {
+    match cell.to_number(key_type, column, reader) {
         Ok(Some(number)) if key_type == PropertyType::Boolean => Cell::Boolean(number.stored.value != 0).to_text(),
         // A query matches it with its number, unless the table has that key too.
         Ok(Some(_)) if cell.format_value().is_some_and(|key| is_padded_integer(&key)) => cell.to_text(),

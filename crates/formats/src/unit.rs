@@ -1,20 +1,20 @@
 //! Units: consecutive rows of an input that convert to events independently of the others.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use userseq_model::{EventBatch, OldValue, Schema};
+use userseq_model::{EventBatch, ParseSettings, Schema, is_same_name};
 
-use crate::arrow::convert_record_batch;
+use crate::arrow::{USED_SETTINGS_KEY, convert_record_batch};
 use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
-use crate::infer::get_survey;
-use crate::names::{ColumnNames, Reserved};
-use crate::parse::Conventions;
+use crate::names::{Reserved, is_within};
+use crate::parse::{Conventions, Inference};
 use crate::reader::{Block, BlockReader, Blocks, Descriptor, Layout, MAX_BATCH_CELL_COUNT};
 use crate::splitting::split_batch;
 use crate::text::{Chunk, Syntax};
-use crate::{Input, Result};
+use crate::{Error, Input, Result};
 
 /// The events of a unit or an input, in order. It ends after its first error.
 pub type Batches = Box<dyn Iterator<Item = Result<EventBatch>> + Send>;
@@ -24,8 +24,11 @@ struct Shared {
     binding: Binding,
     /// The target of each column, for the formats whose columns are fixed.
     targets: Vec<Target>,
-    /// The targets of the columns in the file, if its path has values that they take precedence over.
+    /// The targets of all columns in the file. They take precedence over the values in its path.
     own_targets: Vec<Target>,
+    file_columns: Arc<BTreeSet<String>>,
+    /// The settings under which a client has parsed the values, before it encoded them as this input.
+    client_settings: ParseSettings,
     has_occurrence_column: AtomicBool,
 }
 
@@ -43,50 +46,53 @@ impl Units {
         input: Option<&Input>,
         schema: &Schema,
     ) -> Result<Self> {
-        let (survey, inferred_schema) =
-            input.map(|input| (input.get_load_survey(), input.get_inferred_schema())).unzip();
-        let (header, options) = (reader.layout.get_header(), descriptor.options.clone().adapt_to_schema(schema));
-        let mut names = ColumnNames::new(&header, &options);
-        if !reader.layout.is_fixed() {
-            names.allow_missing_columns(&options);
+        let (layout, load) = (&reader.layout, input.map(Input::get_load));
+        let (header, options) = (layout.get_header(), descriptor.options.clone().adapt_to_schema(schema));
+        if input.is_none() && layout.is_fixed() {
+            let mut absent_columns = options.list_named_columns();
+            absent_columns.retain(|name| !header.iter().any(|it| is_same_name(it, name) || is_within(it, name)));
+            options.check_absent_columns(&descriptor.name, &absent_columns)?;
         }
+        let names = layout.create_names(&options);
         let has_occurrence_column = names.has_column(&header, Reserved::Occurrence).into();
+        let inference = input.and_then(|input| input.inference.clone()).or_else(|| load.clone().map(Inference::Survey));
         let conventions = Conventions {
             options,
-            survey,
-            file_survey: input.map(|input| input.survey.clone()),
-            stream_evidence: (input.is_none() && !descriptor.options.has_independent_rows).then(Default::default),
-            delimiter: reader.layout.get_delimiter(),
-            has_quoted_header: reader.layout.has_quoted_header(),
-            may_spell_null: matches!(reader.layout, Layout::Arrow(_)) && !reader.layout.is_export(),
             schema: schema.clone(),
-            ..Conventions::default()
+            inference: inference.unwrap_or(Inference::Stream),
+            claims: load.as_ref().map(|load| load.claims.clone()).unwrap_or_default(),
+            delimiter: layout.get_delimiter(),
+            has_quoted_header: layout.has_quoted_header(),
+            may_spell_null: matches!(layout, Layout::Arrow(_)),
+            is_export: layout.is_export() || layout.has_export_header(),
         };
         let binding = Binding {
             input: descriptor.name.clone(),
-            schema: schema.clone(),
             names,
             conventions,
-            inferred_schema,
+            load,
             stream_types: Default::default(),
             has_provisional_column: false.into(),
-            source_columns: Default::default(),
-            may_be_export: reader.layout.may_be_export(),
+            used_aliases: Default::default(),
+            bound_properties: Default::default(),
         };
-        let targets = if reader.layout.is_fixed() { binding.bind_header(&header)? } else { Vec::new() };
-        let has_partition_property = |input: &&Input| {
-            input
-                .partition_values()
-                .iter()
-                .any(|(name, _)| matches!(binding.find_target(name), Ok(Target::Property(_))))
-        };
-        let own_targets = match input.filter(|_| !reader.layout.is_fixed()).filter(has_partition_property) {
+        let targets = if layout.is_fixed() { binding.bind_header(&header)? } else { Vec::new() };
+        let own_targets = match input.filter(|input| !layout.is_fixed() && !input.is_body) {
             Some(input) => {
-                get_survey(input)?.columns.iter().filter_map(|column| binding.find_target(&column.name).ok()).collect()
+                let bind =
+                    |columns: &BTreeSet<String>| Vec::from_iter(columns.iter().flat_map(|it| binding.find_target(it)));
+                bind(&input.list_columns(|columns| {
+                    bind(columns);
+                    binding.bound_properties.lock().len() == schema.properties.len()
+                })?)
             }
             None => targets.clone(),
         };
-        let shared = Arc::new(Shared { binding, targets, own_targets, has_occurrence_column });
+        descriptor.options.partition_values.iter().for_each(|(column, _)| _ = binding.find_target(column));
+        let file_columns = binding.list_bound_properties();
+        let client_settings = layout.parse_metadata(&descriptor.name, USED_SETTINGS_KEY)?.unwrap_or_default();
+        let shared =
+            Arc::new(Shared { binding, targets, own_targets, file_columns, client_settings, has_occurrence_column });
         Ok(Self { shared, blocks: Box::new(stop_after_error(reader.blocks)) })
     }
 
@@ -100,6 +106,11 @@ impl Units {
     /// has no type yet or another spelling of its name.
     pub fn has_provisional_column(&self) -> bool {
         self.shared.binding.has_provisional_column.load(Ordering::Relaxed)
+    }
+
+    /// Returns the properties for which the units read so far have a column.
+    pub(crate) fn list_bound_properties(&self) -> Arc<BTreeSet<String>> {
+        self.shared.binding.list_bound_properties()
     }
 
     /// Reads the units one after another, on the caller's thread.
@@ -148,7 +159,10 @@ impl Unit {
         let batches = batches.filter(|batch| !batch.as_ref().is_ok_and(EventBatch::is_empty)).map(move |batch| {
             let mut batch = batch?;
             outer_shared.binding.add_partition_values(&mut batch, &outer_shared.own_targets)?;
-            outer_shared.binding.add_source_columns(&mut batch);
+            let Shared { binding, client_settings, file_columns, .. } = &*outer_shared;
+            batch.parse_settings.aliases = binding.used_aliases.lock().clone();
+            batch.parse_settings.merge(client_settings).map_err(|error| Error::from_input(&binding.input, error))?;
+            batch.file_columns = file_columns.clone();
             Ok(batch)
         });
         let split = |batch: Result<EventBatch>| {
@@ -169,15 +183,9 @@ fn convert_chunk(shared: &Shared, syntax: &Syntax, chunk: &Chunk) -> Vec<Result<
         if builder.count_cells() >= MAX_BATCH_CELL_COUNT {
             finish_batch(builder.take_rows());
         }
-        match record.row.and_then(|row| builder.push_row(row.header, row.cells()).map(|()| row)) {
-            Ok(row) => {
-                row.iter_respelled_fields().for_each(|(column_index, old_text)| {
-                    builder.add_respelling(column_index, OldValue::Text(old_text.to_owned()))
-                });
-                Ok(())
-            }
-            Err(problem) => shared.binding.reject_row(*problem, record.line, &String::from_utf8_lossy(record.bytes)),
-        }
+        let outcome = record.row.and_then(|row| builder.push_row(row.header, row.cells()));
+        outcome
+            .or_else(|problem| shared.binding.reject_row(*problem, record.line, &String::from_utf8_lossy(record.bytes)))
     });
     finish_batch(builder);
     outcome.map_or_else(|error| vec![Err(error)], |()| batches)

@@ -39,8 +39,7 @@ impl Generator {
             source_position: None,
             rounded_value_count: 0,
             file_columns: Default::default(),
-            respellings: Vec::new(),
-            source_columns: Vec::new(),
+            parse_settings: Default::default(),
             properties: properties
                 .map(|(name, values)| (name.to_string(), self.build_column(values, events)))
                 .chain(key_column)

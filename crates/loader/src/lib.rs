@@ -22,6 +22,9 @@ pub enum LoadError {
     /// The cluster refused a slice or did not answer.
     #[error(transparent)]
     Request(#[from] ClientError),
+    /// The batches were parsed under different settings.
+    #[error(transparent)]
+    Settings(#[from] userseq_model::Error),
     /// A background task panicked.
     #[error(transparent)]
     Task(#[from] JoinError),
@@ -95,6 +98,10 @@ impl Loader<'_> {
         address: SliceAddress,
         batches: Vec<EventBatch>,
     ) -> Result<u64, LoadError> {
+        let settings = EventBatch::join_parse_settings(&batches)?;
+        if !settings.is_empty() {
+            client.record_part_settings(self.dataset, self.load_id, address, &settings).await?;
+        }
         let body = tokio::task::spawn_blocking(move || Slice::from_load_batches(&batches)).await??.as_bytes().clone();
         Ok(client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count)
     }

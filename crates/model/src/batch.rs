@@ -1,14 +1,13 @@
 //! The columnar form in which events pass from readers to storage and back.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeclaredKey, DictionaryColumn, Event, IdColumn, IdKind, Property, PropertyColumn, PropertyType, Schema, SourceId,
-    Timestamp, Value,
+    DeclaredKey, DictionaryColumn, Event, IdColumn, IdKind, ParseSettings, Property, PropertyColumn, PropertyType,
+    Schema, SourceId, Timestamp, Value,
 };
 
 /// Events in input order. Every column has one entry per event.
@@ -33,53 +32,17 @@ pub struct EventBatch {
     /// The file of a load that the rows were read from, and the position of the first one. See [`Self::assign_source`].
     #[serde(skip)]
     pub source_position: Option<(SourceId, u64)>,
-    /// The values that an earlier write may have read otherwise.
-    pub respellings: Vec<Respelling>,
-    /// The (property, column) names of the input's columns that were matched without their punctuation, if they had any.
-    /// An empty column name stands for a *plain* column, whose name is the property's under a header such as `user_id`.
+    /// The settings and aliases on which the values depend. The commit stores them, or fails if the dataset has others.
     #[serde(skip)]
-    pub source_columns: Vec<(String, String)>,
-}
-
-/// Values that an earlier write of the same rows may have stored in another way, and so as other events.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Respelling {
-    /// The rows in their batch.
-    pub rows: Range<usize>,
-    /// The name of a reserved column or a property.
-    pub column: String,
-    /// What that write may have stored in each of the rows.
-    pub old_value: OldValue,
-}
-
-/// Another reading of a value.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum OldValue {
-    /// No value.
-    Null,
-    /// This text, or in a numeric property the number that it spells.
-    Text(String),
-    /// Any other spelling of the same date or time.
-    SameInstant,
-    /// No value, and the same value in this other property.
-    InProperty(String),
-    /// Any spelling of this date or time.
-    Instant(String),
-    /// The event's timestamp plus this many microseconds. It applies only to a row with an `event_id`, since equal rows
-    /// without one can be distinct events of adjacent microseconds.
-    ShiftedTimestamp(i64),
+    pub parse_settings: ParseSettings,
 }
 
 impl EventBatch {
-    /// Removes each [`OldValue::ShiftedTimestamp`] from a live batch. A feed with nanoseconds has one in half its rows,
-    /// and cannot afford their lookups.
-    pub fn remove_shifted_timestamps(&mut self) {
-        self.respellings.retain(|respelling| !matches!(respelling.old_value, OldValue::ShiftedTimestamp(_)));
-    }
-
-    /// Returns the distinct [`Self::source_columns`] of `batches`.
-    pub fn list_source_columns(batches: &[Self]) -> BTreeSet<(String, String)> {
-        BTreeSet::from_iter(batches.iter().flat_map(|batch| &batch.source_columns)).into_iter().cloned().collect()
+    /// Returns the [`Self::parse_settings`] of all `batches`, unless they contradict each other.
+    pub fn join_parse_settings(batches: &[Self]) -> crate::Result<ParseSettings> {
+        let mut settings = ParseSettings::default();
+        batches.iter().try_for_each(|batch| settings.merge(&batch.parse_settings).map(drop))?;
+        Ok(settings)
     }
 
     /// Builds a batch with every property of `schema`, which the events must follow.

@@ -22,11 +22,11 @@ mod measure;
 mod occurrence;
 mod offsets;
 mod panic_guard;
+mod parse_settings;
 mod period;
 mod precision;
 mod principal;
 pub mod query;
-mod respelling_column;
 mod result;
 mod schema;
 mod selection;
@@ -37,7 +37,7 @@ mod time;
 mod value;
 mod write_history;
 
-pub use batch::{EventBatch, OldValue, Respelling};
+pub use batch::EventBatch;
 pub use column::{DictionaryColumn, NumberColumn, PropertyColumn, TextColumn};
 pub use comparison::compare_results;
 pub use critical_path::CriticalPath;
@@ -61,11 +61,14 @@ pub use measure::Measure;
 pub use occurrence::{OccurrenceCounter, assign_occurrences, fingerprint_events, fingerprint_rows, hash_row_values};
 pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
+pub use parse_settings::{
+    DateLabels, DateOrder, DecimalSeparator, FloatLabels, ParseOptions, ParseSettings, Setting, TimestampRounding,
+    ZeroPadding, fold_name, is_same_name,
+};
 pub use period::Period;
 pub use precision::{PrecisionMap, RoundedRanges};
 pub use principal::{Principal, Role};
 pub use query::Query;
-pub use respelling_column::RESPELLING_COLUMN;
 pub use result::{
     AttributionRow, CountRow, Credit, DurationBucket, FlowLink, FlowNode, FlowNodeKind, Flows, FrequencyRow, FunnelRow,
     PathRow, QueryResponse, QueryResult, QueryStats, RetentionRow, TimeToConvert, TimelineRow, UserRow,

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, ErrorCode, Result};
+use crate::{Error, ErrorCode, ParseSettings, Result, is_same_name};
 
 /// The order of events that share a timestamp, unless the dataset declares its own.
 pub const DEFAULT_EVENT_ORDER: [&str; 4] = ["impression", "click", "page_view", "purchase"];
@@ -15,6 +15,8 @@ pub const RESERVED_COLUMNS: [&str; 6] =
 /// The most properties that a dataset can have.
 pub const MAX_PROPERTY_COUNT: usize = 1_000;
 const MAX_PROPERTY_NAME_BYTES: usize = 256;
+const MAX_ALIAS_COUNT: usize = 2 * MAX_PROPERTY_COUNT;
+const MAX_ALIAS_BYTES: usize = 4 * MAX_PROPERTY_NAME_BYTES;
 
 /// The type of a property. Every property is nullable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -77,11 +79,15 @@ pub struct Schema {
     pub properties: Vec<Property>,
     /// The event types that come first among events with one timestamp. Other types follow bytewise.
     pub event_order: Vec<String>,
+    /// How input is parsed. No stored event depends on it.
+    #[serde(default)]
+    pub parsing: Box<ParseSettings>,
 }
 
 impl Default for Schema {
     fn default() -> Self {
-        Self { properties: Vec::new(), event_order: DEFAULT_EVENT_ORDER.map(String::from).to_vec() }
+        let event_order = DEFAULT_EVENT_ORDER.map(String::from).to_vec();
+        Self { properties: Vec::new(), event_order, parsing: Box::default() }
     }
 }
 
@@ -99,6 +105,17 @@ impl Schema {
     pub fn find_property(&self, name: &str) -> Option<(usize, PropertyType)> {
         let index = self.properties.iter().position(|property| property.name == name)?;
         Some((index, self.properties[index].property_type))
+    }
+
+    /// Returns the index of the property that an input's `column` fills: the one of that name, else the one for which it
+    /// is an alias, else the only one whose name differs just in letter case, spaces, `_` and `-`.
+    pub fn find_column(&self, column: &str) -> Option<usize> {
+        let exact = self.find_property(column).or_else(|| self.find_property(self.parsing.find_alias(column)?));
+        exact.map(|(index, _)| index).or_else(|| {
+            let mut similar =
+                (0..self.properties.len()).filter(|&index| is_same_name(&self.properties[index].name, column));
+            similar.next().filter(|_| similar.next().is_none())
+        })
     }
 
     /// Like [`Self::find_property`], with an error that lists the known properties.
@@ -148,6 +165,27 @@ impl Schema {
             }
         }
         Ok(widened_properties)
+    }
+
+    /// Adds those of `settings` that are absent. Fails if one has another value, or names no column of the dataset.
+    pub fn add_parse_settings(&mut self, settings: &ParseSettings) -> Result<()> {
+        let ParseSettings { float_labels, date_labels, zero_padding, aliases, .. } = settings;
+        let labels = float_labels.keys().filter(|name| !["user_id", "event_id", "event_type"].contains(&name.as_str()));
+        for name in labels.chain(date_labels.keys()).chain(zero_padding.keys()).chain(aliases.values()) {
+            self.require_property(name)?;
+        }
+        let is_reserved = |column: &&String| RESERVED_COLUMNS.iter().take(4).any(|name| is_same_name(name, column));
+        if let Some(column) = aliases.keys().find(|column| column.is_empty() || is_reserved(column)) {
+            return Err(Error::invalid_request(format!("column {column:?} cannot be an alias")));
+        }
+        let new_count = aliases.keys().filter(|column| !self.parsing.aliases.contains_key(*column)).count();
+        if self.parsing.aliases.len() + new_count > MAX_ALIAS_COUNT
+            || aliases.keys().any(|it| it.len() > MAX_ALIAS_BYTES)
+        {
+            let message = format!("a dataset has at most {MAX_ALIAS_COUNT} aliases of up to {MAX_ALIAS_BYTES} bytes");
+            return Err(Error::new(ErrorCode::TooLarge, message));
+        }
+        self.parsing.merge(settings).map(drop)
     }
 
     /// Orders two event types for events that share a timestamp.

@@ -12,11 +12,11 @@ use indicatif::ProgressBar;
 use jiff::tz::TimeZone;
 use rayon::iter::Either;
 use userseq_client::wire::ReadSettings;
-use userseq_formats::{
-    DateOrder, DecimalSeparator, FloatLabels, Input, Quoting, ReadOptions, RejectedRows, Unit,
-    describe_similar_event_types,
+use userseq_formats::{Input, Quoting, ReadOptions, RejectedRows, Unit, describe_similar_event_types};
+use userseq_model::{
+    DateLabels, DateOrder, DecimalSeparator, EventBatch, FloatLabels, PropertyType, Schema, TimestampRounding,
+    ZeroPadding,
 };
-use userseq_model::{EventBatch, Schema};
 
 use crate::progress::{start_bar, start_spinner};
 
@@ -30,7 +30,7 @@ pub struct InputArguments {
     /// Read the column FROM as TO, or drop it if TO is empty (repeatable)
     #[arg(long = "rename", value_name = "FROM=TO", value_parser = parse_rename)]
     renames: Vec<(String, String)>,
-    /// Take user_id from the first of these columns that has a value. They are not read as properties
+    /// Take user_id from the first of these columns that is neither empty nor a placeholder. They are not read as properties
     #[arg(long = "user-id", value_name = "A,B,...", value_delimiter = ',')]
     user_id_columns: Vec<String>,
     /// The column names of files that have no header row
@@ -48,10 +48,19 @@ pub struct InputArguments {
     /// How a CSV file quotes or escapes its values
     #[arg(long, value_name = "standard|backslash|escaped|none")]
     quoting: Option<Quoting>,
-    /// Whether a CSV field such as 7.0 in a string property is the label 7, or text such as a version; verbatim
+    /// Whether a value such as 7.0 in a string property is the label 7, or text such as a version; verbatim
     /// also keeps every such id as text
     #[arg(long, value_name = "integer|text|verbatim")]
     float_labels: Option<FloatLabels>,
+    /// Whether a value such as 13/03/2026 in a string property is the date 2026-03-13, or text
+    #[arg(long, value_name = "date|text")]
+    date_labels: Option<DateLabels>,
+    /// Whether a value such as 0800 in a numeric property is a number, or an error
+    #[arg(long, value_name = "allow|refuse")]
+    zero_padding: Option<ZeroPadding>,
+    /// How timestamps lose their digits after the microseconds
+    #[arg(long, value_name = "round|truncate")]
+    timestamp_rounding: Option<TimestampRounding>,
     /// The IANA time zone of timestamps that have no offset [default: UTC]
     #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
     pub timezone: Option<TimeZone>,
@@ -69,24 +78,20 @@ impl InputArguments {
     /// Returns the options for readers, creating the file of rejected rows if one was requested.
     pub fn create_read_options(&self) -> Result<ReadOptions> {
         Ok(ReadOptions {
-            has_legacy_numbers: false,
             renames: self.renames.clone(),
             user_id_columns: self.user_id_columns.clone(),
             header: self.header.clone(),
             event_type: self.event_type.clone(),
-            date_order: self.date_order,
-            decimal_separator: self.decimal_separator,
+            parsing: self.describe_settings().get_parse_options(),
             quoting: self.quoting,
-            float_labels: self.float_labels,
             partition_values: Vec::new(),
             null_text_partitions: Vec::new(),
-            requires_exact_event_id: false,
+            shadowing_properties: Vec::new(),
             timezone: self.timezone.clone(),
             replaced_range: None,
             table_key: None,
             table_key_type: None,
             drops_properties: false,
-            has_independent_rows: false,
             rejected_rows: self.rejected_rows.as_deref().map(RejectedRows::create).transpose()?.map(Arc::new),
         })
     }
@@ -103,10 +108,13 @@ impl InputArguments {
             user_id_columns: self.user_id_columns.clone(),
             header: self.header.clone(),
             event_type: self.event_type.clone(),
-            date_order: self.date_order.map(|order| order.name().to_owned()),
-            decimal_separator: self.decimal_separator.map(|separator| separator.name().to_owned()),
+            date_order: self.date_order,
+            decimal_separator: self.decimal_separator,
             quoting: self.quoting.map(|quoting| quoting.name().to_owned()),
-            float_labels: self.float_labels.map(|reading| reading.name().to_owned()),
+            float_labels: self.float_labels,
+            date_labels: self.date_labels,
+            zero_padding: self.zero_padding,
+            timestamp_rounding: self.timestamp_rounding,
             timezone: self.timezone.as_ref().and_then(TimeZone::iana_name).map(str::to_owned),
             null_text_partitions: Vec::new(),
         }
@@ -137,7 +145,7 @@ pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
 }
 
 /// Infers the properties of `inputs`, under the names that they have in a dataset with `existing_schema`.
-fn infer_columns(inputs: &[Input], existing_schema: &Schema) -> Result<Schema> {
+pub fn infer_columns(inputs: &[Input], existing_schema: &Schema) -> Result<Schema> {
     let spinner = start_spinner("Inferring column types");
     let (schema, notes) = userseq_formats::infer_schema_with_notes(inputs, existing_schema)?;
     drop(spinner);
@@ -148,8 +156,20 @@ fn infer_columns(inputs: &[Input], existing_schema: &Schema) -> Result<Schema> {
 /// Returns `schema` with the columns of `inputs` that it lacks.
 pub fn extend_schema(mut schema: Schema, inputs: &[Input]) -> Result<Schema> {
     let inferred = infer_columns(inputs, &schema)?;
-    userseq_formats::add_new_properties(&mut schema, &inferred.properties)?;
+    userseq_formats::extend_schema(&mut schema, &inferred)?;
     Ok(schema)
+}
+
+/// Returns whether a property of `schema` is `unknown`.
+pub fn has_untyped_property(schema: &Schema) -> bool {
+    schema.properties.iter().any(|property| property.property_type == PropertyType::Unknown)
+}
+
+/// Gives each `unknown` property of `schema` its `inferred` type, which one part of a load cannot tell.
+pub fn assign_types(schema: &mut Schema, inferred: &Schema) {
+    for property in schema.properties.iter_mut().filter(|property| property.property_type == PropertyType::Unknown) {
+        inferred.find_property(&property.name).inspect(|(_, property_type)| property.property_type = *property_type);
+    }
 }
 
 /// Starts a bar that [`parse_inputs`] advances.

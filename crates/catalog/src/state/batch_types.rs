@@ -1,7 +1,7 @@
-//! The new properties and wider types of a live batch, which its dataset gets only with the commit.
+//! The new properties, wider types and inferred settings of a live batch, which its dataset gets only with the commit.
 
 use serde::{Deserialize, Serialize};
-use userseq_model::Property;
+use userseq_model::{ParseSettings, Property};
 
 use super::{CatalogState, CommitSegments, DatasetId, ExtendDataset, Proposal, PutDataset, RecordSourceColumns};
 use crate::Rejection;
@@ -17,14 +17,17 @@ pub struct SchemaChange {
     pub known_names: Option<Vec<String>>,
     /// See [`RecordSourceColumns::columns`]. The change is stale if one of these properties has another column.
     pub source_columns: Vec<(String, String)>,
+    /// The parse settings on which the batch depends.
+    #[serde(default)]
+    pub settings: Box<ParseSettings>,
 }
 
 impl SchemaChange {
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        let Self { dataset_id, properties, known_names, source_columns: columns } = self.clone();
+        let Self { dataset_id, properties, known_names, source_columns: columns, settings } = self.clone();
         let definition =
             PutDataset { name: state.get_dataset_by_id(dataset_id)?.name.clone(), properties, event_order: None };
-        ExtendDataset { definition, is_provisional: false, known_names }.apply(state)?;
+        ExtendDataset { definition, is_provisional: false, known_names, settings }.apply(state)?;
         RecordSourceColumns { dataset_id, columns, load_id: None }.apply(state)?;
         for (property, column) in &self.source_columns {
             if state.find_source_column(dataset_id, property).is_some_and(|source| source.name != *column) {

@@ -135,6 +135,8 @@ define_commands![
     RedactLoadReports,
     RecordPin,
     WidenLoad,
+    ExtendAttempt,
+    ChangeParseSettings,
     RecordSlice,
     RecordFingerprint,
     RecordSourceColumns,

@@ -78,6 +78,7 @@ impl CatalogState {
             dataset.schema.add_property(&property.name, PropertyType::Unknown).ok()?;
         }
         restore_property_types(&mut dataset.schema, property_types);
+        self.get_attempt_dataset(part).iter().for_each(|it| dataset.schema.parsing = it.schema.parsing.clone());
         Some(dataset)
     }
 

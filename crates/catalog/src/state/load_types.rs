@@ -1,16 +1,17 @@
-//! The new properties and wider types that an uncommitted load needs, which its dataset gets only with the commit.
+//! The new properties, wider types and parse settings that an uncommitted load needs, which its dataset gets only with the commit.
 //!
 //! Other writes do not see them, and may meanwhile choose a type or a spelling that fails the commit. They may also append
 //! properties, which changes the indexes of the load's new ones.
 //!
-//! The types of an attempt's slices become the load's only if that attempt finishes its part.
+//! The types and settings of an attempt become the load's only if it finishes its part. No other attempt sees them before.
 
 use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, Property, Schema};
+use userseq_model::{Error, ErrorCode, ParseSettings, Property, Schema};
 
+use super::parse_settings::add_inferred_settings;
 use super::{CatalogState, Dataset, DatasetId, ExtendDataset, Load, LoadId, LoadStatus, PartAttempt, Proposal};
 use crate::Rejection;
 
@@ -23,6 +24,12 @@ pub(super) struct LoadTypes {
     compared_count: usize,
     /// The wider types that the attempts of unfinished parts need, by part number and attempt.
     attempts: OrdMap<u32, OrdMap<u64, Vec<Property>>>,
+    /// The parse settings of the load's beginning and its finished parts.
+    #[serde(default)]
+    settings: ParseSettings,
+    /// The parse settings of the attempts of unfinished parts, by part number and attempt.
+    #[serde(default)]
+    attempt_settings: OrdMap<u32, OrdMap<u64, ParseSettings>>,
 }
 
 impl CatalogState {
@@ -31,50 +38,61 @@ impl CatalogState {
         self.load_types.get(&load_id).map_or(&[], |types| &types.properties)
     }
 
-    /// Like [`Self::list_load_properties`], with the compatible types of unfinished parts, which a new part must read with.
-    pub fn list_pending_load_properties(&self, load_id: LoadId) -> Vec<Property> {
-        let Some(types) = self.load_types.get(&load_id) else { return Vec::new() };
-        let mut schema = Schema { properties: types.properties.clone(), ..Schema::default() };
-        for property in types.attempts.values().flat_map(|attempts| attempts.values().flatten()) {
-            let _ = add_load_property(&mut schema, load_id, property);
-        }
-        schema.properties
+    /// Returns the parse settings that the commit of the load `load_id` stores.
+    pub fn get_load_settings(&self, load_id: LoadId) -> ParseSettings {
+        self.load_types.get(&load_id).map(|types| types.settings.clone()).unwrap_or_default()
     }
 
     /// Returns the dataset of `load`, with the schema that a commit now would give it. Fails with `conflict` if another
     /// write has made that impossible.
     pub fn get_load_dataset(&self, load: &Load) -> Result<Arc<Dataset>, Error> {
         let mut dataset = self.get_dataset_by_id(load.dataset_id)?.clone();
-        for property in self.list_load_properties(load.id) {
-            add_load_property(&mut Arc::make_mut(&mut dataset).schema, load.id, property)?;
+        let Some(LoadTypes { properties, settings, .. }) = self.load_types.get(&load.id) else { return Ok(dataset) };
+        let schema = &mut Arc::make_mut(&mut dataset).schema;
+        let existing_count = schema.properties.len();
+        for property in properties {
+            add_load_property(schema, load.id, property)?;
         }
+        add_inferred_settings(schema, existing_count, settings)
+            .map_err(|error| create_schema_conflict(load.id, &error.message))?;
         Ok(dataset)
     }
 
-    /// Like [`Self::get_load_dataset`], with the schema that the next slice of `part` is read with. That has the types of its
-    /// earlier slices and, where those allow it, of the other unfinished parts.
+    /// Like [`Self::get_load_dataset`], with the schema that the next slice of `part` is read with. That has the types and
+    /// settings of its earlier slices.
     pub fn get_attempt_dataset(&self, part: PartAttempt) -> Result<Arc<Dataset>, Error> {
         let PartAttempt { load_id, part_number, attempt } = part;
         let mut dataset = self.get_load_dataset(self.get_load(load_id)?)?;
-        let Some(LoadTypes { attempts, .. }) = self.load_types.get(&load_id) else { return Ok(dataset) };
+        let Some(types) = self.load_types.get(&load_id) else { return Ok(dataset) };
         let schema = &mut Arc::make_mut(&mut dataset).schema;
-        for property in attempts.get(&part_number).and_then(|types| types.get(&attempt)).into_iter().flatten() {
+        for property in types.attempts.get(&part_number).and_then(|types| types.get(&attempt)).into_iter().flatten() {
             add_load_property(schema, load_id, property)?;
         }
-        let other_parts = attempts.iter().filter(|(number, _)| **number != part_number);
-        for property in other_parts.flat_map(|(_, types)| types.values().flatten()) {
-            // Of two attempts with incompatible types, at most one finishes.
-            let _ = add_load_property(schema, load_id, property);
+        if let Some(settings) = types.attempt_settings.get(&part_number).and_then(|settings| settings.get(&attempt)) {
+            schema.parsing.merge(settings)?;
         }
         Ok(dataset)
     }
 
-    /// Gives a load the types of the attempt that has finished `part`, and discards those of the part's other attempts.
+    /// Gives a load the types and settings of the attempt that has finished `part`, and discards those of its other attempts.
     pub(super) fn finish_attempt_types(&mut self, part: PartAttempt) -> Result<(), Error> {
-        let attempts =
-            self.load_types.get_mut(&part.load_id).and_then(|types| types.attempts.remove(&part.part_number));
-        let Some(properties) = attempts.and_then(|mut attempts| attempts.remove(&part.attempt)) else { return Ok(()) };
-        self.add_load_properties(&self.get_load(part.load_id)?.clone(), &properties)
+        let Some(types) = self.load_types.get_mut(&part.load_id) else { return Ok(()) };
+        let properties =
+            types.attempts.remove(&part.part_number).and_then(|mut attempts| attempts.remove(&part.attempt));
+        let settings = types.attempt_settings.remove(&part.part_number).and_then(|mut it| it.remove(&part.attempt));
+        let load = self.get_load(part.load_id)?.clone();
+        properties.map_or(Ok(()), |properties| self.add_load_properties(&load, &properties))?;
+        self.add_load_settings(&load, &settings.unwrap_or_default())
+    }
+
+    /// Makes the commit of `load` store `settings`. Only an open load can gain one.
+    fn add_load_settings(&mut self, load: &Load, settings: &ParseSettings) -> Result<(), Error> {
+        if !settings.is_empty() && self.get_load_dataset(load)?.schema.parsing.clone().merge(settings)? {
+            check_open(load)?;
+            self.load_types.entry(load.id).or_default().settings.merge(settings)?;
+            self.get_load_dataset(load)?;
+        }
+        Ok(())
     }
 
     /// Returns whether the dataset `dataset_id`, or one of its uncommitted loads, has the property `name`.
@@ -96,7 +114,7 @@ impl CatalogState {
     /// Gives the dataset of the load `load_id`, which is being committed, the load's schema.
     pub(super) fn commit_load_types(&mut self, load_id: LoadId) -> Result<(), Error> {
         self.commit_source_columns(load_id)?;
-        if self.list_load_properties(load_id).is_empty() {
+        if self.list_load_properties(load_id).is_empty() && self.get_load_settings(load_id).is_empty() {
             self.load_types.remove(&load_id);
             return Ok(());
         }
@@ -156,16 +174,43 @@ pub fn create_schema_conflict(load_id: LoadId, reason: &str) -> Error {
     Error::new(ErrorCode::Conflict, message)
 }
 
-/// Records types that a slice needs, unless its part is finished.
+/// An [`ExtendAttempt`] of a Raft log of format 4, whose types also had to suit the attempts of other unfinished parts.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct WidenLoad {
+    part: PartAttempt,
+    properties: Vec<Property>,
+}
+
+impl Proposal for WidenLoad {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let Self { part, properties } = self.clone();
+        if !state.get_load(part.load_id)?.parts.contains_key(&part.part_number) {
+            let mut schema = state.get_attempt_dataset(part)?.schema.clone();
+            let parts = state.load_types.get(&part.load_id).into_iter().flat_map(|types| &types.attempts);
+            let other_parts = parts.filter(|(number, _)| **number != part.part_number);
+            for property in other_parts.flat_map(|(_, types)| types.values().flatten()) {
+                let _ = add_load_property(&mut schema, part.load_id, property);
+            }
+            schema.widen(properties.clone())?;
+        }
+        ExtendAttempt { part, properties, settings: Box::default() }.apply(state)
+    }
+}
+
+/// Records types and parse settings that a slice needs, unless its part is finished.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ExtendAttempt {
     /// The attempt that the slice belongs to.
     pub part: PartAttempt,
     /// Properties of the load's schema, with types that they must hold.
     pub properties: Vec<Property>,
+    /// The settings on which its values depend.
+    pub settings: Box<ParseSettings>,
 }
 
-impl Proposal for WidenLoad {
+impl Proposal for ExtendAttempt {
     type Reply = ();
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
@@ -175,7 +220,14 @@ impl Proposal for WidenLoad {
             return Ok(());
         }
         check_open(load)?;
-        state.get_attempt_dataset(self.part)?.schema.clone().widen(self.properties.clone())?;
+        let mut schema = state.get_attempt_dataset(self.part)?.schema.clone();
+        schema.widen(self.properties.clone())?;
+        if !self.settings.is_empty() {
+            schema.add_parse_settings(&self.settings)?;
+            let attempts =
+                state.load_types.entry(load_id).or_default().attempt_settings.entry(part_number).or_default();
+            attempts.entry(attempt).or_default().merge(&self.settings)?;
+        }
         let attempts = state.load_types.entry(load_id).or_default().attempts.entry(part_number).or_default();
         let recorded = attempts.entry(attempt).or_default();
         for property in &self.properties {
@@ -197,6 +249,9 @@ pub struct ExtendLoad {
     pub properties: Vec<Property>,
     /// The names in the load's schema that the proposer saw. The command is stale if it has others.
     pub known_names: Vec<String>,
+    /// The parse settings that it must have, with the aliases of its new properties.
+    #[serde(default)]
+    pub settings: Box<ParseSettings>,
 }
 
 impl ExtendLoad {
@@ -216,6 +271,7 @@ impl Proposal for ExtendLoad {
             return Err(Rejection::Stale(format!("load {} has other properties", load.id)));
         }
         state.add_load_properties(&load, &self.properties)?;
+        state.add_load_settings(&load, &self.settings)?;
         let compared_count = state.get_dataset_by_id(load.dataset_id)?.schema.properties.len();
         if let Some(types) = state.load_types.get_mut(&load.id) {
             types.compared_count = compared_count;

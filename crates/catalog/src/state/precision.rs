@@ -176,7 +176,7 @@ mod tests {
     }
 
     fn extend_dataset(state: &mut CatalogState, name: &str) -> DatasetId {
-        let command = ExtendDataset { definition: create_definition(name), is_provisional: false, known_names: None };
+        let command = ExtendDataset::from(create_definition(name));
         state.apply(&command).unwrap().id
     }
 

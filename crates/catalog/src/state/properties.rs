@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use userseq_model::ParseSettings;
 
+use super::parse_settings::add_inferred_settings;
 use super::{CatalogState, Dataset, Proposal, PutDataset, WidenDataset};
 use crate::Rejection;
 
@@ -18,6 +20,15 @@ pub struct ExtendDataset {
     /// The names of all properties that the proposer compared the new ones with, if it did. The command is stale if the
     /// dataset has others. The rules for spellings thus stay out of the Raft log, and may change between releases.
     pub known_names: Option<Vec<String>>,
+    /// The parse settings that it must have. With `known_names` they are those of a write, and otherwise declared.
+    #[serde(default)]
+    pub settings: Box<ParseSettings>,
+}
+
+impl From<PutDataset> for ExtendDataset {
+    fn from(definition: PutDataset) -> Self {
+        Self { definition, is_provisional: false, known_names: None, settings: Box::default() }
+    }
 }
 
 impl Proposal for ExtendDataset {
@@ -36,7 +47,13 @@ impl Proposal for ExtendDataset {
             WidenDataset { dataset_id: dataset.id, properties: existing.collect() }.apply(state)?;
         }
         let new_properties = definition.properties.clone();
-        let dataset = definition.update_dataset(state, self.is_provisional)?;
+        let mut dataset = definition.update_dataset(state, self.is_provisional)?;
+        if !self.settings.is_empty() {
+            let schema = &mut Arc::make_mut(&mut dataset).schema;
+            let existing_count = self.known_names.as_ref().map_or(0, Vec::len);
+            add_inferred_settings(schema, existing_count, &self.settings)?;
+            state.datasets.insert(dataset.name.clone(), dataset.clone());
+        }
         if is_new {
             state.exact_datasets.insert(dataset.id, false);
         }
@@ -54,7 +71,7 @@ mod tests {
     fn create_command(name: &str, property_type: PropertyType, known_names: Option<Vec<String>>) -> ExtendDataset {
         let properties = vec![Property { name: name.into(), property_type }];
         let definition = PutDataset { name: "ads".into(), properties, event_order: None };
-        ExtendDataset { definition, is_provisional: false, known_names }
+        ExtendDataset { known_names, ..definition.into() }
     }
 
     #[test]

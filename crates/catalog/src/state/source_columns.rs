@@ -3,8 +3,10 @@
 //! Invariant: an entry stays as long as one of the writes that it [covers](SourceColumn::covers_write) can commit, so a
 //! node may accept such a write by its local state.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, Property};
+use userseq_model::{Error, Property, is_same_name};
 
 use super::{CatalogState, DatasetId, LoadId, LoadStatus, Proposal, remove_where};
 use crate::Rejection;
@@ -112,12 +114,34 @@ impl CatalogState {
         }
         for (property, column) in self.source_columns.get(&dataset_id).cloned().unwrap_or_default() {
             if column.load_ids.contains(&load_id) {
+                self.add_source_alias(dataset_id, &property, &column.name);
                 let has_plain_column = column.has_plain_column || column.name.is_empty();
                 let column = SourceColumn { has_plain_column, load_ids: Vec::new(), ..column };
                 self.source_columns.entry(dataset_id).or_default().insert(property, column);
             }
         }
         Ok(())
+    }
+
+    /// Makes each permanent entry an alias. Call it once, on the state of a checkpoint of format 4.
+    pub(crate) fn convert_source_columns(&mut self) {
+        for (dataset_id, columns) in self.source_columns.clone() {
+            for (property, column) in columns {
+                if column.load_ids.is_empty() && self.has_committed_property(dataset_id, &property) {
+                    self.add_source_alias(dataset_id, &property, &column.name);
+                }
+            }
+        }
+    }
+
+    /// Makes `column` an alias of `property`, unless it matches without one.
+    fn add_source_alias(&mut self, dataset_id: DatasetId, property: &str, column: &str) {
+        let Ok(mut dataset) = self.get_dataset_by_id(dataset_id).cloned() else { return };
+        if !column.is_empty() && !is_same_name(column, property) && dataset.schema.parsing.find_alias(column).is_none()
+        {
+            Arc::make_mut(&mut dataset).schema.parsing.aliases.insert(column.to_owned(), property.to_owned());
+            self.datasets.insert(dataset.name.clone(), dataset);
+        }
     }
 
     /// Removes the columns that only discarded loads had.
@@ -191,6 +215,9 @@ impl Proposal for RecordSourceColumns {
                     Some(load_id) => column.load_ids.push(load_id),
                     None => column.load_ids.clear(),
                 }
+            }
+            if column.load_ids.is_empty() && column.name == *name && dataset.schema.find_property(property).is_some() {
+                state.add_source_alias(dataset.id, property, name);
             }
         }
         Ok(())

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use userseq_catalog::{
-    CatalogState, LoadId, LoadStatus, PartAttempt, REPLICA_COUNT, RecordSlice, Replacement, SliceRecord, TouchLoad,
-    WidenLoad,
+    CatalogState, ExtendAttempt, LoadId, LoadStatus, PartAttempt, REPLICA_COUNT, RecordSlice, Replacement, SliceRecord,
+    TouchLoad,
 };
 use userseq_model::{Error, HashRange, Result, Schema, describe_range, format_timestamp};
 use userseq_runtime::NodeId;
@@ -87,7 +87,7 @@ pub(crate) async fn stage_slice(
     let (row_count, mut writes) = result.map_err(|error| describe(&error))?;
     // Only now, so that a slice that is refused or ignored changes no type.
     if !is_part_finished && !properties.is_empty() {
-        context.catalog.propose(WidenLoad { part: part_attempt, properties }).await?;
+        context.catalog.propose(ExtendAttempt { part: part_attempt, properties, settings: Default::default() }).await?;
     }
     let record = create_record(content_hash, parsed_schema, &state.get_dataset_by_id(dataset_id)?.schema);
     let command = RecordSlice { part: part_attempt, slice_index: address.slice_index, record, is_replicated: false };

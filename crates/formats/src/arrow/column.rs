@@ -1,7 +1,11 @@
 //! Presents an Arrow array of any type as [`Cell`]s.
 
+use std::sync::Arc;
+
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type, UInt64Type};
+use arrow_array::types::{
+    Decimal128Type, Int32Type, Int64Type, TimestampMicrosecondType, TimestampNanosecondType, UInt64Type,
+};
 use arrow_array::{
     Array, ArrayRef, BooleanArray, Decimal128Array, DictionaryArray, Float32Array, Float64Array, Int64Array,
     StringArray, StringViewArray,
@@ -10,10 +14,10 @@ use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
 use arrow_schema::{ArrowError, DataType, Field, TimeUnit};
-use userseq_model::{Amount, MICROS_PER_DAY, OldValue, PropertyType, SparseColumn, StoredDecimal};
+use userseq_model::{Amount, MICROS_PER_DAY, PropertyType, SparseColumn, StoredDecimal};
 
 use super::panic_guard::run_decoder;
-use crate::parse::{Cell, find_nanosecond_shift, find_tie, format_float};
+use crate::parse::{Cell, format_float};
 
 /// An array, cast to one of a few representations. Each yields the [`Cell`] variant of the same name.
 pub(crate) enum ArrowColumn {
@@ -95,22 +99,6 @@ impl ArrowColumn {
             },
             _ => Self::String((&get_strings()?).into()),
         })
-    }
-
-    /// Gives each float that has two shortest spellings the one that release 0.3.0 read. `array` is the source of `self`.
-    pub(crate) fn with_legacy_ties(self, array: &ArrayRef) -> Result<Self, ArrowError> {
-        let ties = list_float_respellings(array, false)?;
-        if ties.is_empty() {
-            return Ok(self);
-        }
-        let mut texts = Vec::from_iter((0..array.len()).map(|row| self.get_cell(row).format_value()));
-        for (row, old_value) in ties {
-            if let OldValue::Text(text) = old_value {
-                texts[row] = Some(text.into());
-            }
-        }
-        let texts = StringArray::from_iter(texts);
-        Ok(if matches!(self, Self::NarrowFloat(_)) { Self::NarrowFloat(texts) } else { Self::Number(texts) })
     }
 
     /// Converts decimals that a property holds exactly: as integers if they have no places.
@@ -235,65 +223,21 @@ fn convert_to_microseconds(values: Int64Array, unit: TimeUnit) -> Int64Array {
     }
 }
 
-/// Returns each row of a float `array` that has two shortest spellings, with the one that is not read.
-fn list_float_ties(array: &ArrayRef) -> Vec<(usize, OldValue)> {
-    let find_odd_text = |row| {
-        let tie = match array.as_primitive_opt::<Float32Type>() {
-            Some(floats) => find_tie(floats.value(row)),
-            None => find_tie(array.as_primitive::<Float64Type>().value(row)),
-        };
-        Some((row, OldValue::Text(tie.filter(|_| array.is_valid(row))?.1)))
-    };
-    (0..array.len()).filter_map(find_odd_text).collect()
-}
-
-/// Returns each row of `array` whose float an earlier release spelled in another way, with that spelling. `is_label` is
-/// whether the column is stored as text.
-pub(crate) fn list_float_respellings(array: &ArrayRef, is_label: bool) -> Result<Vec<(usize, OldValue)>, ArrowError> {
+/// Returns the timestamps of `array` rounded to microseconds, if that differs from truncating them as [`ArrowColumn`] does.
+pub(super) fn round_nanoseconds(array: &ArrayRef) -> Result<Option<ArrayRef>, ArrowError> {
     let cast = |data_type| arrow_cast::cast(array, data_type);
     match array.data_type() {
-        DataType::Dictionary(_, value_type) if value_type.is_floating() => {
-            list_float_respellings(&cast(value_type)?, is_label)
-        }
-        DataType::RunEndEncoded(_, values) if values.data_type().is_floating() => {
-            list_float_respellings(&cast(values.data_type())?, is_label)
-        }
-        DataType::Float64 => Ok(list_float_ties(array)),
-        DataType::Float16 | DataType::Float32 => {
-            let floats = cast(&DataType::Float32)?;
-            let mut respellings = list_float_ties(&floats);
-            if is_label {
-                // Release 0.2.0 stored the result of Arrow's cast.
-                let (old_texts, texts) =
-                    (cast(&DataType::Utf8)?, format_narrow_floats(floats.as_primitive(), array.data_type()));
-                let rows = old_texts.as_string::<i32>().iter().zip(&texts).enumerate();
-                let changed_rows = rows.filter(|(_, (old_text, text))| old_text != text);
-                respellings.extend(
-                    changed_rows.filter_map(|(row, (old_text, _))| Some((row, OldValue::Text(old_text?.to_owned())))),
-                );
-            }
-            Ok(respellings)
-        }
-        _ => Ok(Vec::new()),
-    }
-}
-
-/// Returns each row of the events' timestamps in `array` whose nanoseconds round up, which its [`Cell`] does not show.
-pub(crate) fn list_nanosecond_respellings(array: &ArrayRef) -> Result<Vec<(usize, OldValue)>, ArrowError> {
-    let cast = |data_type| arrow_cast::cast(array, data_type);
-    match array.data_type() {
-        DataType::Dictionary(_, value_type) if value_type.is_temporal() => {
-            list_nanosecond_respellings(&cast(value_type)?)
-        }
+        DataType::Dictionary(_, value_type) if value_type.is_temporal() => round_nanoseconds(&cast(value_type)?),
         DataType::RunEndEncoded(_, values) if values.data_type().is_temporal() => {
-            list_nanosecond_respellings(&cast(values.data_type())?)
+            round_nanoseconds(&cast(values.data_type())?)
         }
-        DataType::Timestamp(TimeUnit::Nanosecond, _) => {
-            let integers = cast(&DataType::Int64)?;
-            let shifts = integers.as_primitive::<Int64Type>().iter().map(|value| find_nanosecond_shift(value?));
-            Ok(shifts.enumerate().filter_map(|(row, shift)| Some((row, OldValue::ShiftedTimestamp(shift?)))).collect())
+        DataType::Timestamp(TimeUnit::Nanosecond, zone) => {
+            let times = array.as_primitive::<TimestampNanosecondType>();
+            let round = || times.unary::<_, TimestampMicrosecondType>(|time| time.saturating_add(500).div_euclid(1000));
+            let has_difference = times.iter().flatten().any(|time| time.rem_euclid(1000) >= 500);
+            Ok(has_difference.then(|| Arc::new(round().with_timezone_opt(zone.clone())) as ArrayRef))
         }
-        _ => Ok(Vec::new()),
+        _ => Ok(None),
     }
 }
 

@@ -1,21 +1,19 @@
 //! Converts an Arrow record batch to an [`EventBatch`]: by column, or by row to locate its invalid values.
 
-use std::cell::RefCell;
-
 use arrow_array::{Array, RecordBatch};
 use userseq_model::{
-    DictionaryColumn, EventBatch, Id, IdColumn, OldValue, PropertyColumn, PropertyType, SparseColumn, Timestamp,
+    DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, SparseColumn, Timestamp,
+    TimestampRounding,
 };
 
-use super::column::{list_float_respellings, list_nanosecond_respellings};
+use super::column::round_nanoseconds;
 use super::strings::{copy_dictionary, copy_distinct_strings, copy_text_ids};
 use super::{ArrowColumn, get_header};
 use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
 use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::names::Reserved;
-use crate::parse::{Cell, IdValue, Problem, check_timestamp, is_null_key, may_be_instant};
-use crate::respellings::RespellingLog;
+use crate::parse::{Cell, CellReader, IdValue, Problem, check_timestamp, is_placeholder_id};
 use crate::{Error, Result};
 
 /// `targets` has one entry per column of `batch`, whose first row has the number `first_row`.
@@ -25,7 +23,8 @@ pub(crate) fn convert_record_batch(
     batch: &RecordBatch,
     first_row: u64,
 ) -> Result<EventBatch> {
-    let mut columns = Vec::new();
+    let (mut columns, mut rounding_reader) = (Vec::new(), CellReader::new(&binding.conventions));
+    let describe = |cause: &dyn std::fmt::Display| Error::from_input(&binding.input, cause);
     for ((field, array), &target) in batch.schema_ref().fields().iter().zip(batch.columns()).zip(targets) {
         if target == Target::Dropped
             && !field.name().is_empty()
@@ -34,47 +33,23 @@ pub(crate) fn convert_record_batch(
         {
             return Err(Error::from_input(&binding.input, format!("column {:?}: {problem}", field.name())));
         }
-        let column = if target == Target::Dropped { Ok(ArrowColumn::Null) } else { ArrowColumn::new(field, array) };
-        let mut column = column.map_err(|cause| Error::from_input(&binding.input, cause))?;
-        if binding.conventions.options.has_legacy_numbers && target != Target::Dropped {
-            column = column.with_legacy_ties(array).map_err(|cause| Error::from_input(&binding.input, cause))?;
+        let mut array = array.clone();
+        if target == Target::Reserved(Reserved::Timestamp)
+            && let Some(rounded) = round_nanoseconds(&array).map_err(|cause| describe(&cause))?
+            && rounding_reader.is_rounding("", TimestampRounding::Truncate).map_err(|cause| describe(&cause))?
+        {
+            array = rounded;
         }
-        columns.push(column);
+        let column = if target == Target::Dropped { Ok(ArrowColumn::Null) } else { ArrowColumn::new(field, &array) };
+        columns.push(column.map_err(|cause| describe(&cause))?);
     }
-    let mut array_respellings = Vec::new();
-    for (column_index, array) in
-        batch.columns().iter().enumerate().filter(|(index, _)| targets[*index] != Target::Dropped)
-    {
-        let is_label = match targets[column_index] {
-            Target::Property(index) => binding.schema.properties[index].property_type == PropertyType::String,
-            target => target == Target::Reserved(Reserved::EventType),
-        };
-        let describe = |cause| Error::from_input(&binding.input, cause);
-        let mut respellings = list_float_respellings(array, is_label).map_err(describe)?;
-        if targets[column_index] == Target::Reserved(Reserved::Timestamp) {
-            respellings.extend(list_nanosecond_respellings(array).map_err(describe)?);
-        }
-        array_respellings.extend(respellings.into_iter().map(|(row, old_value)| (row, column_index, old_value)));
-    }
-    array_respellings.sort_by_key(|(row, ..)| *row);
-    let converter = Converter {
-        binding,
-        targets,
-        header: get_header(batch.schema_ref()),
-        columns,
-        row_count: batch.num_rows(),
-        array_respellings,
-        respellings: RefCell::default(),
-    };
-    let has_former_id = converter.header.iter().any(|column| binding.names.was_event_id(column));
-    if binding.is_table()
-        || binding.conventions.options.user_id_columns.len() > 1
-        || has_former_id
-        || converter.has_stream_evidence()
-    {
-        return converter.convert_by_row(first_row);
-    }
-    converter.convert_by_column().or_else(|_| converter.convert_by_row(first_row))
+    let (header, row_count) = (get_header(batch.schema_ref()), batch.num_rows());
+    let converter = Converter { binding, targets, header, columns, row_count };
+    let events = converter.can_convert_by_column().then(|| converter.convert_by_column().ok()).flatten();
+    let mut events = events.map_or_else(|| converter.convert_by_row(first_row), Ok)?;
+    rounding_reader.accept_claims().map_err(|problem| problem.locate(&binding.input, first_row))?;
+    events.parse_settings.merge(&rounding_reader.into_settings()).map_err(|cause| describe(&cause))?;
+    Ok(events)
 }
 
 struct Converter<'a> {
@@ -83,79 +58,63 @@ struct Converter<'a> {
     header: Vec<String>,
     columns: Vec<ArrowColumn>,
     row_count: usize,
-    /// The row, the column index and the other reading of each value whose [`Cell`] does not show it, in row order.
-    array_respellings: Vec<(usize, usize, OldValue)>,
-    respellings: RefCell<RespellingLog>,
 }
 
 impl Converter<'_> {
-    /// Returns whether the input is a stream whose values may give a property its type or prove a decimal separator.
-    /// Only valid rows may do so.
-    fn has_stream_evidence(&self) -> bool {
-        if self.binding.inferred_schema.is_some() {
-            return false;
-        }
-        self.targets.iter().zip(&self.columns).any(|(target, column)| {
-            let Target::Property(index) = *target else { return false };
-            match self.binding.schema.properties[index].property_type {
-                PropertyType::Unknown => !matches!(column, ArrowColumn::Null),
-                PropertyType::Integer | PropertyType::Decimal => {
-                    matches!(column, ArrowColumn::String(_) | ArrowColumn::Dictionary(_))
-                }
-                PropertyType::String | PropertyType::Boolean => false,
-            }
-        })
+    /// Returns `false` if a value depends on another column of its row. In a stream, the first valid row gives an untyped
+    /// property its type.
+    fn can_convert_by_column(&self) -> bool {
+        let (conventions, properties) = (&self.binding.conventions, &self.binding.schema().properties);
+        let is_untyped = |(target, column): (&Target, &ArrowColumn)| {
+            matches!(*target, Target::Property(index) if properties[index].property_type == PropertyType::Unknown)
+                && !matches!(column, ArrowColumn::Null)
+        };
+        let check_id = |cell| if is_placeholder_id(cell) { Err(()) } else { Ok(()) };
+        let has_plain_user_ids = match conventions.options.user_id_columns.len() {
+            0 => true,
+            1 => self.get_column(Reserved::UserId).visit_cells(0..self.row_count, check_id).is_ok(),
+            _ => false,
+        };
+        has_plain_user_ids
+            && !conventions.is_table()
+            && !(conventions.is_stream() && self.targets.iter().zip(&self.columns).any(is_untyped))
     }
 
     fn convert_by_column(&self) -> Result<EventBatch, Problem> {
+        let mut reader = CellReader::new(&self.binding.conventions);
         let mut batch = EventBatch {
-            user_ids: self.convert_ids(Reserved::UserId, |_| Err(Problem::Missing))?,
-            timestamps: self.convert_timestamps()?,
-            event_types: self.convert_event_types()?,
-            event_ids: self.convert_event_ids()?,
+            user_ids: self.convert_ids(Reserved::UserId, |_| Err(Problem::Missing), &mut reader)?,
+            timestamps: self.convert_timestamps(&mut reader)?,
+            event_types: self.convert_event_types(&mut reader)?,
+            event_ids: self.convert_event_ids(&mut reader)?,
             ..EventBatch::default()
         };
-        for (column_index, target) in self.targets.iter().enumerate() {
+        for (column, target) in self.columns.iter().zip(self.targets) {
             if let Target::Property(index) = *target {
-                self.add_property(column_index, index, &mut batch)?;
+                self.add_property(column, index, &mut batch, &mut reader)?;
             }
         }
-        let mut respellings = self.respellings.take();
-        for (row, column_index, old_value) in &self.array_respellings {
-            respellings.add(self.binding, self.targets[*column_index], *row, old_value.clone());
-        }
-        batch.respellings = respellings.finish(batch.len());
+        batch.parse_settings = reader.finish()?;
         Ok(batch)
     }
 
-    /// Returns the value of `cell` in `row` of an id, an event type or a `string` property.
+    /// Returns the value that `cell` stands for as an id, an event type or a `string` property.
     #[inline(always)]
-    fn respell<'c>(&self, target: Target, row: usize, cell: Cell<'c>) -> Result<Cell<'c>, Problem> {
-        let respelled = match target {
-            Target::Reserved(reserved) => cell.respell_key(reserved, "", &self.binding.conventions)?,
-            _ => cell.respell_label("", &self.binding.conventions)?,
+    fn normalize<'c>(&self, target: Target, cell: Cell<'c>, reader: &mut CellReader<'_>) -> Result<Cell<'c>, Problem> {
+        let cell = match target {
+            Target::Reserved(reserved) => reader.normalize_key(cell, reserved)?,
+            Target::Property(index) => reader.normalize_label(cell, &self.binding.schema().properties[index].name)?,
+            Target::Dropped => cell,
         };
-        self.respellings.borrow_mut().add_text(self.binding, target, row, cell, respelled.is_some());
-        // Only an export has such an id. It is null without the metadata, which Python up to 0.3.0 removed.
-        if target == Target::Reserved(Reserved::EventId)
-            && matches!((cell, respelled), (Cell::String(text), None) if is_null_key(text))
-        {
-            self.respellings.borrow_mut().add(self.binding, target, row, OldValue::Null);
-        }
-        Ok(respelled.unwrap_or(cell))
+        reader.defer_claims().map(|()| cell)
     }
 
     fn convert_by_row(&self, first_row: u64) -> Result<EventBatch> {
-        let (mut builder, mut array_respellings) =
-            (BatchBuilder::new(self.binding), self.array_respellings.iter().peekable());
+        let mut builder = BatchBuilder::new(self.binding);
         for row in 0..self.row_count {
             let cells = self.columns.iter().map(|column| column.get_cell(row)).enumerate();
             let cells = cells.filter(|(column_index, _)| self.targets[*column_index] != Target::Dropped);
-            let outcome = builder.push_row(&self.header, cells.clone());
-            while let Some((_, column_index, old_value)) = array_respellings.next_if(|entry| entry.0 == row) {
-                outcome.iter().for_each(|()| builder.add_respelling(*column_index, old_value.clone()));
-            }
-            if let Err(problem) = outcome {
+            if let Err(problem) = builder.push_row(&self.header, cells.clone()) {
                 let record: serde_json::Value =
                     cells.map(|(index, cell)| (self.header[index].clone(), cell.format_value())).collect();
                 self.binding.reject_row(*problem, first_row + row as u64, &record.to_string())?;
@@ -169,9 +128,9 @@ impl Converter<'_> {
         index.map_or(&ArrowColumn::Null, |index| &self.columns[index])
     }
 
-    fn convert_event_ids(&self) -> Result<IdColumn, Problem> {
+    fn convert_event_ids(&self, reader: &mut CellReader<'_>) -> Result<IdColumn, Problem> {
         if let ArrowColumn::Null = self.get_column(Reserved::Occurrence) {
-            return self.convert_ids(Reserved::EventId, |_| Ok(Id::MISSING));
+            return self.convert_ids(Reserved::EventId, |_| Ok(Id::MISSING), reader);
         }
         let mut generated_ids = Vec::with_capacity(self.row_count);
         self.get_column(Reserved::Occurrence).visit_cells(
@@ -179,7 +138,7 @@ impl Converter<'_> {
             #[inline(always)]
             |cell| cell.to_generated_id().map(|id| generated_ids.push(id)),
         )?;
-        self.convert_ids(Reserved::EventId, |row| Ok(Id::Generated(generated_ids[row])))
+        self.convert_ids(Reserved::EventId, |row| Ok(Id::Generated(generated_ids[row])), reader)
     }
 
     /// `get_default` returns the id of a row that has none.
@@ -187,6 +146,7 @@ impl Converter<'_> {
         &self,
         reserved: Reserved,
         get_default: impl Fn(usize) -> Result<Id<'static>, Problem>,
+        reader: &mut CellReader<'_>,
     ) -> Result<IdColumn, Problem> {
         if let ArrowColumn::Integer(array) = self.get_column(reserved)
             && array.null_count() == 0
@@ -206,7 +166,7 @@ impl Converter<'_> {
             0..self.row_count,
             #[inline(always)]
             |cell| {
-                match self.respell(Target::Reserved(reserved), ids.len(), cell)?.to_id()? {
+                match self.normalize(Target::Reserved(reserved), cell, reader)?.to_id()? {
                     Some(id) => id.append_to(&mut ids),
                     None => IdValue::Parsed(get_default(ids.len())?).append_to(&mut ids),
                 }
@@ -216,7 +176,7 @@ impl Converter<'_> {
         Ok(ids)
     }
 
-    fn convert_timestamps(&self) -> Result<Vec<Timestamp>, Problem> {
+    fn convert_timestamps(&self, reader: &mut CellReader<'_>) -> Result<Vec<Timestamp>, Problem> {
         let column = self.get_column(Reserved::Timestamp);
         if let ArrowColumn::Timestamp(array) = column
             && array.null_count() == 0
@@ -225,90 +185,83 @@ impl Converter<'_> {
             array.values().iter().try_for_each(|&timestamp| check_timestamp(timestamp).map(drop))?;
             return Ok(array.values().to_vec());
         }
-        let (mut timestamps, mut respellings) = (Vec::with_capacity(self.row_count), self.respellings.borrow_mut());
+        let mut timestamps = Vec::with_capacity(self.row_count);
         column.visit_cells(
             0..self.row_count,
             #[inline(always)]
             |cell| {
-                let timestamp = cell.to_timestamp(&self.binding.conventions)?;
-                respellings.add_timestamp(self.binding, timestamps.len(), cell, timestamp);
-                timestamps.push(timestamp);
-                Ok(())
+                timestamps.push(cell.to_timestamp(reader)?);
+                reader.defer_claims()
             },
         )?;
         Ok(timestamps)
     }
 
-    fn convert_event_types(&self) -> Result<DictionaryColumn, Problem> {
+    fn convert_event_types(&self, reader: &mut CellReader<'_>) -> Result<DictionaryColumn, Problem> {
         let target = Target::Reserved(Reserved::EventType);
-        let column = match self.binding.get_constant_event_type().format_value() {
+        let column = match self
+            .normalize(target, self.binding.names.get_constant(Reserved::EventType), reader)?
+            .format_value()
+        {
             Some(name) if !self.targets.contains(&target) => {
                 DictionaryColumn { codes: vec![1; self.row_count], dictionary: [name].into_iter().collect() }
             }
-            _ => self.convert_strings(target, self.get_column(Reserved::EventType), 0..self.row_count)?,
+            _ => self.convert_strings(target, self.get_column(Reserved::EventType), 0..self.row_count, reader)?,
         };
         column.dictionary.iter().try_for_each(|name| Cell::String(name).to_event_type().map(drop))?;
         if column.codes.contains(&0) { Err(Problem::Missing) } else { Ok(column) }
     }
 
     /// Adds a column to `batch` as the property at `index`, unless it is null in every row.
-    fn add_property(&self, column_index: usize, index: usize, batch: &mut EventBatch) -> Result<(), Problem> {
-        let column = match self.columns[column_index].find_sparse_rows() {
-            None => self.convert_property(column_index, index, 0..self.row_count, batch)?,
+    fn add_property(
+        &self,
+        column: &ArrowColumn,
+        index: usize,
+        batch: &mut EventBatch,
+        reader: &mut CellReader<'_>,
+    ) -> Result<(), Problem> {
+        let column = match column.find_sparse_rows() {
+            None => self.convert_property(column, index, 0..self.row_count, batch, reader)?,
             Some(rows) => {
-                let values = self.convert_property(column_index, index, rows.iter().map(|&row| row as usize), batch)?;
+                let values =
+                    self.convert_property(column, index, rows.iter().map(|&row| row as usize), batch, reader)?;
                 values.map(|values| SparseColumn { rows, values, row_count: self.row_count }.into())
             }
         };
-        batch.properties.extend(column.map(|column| (self.binding.schema.properties[index].name.clone(), column)));
+        batch.properties.extend(column.map(|column| (self.binding.schema().properties[index].name.clone(), column)));
         Ok(())
     }
 
     /// Returns the values of `rows`, unless all are null. `batch` counts those that are rounded.
     fn convert_property(
         &self,
-        column_index: usize,
+        column: &ArrowColumn,
         index: usize,
         rows: impl ExactSizeIterator<Item = usize> + Clone,
         batch: &mut EventBatch,
+        reader: &mut CellReader<'_>,
     ) -> Result<Option<PropertyColumn>, Problem> {
-        let (column, target) = (&self.columns[column_index], Target::Property(index));
+        let (property, target) = (&self.binding.schema().properties[index], Target::Property(index));
         let first_value =
             column.visit_cells(rows.clone(), |cell| if matches!(cell, Cell::Null) { Ok(()) } else { Err(cell) });
-        let property_type = match (first_value, self.binding.schema.properties[index].property_type) {
+        let property_type = match (first_value, property.property_type) {
             (Ok(()), _) => return Ok(None),
             (Err(cell), PropertyType::Unknown) => self.binding.infer_type(index, cell),
             (Err(_), property_type) => property_type,
         };
         if property_type == PropertyType::String {
-            return Ok(Some(PropertyColumn::String(self.convert_strings(target, column, rows)?)));
+            return Ok(Some(PropertyColumn::String(self.convert_strings(target, column, rows, reader)?)));
         }
-        let (mut numbers, mut remaining_rows) = (NumberBuilder::new(property_type, rows.len()), rows.clone());
+        let mut numbers = NumberBuilder::new(property_type, rows.len());
         column.visit_cells(
             rows,
             #[inline(always)]
             |cell| {
-                let number =
-                    cell.to_number(numbers.property_type, &self.header[column_index], &self.binding.conventions)?;
-                if let Some((row, number)) = remaining_rows.next().zip(number) {
-                    self.respellings.borrow_mut().add_number(self.binding, target, row, cell, number);
-                }
-                numbers.push(number);
-                Ok(())
+                numbers.push(cell.to_number(numbers.property_type, &property.name, reader)?);
+                reader.defer_claims()
             },
         )?;
         Ok(Some(numbers.finish(batch)))
-    }
-
-    /// Records the other readings of `strings`, which are the values of `rows` and were copied in bulk.
-    fn add_string_respellings(&self, target: Target, strings: &DictionaryColumn, rows: impl Iterator<Item = usize>) {
-        let has_readings = Vec::from_iter(std::iter::once(false).chain(strings.dictionary.iter().map(may_be_instant)));
-        if has_readings.contains(&true) {
-            for (row, code) in rows.zip(&strings.codes).filter(|(_, code)| has_readings[**code as usize]) {
-                let cell = Cell::String(strings.dictionary.get(*code as usize - 1));
-                self.respellings.borrow_mut().add_text(self.binding, target, row, cell, false);
-            }
-        }
     }
 
     fn convert_strings(
@@ -316,24 +269,24 @@ impl Converter<'_> {
         target: Target,
         column: &ArrowColumn,
         rows: impl ExactSizeIterator<Item = usize> + Clone,
+        reader: &mut CellReader<'_>,
     ) -> Result<DictionaryColumn, Problem> {
-        if let ArrowColumn::Dictionary(array) = column {
-            return copy_dictionary(array, rows.clone())
-                .inspect(|strings| self.add_string_respellings(target, strings, rows));
-        } else if let ArrowColumn::String(array) = column
-            && rows.len() == array.len()
-            && let Some(strings) = copy_distinct_strings(array)
-        {
-            self.add_string_respellings(target, &strings, rows);
-            return Ok(strings);
+        let copy = match column {
+            ArrowColumn::Dictionary(array) => Some(copy_dictionary(array, rows.clone())?),
+            ArrowColumn::String(array) if rows.len() == array.len() => copy_distinct_strings(array),
+            _ => None,
+        };
+        let mut is_unchanged =
+            |text: &str| matches!(self.normalize(target, Cell::String(text), reader), Ok(Cell::String(_)));
+        if let Some(copy) = copy.filter(|copy| copy.dictionary.iter().all(&mut is_unchanged)) {
+            return Ok(copy);
         }
         let (mut strings, mut codes) = (StringBuilder::default(), Vec::with_capacity(rows.len()));
-        let mut remaining_rows = rows.clone();
         column.visit_cells(
             rows,
             #[inline(always)]
             |cell| {
-                let text = self.respell(target, remaining_rows.next().unwrap_or_default(), cell)?.to_text()?;
+                let text = self.normalize(target, cell, reader)?.to_text()?;
                 codes.push(text.map_or(0, |text| strings.add(&text)));
                 Ok(())
             },

@@ -7,17 +7,19 @@ mod ipc;
 mod page_limit;
 mod panic_guard;
 mod parquet;
-mod rounded_ranges;
 mod strings;
 
 pub(crate) use column::{ArrowColumn, get_dictionary_type, infer_property_type};
 pub(crate) use convert::convert_record_batch;
 pub(crate) use ipc::{FILE_MAGIC, IpcReader, count_decompressed_ipc_bytes};
 pub(crate) use parquet::ParquetFile;
-pub(crate) use rounded_ranges::ROUNDED_RANGES_KEY;
 
 /// The key of the schema metadata in which a written file keeps its dataset's `event_order`, as a JSON list.
 pub(crate) const EVENT_ORDER_KEY: &str = "userseq.event_order";
+/// The key of the schema metadata in which a written file keeps its dataset's parse settings, for a dataset that it creates.
+pub(crate) const DATASET_SETTINGS_KEY: &str = "userseq.parsing";
+/// The key of the schema metadata in which a live batch has the parse settings that its values depend on.
+pub(crate) const USED_SETTINGS_KEY: &str = "userseq.used_settings";
 
 pub(crate) fn get_header(schema: &arrow_schema::Schema) -> Vec<String> {
     schema.fields().iter().map(|field| field.name().clone()).collect()

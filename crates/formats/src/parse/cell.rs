@@ -3,15 +3,12 @@
 use std::borrow::Cow;
 
 use userseq_model::query::{is_numeric_code, parse_boolean};
-use userseq_model::{Id, MICROS_PER_DAY, PropertyType, StoredDecimal, Timestamp};
+use userseq_model::{DecimalSeparator, Id, MICROS_PER_DAY, PropertyType, StoredDecimal, Timestamp, ZeroPadding};
 
 use super::exponent::{is_rounded_by_spreadsheet, is_spreadsheet_exponent};
-use super::number::{Number, NumberReadings, parse_integer};
-use super::timestamp::{
-    check_timestamp, convert_date, convert_epoch, convert_local_time, find_epoch_shift, find_text_shift,
-    parse_timestamp, to_datetime,
-};
-use super::{Conventions, Problem, format_float};
+use super::number::{Number, NumberReadings, is_ip_address, parse_integer, parse_short_integer};
+use super::timestamp::{check_timestamp, convert_date, convert_local_time, to_datetime};
+use super::{CellReader, Conventions, Problem, format_float};
 use crate::limits::{MAX_KEY_BYTES, MAX_STRING_BYTES};
 
 /// A float represents every integer below this magnitude, so an id below it has lost no digit.
@@ -96,27 +93,17 @@ impl<'a> Cell<'a> {
     }
 
     #[inline(always)]
-    pub(crate) fn to_timestamp(self, conventions: &Conventions) -> Result<Timestamp, Problem> {
+    pub(crate) fn to_timestamp(self, reader: &mut CellReader<'_>) -> Result<Timestamp, Problem> {
+        let conventions = reader.conventions;
         let timestamp = match self {
             Self::Timestamp(timestamp) => check_timestamp(timestamp),
             Self::LocalTimestamp(timestamp) if conventions.get_timezone().is_none() => check_timestamp(timestamp),
             Self::LocalTimestamp(timestamp) => convert_local_time(to_datetime(timestamp)?, conventions.get_timezone()),
             Self::Date(midnight) => convert_date(to_datetime(midnight)?.date(), conventions.get_timezone()),
-            Self::Integer(number) => convert_epoch(number),
-            _ => parse_timestamp(self.format_value().ok_or(Problem::Missing)?.trim_ascii(), conventions),
+            Self::Integer(number) => reader.convert_epoch(number),
+            _ => reader.parse_timestamp(self.format_value().ok_or(Problem::Missing)?.trim_ascii()),
         };
         conventions.check_replaced_range(timestamp?)
-    }
-
-    /// Returns the microseconds from [`Self::to_timestamp`] to the reading of the same instant in another form, if
-    /// they differ: a fractional epoch number is rounded, and every other form is truncated.
-    #[inline(always)]
-    pub(crate) fn find_timestamp_shift(self, timestamp: Timestamp) -> Option<i64> {
-        match self {
-            Self::Timestamp(_) | Self::LocalTimestamp(_) | Self::Date(_) => None,
-            Self::Integer(number) => find_epoch_shift(number),
-            _ => find_text_shift(self.format_value()?.trim_ascii(), timestamp),
-        }
     }
 
     #[inline(always)]
@@ -154,14 +141,14 @@ impl<'a> Cell<'a> {
         }
     }
 
-    /// Converts to a value of an `integer`, `decimal` or `boolean` property of the file's `column`. A fraction in an
-    /// `integer` gives a `decimal`.
+    /// Converts to a value of an `integer`, `decimal` or `boolean` property, which is named `column`. A fraction in
+    /// an `integer` gives a `decimal`.
     #[inline(always)]
     pub(crate) fn to_number(
         self,
         property_type: PropertyType,
         column: &str,
-        conventions: &Conventions,
+        reader: &mut CellReader<'_>,
     ) -> Result<Option<Number>, Problem> {
         let number = match (self, property_type) {
             (Self::Null, _) => return Ok(None),
@@ -175,29 +162,21 @@ impl<'a> Cell<'a> {
                 Number::from_integer(value as i64)
             }
             (Self::Boolean(value), PropertyType::Boolean) => Number::from_integer(value.into()),
-            _ => return self.parse_number(property_type, column, conventions),
+            (Self::Bare(text) | Self::Number(text), PropertyType::Integer)
+                if let Some(value) = parse_short_integer(text) =>
+            {
+                Number::from_integer(value)
+            }
+            _ => return self.parse_number(property_type, column, reader),
         };
         Ok(Some(number))
-    }
-
-    /// Returns the plain spelling of a text such as `1.234` under the separator that does not give `number`.
-    #[inline(always)]
-    pub(crate) fn find_other_separator_reading(self, number: Number) -> Option<String> {
-        let (Self::Bare(text) | Self::Quoted(text) | Self::String(text)) = self else { return None };
-        let text = Some(text.trim_ascii()).filter(|text| matches!(text.as_bytes(), [.., b'.' | b',', _, _, _]))?;
-        let NumberReadings { point: Some(point), comma: Some(comma) } = NumberReadings::parse(text) else {
-            return None;
-        };
-        let value = if number.is_decimal { number.stored } else { StoredDecimal::from_integer(number.stored.value) };
-        let is_other = |plain: &Cow<str>| Number::parse_decimal(plain).is_some_and(|other| other.stored != value);
-        [point, comma].into_iter().find(is_other).map(Cow::into_owned)
     }
 
     fn parse_number(
         self,
         property_type: PropertyType,
         column: &str,
-        conventions: &Conventions,
+        reader: &mut CellReader<'_>,
     ) -> Result<Option<Number>, Problem> {
         let spelling = self.format_value().unwrap_or_default();
         let text = spelling.trim_ascii();
@@ -208,20 +187,16 @@ impl<'a> Cell<'a> {
                 return parse_boolean(text).map(|flag| Some(Number::from_integer(flag.into()))).ok_or(wrong_type);
             }
             Self::Number(_) | Self::InexactNumber(_) | Self::Float(_) | Self::Decimal(_) => Some(text.into()),
-            _ if is_numeric_code(text)
-                && conventions.options.decimal_separator.is_none()
-                && !conventions.options.has_legacy_numbers =>
-            {
+            _ if is_code(text) && reader.choose_zero_padding(column, text)? == ZeroPadding::Refuse => {
                 return Err(Problem::NumericCode);
             }
-            _ => choose_reading(text, column, conventions)?,
+            _ => reader.normalize_number(column, text)?,
         };
         let plain = plain.ok_or(wrong_type)?;
         let integer = (property_type == PropertyType::Integer).then(|| parse_integer(&plain)).flatten();
         let is_inexact = |value: i64| {
             let has_lost_digits = matches!(self, Self::InexactNumber(_)) || is_rounded_by_spreadsheet(&plain);
-            (has_lost_digits && !conventions.options.has_legacy_numbers)
-                || ((value as f64).abs() >= MAX_EXACT_FLOAT && plain.contains(['.', 'e', 'E']))
+            has_lost_digits || ((value as f64).abs() >= MAX_EXACT_FLOAT && plain.contains(['.', 'e', 'E']))
         };
         if integer.is_some_and(is_inexact) {
             return Err(Problem::InexactId);
@@ -263,16 +238,34 @@ pub(crate) fn is_null_name(text: &str) -> bool {
     ["na", "none"].iter().any(|name| name.eq_ignore_ascii_case(text))
 }
 
-/// Returns the plain spelling of `text`, or `None` if it is no number.
-fn choose_reading<'a>(text: &'a str, column: &str, conventions: &Conventions) -> Result<Option<Cow<'a, str>>, Problem> {
-    let readings = NumberReadings::parse(text);
-    match (conventions.options.decimal_separator, &readings.point, &readings.comma) {
-        (Some(separator), ..) => Ok(readings.select(separator)),
-        (None, Some(point), Some(comma)) if point != comma => {
-            let separator = conventions.detect_decimal_separator(column, text).ok_or(Problem::AmbiguousNumber)?;
-            Ok(readings.select(separator))
+/// Returns whether `text` would lose a leading zero or `+` as a number. The month `03` and the offset `+120` are numbers.
+#[inline]
+fn is_code(text: &str) -> bool {
+    is_numeric_code(text) || matches!(text.as_bytes(), [b'0', b'0'..=b'9', b'0'..=b'9', b'0'..=b'9'])
+}
+
+impl CellReader<'_> {
+    fn choose_zero_padding(&mut self, column: &str, text: &str) -> Result<ZeroPadding, Problem> {
+        let option = self.conventions.options.parsing.zero_padding;
+        self.choose_setting((column, text), option, None, |_| Ok(ZeroPadding::Refuse))
+    }
+
+    /// Returns the plain spelling of `text`, or `None` if it is no number.
+    #[inline]
+    fn normalize_number<'t>(&mut self, column: &str, text: &'t str) -> Result<Option<Cow<'t, str>>, Problem> {
+        let readings = NumberReadings::parse(text);
+        if readings.point == readings.comma {
+            return Ok(readings.point);
         }
-        _ => Ok(readings.point.or(readings.comma)),
+        let is_proof = |separator: &DecimalSeparator| *separator == DecimalSeparator::Point || !is_ip_address(text);
+        let infer = |conventions: &Conventions| {
+            let is_point_usual = conventions.is_stream() && conventions.delimiter != Some(b';') && !text.contains(',');
+            let default = is_point_usual.then_some(DecimalSeparator::Point);
+            conventions.infer_setting(column)?.or(default).ok_or(Problem::AmbiguousNumber)
+        };
+        let (option, proof) =
+            (self.conventions.options.parsing.decimal_separator, readings.find_only_separator().filter(is_proof));
+        Ok(readings.select(self.choose_setting((column, text), option, proof, infer)?))
     }
 }
 

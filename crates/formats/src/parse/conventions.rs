@@ -1,44 +1,79 @@
-//! Settles the values that can be read in two ways: by the user's options, or else by the other rows of the load.
+//! Chooses the setting under which a value is read: an option, else the stored setting, else an inferred one.
 //!
-//! A load that proves both conventions may have several writers. It settles a value only as the value's own file does.
+//! A row *claims* each setting that it depends on. Once the row is known to be valid, its claims must agree with the
+//! stored settings and with those of the write's other rows. They are then recorded in its batch, whose commit stores them.
 
-use std::sync::OnceLock;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use jiff::tz::TimeZone;
-use userseq_model::{Schema, Timestamp};
+use parking_lot::Mutex;
+use userseq_model::{FloatLabels, ParseSettings, Schema, Setting, Timestamp};
 
-use super::{LabelEvidence, Problem, StreamEvidence};
-use crate::evidence::Evidence;
-use crate::survey::{LazyLoadSurvey, LazySurvey, Survey};
-use crate::{DateOrder, DecimalSeparator, ReadOptions};
+use super::Problem;
+use crate::ReadOptions;
+use crate::error::RowProblem;
+use crate::load::Load;
 
-/// The date and number conventions of one input.
+/// The source of the settings that neither an option nor the dataset gives.
+#[derive(Clone, Default)]
+pub(crate) enum Inference {
+    /// The input is a stream, so only its earlier rows are known.
+    #[default]
+    Stream,
+    /// All rows of the load, which are surveyed at the first ambiguous value.
+    Survey(Arc<Load>),
+    /// Other processes read the load's other inputs. `None` until all have been surveyed.
+    Remote(Option<Arc<ParseSettings>>),
+}
+
+/// What the valid rows of a write have claimed so far.
+#[derive(Clone, Default)]
+pub(crate) struct Claims {
+    settings: ParseSettings,
+    /// The reserved columns that have an id such as `07`.
+    text_id_columns: BTreeSet<&'static str>,
+}
+
+impl Claims {
+    fn merge(&mut self, other: &Self) -> Result<(), Problem> {
+        self.settings.merge(&other.settings).map_err(|error| Problem::ContradictedSetting(error.message.into()))?;
+        self.text_id_columns.extend(&other.text_id_columns);
+        let has_float_ids = |column: &&str| FloatLabels::find(&self.settings, column) == Some(FloatLabels::Integer);
+        if self.text_id_columns.iter().any(has_float_ids) { Err(Problem::MixedIds) } else { Ok(()) }
+    }
+}
+
+/// Everything but its cell and its type that a value of one input depends on.
 #[derive(Default)]
 pub(crate) struct Conventions {
     pub options: ReadOptions,
-    /// Runs on the first ambiguous value. A stream, which cannot be read twice, has none.
-    pub survey: Option<LazyLoadSurvey>,
-    /// The survey of this input alone.
-    pub file_survey: Option<LazySurvey>,
-    /// What the earlier rows prove, if the input is a stream of one writer.
-    pub stream_evidence: Option<StreamEvidence>,
+    /// The dataset's schema, with its stored settings.
+    pub schema: Schema,
+    pub inference: Inference,
+    /// Shared by all inputs of the write.
+    pub claims: Arc<Mutex<Claims>>,
     /// The delimiter, if the input is CSV.
     pub delimiter: Option<u8>,
     /// Whether the input is CSV whose writer quotes text, so that an unquoted `NA` alone in its column is null.
     pub has_quoted_header: bool,
-    /// Whether the input is Parquet or Arrow from another program, where a cast to text turns null into `nan` or `None`.
+    /// Whether this crate wrote the input, so that its strings are already parsed.
+    pub is_export: bool,
+    /// Whether the input is Parquet or Arrow, where a cast to text turns null into `nan` or `None`.
     pub may_spell_null: bool,
-    /// The dataset's schema. Its `string` properties have no numbers, whatever their values look like.
-    pub schema: Schema,
-    /// What the numbers of the other columns prove.
-    pub number_evidence: OnceLock<Evidence>,
-    /// Like `number_evidence`, for this input alone.
-    pub file_number_evidence: OnceLock<Evidence>,
 }
 
 impl Conventions {
     pub(super) fn get_timezone(&self) -> Option<&TimeZone> {
         self.options.timezone.as_ref()
+    }
+
+    pub(crate) fn is_table(&self) -> bool {
+        self.options.table_key.is_some()
+    }
+
+    pub(crate) fn is_stream(&self) -> bool {
+        matches!(self.inference, Inference::Stream)
     }
 
     /// Fails unless the load may have an event at `timestamp`.
@@ -48,70 +83,132 @@ impl Conventions {
         if is_allowed { Ok(timestamp) } else { Err(Problem::OutsideReplacedRange) }
     }
 
-    pub(super) fn get_declared_date_order(&self) -> Option<DateOrder> {
-        self.options.date_order
-    }
-
-    pub(super) fn detect_date_order(&self) -> Option<DateOrder> {
-        let survey = self.get_survey()?;
-        survey.get_date_order().filter(|order| {
-            !survey.proves_both_date_orders() || self.get_file_survey().and_then(Survey::get_date_order) == Some(*order)
+    /// Returns whether the reserved `column` has an id such as `07`; in a stream, so far.
+    pub(super) fn has_text_ids(&self, column: &str) -> Result<bool, Problem> {
+        Ok(match self.inference {
+            Inference::Stream => self.claims.lock().text_id_columns.contains(column),
+            _ => self.infer_setting(column)? == Some(FloatLabels::Text),
         })
     }
 
-    /// Returns the separator of `text`, a number of `column` such as `1.234` or `1,234`.
-    pub(super) fn detect_decimal_separator(&self, column: &str, text: &str) -> Option<DecimalSeparator> {
-        let Some(survey) = self.get_survey() else {
-            return (self.delimiter != Some(b';') && !text.contains(',')).then_some(DecimalSeparator::Point);
-        };
-        if self.options.has_legacy_numbers {
-            let numeric_columns = survey.columns.iter().filter(|column| !column.evidence.has_text());
-            let file_evidence =
-                numeric_columns.fold(Evidence::default(), |evidence, column| evidence | column.evidence);
-            let evidence = survey.find_column(column)?.evidence;
-            return evidence.get_legacy_decimal_separator(file_evidence, self.delimiter == Some(b';'));
+    /// Returns the value for `column` that the other rows of the write imply.
+    #[inline]
+    pub(super) fn infer_setting<S: Setting>(&self, column: &str) -> Result<Option<S>, Problem> {
+        Ok(match &self.inference {
+            Inference::Stream => S::find(&self.claims.lock().settings, column),
+            Inference::Survey(load) => S::find(load.infer_settings(&self.schema), column),
+            Inference::Remote(settings) => S::find(settings.as_ref().ok_or(Problem::NeedsSurvey)?, column),
+        })
+    }
+}
+
+/// Converts the cells of one batch, and records the settings that they depend on.
+pub(crate) struct CellReader<'a> {
+    pub conventions: &'a Conventions,
+    /// The claims of the batch's valid rows.
+    accepted: Claims,
+    /// The other claims of the current row.
+    pending: Vec<PendingClaim>,
+}
+
+struct PendingClaim {
+    claims: Claims,
+    column: String,
+    value: String,
+}
+
+impl<'a> CellReader<'a> {
+    pub(crate) fn new(conventions: &'a Conventions) -> Self {
+        Self { conventions, accepted: Claims::default(), pending: Vec::new() }
+    }
+
+    /// Returns the setting for `value` in the dataset's `column`. `proof` is the only one under which it is valid.
+    #[inline]
+    pub(super) fn choose_setting<S: Setting>(
+        &mut self,
+        (column, value): (&str, &str),
+        option: Option<S>,
+        proof: Option<S>,
+        infer: impl FnOnce(&Conventions) -> Result<S, Problem>,
+    ) -> Result<S, Problem> {
+        let stored = S::find(&self.conventions.schema.parsing, column);
+        let setting = option.or(proof).or(stored).map_or_else(|| infer(self.conventions), Ok)?;
+        let is_overridden = option.is_some() && stored.is_some();
+        // Each write of a table replaces all its rows, so it stores no setting.
+        if !is_overridden && S::find(&self.accepted.settings, column) != Some(setting) && !self.conventions.is_table() {
+            self.add_claim(column, value, |claims| setting.store(&mut claims.settings, column));
         }
-        let evidence = *self.number_evidence.get_or_init(|| survey.join_typed_number_evidence(&self.schema));
-        let detect_in_file = || {
-            let survey = self.get_file_survey()?;
-            survey.get_decimal_separator(
-                column,
-                *self.file_number_evidence.get_or_init(|| survey.join_typed_number_evidence(&self.schema)),
-            )
-        };
-        survey
-            .get_decimal_separator(column, evidence)
-            .filter(|separator| !evidence.proves_both_separators() || detect_in_file() == Some(*separator))
+        Ok(setting)
     }
 
-    /// Returns what the ids of `column` prove; in a stream, those so far.
-    pub(super) fn get_id_evidence(&self, column: &str) -> LabelEvidence {
-        match &self.stream_evidence {
-            Some(evidence) => evidence.get_id_evidence(column),
-            None => self.get_label_evidence(column).unwrap_or_default(),
+    /// Notes that the reserved `column` has `value`, an id that has not passed through a float.
+    #[inline]
+    pub(super) fn add_text_id(&mut self, column: &'static str, value: &str) {
+        if !self.accepted.text_id_columns.contains(column) {
+            self.add_claim(column, value, |claims| _ = claims.text_id_columns.insert(column));
         }
     }
 
-    /// Returns what the values of `column` prove; `None` in a stream.
-    pub(super) fn get_label_evidence(&self, column: &str) -> Option<LabelEvidence> {
-        Some(self.get_survey()?.find_column(column).map(|column| column.label_evidence).unwrap_or_default())
+    #[cold]
+    fn add_claim(&mut self, column: &str, value: &str, fill: impl FnOnce(&mut Claims)) {
+        let mut claims = Claims::default();
+        fill(&mut claims);
+        self.pending.push(PendingClaim { claims, column: column.to_owned(), value: value.to_owned() });
     }
 
-    /// Returns whether the dates of `column` show their order without an option or another column.
-    pub(crate) fn proves_date_order(&self, column: &str) -> bool {
-        self.get_survey().and_then(|survey| survey.find_column(column)).is_some_and(|column| column.proves_date_order())
+    /// Forgets the claims of an invalid row.
+    #[inline]
+    pub(crate) fn discard_claims(&mut self) {
+        self.pending.clear();
     }
 
-    /// Returns whether `column` is the key of a lookup table, and has one date in two spellings.
-    pub(crate) fn has_repeated_date(&self, column: &str) -> bool {
-        self.get_survey().and_then(|survey| survey.find_column(column)).is_some_and(|column| column.has_repeated_date)
+    /// Accepts all claims of a row that is otherwise valid, or none.
+    #[inline]
+    pub(crate) fn accept_claims(&mut self) -> Result<(), Box<RowProblem>> {
+        if self.pending.is_empty() { Ok(()) } else { self.merge_pending_claims() }
     }
 
-    fn get_file_survey(&self) -> Option<&Survey> {
-        (***self.file_survey.as_ref()?).as_ref().ok()
+    /// Like [`Self::accept_claims`], for a batch that is converted by column and so is valid only as a whole. The write
+    /// gets the claims with [`Self::finish`].
+    #[inline]
+    pub(crate) fn defer_claims(&mut self) -> Result<(), Problem> {
+        while let Some(pending) = self.pending.pop() {
+            self.accepted.merge(&pending.claims)?;
+        }
+        Ok(())
     }
 
-    fn get_survey(&self) -> Option<&Survey> {
-        self.survey.as_ref()?.get(&self.delimiter)
+    #[cold]
+    fn merge_pending_claims(&mut self) -> Result<(), Box<RowProblem>> {
+        let (mut write_claims, mut accepted) = (self.conventions.claims.lock(), self.accepted.clone());
+        let mut merged = write_claims.clone();
+        for PendingClaim { claims, column, value } in std::mem::take(&mut self.pending) {
+            let outcome = self.check_stored_settings(&claims).and_then(|()| merged.merge(&claims));
+            outcome
+                .and_then(|()| accepted.merge(&claims))
+                .map_err(|problem| RowProblem::new(Some(&column), Some(&value), problem))?;
+        }
+        (*write_claims, self.accepted) = (merged, accepted);
+        Ok(())
+    }
+
+    fn check_stored_settings(&self, claims: &Claims) -> Result<(), Problem> {
+        let outcome = self.conventions.schema.parsing.clone().merge(&claims.settings);
+        outcome.map(drop).map_err(|error| Problem::ContradictedSetting(error.message.into()))
+    }
+
+    /// Gives the write the deferred claims, and returns the settings that the batch depends on.
+    pub(crate) fn finish(self) -> Result<ParseSettings, Problem> {
+        self.check_stored_settings(&self.accepted)?;
+        let mut write_claims = self.conventions.claims.lock();
+        let mut merged = write_claims.clone();
+        merged.merge(&self.accepted)?;
+        *write_claims = merged;
+        Ok(self.into_settings())
+    }
+
+    /// Returns the settings that the accepted rows depend on.
+    pub(crate) fn into_settings(self) -> ParseSettings {
+        self.accepted.settings
     }
 }

@@ -2,10 +2,9 @@
 
 use std::borrow::Cow;
 
-use userseq_model::{Amount, DECIMAL_SCALE, StoredDecimal, parse_and_round, parse_fixed_point};
+use userseq_model::{Amount, DECIMAL_SCALE, DecimalSeparator, StoredDecimal, parse_and_round, parse_fixed_point};
 
 use super::find_tie;
-use crate::DecimalSeparator;
 
 /// Thousands separators that do not depend on the decimal separator: spaces of three widths, and apostrophes.
 const NEUTRAL_GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
@@ -43,12 +42,6 @@ impl Number {
         is_exact.then_some(Self { stored, is_decimal: true, is_rounded })
     }
 
-    /// Returns whether rounding to 12 places gave a tie at six, where release 0.2.0 may have rounded the other way.
-    #[inline]
-    pub(crate) fn is_rounded_to_tie(self) -> bool {
-        self.is_rounded && self.stored.extension >= StoredDecimal::MAX_EXTENSION - 1
-    }
-
     /// Has the result of [`Self::parse_decimal`] on the shortest spelling of `value`.
     #[inline]
     pub(crate) fn from_float(value: f64) -> Option<Self> {
@@ -65,7 +58,7 @@ impl Number {
             let stored = StoredDecimal::from_amount(Amount((trillionths as i64).into()))?;
             return Some(Self { stored, is_decimal: true, is_rounded: trillionths / Amount::SCALE as f64 != value });
         }
-        Self::parse_decimal(&find_tie(value).map_or_else(|| format!("{value:e}"), |(even_text, _)| even_text))
+        Self::parse_decimal(&find_tie(value).unwrap_or_else(|| format!("{value:e}")))
     }
 }
 
@@ -96,6 +89,16 @@ impl<'a> NumberReadings<'a> {
         Self { point: Some(text.into()), comma }
     }
 
+    /// Returns the only separator under which the text is a number.
+    #[inline]
+    pub(crate) fn find_only_separator(&self) -> Option<DecimalSeparator> {
+        match (&self.point, &self.comma) {
+            (Some(_), None) => Some(DecimalSeparator::Point),
+            (None, Some(_)) => Some(DecimalSeparator::Comma),
+            _ => None,
+        }
+    }
+
     pub(crate) fn select(self, separator: DecimalSeparator) -> Option<Cow<'a, str>> {
         match separator {
             DecimalSeparator::Point => self.point,
@@ -108,6 +111,19 @@ impl<'a> NumberReadings<'a> {
 #[inline]
 pub(crate) fn is_plain_number(text: &str) -> bool {
     text.ends_with(|character: char| character.is_ascii_digit() || character == '.') && text.parse::<f64>().is_ok()
+}
+
+/// The fast path: up to 18 digits, without a sign or a leading zero.
+#[inline(always)]
+pub(crate) fn parse_short_integer(text: &str) -> Option<i64> {
+    let is_plain = matches!(text.as_bytes(), [b'0'] | [b'1'..=b'9', ..]) && text.len() <= 18;
+    let add_digit = |value: i64, byte: u8| byte.is_ascii_digit().then(|| value * 10 + i64::from(byte - b'0'));
+    is_plain.then(|| text.bytes().try_fold(0, add_digit))?
+}
+
+/// `192.168.100.200` is a number under a decimal comma, but does not prove one.
+pub(crate) fn is_ip_address(text: &str) -> bool {
+    text.parse::<std::net::Ipv4Addr>().is_ok()
 }
 
 /// Parses a plain number that is whole and fits 64 bits, such as `12`, `12.0` or `1.2e1`.

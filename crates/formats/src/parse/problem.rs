@@ -15,18 +15,16 @@ pub(crate) enum Problem {
     DecimalOutOfRange,
     #[error("the number is ambiguous; pass --decimal-separator point or --decimal-separator comma")]
     AmbiguousNumber,
+    #[error("{0}")]
+    ContradictedSetting(Box<str>),
     #[error(
-        "this number has a decimal comma or thousands points, and earlier ones have a decimal point; use one --decimal-separator"
+        "the column has ids such as 7.0, which may be floats, and ids such as 07, which are text; pass --float-labels integer or verbatim"
     )]
-    MixedSeparators,
-    #[error(
-        "this number implies a decimal comma, but earlier numbers such as 1.250 in column {0:?} were read as fractions; pass --decimal-separator point or comma, and for comma first erase or replace any such events that were committed"
-    )]
-    ContradictedFractions(Box<str>),
-    #[error(
-        "this id is text, but earlier ids such as 7.0 in its column were read as integers; pass --float-labels integer or verbatim, and for verbatim first erase or replace any such events that were committed"
-    )]
-    ContradictedFloatIds,
+    MixedIds,
+    #[error("the other inputs of the load may decide this value; repeat the request with load_settings")]
+    NeedsSurvey,
+    #[error("every column of --user-id is empty or a placeholder")]
+    PlaceholderUserId,
     #[error("a list or a map cannot be loaded; flatten it into columns, or drop the column with --rename COLUMN=")]
     Nested,
     #[error("expected text or an integer")]
@@ -37,14 +35,10 @@ pub(crate) enum Problem {
     InexactId,
     #[error("a value is required, and this one means null; if it is a name, write it in quotes")]
     NullKey,
-    #[error(
-        "this is a label that became a float, or text such as a version; pass --float-labels integer or text, or quote the text"
-    )]
+    #[error("this is a label that became a float, or text such as a version; pass --float-labels integer or text")]
     AmbiguousFloatLabel,
-    #[error("this is a float of a whole id, or text like other ids of its column; pass --float-labels integer or text")]
-    AmbiguousFloatId,
     #[error(
-        "a stream cannot show whether this column has dates or text; pass --date-order dmy or mdy for dates, or quote the text"
+        "a stream cannot show whether this column has dates or text; pass --date-order dmy or mdy, or --date-labels text"
     )]
     AmbiguousDateLabel,
     #[error(
@@ -60,7 +54,7 @@ pub(crate) enum Problem {
     )]
     AmbiguousQuoting,
     #[error(
-        "this looks like a code, which would lose its leading zero or + in a numeric property; load it into a string property with --rename, or, if it is a number, write it without that or pass --decimal-separator"
+        "this looks like a code, which would lose its leading zero or + in a numeric property; load it into a string property with --rename, or, if it is a number, pass --zero-padding allow"
     )]
     NumericCode,
     #[error("this is a date and hour, or an epoch number after 2032; write it like 2026-03-02T10:00:00Z")]
@@ -93,7 +87,7 @@ pub(crate) enum Problem {
     AmbiguousLocalTime,
     #[error("{0}")]
     Column(Box<str>),
-    #[error("the row has two values for this column")]
+    #[error("the row has two values for this column; map or drop one with --rename")]
     RepeatedColumn,
     #[error("not valid UTF-8; save the file as UTF-8")]
     NotUtf8,

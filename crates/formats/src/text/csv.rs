@@ -234,9 +234,6 @@ impl RowSplitter {
         }
         let (value, column_index) = (&bytes[start..end], self.fields.fields.len());
         let is_escaped = has_escapes && value != b"\\N" && value.contains(&b'\\');
-        if is_escaped || value.starts_with(b"\"") {
-            self.fields.respelled_fields.push((column_index, start..end));
-        }
         if !is_escaped {
             return self.push_bare_field(bytes, start, value_start, end);
         }

@@ -15,7 +15,6 @@ pub(crate) use chunk::Chunk;
 use chunk::Chunker;
 use csv::Dialect;
 pub(crate) use export_header::find_unquoted_index;
-pub use ndjson::list_restyled_rows;
 use row::Record;
 
 use crate::names::ColumnNames;

@@ -9,16 +9,15 @@ use memchr::{memchr, memchr_iter, memchr2};
 use serde::Deserialize;
 use serde::de::{self, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
-use userseq_model::Schema;
 
 use super::chunk::{Chunk, skip_line_end};
 use super::csv::is_escaped;
 use super::row::{Field, FieldKind, Fields, Record, Row, build_row_problem, decode_row};
+use crate::Result;
 use crate::error::RowProblem;
 use crate::limits::MAX_COLUMN_COUNT;
 use crate::names::{ColumnNames, Role};
 use crate::parse::Problem;
-use crate::{ReadOptions, Result};
 
 /// The most levels of objects in a row.
 const MAX_DEPTH: usize = 16;
@@ -53,34 +52,6 @@ pub(super) fn read_keys(line: &[u8], names: &ColumnNames) -> Vec<String> {
     // A malformed line is reported with its number when the rows are read.
     splitter.split_object(line.trim_ascii()).ok();
     splitter.keys.names
-}
-
-/// Returns for each JSON object of `rows` whether it spells a reserved column like `userId`. As the first row of an input
-/// with `options` and `schema`, such a row makes all columns match by their snake-case names too.
-pub fn list_restyled_rows<'a>(
-    rows: impl Iterator<Item = &'a [u8]>,
-    options: &ReadOptions,
-    schema: &Schema,
-) -> Vec<bool> {
-    let options = options.clone().adapt_to_schema(schema);
-    let names = ColumnNames::new(&[], &options);
-    let mut splitter = ObjectSplitter::new(&names);
-    let (mut is_rule_column, mut results_by_keys) = (Vec::new(), HashMap::default());
-    let is_restyled = |row: &[u8]| {
-        // The keys of earlier rows do not count towards the limit. Reading reports any other error.
-        if splitter.split_object(row.trim_ascii()).is_err() && splitter.keys.names.len() == MAX_COLUMN_COUNT {
-            (splitter.keys, is_rule_column, results_by_keys) = Default::default();
-            splitter.split_object(row.trim_ascii()).ok();
-        }
-        let keys = &splitter.keys.names;
-        is_rule_column.extend(keys[is_rule_column.len()..].iter().map(|key| names.is_rule_column(key)));
-        let indexes = splitter.fields.fields.iter().map(|field| field.column_index);
-        let indexes = Vec::from_iter(indexes.filter(|&index| is_rule_column[index]));
-        *results_by_keys.entry(indexes).or_insert_with_key(|indexes| {
-            ColumnNames::new(&Vec::from_iter(indexes.iter().map(|&index| keys[index].clone())), &options).is_restyled()
-        })
-    };
-    rows.map(is_restyled).collect()
 }
 
 struct ObjectSplitter<'n> {

@@ -32,15 +32,12 @@ pub(super) struct Field {
 pub(super) struct Fields {
     pub fields: Vec<Field>,
     unescaped: String,
-    /// The index and the range in the row of each field that standard quoting would read otherwise.
-    pub respelled_fields: Vec<(usize, Range<usize>)>,
 }
 
 impl Fields {
     pub(super) fn clear(&mut self) {
         self.fields.clear();
         self.unescaped.clear();
-        self.respelled_fields.clear();
     }
 
     /// Stores a field's value after unescaping, and returns its range.
@@ -65,14 +62,6 @@ pub(crate) struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
-    /// Returns the index in `header` and the raw text of each field that standard quoting would read otherwise.
-    #[inline]
-    pub(crate) fn iter_respelled_fields(self) -> impl Iterator<Item = (usize, &'a str)> {
-        let fields = self.fields.respelled_fields.iter().filter(move |field| field.0 < self.header.len());
-        fields
-            .map(move |(column_index, range)| (*column_index, self.text[range.clone()].trim_ascii().trim_matches('"')))
-    }
-
     /// Returns each value with its index in `header`.
     #[inline]
     pub(crate) fn cells(self) -> impl Iterator<Item = (usize, Cell<'a>)> {

@@ -1,11 +1,13 @@
 //! The CSV rules of tables and audiences. Their rows need no timestamp, so the header shows what quotes mean.
 
+use userseq_model::is_same_name;
+
 use super::csv::Dialect;
 use super::export_header::is_export_header;
 use super::row::{Field, FieldKind, Fields};
 use crate::ReadOptions;
 use crate::formula::unescape_formula;
-use crate::names::{ColumnNames, Reserved, Role, is_same_name};
+use crate::names::{ColumnNames, Reserved, Role};
 use crate::parse::{is_float_spelling, is_text_id};
 
 /// The fields that the writer of a file quotes.

@@ -15,11 +15,13 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use userseq_model::{
-    Amount, DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, RoundedRanges, Schema,
+    Amount, DictionaryColumn, EventBatch, Id, IdColumn, ParseSettings, PropertyColumn, PropertyType, Schema,
 };
 
 use super::WriteOptions;
-use crate::arrow::{EVENT_ORDER_KEY, ROUNDED_RANGES_KEY, get_dictionary_type, infer_property_type};
+use crate::arrow::{
+    DATASET_SETTINGS_KEY, EVENT_ORDER_KEY, USED_SETTINGS_KEY, get_dictionary_type, infer_property_type,
+};
 use crate::names::Reserved;
 use crate::{Error, Format, Result};
 
@@ -36,11 +38,11 @@ fn get_parquet_properties() -> WriterProperties {
 }
 
 /// Returns the Arrow schema of a file with `fields`. Its metadata has the event order, which marks the file as an export,
-/// and empty rounded ranges, which distinguish it from an export of a release before 0.4.0.
+/// and the parse settings.
 pub(super) fn create_schema(fields: Vec<Field>, schema: &Schema) -> SchemaRef {
     let metadata = [
         (EVENT_ORDER_KEY.to_owned(), serde_json::Value::from(schema.event_order.clone()).to_string()),
-        (ROUNDED_RANGES_KEY.to_owned(), "{}".to_owned()),
+        (DATASET_SETTINGS_KEY.to_owned(), serde_json::json!(schema.parsing).to_string()),
     ];
     Arc::new(arrow_schema::Schema::new_with_metadata(fields, std::collections::HashMap::from(metadata)))
 }
@@ -119,10 +121,10 @@ impl RecordBatchEncoder {
         Self { arrow_schema: create_schema(fields, schema), options }
     }
 
-    /// Adds `ranges` to the metadata.
-    pub(super) fn record_rounded_ranges(&mut self, ranges: &RoundedRanges) {
-        let json = serde_json::to_string(ranges).expect("the keys are integers");
-        Arc::make_mut(&mut self.arrow_schema).metadata.insert(ROUNDED_RANGES_KEY.to_owned(), json);
+    /// Adds the `settings` on which the values depend to the metadata.
+    pub(super) fn record_used_settings(&mut self, settings: &ParseSettings) {
+        let json = serde_json::json!(settings).to_string();
+        Arc::make_mut(&mut self.arrow_schema).metadata.insert(USED_SETTINGS_KEY.to_owned(), json);
     }
 
     pub(super) fn arrow_schema(&self) -> SchemaRef {

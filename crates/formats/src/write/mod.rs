@@ -6,7 +6,7 @@ mod text;
 
 use std::io::Write;
 
-use userseq_model::{EventBatch, Id, RoundedRanges, Schema, TextColumn};
+use userseq_model::{EventBatch, Id, Schema, TextColumn};
 
 use self::arrow::{BinaryWriter, RecordBatchEncoder};
 pub use self::rows::RowWriter;
@@ -31,21 +31,9 @@ enum Encoder<W: Write + Send> {
 impl<W: Write + Send> EventWriter<W> {
     /// Writes the header of `format` to `output`, which needs no buffering.
     pub fn new(output: W, format: Format, schema: &Schema, options: WriteOptions) -> Result<Self> {
-        Self::with_rounded_ranges(output, format, schema, options, &RoundedRanges::default())
-    }
-
-    /// Like [`Self::new`]. Parquet and Arrow also record the `ranges` of the events' dataset.
-    pub fn with_rounded_ranges(
-        output: W,
-        format: Format,
-        schema: &Schema,
-        options: WriteOptions,
-        ranges: &RoundedRanges,
-    ) -> Result<Self> {
         Ok(Self(match format {
             Format::Parquet | Format::Arrow => {
-                let mut encoder = RecordBatchEncoder::new(schema, options);
-                encoder.record_rounded_ranges(ranges);
+                let encoder = RecordBatchEncoder::new(schema, options);
                 let writer = BinaryWriter::new(output, format, encoder.arrow_schema())?;
                 Encoder::Binary(encoder, writer)
             }
@@ -97,7 +85,12 @@ pub fn encode_live_body(batches: &[EventBatch]) -> Result<Vec<u8>> {
     for property in batches.iter().flat_map(EventBatch::iter_properties) {
         schema.add_property(&property.name, property.property_type).map_err(Error::from_write)?;
     }
-    encode_batches(batches, Format::Arrow, &schema, WriteOptions { occurrence_column: true })
+    let settings = EventBatch::join_parse_settings(batches).map_err(Error::from_write)?;
+    let mut encoder = RecordBatchEncoder::new(&schema, WriteOptions { occurrence_column: true });
+    encoder.record_used_settings(&settings);
+    let mut writer = BinaryWriter::new(Vec::new(), Format::Arrow, encoder.arrow_schema())?;
+    batches.iter().try_for_each(|batch| writer.write(&encoder.encode(batch)?))?;
+    writer.finish()
 }
 
 /// Returns the values of the column `_generated_id`, with an empty text for null.

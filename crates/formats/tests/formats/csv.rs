@@ -1,7 +1,7 @@
 //! CSV as people save it.
 
 use userseq_formats::ReadOptions;
-use userseq_model::{OwnedId, PropertyType, Value};
+use userseq_model::{OwnedId, PropertyType, Schema, Value};
 
 use crate::support::*;
 
@@ -116,9 +116,11 @@ fn wrong_columns_are_errors_that_name_the_fix() {
 }
 
 #[test]
-fn a_name_like_a_reserved_one_is_a_property_beside_it() {
-    let (schema, _) = load("user_id,timestamp,event_type,userId,pageUrl\nu,1800000000,click,a,b\n").unwrap();
-    assert_eq!(Vec::from_iter(schema.properties.iter().map(|property| &property.name)), ["userId", "pageUrl"]);
+fn a_name_like_a_reserved_one_is_a_property_only_if_it_is_declared() {
+    let text = "user_id,timestamp,event_type,userId\nu,1800000000,click,a\n";
+    assert_error(load(text), &["\"userId\"", "\"user_id\"", "--rename"]);
+    let batches = read_files(&[("0", text)], &Schema::with_properties([("userId", PropertyType::String)]).unwrap());
+    assert_eq!(["user_id", "userId"].map(|column| format_column(batches.as_ref().unwrap(), column)), ["u", "a"]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Schema inference, and the decimal separators that it settles.
 
-use userseq_formats::{DecimalSeparator, ReadOptions, infer_schema};
+use userseq_formats::{ReadOptions, infer_schema};
 use userseq_model::{PropertyType, Schema, Value};
 
 use crate::support::*;
@@ -70,6 +70,6 @@ fn an_ambiguous_number_needs_the_option() {
     for text in [build_value_csv(';', &["1.234"]), build_value_csv(',', &["\"1,234\""])] {
         assert_error(load(&text), &["row 2", "\"value\"", "--decimal-separator"]);
     }
-    let options = ReadOptions { decimal_separator: Some(DecimalSeparator::Comma), ..ReadOptions::default() };
+    let options = parse_options("decimal_separator=comma");
     assert_eq!(get_values(&load_with(build_value_csv(';', &["1.234"]), &options).unwrap().1), [Value::Integer(1_234)]);
 }

@@ -111,16 +111,3 @@ fn a_file_that_is_named_twice_is_opened_once() {
     paths[..2].iter().for_each(|path| std::fs::write(path, build_value_csv(',', &["1"])).unwrap());
     assert_eq!(userseq_formats::open_inputs(&paths, &ReadOptions::default()).unwrap().len(), 2);
 }
-
-#[test]
-fn a_part_records_how_it_reads_the_partition_null() {
-    let list_readings = |value: &str| {
-        let (name, text) = (format!("/country={value}/0.csv"), build_value_csv(',', &[""]));
-        let input = Input::from_named_bytes(&name, text.into(), &ReadOptions::default()).unwrap();
-        Vec::from_iter(Input::list_part_readings(&[input], &Schema::default()).unwrap())
-    };
-    let [word, marker, other] = ["NULL", "__HIVE_DEFAULT_PARTITION__", "de"].map(list_readings);
-    assert_eq!([&word, &marker, &other].map(Vec::len), [1, 1, 0]);
-    assert_eq!(word[0].0, marker[0].0);
-    assert_eq!([&word[0].1, &marker[0].1], ["null", "text"]);
-}

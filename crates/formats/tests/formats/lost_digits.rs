@@ -1,12 +1,10 @@
 //! A number that has lost digits is no id, label or integer.
 
-use arrow_array::{Float32Array, Float64Array};
+use arrow_array::Float32Array;
 use arrow_schema::DataType;
-use userseq_formats::ReadOptions;
 use userseq_model::PropertyType::{Decimal, Integer, String};
-use userseq_model::{Schema, Value};
+use userseq_model::Value;
 
-use crate::readings::encode_arrow;
 use crate::support::*;
 
 #[test]
@@ -47,30 +45,5 @@ fn a_narrow_float_past_its_exact_integers_is_only_a_decimal() {
             assert_error(read_value(-2 * limit, property_type), &["lost digits"]);
         }
         assert_eq!(read_value(limit, Decimal).unwrap(), limit.to_string());
-    }
-}
-
-#[test]
-fn legacy_numbers_are_read_as_by_release_0_3_0() {
-    let options = ReadOptions { has_legacy_numbers: true, ..ReadOptions::default() };
-    let schema = Schema::with_properties([("value", Integer)]).unwrap();
-    let read_values = |fields: &[&str]| {
-        let batches = open_bytes(build_value_csv(',', fields), &options).read_batches(&schema).unwrap();
-        get_values(&collect_events(batches).unwrap())
-    };
-    assert_eq!(read_values(&["1.23457E+11"]), [Value::Integer(123_457_000_000)]);
-    assert_eq!(read_values(&["01067"]), [Value::Integer(1067)]);
-    assert_eq!(read_values(&["2.000", "12.750.000"]), [2, 12_750_000].map(Value::Integer));
-}
-
-#[test]
-fn legacy_float_ties_are_read_as_by_release_0_3_0() {
-    let options = ReadOptions { has_legacy_numbers: true, ..ReadOptions::default() };
-    let schema = Schema::with_properties([("value", String)]).unwrap();
-    for (integer, data_type) in [(1_i64 << 21, DataType::Float32), (1 << 50, DataType::Float64)] {
-        let array = arrow_cast::cast(&Float64Array::from(vec![integer as f64 + 0.25, 19.99]), &data_type).unwrap();
-        let batches = open_bytes(encode_arrow(vec![("value", array)]), &options).read_batches(&schema).unwrap();
-        let expected = [format!("{integer}.3").as_str(), "19.99"].map(Value::from);
-        assert_eq!(get_values(&collect_events(batches).unwrap()), expected);
     }
 }

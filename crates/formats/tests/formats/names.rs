@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use arrow_array::StringArray;
 use userseq_formats::{
-    Format, Input, ReadOptions, add_new_properties, check_reload, infer_schema_with_notes, list_restyled_rows,
+    Format, Input, ReadOptions, Result, WriteOptions, encode_batches, extend_schema, infer_schema_with_notes,
     name_header_properties, read_body,
 };
-use userseq_model::{EventBatch, Id, IdentityPrecision, PropertyType, Schema, Value};
+use userseq_model::{EventBatch, Id, PropertyType, Schema, Value};
 
-use crate::readings::encode_arrow;
 use crate::support::*;
 
 fn create_string_schema(names: &[&str]) -> Schema {
@@ -42,32 +41,6 @@ fn a_declared_property_is_not_the_event_id() {
 }
 
 #[test]
-fn a_row_that_is_stored_with_its_property_as_the_id_is_not_loaded_again() {
-    let schema = create_string_schema(&["eventId"]);
-    for text in ["concert", "7", "007", "101.0", "undefined"] {
-        for (bytes, format) in encode_event_id_rows(text) {
-            let batches = read_body_batches(&bytes, format, &schema);
-            let old_body = read_body(bytes.into(), format, &Schema::default()).unwrap();
-            assert!(old_body.has_provisional_column);
-            let error = check_reload(&batches, &old_body.batches, IdentityPrecision::Rounded).unwrap_err();
-            assert!(error.message.contains("duplicate"), "{error}");
-            check_reload(&batches, &batches, IdentityPrecision::Rounded).unwrap();
-            let other_batches = read_body_batches(&encode_event_id_rows("opera")[0].0, Format::Csv, &Schema::default());
-            check_reload(&batches, &other_batches, IdentityPrecision::Rounded).unwrap();
-        }
-    }
-}
-
-#[test]
-fn each_json_row_is_restyled_by_its_own_keys() {
-    let rows =
-        [r#"{"userId":1}"#, r#"{"user_id":1,"adGroup":1}"#, r#"{"user_id":1,"userId":1}"#, "[", r#"{"userId":2}"#];
-    let is_restyled =
-        list_restyled_rows(rows.iter().map(|row| row.as_bytes()), &ReadOptions::default(), &Schema::default());
-    assert_eq!(is_restyled, [true, false, false, false, true]);
-}
-
-#[test]
 fn an_untyped_event_id_property_gets_the_type_of_all_its_values() {
     let schema = Schema::with_properties([("eventId", PropertyType::Unknown)]).unwrap();
     let content = build_value_csv(',', &["3", "03"]).replace("value", "eventId");
@@ -77,97 +50,85 @@ fn an_untyped_event_id_property_gets_the_type_of_all_its_values() {
     assert_eq!(values, [Value::from("3"), Value::from("03")]);
 }
 
-/// Returns the properties of a dataset with `properties` after a load with `--add-columns` of `files`, each given by its
-/// path and its columns beside `User ID`. Every property of a new dataset must get a value.
-fn load_new_columns(properties: &[&str], files: &[(&str, &str)]) -> Vec<String> {
-    let open_file = |(path, columns): &(&str, &str)| {
+/// Gives `schema` the columns of one load with `--add-columns`. Each of `files` is given by its columns beside `User ID`.
+/// Every new property must get a value.
+fn load_new_columns(schema: &mut Schema, files: &[&str]) -> Result<()> {
+    let open_file = |columns: &&str| {
         let values = Vec::from_iter(columns.split(',').map(|_| "x")).join(",");
-        let content = format!("User ID,timestamp,event_type,{columns}\nu,1800000000,click,{values}\n");
-        Input::from_named_bytes(path, content.into(), &ReadOptions::default()).unwrap()
+        open_bytes(format!("User ID,timestamp,event_type,{columns}\n{KEYS},{values}\n"), &ReadOptions::default())
     };
-    let (inputs, mut schema) = (Vec::from_iter(files.iter().map(open_file)), create_string_schema(properties));
-    let inferred = infer_schema_with_notes(&inputs, &schema).unwrap().0;
-    add_new_properties(&mut schema, &inferred.properties).unwrap();
-    let events =
-        Vec::from_iter(inputs.iter().flat_map(|input| collect_events(input.read_batches(&schema).unwrap()).unwrap()));
-    for property in &schema.properties[properties.len()..] {
+    let (inputs, earlier_count): (Vec<Input>, _) = (files.iter().map(open_file).collect(), schema.properties.len());
+    extend_schema(schema, &infer_schema_with_notes(&inputs, schema)?.0).unwrap();
+    let events = list_events(&read_inputs(&inputs, schema)?);
+    for property in &schema.properties[earlier_count..] {
         assert!(events.iter().any(|event| event.properties.contains_key(&property.name)), "{property:?} is empty");
     }
-    schema.properties.into_iter().map(|property| property.name).collect()
+    Ok(())
 }
 
 #[test]
-fn a_column_that_fills_a_property_adds_none() {
-    for property in ["cost", "Cost ($)", "cost ($)"] {
-        assert_eq!(load_new_columns(&[property], &[("0", "Cost ($),Ad Group")]), [property, "ad_group"]);
-    }
-}
-
-#[test]
-fn a_new_column_keeps_the_punctuation_that_distinguishes_it() {
-    assert_eq!(load_new_columns(&[], &[("0", "Cost ($)"), ("1", "cost($)")]), ["cost"]);
-    assert_eq!(load_new_columns(&[], &[("0", "Cost ($)"), ("1", "Cost (€)")]), ["Cost ($)", "Cost (€)"]);
-    assert_eq!(load_new_columns(&["Cost ($)"], &[("0", "Cost (€)")]), ["Cost ($)", "Cost (€)"]);
-}
-
-#[test]
-fn a_punctuated_column_does_not_hide_the_value_of_a_directory() {
-    let content = "userId,timestamp,event_type,$os\nu,1800000000,click,iPadOS\n";
-    let input = Input::from_named_bytes("os=ios/0", content.into(), &ReadOptions::default()).unwrap();
-    assert_error(load_input(&input), &["$os", "--rename"]);
-}
-
-#[test]
-fn a_row_that_is_stored_with_its_column_in_the_snake_case_property_is_not_loaded_again() {
-    let read_row = |value: &str, properties: &[&str]| {
-        let content = format!("User ID,timestamp,event_type,Cost ($)\nu,1800000000,click,{value}\n");
-        read_body_batches(content.as_bytes(), Format::Csv, &create_string_schema(properties))
-    };
-    let batches = read_row("5", &["cost", "Cost ($)"]);
-    for (stored_value, is_refused) in [("5", true), ("6", false), ("", false)] {
-        let outcome = check_reload(&batches, &read_row(stored_value, &["cost"]), IdentityPrecision::Rounded);
-        assert_eq!(outcome.is_err(), is_refused, "{stored_value:?}");
-    }
-    check_reload(&batches, &batches, IdentityPrecision::Rounded).unwrap();
-}
-
-#[test]
-fn a_row_that_is_stored_with_its_column_in_a_similarly_spelled_property_is_not_loaded_again() {
-    let content = b"User ID,timestamp,event_type,Cost ($)\nu,1800000000,click,5\n";
-    let read_row = |properties: &[&str]| read_body_batches(content, Format::Csv, &create_string_schema(properties));
-    let batches = read_row(&["cost ($)", "cost"]);
-    check_reload(&batches, &read_row(&["cost ($)"]), IdentityPrecision::Rounded).unwrap_err();
-    check_reload(&batches, &batches, IdentityPrecision::Rounded).unwrap();
-}
-
-#[test]
-fn a_row_that_is_stored_with_its_column_in_a_property_of_another_type_is_not_loaded_again() {
-    use PropertyType::{Boolean, Decimal, Integer, String};
-    let read_row = |value: &str, properties: &[(&str, PropertyType)]| {
-        let content = format!("User ID,timestamp,event_type,Cost ($)\nu,1800000000,click,{value}\n");
-        read_body_batches(content.as_bytes(), Format::Csv, &Schema::with_properties(properties.to_vec()).unwrap())
-    };
-    let cases = [
-        ("5.50", "5.60", [Decimal, String]),
-        ("0.12345678", "0.2", [Decimal, String]),
-        ("\"1,234.5\"", "1", [Decimal, String]),
-        ("1e3", "1", [Decimal, String]),
-        ("03", "4", [Integer, String]),
-        ("NA", "4", [Integer, String]),
-        ("Yes", "No", [Boolean, String]),
-        ("1", "0", [Boolean, Integer]),
+fn a_column_fills_only_a_property_of_its_name_or_alias() {
+    // The declared properties, the files of each load, and the final properties or a part of the error.
+    type Names = &'static [&'static str];
+    let cases: [(Names, &[Names], &str); 11] = [
+        (&["Cost ($)"], &[&["cost($),Ad Group"]], "Cost ($)|ad_group"),
+        (&[], &[&["Cost ($)", "cost($)"], &["COST ($)"], &["cost"]], "cost"),
+        (&[], &[&["Cost ($)"], &["Cost (€)"], &["Cost ($),Cost (€)"]], "cost|Cost (€)"),
+        (&[], &[&["Cost ($)", "Cost (€)"]], "Cost ($)|Cost (€)"),
+        (&["Cost ($)"], &[&["Cost (€)"]], "Cost ($)|Cost (€)"),
+        (&[], &[&["$os,os"]], "$os|os"),
+        (&[], &[&["_id,id"]], "_id|id"),
+        (&["clicks"], &[&["Clicks %"]], "may be the property \"clicks\""),
+        (&[], &[&["Clicks"], &["Clicks %"]], "may be the property \"clicks\""),
+        (&["clicks"], &[&["Clicks %", "Clicks"]], "clicks|Clicks %"),
+        (&[], &[&["Cost ($)"], &["Cost ($),cost"]], "repeats column"),
     ];
-    for (value, other_value, [left_type, right_type]) in cases {
-        for (old_type, new_type) in [(left_type, right_type), (right_type, left_type)] {
-            let properties = [("cost", old_type), ("Cost ($)", new_type)];
-            let batches = read_row(value, &properties);
-            for precision in [IdentityPrecision::Rounded, IdentityPrecision::Exact] {
-                check_reload(&batches, &read_row(value, &properties[..1]), precision).expect_err(value);
-                check_reload(&batches, &read_row(other_value, &properties[..1]), precision).expect(value);
-                check_reload(&batches, &batches, precision).expect(value);
-            }
-        }
+    for case @ (properties, loads, expected) in cases {
+        let mut schema = create_string_schema(properties);
+        let outcome = loads.iter().try_for_each(|files| load_new_columns(&mut schema, files));
+        assert_outcome(outcome.map(|()| list_names(&schema).join("|")), expected, case);
     }
+}
+
+#[test]
+fn an_alias_matches_below_any_header_and_in_a_dataset_that_an_export_creates() {
+    let mut schema = Schema::default();
+    load_new_columns(&mut schema, &["Cost ($)"]).unwrap();
+    schema.add_property("eventId", PropertyType::String).unwrap();
+    let export = encode_batches(&[], Format::Parquet, &schema, WriteOptions::default()).unwrap();
+    assert_eq!(load(export).unwrap().0, schema);
+    let input =
+        open_bytes(format!("{HEADER},eventId,Cost ($)\n{KEYS},a,5\n"), &parse_options("rename:eventId=event_id"));
+    let batches = read_inputs(&[input], &schema).unwrap();
+    assert_eq!(["event_id", "cost"].map(|column| format_column(&batches, column)), ["a", "5"]);
+    assert_eq!(batches[0].parse_settings, *schema.parsing);
+}
+
+#[test]
+fn no_json_row_changes_the_names_of_another() {
+    let format_row = |keys: &str| format!(r#"{{{keys},"timestamp":1800000000,"event_type":"click"}}"#);
+    for is_reversed in [false, true] {
+        let join_rows = |[first, second]: [&str; 2]| {
+            if is_reversed { [second, first] } else { [first, second] }.map(format_row).join("\n")
+        };
+        let text = join_rows([r#""userId":1"#, r#""user_id":2,"clicks %":35"#]);
+        assert_error(read_files(&[("0", text)], &create_string_schema(&["clicks"])), &["clicks %", "unknown column"]);
+        let text = join_rows([r#""user_id":1,"event_id":"a""#, r#""userId":2,"eventId":"a""#]);
+        assert_error(load(&text), &["eventId", "event_id", "--rename"]);
+        assert_eq!(format_column(&read_files(&[("0", text)], &Schema::default()).unwrap(), "event_id"), "a|a");
+    }
+}
+
+#[test]
+fn a_header_names_its_properties_as_a_file_does() {
+    let name_columns = |user_column: &str, columns: &[&str]| {
+        let header = Vec::from_iter([user_column].iter().chain(columns).map(ToString::to_string));
+        name_header_properties(&create_string_schema(columns).properties, &header, &Schema::default()).unwrap()
+    };
+    let schema = name_columns("userId", &["_id", "id", "adGroup", "$os"]);
+    assert_eq!(list_names(&schema), ["_id", "id", "ad_group", "os"]);
+    assert_eq!(schema.parsing.aliases, [("$os".to_owned(), "os".to_owned())].into());
+    assert_eq!(list_names(&name_columns("user_id", &["$os"])), ["$os"]);
 }
 
 #[test]
@@ -185,36 +146,4 @@ fn an_event_id_property_does_not_restyle_the_columns_beside_a_renamed_id() {
         input.read_batches(&create_string_schema(&["Cost ($)", "cost", "eventId"])).unwrap().next().unwrap().unwrap();
     assert_eq!(batch.event_ids.get(0), Id::parse("a"));
     assert_eq!(Vec::from_iter(batch.properties.iter().map(|(name, _)| name)), ["Cost ($)"]);
-}
-
-#[test]
-fn a_header_keeps_the_spellings_that_its_writers_need() {
-    let list_names = |reserved_columns: &[&str], columns: &[&str]| {
-        let header = Vec::from_iter(reserved_columns.iter().chain(columns).map(ToString::to_string));
-        let properties = name_header_properties(&create_string_schema(columns).properties, &header, &Schema::default());
-        Vec::from_iter(properties.into_iter().map(|property| property.name))
-    };
-    assert_eq!(list_names(&["userId"], &["_id", "id", "adGroup"]), ["_id", "id", "ad_group"]);
-    assert_eq!(list_names(&["user_id", "eventId"], &["$os"]), ["$os"]);
-    assert_eq!(list_names(&["userId", "eventId"], &["$os"]), ["os"]);
-}
-
-#[test]
-fn an_event_id_property_is_inferred_from_every_file() {
-    let inputs = [("event_id,eventId", "x1,4624"), ("eventId", "ab12")].map(|(columns, values)| {
-        let content = format!("user_id,timestamp,event_type,{columns}\nu,1800000000,click,{values}\n");
-        open_bytes(content, &ReadOptions::default())
-    });
-    assert_eq!(infer_schema_with_notes(&inputs, &Schema::default()).unwrap().0, create_string_schema(&["eventId"]));
-}
-
-#[test]
-fn a_former_event_id_is_found_after_a_row_with_an_exact_one() {
-    let row = &encode_event_id_rows("concert")[1].0;
-    let first_row = br#"{"user_id":"v","timestamp":1800000000,"event_type":"click","event_id":"x"}"#;
-    let content = [first_row.as_slice(), b"\n", row].concat();
-    let batches = read_body_batches(&content, Format::Ndjson, &create_string_schema(&["eventId"]));
-    let stored_batches = read_body_batches(row, Format::Ndjson, &Schema::default());
-    check_reload(&batches, &stored_batches, IdentityPrecision::Rounded).unwrap_err();
-    check_reload(&batches, &batches, IdentityPrecision::Rounded).unwrap();
 }

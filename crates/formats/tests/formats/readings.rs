@@ -1,54 +1,15 @@
 //! A value's reading depends neither on how rows are divided, nor on the format, the path or an unrelated column.
 
-use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, Float32Array, Int64Array, RecordBatch, StringArray, TimestampSecondArray};
+use arrow_array::{ArrayRef, Float32Array, StringArray, TimestampSecondArray};
 use proptest::prelude::*;
-use userseq_formats::{Format, Input, ReadOptions, Result, add_new_properties, open_inputs, read_body, read_stream};
-use userseq_model::{Event, EventBatch, PropertyType, Schema, Value};
+use userseq_formats::{Format, Input, ReadOptions, Result, add_new_properties, read_body, read_stream};
+use userseq_model::{Event, PropertyType, Schema, Value};
 
 use crate::round_trip::get_proptest_config;
 use crate::support::*;
-
-const HEADER: &str = "user_id,timestamp,event_type";
-const KEYS: &str = "u,1800000000,click";
-pub const MARCH_FIRST: i64 = 1_772_323_200;
-
-pub fn encode_arrow(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
-    let row_count = columns[0].1.len();
-    let repeat = |text| Arc::new(StringArray::from(vec![text; row_count])) as ArrayRef;
-    let timestamps = Arc::new(Int64Array::from(vec![1_800_000_000; row_count]));
-    let keys = [("user_id", repeat("u")), ("timestamp", timestamps), ("event_type", repeat("click"))];
-    let keys = keys.into_iter().filter(|(key, _)| columns.iter().all(|(name, _)| name != key));
-    let batch = RecordBatch::try_from_iter(keys.chain(columns.clone())).unwrap();
-    let mut writer = arrow_ipc::writer::StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
-    writer.write(&batch).unwrap();
-    writer.into_inner().unwrap()
-}
-
-pub fn create_schema(property_type: PropertyType) -> Schema {
-    Schema::with_properties([("value", property_type)]).unwrap()
-}
-
-/// Writes `files` below a new directory, and reads them as one load.
-pub fn read_files(files: &[(&str, impl AsRef<[u8]>)], schema: &Schema) -> Result<Vec<EventBatch>> {
-    let directory = tempfile::tempdir().unwrap();
-    for (name, content) in files {
-        std::fs::create_dir_all(directory.path().join(name).parent().unwrap()).unwrap();
-        std::fs::write(directory.path().join(name), content).unwrap();
-    }
-    let mut batches = Vec::new();
-    for input in open_inputs(&[directory.path().to_owned()], &ReadOptions::default())? {
-        batches.extend(input.read_batches(schema)?.collect::<Result<Vec<_>>>()?);
-    }
-    Ok(batches)
-}
-
-fn list_events(batches: &[EventBatch]) -> Vec<Event> {
-    batches.iter().flat_map(EventBatch::iter_events).collect()
-}
 
 fn read_as_stream(bytes: impl Into<Vec<u8>>, options: &ReadOptions, schema: &Schema) -> Result<Vec<Event>> {
     collect_events(read_stream("pipe", Box::new(std::io::Cursor::new(bytes.into())), options, schema)?.into_batches())
@@ -143,7 +104,7 @@ fn all_files_of_a_load_settle_a_value() {
 }
 
 #[test]
-fn files_that_prove_opposite_separators_settle_no_value() {
+fn files_that_prove_opposite_separators_are_refused() {
     let header = "user_id,timestamp,event_type,price,rate\n";
     let schema = Schema::with_properties(["price", "rate"].map(|name| (name, PropertyType::Decimal))).unwrap();
     let read_rate = |rate: &str| {
@@ -151,7 +112,7 @@ fn files_that_prove_opposite_separators_settle_no_value() {
         read_files(&[point_file, ("1.csv", format!("{header}ben,2026-11-02,buy,\"19,99\",\"1,5\"\n"))], &schema)
     };
     assert_error(read_rate("1.125"), &["--decimal-separator"]);
-    assert_eq!(list_events(&read_rate("1.5").unwrap()).len(), 2);
+    assert_error(read_rate("1.5"), &["1.csv", "19,99", "--decimal-separator"]);
 }
 
 #[test]
@@ -171,7 +132,7 @@ fn a_million_in_a_numeric_property_proves_the_thousands_separator() {
 fn a_million_with_points_affects_other_columns_only_in_a_numeric_property() {
     let read_value = |other_type| {
         let schema = Schema::with_properties([("value", PropertyType::Decimal), ("other", other_type)]).unwrap();
-        let batches = read_files(&[("0", format!("{HEADER},value,other\n{KEYS},9.500,192.168.100.200\n"))], &schema);
+        let batches = read_files(&[("0", format!("{HEADER},value,other\n{KEYS},9.500,12.750.000\n"))], &schema);
         batches.map(|batches| get_values(&list_events(&batches)))
     };
     assert_error(read_value(PropertyType::Integer), &["\"value\"", "--decimal-separator"]);
@@ -223,16 +184,16 @@ fn a_stream_reads_no_fraction_beside_a_decimal_comma() {
     let read = |fields: &[&str], options: &ReadOptions| {
         read_at_both_speeds(&build_value_csv(',', fields), options, &create_schema(PropertyType::Decimal))
     };
-    let comma = ReadOptions { decimal_separator: "comma".parse().ok(), ..ReadOptions::default() };
+    let comma = parse_options("decimal_separator=comma");
     let skipping = ReadOptions { rejected_rows: Some(Arc::default()), ..ReadOptions::default() };
     for proof in ["12.750.000", "\"3,5\""] {
-        for fields in [&["1.250", proof][..], &[proof, "1.250"], &["1.250", "0.75", proof]] {
+        for fields in [&["1.250", proof][..], &[proof, "0.75"], &["1.250", "0.75", proof]] {
             assert_error(read(fields, &ReadOptions::default()), &["--decimal-separator"]);
         }
-        assert_error(read(&["1.250", proof], &skipping), &["row 3", "were read as fractions"]);
-        assert_eq!(read(&["1.250", "0.75", proof, "2.125"], &skipping).unwrap().len(), 3);
+        assert_error(read(&["1.250", proof], &skipping), &["row 3", "decimal_separator"]);
+        assert_error(read(&["1.250", "0.75", proof], &skipping), &["row 4", "decimal_separator"]);
         assert_eq!(get_values(&read(&["1.250", proof], &comma).unwrap())[0], Value::from_millionths(1_250_000_000));
-        assert_eq!(read(&[proof, "0.75"], &ReadOptions::default()).unwrap().len(), 2);
+        assert_eq!(read(&[proof, "1.250"], &ReadOptions::default()).unwrap(), read(&[proof, "1.250"], &comma).unwrap());
     }
     let events = read(&["1.250", "0.75", "2.125"], &ReadOptions::default()).unwrap();
     assert_eq!(get_values(&events), [1_250_000, 750_000, 2_125_000].map(Value::from_millionths));
@@ -243,11 +204,11 @@ fn a_stream_merges_no_float_id_beside_text_ids() {
     for quote in ["", "\""] {
         let read = |ids: [&str; 2], reading: &str| {
             let rows = ids.map(|id| format!("{quote}{id}{quote},{quote}1800000000{quote},click\n")).concat();
-            let options = ReadOptions { float_labels: reading.parse().ok(), ..ReadOptions::default() };
+            let options = parse_options(&format!("float_labels={reading}"));
             let events = read_at_both_speeds(&format!("{HEADER}\n{rows}"), &options, &Schema::default())?;
             Result::Ok(Vec::from_iter(events.iter().map(|event| event.user_id.as_id().to_string())))
         };
-        assert_error(read(["07", "7.0"], ""), &["--float-labels integer or text"]);
+        assert_error(read(["07", "7.0"], ""), &["--float-labels integer or verbatim"]);
         assert_eq!(read(["07", "7.0"], "text").unwrap(), ["07", "7.0"]);
         for reading in ["", "text"] {
             assert_error(read(["7.0", "07"], reading), &["--float-labels integer or verbatim"]);
@@ -292,11 +253,7 @@ proptest! {
     ) {
         let schema = Schema::with_properties([("tax", PropertyType::Unknown), ("price", PropertyType::Decimal)]).unwrap();
         let read = |lines: &str| {
-            let options = ReadOptions {
-                float_labels: reading.parse().ok(),
-                rejected_rows: Some(Arc::default()),
-                ..ReadOptions::default()
-            };
+            let options = parse_options(&format!("skip float_labels={reading}"));
             read_at_both_speeds(&format!("{HEADER},tax,price\n{KEYS},,\n{lines}"), &options, &schema).ok()
         };
         let (mut all_lines, mut valid_lines) = (String::new(), String::new());
@@ -326,9 +283,17 @@ proptest! {
         let lines = rows.iter().map(|(id, [price, tax])| format!("{id},1800000000,click,{price},{tax}\n"));
         let text = format!("{HEADER},price,tax\n{}", String::from_iter(lines));
         let schema = Schema::with_properties(["price", "tax"].map(|name| (name, PropertyType::Decimal))).unwrap();
-        let options = ReadOptions { float_labels: reading.parse().ok(), ..ReadOptions::default() };
+        let options = parse_options(&format!("float_labels={reading}"));
         if let Ok(events) = read_at_both_speeds(&text, &options, &schema) {
-            assert_eq!(events, collect_events(open_bytes(&text, &options).read_batches(&schema)?)?);
+            match collect_events(open_bytes(&text, &options).read_batches(&schema)?) {
+                Ok(file_events) => assert_eq!(events, file_events),
+                // An earlier row has given the stream a decimal comma, which a file applies only to that column.
+                outcome => {
+                    assert_error(outcome, &["1.250", "is ambiguous"]);
+                    let options = parse_options(&format!("decimal_separator=comma float_labels={reading}"));
+                    assert_eq!(events, collect_events(open_bytes(&text, &options).read_batches(&schema)?)?);
+                }
+            }
         }
     }
 }
@@ -372,7 +337,7 @@ fn a_float_id_beside_text_ids_needs_an_option() {
     let text = format!("{HEADER}\n7.0,1800000000,click\n07,1800000000,click\n");
     assert_error(load(&text), &["7.0", "--float-labels"]);
     for (reading, expected) in [("text", "7.0"), ("integer", "7")] {
-        let options = ReadOptions { float_labels: reading.parse().ok(), ..ReadOptions::default() };
+        let options = parse_options(&format!("float_labels={reading}"));
         assert_eq!(load_with(&text, &options).unwrap().1[0].user_id.as_id().to_string(), expected);
     }
 }
@@ -385,7 +350,7 @@ fn a_quoted_float_id_beside_text_ids_needs_an_option_if_its_timestamp_is_quoted(
             format!("{column},timestamp,event_type,{other_column}\n{}", rows.concat())
         };
         let read_first_id = |text: &str, reading: &str| {
-            let options = ReadOptions { float_labels: reading.parse().ok(), ..ReadOptions::default() };
+            let options = parse_options(&format!("float_labels={reading}"));
             let batch = open_bytes(text, &options).read_batches(&Schema::default())?.next().unwrap()?;
             Result::Ok(if column == "user_id" { batch.user_ids } else { batch.event_ids }.get(0).to_string())
         };
@@ -397,26 +362,12 @@ fn a_quoted_float_id_beside_text_ids_needs_an_option_if_its_timestamp_is_quoted(
 }
 
 #[test]
-fn a_part_with_float_ids_conflicts_with_text_ids_unless_they_are_read_as_integers() {
-    for quote in ["", "\""] {
-        for (reading, expected) in [("", true), ("text", true), ("integer", false)] {
-            let options = ReadOptions { float_labels: reading.parse().ok(), ..ReadOptions::default() };
-            let [left, right] = ["7.0", "07"].map(|id| {
-                let text = format!("{HEADER}\n{quote}{id}{quote},{quote}1800000000{quote},click\n");
-                Input::list_part_readings(&[open_bytes(text, &options)], &Schema::default()).unwrap()
-            });
-            assert_eq!(do_readings_conflict(&left, &right), expected, "{quote}{reading}{quote}");
-        }
-    }
-}
-
-#[test]
 fn a_code_does_not_become_a_number() {
-    for field in ["02134", "007", "0999", "+4915100"] {
+    for field in ["02134", "007", "0999", "0930", "+4915100"] {
         assert_error(read_typed(build_value_csv(',', &[field]), PropertyType::Integer), &[field, "leading zero"]);
     }
-    let events = read_typed(build_value_csv(',', &["03", "+120", "0930"]), PropertyType::Integer).unwrap();
-    assert_eq!(get_values(&events), [3, 120, 930].map(Value::Integer));
+    let events = read_typed(build_value_csv(',', &["03", "+120"]), PropertyType::Integer).unwrap();
+    assert_eq!(get_values(&events), [3, 120].map(Value::Integer));
 }
 
 #[test]
@@ -424,8 +375,8 @@ fn distinct_columns_do_not_become_one_property() {
     let format_row =
         |name| format!("{{\"userId\":\"u\",\"timestamp\":1800000000,\"event_type\":\"buy\",\"{name}\":1}}\n");
     let text = format_row("Value ($)") + &format_row("Value (¥)");
-    assert_error(load(&text), &["Value ($)", "Value (¥)", "--rename"]);
-    assert_error(read_typed(&text, PropertyType::Integer), &["Value ($)", "Value (¥)", "--rename"]);
+    assert_eq!(list_names(&load(&text).unwrap().0), ["Value ($)", "Value (¥)"]);
+    assert_error(read_typed(&text, PropertyType::Integer), &["Value ($)", "unknown column"]);
     let [mut flat, nested] =
         ["order_total", "order.total"].map(|name| Schema::with_properties([(name, PropertyType::Integer)]).unwrap());
     assert!(add_new_properties(&mut flat, &nested.properties).unwrap_err().message.contains("--rename"));
@@ -538,173 +489,6 @@ fn an_unpaired_surrogate_is_reported_with_its_column() {
     assert_error(read_files(&[("0", text)], &schema), &["column \"page.title\"", "surrogate"]);
     let options = ReadOptions { renames: vec![("page.title".into(), String::new())], ..ReadOptions::default() };
     assert_eq!(load_with(text, &options).unwrap().1.len(), 1);
-}
-
-/// A type, a field, and another field of the same column that changes its reading.
-const OVERTURNED_READINGS: [(PropertyType, &str, &str); 4] = [
-    (PropertyType::Integer, "1.250", "12.750.000"),
-    (PropertyType::String, "120.0", "119.0.1"),
-    (PropertyType::String, "13/03/2026", "soon"),
-    (PropertyType::Decimal, "1.250", "\"3,5\""),
-];
-
-#[test]
-fn a_joined_survey_gives_separate_readers_the_readings_of_one_load() {
-    for (property_type, field, other_field) in OVERTURNED_READINGS {
-        let (schema, texts) =
-            (create_schema(property_type), [field, other_field].map(|field| build_value_csv(',', &[field])));
-        let expected = list_events(&read_files(&[("0", &texts[0]), ("1", &texts[1])], &schema).unwrap());
-        let mut inputs = texts.map(|text| open_bytes(text, &ReadOptions::default()));
-        let load_survey =
-            Input::join_part_surveys(inputs.iter().map(|input| input.encode_survey().unwrap()).collect()).unwrap();
-        for ((input, expected_event), expected_use) in inputs.iter_mut().zip(expected).zip([true, false]) {
-            let is_survey_used = input.detect_survey_use();
-            input.read_batches(&schema).unwrap().for_each(drop);
-            assert_eq!(is_survey_used.load(std::sync::atomic::Ordering::Relaxed), expected_use, "{field}");
-            input.set_load_survey(load_survey.clone()).unwrap();
-            assert_eq!(collect_events(input.read_batches(&schema).unwrap()).unwrap(), [expected_event]);
-        }
-    }
-}
-
-#[test]
-fn separate_readers_infer_the_types_of_one_load() {
-    for (other_field, expected_type) in [("1.234.567", PropertyType::Integer), ("1.5", PropertyType::Decimal)] {
-        let mut inputs =
-            ["1.234", other_field].map(|field| open_bytes(build_value_csv(';', &[field]), &ReadOptions::default()));
-        assert_eq!(inputs.each_ref().map(|input| input.do_types_need_load_survey().unwrap()), [true, false]);
-        let surveys = inputs.iter().map(|input| input.encode_survey().unwrap()).collect();
-        inputs[0].set_load_survey(Input::join_part_surveys(surveys).unwrap()).unwrap();
-        let evidence = inputs.map(|input| input.collect_type_evidence().unwrap());
-        assert_eq!(Input::join_type_evidence(&evidence).unwrap().0, create_schema(expected_type));
-    }
-}
-
-#[test]
-fn parts_conflict_only_if_one_overturns_a_reading_of_the_other() {
-    let has_conflict = |property_type, parts: [&[&str]; 2], options: &ReadOptions| {
-        let [left, right] = parts.map(|fields| {
-            Input::list_part_readings(
-                &[open_bytes(build_value_csv(',', fields), options)],
-                &create_schema(property_type),
-            )
-            .unwrap()
-        });
-        do_readings_conflict(&left, &right)
-    };
-    let default_options = ReadOptions::default();
-    for (property_type, field, other_field) in OVERTURNED_READINGS {
-        assert!(has_conflict(property_type, [&[field], &[field, other_field]], &default_options), "{field}");
-        assert!(!has_conflict(property_type, [&[field], &[field, ""]], &default_options), "{field}");
-    }
-    for parts in [[&["120.0"][..], &["17.2"]], [&["0.5"], &["\"3,5\""]], [&["1.250"], &["2"]]] {
-        assert!(!has_conflict(PropertyType::Decimal, parts, &default_options), "{parts:?}");
-    }
-    assert!(has_conflict(PropertyType::Decimal, [&["1.250", "0.5"], &["\"3,5\""]], &default_options));
-    for (field, expected) in [("13/03/2026", true), ("2026-03-13", false), ("NULL", false), ("soon", false)] {
-        assert_eq!(has_conflict(PropertyType::String, [&[field], &["TBD"]], &default_options), expected, "{field}");
-    }
-    let options = ReadOptions { float_labels: "text".parse().ok(), ..ReadOptions::default() };
-    assert!(has_conflict(PropertyType::String, [&["7.0"], &[""]], &default_options));
-    assert!(!has_conflict(PropertyType::String, [&["7.0"], &[""]], &options));
-    assert!(!has_conflict(PropertyType::String, [&["7.0", "7.1"], &[""]], &default_options));
-    assert!(has_conflict(PropertyType::String, [&["120.0"], &["119.0.1"]], &default_options));
-    assert!(!has_conflict(PropertyType::String, [&["120.0"], &["119.0.1"]], &options));
-}
-
-#[test]
-fn every_spelling_of_a_column_name_shares_its_evidence() {
-    for (property_type, field, other_field) in OVERTURNED_READINGS {
-        let read_events = |name: &str| {
-            let texts =
-                [("0", build_value_csv(',', &[field])), ("1", format!("{HEADER},{name}\n{KEYS},{other_field}\n"))];
-            list_events(&read_files(&texts, &create_schema(property_type)).unwrap())
-        };
-        assert_eq!(read_events("Value"), read_events("value"), "{field}");
-    }
-    let schema = Schema::with_properties([("value", PropertyType::String), ("Value", PropertyType::String)]).unwrap();
-    let batches = read_files(&[("0", format!("{HEADER},value,Value\n{KEYS},120.0,119.0.1\n"))], &schema).unwrap();
-    assert_eq!(get_values(&list_events(&batches)), [Value::String("120".into())]);
-}
-
-#[test]
-fn parts_conflict_whatever_their_headers_formats_and_other_columns() {
-    use PropertyType::{Decimal, String, Unknown};
-    let schema =
-        Schema::with_properties([("cost", Decimal), ("rate", Decimal), ("version", String), ("note", Unknown)])
-            .unwrap();
-    let build_csv = |columns: &str, fields: &str| format!("{HEADER},{columns}\n{KEYS},{fields}\n").into_bytes();
-    let build_dates = |first: &str, second: &str| format!("{HEADER}\nu,{first},buy\nu,{second},buy\n").into_bytes();
-    let build_ids = |name: &str, id: &str| format!("{name},timestamp,event_type\n{id},1800000000,buy\n").into_bytes();
-    let build_json = |cost: &str| {
-        format!(r#"{{"user_id":"u","timestamp":1800000000,"event_type":"buy","cost":"{cost}"}}"#).into_bytes()
-    };
-    let build_arrow = |cost: &str| encode_arrow(vec![("cost", Arc::new(StringArray::from(vec![cost])) as ArrayRef)]);
-    let cases = [
-        (build_csv("Cost", "\"3,5\""), build_csv("cost", "1.250"), true),
-        (build_ids("User ID", "7.1"), build_ids("user_id", "7.0"), true),
-        (build_csv("cost", "\"3,5\""), build_csv("cost,version", "1.250,1.5"), true),
-        (build_csv("cost", "\"3,5\""), build_csv("cost,rate", "1.250,1.5"), true),
-        (build_csv("cost", "3.5"), build_csv("cost,rate", "\"1,250\",\"1,5\""), true),
-        (build_csv("cost", "3.5"), build_csv("cost,rate", "1.250,1.5"), false),
-        (build_json("3,5"), build_json("1.250"), true),
-        (build_json("3.5"), build_json("1.250"), false),
-        (build_arrow("3,5"), build_arrow("1.250"), true),
-        (build_dates("13/03/2026", "03/04/2026"), build_dates("03/13/2026", "03/14/2026"), true),
-        (build_dates("13/03/2026", "03/04/2026"), build_dates("14/03/2026", "03/04/2026"), false),
-        (build_dates("13/03/2026", "03/03/2026"), build_dates("03/13/2026", "03/14/2026"), false),
-        (build_csv("note", "NULL"), build_csv("note", "soon"), true),
-        (build_csv("note", "NULL"), build_csv("note", "7"), false),
-        (build_csv("note", ""), build_csv("note", "soon"), false),
-        (build_csv("note", "NULL"), encode_arrow(vec![("note", Arc::new(StringArray::from(vec!["soon"])))]), true),
-    ];
-    for (index, (left, right, expected)) in cases.into_iter().enumerate() {
-        let [left, right] = [left, right]
-            .map(|bytes| Input::list_part_readings(&[open_bytes(bytes, &ReadOptions::default())], &schema).unwrap());
-        assert_eq!(do_readings_conflict(&left, &right), expected, "case {index}: {left:?} and {right:?}");
-    }
-}
-
-fn do_readings_conflict(left: &BTreeMap<String, String>, right: &BTreeMap<String, String>) -> bool {
-    left.iter().any(|(key, reading)| {
-        right.get(key).is_some_and(|other| other != reading && !other.is_empty() && !reading.is_empty())
-    })
-}
-
-/// Generates a CSV file in which few values are ambiguous or prove a reading.
-fn generate_part() -> impl Strategy<Value = String> {
-    let generate_field = |plain: &'static str, others: &'static [&'static str]| prop_oneof![2 => Just(plain), 1 => prop::sample::select(others)];
-    let generate_number = || generate_field("2", &["1.250", "1.250", "\"1,250\"", "1.5", "\"3,5\""]);
-    let row = [
-        generate_field("u", &["u", "7.0", "07"]),
-        generate_field("2026-03-01", &["13/03/2026", "03/13/2026", "03/04/2026"]),
-        generate_field("buy", &["click"]),
-        generate_number(),
-        generate_number(),
-        generate_field("", &["7.0", "7.0", "101.0", "1.5", "13/03/2026", "03/04/2026", "soon"]),
-    ];
-    let headers = ["user_id,timestamp,event_type,cost,rate,label", "User ID,Timestamp,Event Type,Cost,Rate,Label"];
-    (prop::sample::select(headers.to_vec()), prop::collection::vec(row, 1..3))
-        .prop_map(|(header, rows)| rows.iter().fold(format!("{header}\n"), |text, row| text + &row.join(",") + "\n"))
-}
-
-proptest! {
-    #![proptest_config(get_proptest_config(1500))]
-
-    #[test]
-    fn parts_without_a_conflict_have_the_events_of_one_load(texts in [generate_part(), generate_part()]) {
-        use PropertyType::{Decimal, String};
-        let schema = Schema::with_properties([("cost", Decimal), ("rate", Decimal), ("label", String)]).unwrap();
-        let [left, right] = texts.each_ref().map(|text| {
-            let inputs = [open_bytes(text, &ReadOptions::default())];
-            let events = collect_events(inputs[0].read_batches(&schema).unwrap()).ok()?;
-            Some((events, Input::list_part_readings(&inputs, &schema).unwrap()))
-        });
-        if let Some((left, right)) = left.zip(right).filter(|(left, right)| !do_readings_conflict(&left.1, &right.1)) {
-            let batches = read_files(&[("0", &texts[0]), ("1", &texts[1])], &schema).unwrap();
-            prop_assert_eq!([left.0, right.0].concat(), list_events(&batches));
-        }
-    }
 }
 
 #[test]

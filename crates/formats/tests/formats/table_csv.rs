@@ -48,8 +48,11 @@ fn stray_quotes_do_not_join_the_rows_of_a_table() {
 fn a_quoted_float_key_beside_text_ids_needs_an_option() {
     let text = "\"user_id\",\"plan\"\n\"7.0\",\"free\"\n\"07\",\"paid\"\n";
     assert_error(read_table(text, "user_id"), &["7.0", "--float-labels"]);
-    let options =
-        ReadOptions { table_key: Some("user_id".into()), float_labels: "text".parse().ok(), ..ReadOptions::default() };
+    let options = ReadOptions {
+        table_key: Some("user_id".into()),
+        parsing: userseq_model::ParseOptions { float_labels: "text".parse().ok(), ..Default::default() },
+        ..ReadOptions::default()
+    };
     let (_, rows) = load_with(text, &options).unwrap();
     assert_eq!(Vec::from_iter(rows.iter().map(|row| row.user_id.as_id().to_string())), ["7.0", "07"]);
 }
@@ -199,4 +202,14 @@ fn a_blank_file_is_no_table_in_any_encoding() {
 fn a_column_of_only_na_is_text_unless_the_writer_quotes_text() {
     assert_eq!(read_table("sku,region\na,NA\n", "sku").unwrap().1, [create_strings(["a", "NA"])]);
     assert_eq!(read_table("\"sku\",\"region\"\n\"a\",NA\n", "sku").unwrap().1, [["a".into(), Value::Null]]);
+}
+
+#[test]
+fn a_key_that_is_an_event_type_loses_its_spaces_unless_it_is_quoted() {
+    let options = ReadOptions { table_key: Some("event_type".into()), ..ReadOptions::default() };
+    let (_, events) = load_with("event_type,label\nclick ,a\n click,b\n\" view\",c\n", &options).unwrap();
+    assert_eq!(
+        Vec::from_iter(events.iter().map(|event| event.user_id.as_id().to_string())),
+        ["click", "click", " view"]
+    );
 }

@@ -1,6 +1,6 @@
 //! The spellings of timestamps.
 
-use userseq_formats::{DateOrder, ReadOptions, Result};
+use userseq_formats::{ReadOptions, Result};
 use userseq_model::format_timestamp;
 
 use crate::support::*;
@@ -93,7 +93,7 @@ fn other_rows_or_an_option_settle_the_date_order() {
     for texts in [&["01/02/2024"][..], &["01/02/2024", "13/02/2024", "02/13/2024"], &["24/03/13"]] {
         assert_error(read_default(texts), &["row 2", "--date-order"]);
     }
-    let options = ReadOptions { date_order: Some(DateOrder::MonthFirst), ..ReadOptions::default() };
+    let options = parse_options("date_order=mdy");
     assert_eq!(read_timestamps(&["1/2/24 9:30"], &options).unwrap(), ["2024-01-02T09:30:00Z"]);
     assert_error(read_timestamps(&["13/02/2024"], &options), &["--date-order"]);
 }

@@ -5,6 +5,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use serde::Deserialize;
 use userseq_api::{Commit, ReadReport};
+use userseq_model::ParseOptions;
 use userseq_service::BatchRequest;
 use utoipa::IntoParams;
 
@@ -27,7 +28,7 @@ pub(super) struct EventParameters {
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/events",
-    params(EventParameters, ("Idempotency-Key" = Option<String>, Header), ("Userseq-Offsets" = Option<String>, Header)),
+    params(EventParameters, ParseOptions, ("Idempotency-Key" = Option<String>, Header), ("Userseq-Offsets" = Option<String>, Header)),
     request_body(content(
         ("application/x-ndjson"),
         ("text/csv"),
@@ -41,10 +42,16 @@ pub(super) async fn commit_events(
     access: DatasetAccess,
     IdempotencyKey(idempotency_key): IdempotencyKey,
     QueryString(EventParameters { add_columns }): QueryString<EventParameters>,
+    QueryString(parse_options): QueryString<ParseOptions>,
     headers: HeaderMap,
     RequestBody(body): RequestBody,
 ) -> ApiResult<Json<ReadReport<Commit>>> {
-    let request = BatchRequest { idempotency_key, offsets: parse_offsets_header(&headers)?, adds_columns: add_columns };
+    let request = BatchRequest {
+        idempotency_key,
+        offsets: parse_offsets_header(&headers)?,
+        adds_columns: add_columns,
+        parse_options,
+    };
     let reply = api.writes.commit_batch(&access.principal, &access.name, request, body).await?;
     api.metrics.record_live_events(reply.outcome.event_count);
     Ok(Json(reply))

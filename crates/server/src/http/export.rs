@@ -1,6 +1,5 @@
 //! Streams one snapshot of a dataset as a file, and pins snapshots for exports in parts.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -9,7 +8,7 @@ use axum::response::Response;
 use serde::Deserialize;
 use userseq_api::{Pin, PinRenewal, PinRequest, parse_range};
 use userseq_formats::{EventWriter, WriteOptions};
-use userseq_model::{Error, PrecisionMap, RoundedRanges, Sequence};
+use userseq_model::{Error, Sequence};
 use userseq_service::{ExportPart, ExportRequest};
 use utoipa::IntoParams;
 
@@ -61,21 +60,9 @@ pub(super) async fn export_dataset(
     let columns = columns.map(|names| names.split(',').filter(|name| !name.is_empty()).map(str::to_owned).collect());
     let request = ExportRequest { part, property_count, range, matcher_json: events, columns };
     let (export, schema) = api.queries.export_events(&access.principal, &access.name, &request).await?;
-    let precision = api.node.catalog().get_state().get_identity_precision(api.node.get_dataset(&access.name).await?.id);
-    let ranges = match precision {
-        PrecisionMap::Partial(ranges) => ranges,
-        _ if precision.is_provisional() => RoundedRanges::create_unbounded().into(),
-        _ => Arc::default(),
-    };
     let output = PendingOutput::default();
-    let writer = EventWriter::with_rounded_ranges(
-        output.clone(),
-        format,
-        &schema,
-        WriteOptions { occurrence_column: occurrences },
-        &ranges,
-    )
-    .map_err(Error::from)?;
+    let writer = EventWriter::new(output.clone(), format, &schema, WriteOptions { occurrence_column: occurrences })
+        .map_err(Error::from)?;
     Ok(stream_export(&api, export, format, FileWriter::Events(writer), output))
 }
 

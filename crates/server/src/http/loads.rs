@@ -5,7 +5,7 @@ use axum::extract::State;
 use serde::Deserialize;
 use userseq_api::{Empty, FinishedPart, Load, LoadCommit, LoadList, LoadRequest, ReadReport, StagedSlice};
 use userseq_cluster::{CommitOptions, SliceAddress};
-use userseq_model::{ConflictPolicy, Error, MAX_TIMESTAMP, parse_timestamp};
+use userseq_model::{ConflictPolicy, Error, MAX_TIMESTAMP, ParseOptions, parse_timestamp};
 use utoipa::IntoParams;
 
 use super::ApiState;
@@ -92,6 +92,7 @@ pub(super) async fn begin_load(
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}/attempts/{attempt}/slices/{index}",
+    params(ParseOptions),
     request_body(content_type = "*/*"),
     responses((status = OK, body = ReadReport<StagedSlice>))
 )]
@@ -99,10 +100,11 @@ pub(super) async fn add_slice(
     State(api): ApiState,
     access: DatasetAccess,
     Path(SlicePath { load_id, part, attempt, index }): Path<SlicePath>,
+    QueryString(options): QueryString<ParseOptions>,
     RequestBody(body): RequestBody,
 ) -> ApiResult<Json<ReadReport<StagedSlice>>> {
     let address = SliceAddress { part, attempt, slice_index: index };
-    Ok(Json(api.writes.add_slice(&access.principal, &access.name, load_id, address, body).await?))
+    Ok(Json(api.writes.add_slice(&access.principal, &access.name, load_id, address, options, body).await?))
 }
 
 /// Records the 64-bit fingerprint of the input of a part, unless another one has the same low 32 bits.

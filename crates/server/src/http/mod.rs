@@ -19,6 +19,7 @@ mod metrics;
 mod objects;
 mod offsets;
 mod openapi;
+mod parse_settings;
 mod queries;
 mod reports;
 mod response_file;
@@ -133,6 +134,9 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(datasets::get_dataset))
         .routes(routes!(datasets::put_dataset))
         .routes(routes!(datasets::compact_dataset))
+        .routes(routes!(parse_settings::get_parse_settings))
+        .routes(routes!(parse_settings::patch_parse_settings))
+        .routes(routes!(parse_settings::record_part_settings))
         .routes(routes!(datasets::round_identities))
         .routes(routes!(deletions::delete_events))
         .routes(routes!(deletions::list_deletions))

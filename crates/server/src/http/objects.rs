@@ -1,7 +1,6 @@
 //! Parts of a bulk load that this node reads from object storage.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use axum::Json;
 use axum::extract::State;
@@ -51,6 +50,9 @@ pub(super) struct InferenceParameters {
     /// Returns what the object proves about the ambiguous values of its load instead. That is no stable interface either.
     #[serde(default)]
     survey: bool,
+    /// Returns the columns that the options name and the object lacks instead. That is no stable interface either.
+    #[serde(default)]
+    absent_columns: bool,
 }
 
 /// Infers the properties of a new dataset from one object.
@@ -64,7 +66,7 @@ pub(super) struct InferenceParameters {
 pub(super) async fn infer_definition(
     State(api): ApiState,
     access: DatasetAccess,
-    QueryString(InferenceParameters { evidence, survey }): QueryString<InferenceParameters>,
+    QueryString(InferenceParameters { evidence, survey, absent_columns }): QueryString<InferenceParameters>,
     JsonBody(request): JsonBody<ObjectInput>,
 ) -> ApiResult<Response> {
     let schema = match read_dataset(&api.node, access.authorize(Role::Write)?).await {
@@ -72,18 +74,19 @@ pub(super) async fn infer_definition(
         outcome => outcome?.schema.clone(),
     };
     let _slot = api.object_slots.acquire().await;
-    if survey {
+    if absent_columns {
+        let names = parse_settings(request.settings.clone()).map_err(Error::invalid_request)?.list_named_columns();
+        let input = open_object(&api, &access, request, &schema, 0).await?;
+        let absent_columns = api.environment.run_blocking(move || input.find_absent_columns(names)).await;
+        return Ok(Json(absent_columns.map_err(Error::from)?).into_response());
+    } else if survey {
         let input = open_object(&api, &access, request, &schema, 0).await?;
         let survey = api.environment.run_blocking(move || input.encode_survey()).await;
         return Ok(Json(survey.map_err(Error::from)?).into_response());
     }
     let infer_from = async |first_byte| {
         let input = open_object(&api, &access, request.clone(), &schema, first_byte).await?;
-        let lacks_survey = lacks_load_survey(&request);
         let infer = move || -> Result<Response> {
-            if lacks_survey && input.do_types_need_load_survey()? {
-                return Err(create_survey_conflict(input.name()));
-            }
             Ok(match evidence {
                 true => Json(input.collect_type_evidence()?).into_response(),
                 false => Json(DatasetDefinition::from_schema(&infer_schema(&[input])?)).into_response(),
@@ -131,9 +134,7 @@ async fn stage_object(
     (load_id, part): (u64, u32),
     request: ObjectInput,
 ) -> Result<ReadReport<FinishedPart>> {
-    let lacks_survey = lacks_load_survey(&request);
-    let mut input = open_object(api, access, request, &dataset.schema, 0).await?;
-    let survey_use = lacks_survey.then(|| input.detect_survey_use());
+    let input = open_object(api, access, request, &dataset.schema, 0).await?;
     let schema = dataset.schema.clone();
     let batches = api.environment.run_blocking(move || input.read_batches(&schema)).await;
     let mut batches = batches.map_err(Error::from)?.fuse().peekable();
@@ -142,14 +143,14 @@ async fn stage_object(
     loop {
         let group;
         (group, batches) = api.environment.run_blocking(move || (take_slice_batches(&mut batches), batches)).await;
-        if survey_use.as_ref().is_some_and(|is_used| is_used.load(Ordering::Relaxed)) {
-            return Err(create_survey_conflict(&format!("part {part}")));
-        }
         let group = group.map_err(Error::from)?;
         if group.is_empty() {
             break;
         }
         rounded_value_count += EventBatch::count_rounded_values(&group);
+        let part_attempt = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
+        let settings = EventBatch::join_parse_settings(&group)?;
+        api.writes.record_part_settings(&access.principal, &access.name, part_attempt, settings).await?;
         let slice = api.environment.run_blocking(move || Slice::from_load_batches(&group)).await;
         let slice = slice.map_err(Error::from)?.as_bytes().clone();
         let address = SliceAddress { part, attempt, slice_index: slice_count };
@@ -165,15 +166,6 @@ fn authorize_requester(access: &DatasetAccess) -> Result<Requester<'_>> {
     Ok(Requester { dataset: access.authorize(Role::Write)?, may_write_all_datasets })
 }
 
-fn lacks_load_survey(request: &ObjectInput) -> bool {
-    request.has_siblings && request.load_survey.is_none()
-}
-
-fn create_survey_conflict(subject: &str) -> Error {
-    let message = format!("{subject} has a value that other objects may settle; repeat it with load_survey");
-    Error::new(ErrorCode::Conflict, message)
-}
-
 async fn open_object(
     api: &Api,
     access: &DatasetAccess,
@@ -181,28 +173,28 @@ async fn open_object(
     schema: &Schema,
     first_byte: u64,
 ) -> Result<Input> {
-    let ObjectInput { object, settings, load_survey, .. } = request;
+    let ObjectInput { object, settings, has_siblings, load_settings } = request;
     let options = parse_settings(settings).map_err(Error::invalid_request)?.adapt_to_schema(schema);
     let bytes = api
         .objects
         .download_object(authorize_requester(access)?, &object, first_byte, || api.read_available_bytes())
         .await?;
     let mut input = Input::from_named_bytes(&object.url, bytes, &options)?;
-    load_survey.map_or(Ok(()), |survey| input.set_load_survey(survey))?;
+    if has_siblings || load_settings.is_some() {
+        input.set_load_settings(load_settings);
+    }
     Ok(input)
 }
 
 fn parse_settings(settings: ReadSettings) -> Result<ReadOptions, String> {
     Ok(ReadOptions {
+        parsing: settings.get_parse_options(),
         renames: settings.renames,
         header: settings.header,
         event_type: settings.event_type,
-        date_order: settings.date_order.as_deref().map(str::parse).transpose()?,
-        decimal_separator: settings.decimal_separator.as_deref().map(str::parse).transpose()?,
         timezone: settings.timezone.as_deref().map(TimeZone::get).transpose().map_err(|error| error.to_string())?,
         quoting: settings.quoting.as_deref().map(str::parse).transpose()?,
         user_id_columns: settings.user_id_columns.clone(),
-        float_labels: settings.float_labels.as_deref().map(str::parse).transpose()?,
         null_text_partitions: settings.null_text_partitions,
         ..ReadOptions::default()
     })

@@ -7,7 +7,10 @@ use userseq_api::{Commit, ReadReport};
 use userseq_catalog::Dataset;
 use userseq_cluster::BatchKey;
 use userseq_formats::{Body, Format};
-use userseq_model::{ErrorCode, EventBatch, OffsetUpdate, Principal, PropertyType, Result, Role, count_conflicts};
+use userseq_model::{
+    DateLabels, ErrorCode, EventBatch, FloatLabels, OffsetUpdate, ParseOptions, Principal, PropertyType, Result, Role,
+    count_conflicts,
+};
 
 use super::WriteService;
 use super::new_columns::find_new_columns;
@@ -22,6 +25,8 @@ pub struct BatchRequest {
     pub offsets: Option<OffsetUpdate>,
     /// Adds the columns that the dataset lacks in every spelling of their names.
     pub adds_columns: bool,
+    /// Overrides the dataset's parse settings.
+    pub parse_options: ParseOptions,
 }
 
 /// A request, and its body.
@@ -70,7 +75,8 @@ impl WriteService {
         batch: &LiveBatch,
     ) -> Result<ReadReport<Commit>> {
         let ticket = self.node.issue_ingest_ticket()?;
-        let (body, key, mut reply) = self.parse_batch(Arc::clone(&extended_dataset), batch).await?;
+        let (body, key, mut reply) =
+            self.parse_batch(Arc::clone(&extended_dataset), batch, batch.request.parse_options).await?;
         if body.has_provisional_column {
             self.node.confirm_schema(&dataset, None).await?;
         }
@@ -85,6 +91,7 @@ impl WriteService {
         &self,
         dataset: Arc<Dataset>,
         batch: &LiveBatch,
+        options: ParseOptions,
     ) -> Result<(Body, Option<BatchKey>, ReadReport<Commit>)> {
         let key = batch.request.idempotency_key.clone();
         let inspect = move |body: &Body| {
@@ -94,7 +101,7 @@ impl WriteService {
             (key.map(|text| BatchKey { text, body_hash: body.hash_bytes() }), reply)
         };
         let (body, (key, reply)) =
-            self.parse_with_schema(dataset, None, batch.format, batch.bytes.clone(), inspect).await?;
+            self.parse_with_schema(dataset, None, (batch.format, options), batch.bytes.clone(), inspect).await?;
         Ok((body, key, reply))
     }
 
@@ -107,7 +114,9 @@ impl WriteService {
         let mut dataset = Arc::unwrap_or_clone(self.node.get_dataset(name).await?);
         dataset.schema.properties.iter_mut().for_each(|property| property.property_type = PropertyType::String);
         let dataset = Arc::new(dataset);
-        let (key, mut reply) = match self.parse_batch(Arc::clone(&dataset), batch).await {
+        let (float_labels, date_labels) = (Some(FloatLabels::Verbatim), Some(DateLabels::Text));
+        let options = ParseOptions { float_labels, date_labels, ..batch.request.parse_options };
+        let (key, mut reply) = match self.parse_batch(Arc::clone(&dataset), batch, options).await {
             Ok((_, Some(key), reply)) => (key, reply),
             Err(error) if error.code != ErrorCode::InvalidRequest => return Err(error),
             _ => return Ok(None),

@@ -24,14 +24,14 @@ impl WriteService {
     ) -> Result<userseq_api::Dataset> {
         authorize_dataset(principal, Role::Write, name)?;
         let (catalog, definition) = (self.node.catalog(), convert_definition(name, definition));
-        let key = key.bind(&definition);
+        let key = key.bind(&(&definition.definition, &definition.settings));
         catalog.check_ready()?;
         loop {
             let command = match matches_spellings {
                 true => {
                     self.build_extension(catalog.get_state().datasets.get(name).cloned(), definition.clone()).await?
                 }
-                false => ExtendDataset { definition: definition.clone(), is_provisional: false, known_names: None },
+                false => definition.clone(),
             };
             match self.node.extend_dataset_once(key, command).await {
                 // The local state now has the properties that were added meanwhile.
@@ -45,22 +45,25 @@ impl WriteService {
     pub(super) async fn build_extension(
         &self,
         dataset: Option<Arc<Dataset>>,
-        definition: PutDataset,
+        definition: ExtendDataset,
     ) -> Result<ExtendDataset> {
         self.environment.run_blocking_at(JobPriority::Feed, move || compare_names(dataset.as_deref(), definition)).await
     }
 }
 
 /// The blocking part of [`WriteService::build_extension`].
-pub(super) fn compare_names(dataset: Option<&Dataset>, mut definition: PutDataset) -> Result<ExtendDataset> {
+pub(super) fn compare_names(dataset: Option<&Dataset>, mut command: ExtendDataset) -> Result<ExtendDataset> {
+    let definition = &mut command.definition;
     let mut schema = dataset.map(|dataset| dataset.schema.clone()).unwrap_or_default();
     let known_names = Some(schema.properties.iter().map(|property| property.name.clone()).collect());
     add_new_properties(&mut schema, &definition.properties)?;
     definition.properties.retain(|property| schema.find_property(&property.name).is_some());
-    Ok(ExtendDataset { definition, is_provisional: false, known_names })
+    Ok(ExtendDataset { known_names, ..command })
 }
 
-pub(super) fn convert_definition(name: &str, definition: DatasetDefinition) -> PutDataset {
+pub(super) fn convert_definition(name: &str, definition: DatasetDefinition) -> ExtendDataset {
     let properties = definition.properties.into_iter().map(|(name, property_type)| Property { name, property_type });
-    PutDataset { name: name.to_owned(), properties: properties.collect(), event_order: definition.event_order }
+    let command =
+        PutDataset { name: name.to_owned(), properties: properties.collect(), event_order: definition.event_order };
+    ExtendDataset { settings: definition.parsing.into(), ..command.into() }
 }

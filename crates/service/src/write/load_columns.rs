@@ -7,19 +7,18 @@ use userseq_catalog::{
     create_schema_conflict,
 };
 use userseq_cluster::{CommitOptions, LoadReceipt};
-use userseq_formats::is_same_name;
-use userseq_model::{Property, Result};
+use userseq_model::{ParseSettings, Property, Result};
 
 use super::WriteService;
 
 impl WriteService {
     /// Creates a provisional dataset from `definition`. If the dataset exists, it only checks that it could be extended so.
-    pub(super) async fn create_or_check_dataset(&self, definition: &PutDataset) -> Result<()> {
+    pub(super) async fn create_or_check_dataset(&self, definition: &ExtendDataset) -> Result<()> {
         let catalog = self.node.catalog();
         catalog.check_ready()?;
         loop {
             let state = catalog.read_linearizable().await?;
-            let dataset = state.datasets.get(&definition.name).cloned();
+            let dataset = state.datasets.get(&definition.definition.name).cloned();
             let command = self.build_extension(dataset.clone(), definition.clone()).await?;
             let command = ExtendDataset { is_provisional: true, ..command };
             let outcome = match dataset {
@@ -33,9 +32,14 @@ impl WriteService {
         }
     }
 
-    /// Adds `properties` to the schema of an uncommitted load, except those that it has under another spelling. Fails if the
-    /// dataset has gained another spelling of a property that the load added before.
-    pub(super) async fn extend_load(&self, load_id: LoadId, properties: &[Property]) -> Result<()> {
+    /// Adds `settings` and `properties` to an uncommitted load, except those that it has under another spelling. Fails if
+    /// the dataset has gained another spelling of a property that the load added before.
+    pub(super) async fn extend_load(
+        &self,
+        load_id: LoadId,
+        properties: &[Property],
+        settings: &ParseSettings,
+    ) -> Result<()> {
         let catalog = self.node.catalog();
         loop {
             let state = catalog.get_state();
@@ -47,7 +51,7 @@ impl WriteService {
             let choose_names = |dataset: &Arc<userseq_catalog::Dataset>, properties: &[Property]| {
                 let definition =
                     PutDataset { name: dataset.name.clone(), properties: properties.to_vec(), event_order: None };
-                self.build_extension(Some(Arc::clone(dataset)), definition)
+                self.build_extension(Some(Arc::clone(dataset)), definition.into())
             };
             let has_uncompared_properties = state.has_uncompared_properties(load_id);
             if has_uncompared_properties {
@@ -56,24 +60,20 @@ impl WriteService {
                 let outcome = choose_names(committed_dataset, earlier).await;
                 let kept =
                     outcome.map_err(|error| create_schema_conflict(load_id, &error.message))?.definition.properties;
-                // The column of such a property would fill the dataset's from now on.
-                let has_moved_column = |Property { name, .. }: &Property| {
-                    let Some(source) = state.find_source_column(dataset.id, name) else { return false };
-                    let mut others = committed_dataset.schema.properties.iter().filter(|other| other.name != *name);
-                    others.any(|other| is_same_name(&other.name, &source.name))
-                };
-                let is_respelled = |property: &&Property| !kept.contains(property) || has_moved_column(property);
-                if let Some(Property { name, .. }) = earlier.iter().find(is_respelled) {
+                if let Some(Property { name, .. }) = earlier.iter().find(|property| !kept.contains(property)) {
                     return Err(create_schema_conflict(load_id, &format!("property {name:?} has another spelling")));
                 }
             }
             let mut properties = choose_names(&dataset, properties).await?.definition.properties;
             properties.retain(|property| !dataset.schema.properties.contains(property));
-            if properties.is_empty() && !has_uncompared_properties {
+            if properties.is_empty() && !has_uncompared_properties && !dataset.schema.parsing.clone().merge(settings)? {
                 return Ok(());
             }
             let known_names = dataset.schema.properties.iter().map(|property| property.name.clone()).collect();
-            match catalog.propose(ExtendLoad { load_id, properties, known_names }).await {
+            match catalog
+                .propose(ExtendLoad { load_id, properties, known_names, settings: settings.clone().into() })
+                .await
+            {
                 // The local state now has the properties that were added meanwhile.
                 Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
                 outcome => return Ok(outcome?),
@@ -85,7 +85,7 @@ impl WriteService {
     pub(super) async fn commit_with_columns(&self, load_id: LoadId, options: CommitOptions) -> Result<LoadReceipt> {
         let compare_names = || async {
             if self.node.catalog().get_state().has_uncompared_properties(load_id) {
-                self.extend_load(load_id, &[]).await?;
+                self.extend_load(load_id, &[], &ParseSettings::default()).await?;
             }
             Ok(())
         };

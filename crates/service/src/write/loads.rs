@@ -5,7 +5,7 @@ use std::sync::Arc;
 use userseq_api::{
     FinishedPart, Load, LoadCommit, LoadCounts, LoadList, LoadRequest, LoadSummary, TableDefinition, parse_range,
 };
-use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart, LoadStatus, PutDataset, Replacement};
+use userseq_catalog::{CatalogState, Dataset, ExtendDataset, LoadId, LoadPart, LoadStatus, Replacement};
 use userseq_cluster::{CommitOptions, LoadHandle, LoadReceipt};
 use userseq_formats::limits::MAX_COLUMN_COUNT;
 use userseq_formats::name_header_properties;
@@ -63,19 +63,19 @@ impl WriteService {
             LoadRequest { table: None, dataset, header, fingerprint, replace, base_load_id } => {
                 let replaced_range = replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
                 let replaced_range = replaced_range.map_err(|error| error.with_context("replace"))?;
-                let mut properties = Vec::new();
+                let mut extension = None;
                 if let Some(definition) = dataset {
                     let definition = self.name_properties(convert_definition(name, definition), header).await?;
                     self.create_or_check_dataset(&definition).await?;
-                    properties = definition.properties;
+                    extension = Some(definition);
                 }
                 self.node.begin_range_scan_for_load(name).await?;
                 let load = self
                     .node
                     .begin_load_with_base(name, idempotency_key, fingerprint, replaced_range, base_load_id)
                     .await?;
-                if !properties.is_empty() {
-                    self.extend_load(LoadId(load.load_id), &properties).await?;
+                if let Some(ExtendDataset { definition, settings, .. }) = extension {
+                    self.extend_load(LoadId(load.load_id), &definition.properties, &settings).await?;
                 }
                 load
             }
@@ -92,21 +92,23 @@ impl WriteService {
     fn describe_load(&self, load: LoadHandle) -> Load {
         let committed = load.committed.map(convert_receipt);
         let state = self.node.catalog().get_state();
-        let properties = state.list_pending_load_properties(LoadId(load.load_id)).into_iter();
+        let properties = state.list_load_properties(LoadId(load.load_id)).iter();
         Load {
             load_id: load.load_id,
             finished_parts: load.finished_parts,
             finished_attempts: load.finished_attempts,
             committed,
             properties: properties.map(|property| (property.name.clone(), property.property_type)).collect(),
+            parsing: state.get_load_settings(LoadId(load.load_id)),
             replaced_snapshot: load.replaced_snapshot.map(|sequence| sequence.0),
             replace: load.replaced_range.as_ref().map(Into::into),
         }
     }
 
-    /// With a `header`, replaces the properties of `definition`, which are its columns, by those that the dataset lacks for them.
-    async fn name_properties(&self, definition: PutDataset, header: Option<Vec<String>>) -> Result<PutDataset> {
-        let Some(header) = header else { return Ok(definition) };
+    /// With a `header`, replaces the properties of `command`, which are its columns, by those that the dataset lacks for them.
+    async fn name_properties(&self, mut command: ExtendDataset, header: Option<Vec<String>>) -> Result<ExtendDataset> {
+        let Some(header) = header else { return Ok(command) };
+        let definition = &command.definition;
         let column_count = header.len().max(definition.properties.len());
         if column_count > MAX_COLUMN_COUNT {
             let message = format!("{column_count} columns exceed the limit of {MAX_COLUMN_COUNT}");
@@ -114,11 +116,13 @@ impl WriteService {
         }
         let state = self.node.catalog().read_linearizable().await?;
         let schema = state.datasets.get(&definition.name).map(|dataset| dataset.schema.clone()).unwrap_or_default();
-        let rename = move || PutDataset {
-            properties: name_header_properties(&definition.properties, &header, &schema),
-            ..definition
+        let rename = move || {
+            let named = name_header_properties(&command.definition.properties, &header, &schema)?;
+            command.settings.merge(&named.parsing)?;
+            command.definition.properties = named.properties;
+            Ok(command)
         };
-        Ok(self.environment.run_blocking(rename).await)
+        self.environment.run_blocking(rename).await
     }
 
     /// Records the 64-bit fingerprint of the input of a part, unless another one has the same low 32 bits.

@@ -6,6 +6,7 @@ mod deletions;
 mod load_columns;
 mod loads;
 mod new_columns;
+mod parse_settings;
 mod parser;
 mod slices;
 mod tables;

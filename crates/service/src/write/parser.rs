@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use userseq_catalog::{Dataset, PartAttempt};
 use userseq_formats::{Body, BodyBudget, Format, find_table_key_type};
-use userseq_model::{IdentityPrecision, OccurrenceCounter, PrecisionMap, Result};
+use userseq_model::{IdentityPrecision, OccurrenceCounter, ParseOptions, PrecisionMap, Result};
 use userseq_runtime::JobPriority;
 
 use super::WriteService;
@@ -38,7 +38,7 @@ impl WriteService {
         &self,
         dataset: Arc<Dataset>,
         part: Option<PartAttempt>,
-        format: Format,
+        (format, options): (Format, ParseOptions),
         bytes: Bytes,
         inspect: impl FnOnce(&Body) -> T + Send + 'static,
     ) -> Result<(Body, T)> {
@@ -64,7 +64,7 @@ impl WriteService {
                 Some((key, key_type)) => {
                     budget.read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?.1
                 }
-                None => budget.read_body(bytes, format, &dataset.schema)?,
+                None => budget.read_body_with_options(bytes, format, &dataset.schema, options)?,
             };
             Ok(match part.is_none() && precision.needs_ranges(&body.batches) {
                 true => ControlFlow::Continue((body, finish)),

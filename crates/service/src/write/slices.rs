@@ -6,7 +6,7 @@ use userseq_api::{ReadReport, SLICE_CONTENT_TYPE, StagedSlice};
 use userseq_catalog::{Dataset, LoadId, PartAttempt};
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Body, BodyBudget, find_table_key_type};
-use userseq_model::{Error, ErrorCode, EventBatch, Principal, PropertyType, Result};
+use userseq_model::{Error, ErrorCode, EventBatch, ParseOptions, Principal, PropertyType, Result};
 use userseq_storage::{Slice, StorageError};
 
 use super::WriteService;
@@ -20,6 +20,7 @@ impl WriteService {
         name: &str,
         load_id: u64,
         address: SliceAddress,
+        options: ParseOptions,
         body: Upload,
     ) -> Result<ReadReport<StagedSlice>> {
         self.authorize_load(principal, name, load_id).await?;
@@ -39,12 +40,15 @@ impl WriteService {
         };
         let part = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
         let parse_and_stage = |dataset| async move {
-            let (body, (slice, rounded_value_count)) =
-                self.parse_with_schema(Arc::clone(&dataset), Some(part), format, bytes.clone(), encode).await?;
+            let (body, (slice, rounded_value_count)) = self
+                .parse_with_schema(Arc::clone(&dataset), Some(part), (format, options), bytes.clone(), encode)
+                .await?;
+            let settings = EventBatch::join_parse_settings(&body.batches)?;
             drop(body.batches);
             if body.has_provisional_column {
                 self.node.confirm_schema(&dataset, Some(part)).await?;
             }
+            self.record_part_settings(principal, name, part, settings).await?;
             stage(dataset, slice?, rounded_value_count).await
         };
         let error = match self.node.retry_if_load_schema_changed(part, parse_and_stage).await {
@@ -60,7 +64,8 @@ impl WriteService {
             drop(body.batches);
             stage(Arc::clone(dataset), slice?, rounded_value_count).await
         };
-        let parsed = self.parse_with_schema(Arc::clone(dataset), Some(part), format, bytes.clone(), encode).await;
+        let parsed =
+            self.parse_with_schema(Arc::clone(dataset), Some(part), (format, options), bytes.clone(), encode).await;
         let mut outcome = stage_repeat(parsed).await;
         // The keys of a table follow a property of its owner, which may have been absent or narrower. The recorded hash of the
         // slice shows which.

@@ -8,7 +8,6 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::future::OptionFuture;
 use tokio::net::TcpListener;
-use userseq_formats::ReadOptions;
 
 use crate::connection::{ClientArguments, wait_until_visible};
 use crate::inputs::{InputArguments, count_cores};
@@ -57,7 +56,7 @@ pub struct ConsumeArguments {
 impl ConsumeArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         ensure!(!self.input.has_rejected_rows(), "--rejected-rows applies to files; use --dead-letter-topic");
-        let options = ReadOptions { has_independent_rows: true, ..self.input.create_read_options()? };
+        let options = self.input.create_read_options()?;
         ensure!(options.header.is_none(), "--header applies to CSV files, and messages are JSON");
         ensure!(self.dead_letter_topic.as_ref() != Some(&self.topic), "--dead-letter-topic must differ from --topic");
         let config = create_client_config(&self.brokers, self.kafka_config.as_deref())?;

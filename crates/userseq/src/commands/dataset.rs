@@ -6,6 +6,7 @@ use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
 use userseq_model::{MICROS_PER_SECOND, PropertyType, format_duration};
 
 use super::deletion::{DropArguments, TimeToLiveArguments};
+use super::parse_settings::ParsingArguments;
 use crate::connection::ClientArguments;
 use crate::output::{OutputFormat, print_json, print_outcome, print_text};
 use crate::progress::start_spinner;
@@ -26,6 +27,8 @@ pub enum DatasetCommand {
         #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
         event_order: Option<Vec<String>>,
     },
+    /// Show or change how a dataset's input is parsed, and its column aliases
+    Parsing(ParsingArguments),
     /// Fold a dataset's delta into its base now, instead of waiting for background compaction
     Compact {
         /// The name of the dataset
@@ -53,7 +56,11 @@ impl DatasetCommand {
                 }
             }
             Self::Put { dataset, properties, event_order } => {
-                let definition = DatasetDefinition { properties: properties.into_iter().collect(), event_order };
+                let definition = DatasetDefinition {
+                    properties: properties.into_iter().collect(),
+                    event_order,
+                    ..Default::default()
+                };
                 let dataset = arguments.create_writer()?.put_dataset(&dataset, &definition).await?;
                 match arguments.format {
                     OutputFormat::Json => print_json(&dataset),
@@ -61,6 +68,7 @@ impl DatasetCommand {
                 }
             }
             Self::TimeToLive(command) => command.run(arguments).await,
+            Self::Parsing(command) => command.run(arguments).await,
             Self::Drop(command) => command.run(arguments).await,
             Self::Compact { dataset } => {
                 let spinner = start_spinner("Compacting");

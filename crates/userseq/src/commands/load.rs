@@ -8,7 +8,7 @@ use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ReadReport};
 use userseq_formats::{Input, ReadOptions, check_inputs, describe_null_words, open_inputs};
 use userseq_loader::Loader;
-use userseq_model::{ErrorCode, EventSelection, RoundedRanges, Schema, Timestamp};
+use userseq_model::{EventSelection, Schema, Timestamp};
 
 use super::export::print_warning;
 use super::load_objects::{ObjectLoad, find_object_urls};
@@ -113,7 +113,6 @@ impl LoadArguments {
         let schema = self.choose_schema(existing_schema.clone(), &inputs)?;
         let fingerprint = self.idempotency_key.as_ref().map(|_| fingerprint_inputs(&inputs, &self.input));
         let fingerprint = fingerprint.transpose()?;
-        let ranges = Input::find_rounded_ranges(&inputs, &schema)?;
         let part = self.source.read_part(inputs, &schema).await?;
         let definition = DatasetDefinition::from_schema(&schema);
         let definition =
@@ -126,10 +125,7 @@ impl LoadArguments {
         }
         let loader = Loader { client, dataset: &self.dataset, load_id: load.load_id };
         let upload = part.upload(&loader, 0, fingerprint, || self.input.report_rejected_rows(&options));
-        let stage_events = async {
-            offer_rounded_ranges(client, &self.dataset, &ranges).await?;
-            Ok(upload.await?.rounded_value_count)
-        };
+        let stage_events = async { Ok(upload.await?.rounded_value_count) };
         complete_load(&loader, self.conflicts.on_conflict, false, stage_events).await
     }
 
@@ -166,16 +162,5 @@ impl LoadArguments {
         }
         ensure!(report.problem_count == 0, "the files have {} problems", report.problem_count);
         Ok(())
-    }
-}
-
-/// Gives `ranges` to a dataset that has none, unless it has had a write.
-async fn offer_rounded_ranges(client: &Client, dataset: &str, ranges: &RoundedRanges) -> Result<()> {
-    if ranges.is_empty() || client.get_dataset(dataset).await?.has_rounded_identities {
-        return Ok(());
-    }
-    match client.round_identities(dataset, ranges).await {
-        Err(error) if error.code() != Some(ErrorCode::InvalidRequest) => Err(error.into()),
-        _ => Ok(()),
     }
 }

@@ -6,17 +6,18 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
+use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, Load, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings};
-use userseq_client::{Client, ClientError};
-use userseq_formats::{Input, find_earlier_name};
+use userseq_formats::{Input, ReadOptions, extend_schema};
 use userseq_loader::Loader;
-use userseq_model::{ConflictPolicy, ErrorCode, Property, PropertyType, Schema};
+use userseq_model::{ConflictPolicy, ErrorCode, Schema};
 use userseq_s3::S3Url;
 
 use super::export::print_warning;
 use super::replacement::LoadOpener;
 use crate::connection::{ClientArguments, find_schema};
 use crate::fingerprint::fingerprint_value;
+use crate::inputs::{assign_types, has_untyped_property};
 use crate::progress::start_bar;
 use crate::upload::complete_load;
 
@@ -47,20 +48,20 @@ pub struct ObjectLoad<'a> {
 impl ObjectLoad<'_> {
     pub async fn run(self, client: &Client, arguments: &ClientArguments) -> Result<ReadReport<LoadCommit>> {
         let inputs = self.list_inputs(client).await?;
-        let mut definition = match find_schema(client, self.dataset).await? {
-            Some(mut schema) if self.adds_columns || schema.properties.iter().any(is_untyped) => {
-                let inferred = self.infer_schema(client, &inputs, &schema, arguments).await?.properties;
+        self.check_named_columns(client, &inputs).await?;
+        let schema = match find_schema(client, self.dataset).await? {
+            Some(mut schema) if self.adds_columns || has_untyped_property(&schema) => {
+                let inferred = self.infer_schema(client, &inputs, &schema, arguments).await?;
                 assign_types(&mut schema, &inferred);
                 if self.adds_columns {
-                    userseq_formats::add_new_properties(&mut schema, &inferred)?;
+                    extend_schema(&mut schema, &inferred)?;
                 }
-                DatasetDefinition::from_schema(&schema)
+                schema
             }
-            Some(schema) => DatasetDefinition::from_schema(&schema),
-            None => DatasetDefinition::from_schema(
-                &self.infer_schema(client, &inputs, &Schema::default(), arguments).await?,
-            ),
+            Some(schema) => schema,
+            None => self.infer_schema(client, &inputs, &Schema::default(), arguments).await?,
         };
+        let mut definition = DatasetDefinition::from_schema(&schema);
         definition.event_order = self.event_order.clone().or(definition.event_order);
         // The fingerprint discards the parts of an earlier run if its listing, which numbered them, was another.
         let fingerprint = Some(fingerprint_value(&inputs)?);
@@ -70,67 +71,71 @@ impl ObjectLoad<'_> {
             return Ok(ReadReport { outcome: commit, rounded_value_count: 0 });
         }
         let loader = Loader { client, dataset: self.dataset, load_id: load.load_id };
-        let upload = self.load_objects(client, &load, &inputs, arguments);
+        let upload = self.load_objects(client, &load, &inputs, &schema, arguments);
         complete_load(&loader, self.on_conflict, self.idempotency_key.is_some(), upload).await
     }
 
-    /// Finishes the parts that `load` lacks, and returns their number of rounded values.
+    /// Returns the options that this process needs. The nodes apply the others.
+    fn create_options(&self) -> ReadOptions {
+        let ReadSettings { renames, user_id_columns, .. } = self.settings.clone();
+        ReadOptions { renames, user_id_columns, parsing: self.settings.get_parse_options(), ..ReadOptions::default() }
+    }
+
+    /// Fails if an option names a column that none of `inputs` has. The first one usually has them all.
+    async fn check_named_columns(&self, client: &Client, inputs: &[ObjectInput]) -> Result<()> {
+        let (options, mut remaining_inputs) = (self.create_options(), inputs.iter());
+        let mut columns = options.list_named_columns();
+        while !columns.is_empty()
+            && let Some(input) = remaining_inputs.next()
+        {
+            let absent_columns = client.find_absent_columns(self.dataset, input).await?;
+            columns.retain(|column| absent_columns.contains(column));
+        }
+        Ok(options.check_absent_columns("the objects", &columns)?)
+    }
+
+    /// Finishes the parts that `load` lacks, and returns their number of rounded values. Once an object needs a setting
+    /// that `schema` lacks and other rows decide, all `inputs` are surveyed for it.
     async fn load_objects(
         &self,
         client: &Client,
         load: &Load,
         inputs: &[ObjectInput],
+        schema: &Schema,
         arguments: &ClientArguments,
     ) -> Result<u64> {
-        let load_object = async |client: &Client, part, input: &ObjectInput| {
-            if load.finished_parts.binary_search(&part).is_ok() {
-                return Ok(0);
-            }
-            Ok(client.load_object(self.dataset, load.load_id, part, input).await?.rounded_value_count)
-        };
-        Ok(self.distribute_with_survey("Loading", client, inputs, arguments, load_object).await?.into_iter().sum())
-    }
-
-    /// Like [`Self::distribute_objects`]. Once an object has a value that other rows settle, all `inputs` are surveyed,
-    /// and the remaining ones are processed with the result.
-    async fn distribute_with_survey<T: Clone>(
-        &self,
-        label: &'static str,
-        client: &Client,
-        inputs: &[ObjectInput],
-        arguments: &ClientArguments,
-        process: impl AsyncFn(&Client, u32, &ObjectInput) -> Result<T, ClientError>,
-    ) -> Result<Vec<T>> {
         let needs_survey = AtomicBool::new(false);
-        let process_without_survey = async |client: &Client, part, input: &ObjectInput| {
-            if needs_survey.load(Ordering::Relaxed) {
+        let load_without_survey = async |client: &Client, part, input: &ObjectInput| {
+            if load.finished_parts.binary_search(&part).is_ok() {
+                return Ok(Some(0));
+            } else if needs_survey.load(Ordering::Relaxed) {
                 return Ok(None);
             }
             let input = ObjectInput { has_siblings: inputs.len() > 1, ..input.clone() };
-            match process(client, part, &input).await {
+            match client.load_object(self.dataset, load.load_id, part, &input).await {
                 Err(error) if input.has_siblings && error.code() == Some(ErrorCode::Conflict) => {
                     needs_survey.store(true, Ordering::Relaxed);
                     Ok(None)
                 }
-                outcome => Ok(Some(outcome?)),
+                outcome => Ok(Some(outcome?.rounded_value_count)),
             }
         };
-        let results = self.distribute_objects(label, client, inputs, arguments, process_without_survey).await?;
+        let counts = self.distribute_objects("Loading", client, inputs, arguments, load_without_survey).await?;
         if !needs_survey.into_inner() {
-            return Ok(results.into_iter().flatten().collect());
+            return Ok(counts.into_iter().flatten().sum());
         }
         let survey =
             async |client: &Client, _, input: &ObjectInput| Ok(client.survey_object(self.dataset, input).await?);
-        let surveys = self.distribute_objects("Settling ambiguous values", client, inputs, arguments, survey).await?;
-        let load_survey = Some(Input::join_part_surveys(surveys)?);
-        let process_with_survey = async |client: &Client, part, input: &ObjectInput| {
-            if let Some(result) = &results[part as usize] {
-                return Ok(result.clone());
+        let surveys = self.distribute_objects("Inferring settings", client, inputs, arguments, survey).await?;
+        let load_settings = Some(Input::infer_load_settings(surveys, schema, &self.create_options())?);
+        let load_with_survey = async |client: &Client, part, input: &ObjectInput| {
+            if let Some(count) = counts[part as usize] {
+                return Ok(count);
             }
-            let input = ObjectInput { load_survey: load_survey.clone(), ..input.clone() };
-            Ok(process(client, part, &input).await?)
+            let input = ObjectInput { load_settings: load_settings.clone(), ..input.clone() };
+            Ok(client.load_object(self.dataset, load.load_id, part, &input).await?.rounded_value_count)
         };
-        self.distribute_objects(label, client, inputs, arguments, process_with_survey).await
+        Ok(self.distribute_objects("Loading", client, inputs, arguments, load_with_survey).await?.into_iter().sum())
     }
 
     /// Returns each object of the locations once, in their order.
@@ -144,7 +149,7 @@ impl ObjectLoad<'_> {
         let settings = ReadSettings { null_text_partitions, ..self.settings.clone() };
         Ok(objects
             .into_iter()
-            .map(|object| ObjectInput { object, settings: settings.clone(), has_siblings: false, load_survey: None })
+            .map(|object| ObjectInput { object, settings: settings.clone(), has_siblings: false, load_settings: None })
             .collect())
     }
 
@@ -156,11 +161,11 @@ impl ObjectLoad<'_> {
         existing_schema: &Schema,
         arguments: &ClientArguments,
     ) -> Result<Schema> {
-        let collect =
-            async |client: &Client, _, input: &ObjectInput| client.collect_type_evidence(self.dataset, input).await;
-        let evidence =
-            self.distribute_with_survey("Inferring column types", client, inputs, arguments, collect).await?;
-        let (schema, notes) = Input::join_type_evidence_for_schema(&evidence, existing_schema)?;
+        let collect = async |client: &Client, _, input: &ObjectInput| {
+            Ok(client.collect_type_evidence(self.dataset, input).await?)
+        };
+        let evidence = self.distribute_objects("Inferring column types", client, inputs, arguments, collect).await?;
+        let (schema, notes) = Input::join_type_evidence(&evidence, existing_schema)?;
         notes.iter().for_each(|note| print_warning(note));
         Ok(schema)
     }
@@ -197,34 +202,5 @@ impl ObjectLoad<'_> {
         let outcome = try_join_all((0..worker_count.min(inputs.len())).map(run_worker)).await;
         progress.finish_and_clear();
         Ok(BTreeMap::from_iter(outcome?.into_iter().flatten()).into_values().collect())
-    }
-}
-
-fn is_untyped(property: &Property) -> bool {
-    property.property_type == PropertyType::Unknown
-}
-
-/// Gives each `unknown` property of `schema` its `inferred` type, which a node cannot tell from one object.
-fn assign_types(schema: &mut Schema, inferred: &[Property]) {
-    let names = Vec::from_iter(schema.properties.iter().map(|property| property.name.clone()));
-    for property in schema.properties.iter_mut().filter(|property| is_untyped(property)) {
-        if let Some(index) = find_earlier_name(inferred.iter().map(|other| &other.name), &property.name, &names) {
-            property.property_type = inferred[index].property_type;
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_unknown_properties_take_the_type_of_all_objects() {
-        use PropertyType::{Integer, String, Unknown};
-        let create_schema = |properties| Schema::with_properties(properties).unwrap();
-        let mut schema = create_schema([("postcode", Unknown), ("cost", Integer), ("note", Unknown)]);
-        let inferred = create_schema([("Postcode", String), ("cost", String), ("other", String)]);
-        assign_types(&mut schema, &inferred.properties);
-        assert_eq!(schema, create_schema([("postcode", String), ("cost", Integer), ("note", Unknown)]));
     }
 }

@@ -9,14 +9,15 @@ use clap::Args;
 use serde_json::json;
 use userseq_client::wire::{DatasetDefinition, Empty, Load, LoadRequest, ReadReport, parse_range};
 use userseq_client::{Client, ClientError, generate_idempotency_key};
-use userseq_formats::{ReadOptions, open_inputs};
+use userseq_formats::{ReadOptions, describe_null_words, open_inputs};
 use userseq_loader::{Loader, get_fingerprint};
 use userseq_model::ErrorCode;
 
+use super::export::print_warning;
 use super::replacement::ReplacementArguments;
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::fingerprint::fingerprint_inputs;
-use crate::inputs::{InputArguments, infer_schema};
+use crate::inputs::{InputArguments, assign_types, has_untyped_property, infer_columns, infer_schema};
 use crate::output::{print_json, print_outcome};
 use crate::upload::{ConflictArguments, FileArguments, commit_load};
 
@@ -31,7 +32,7 @@ const EXAMPLE: &str = "Example:
 pub struct BeginArguments {
     /// The name of the dataset
     dataset: String,
-    /// Files from which to infer the properties if the dataset is missing. They are not loaded
+    /// Files from which to infer the properties of a missing dataset, or the types of unknown ones. They are not loaded
     #[arg(value_name = "FILE")]
     sample_files: Vec<PathBuf>,
     /// The name of the load. Repeating the command reports its progress [default: random]
@@ -48,7 +49,15 @@ impl BeginArguments {
         let client = arguments.create_writer()?;
         let replace = self.replacement.confirm_range(&self.input, &self.dataset)?.as_ref().map(Into::into);
         let mut request = LoadRequest { replace, ..LoadRequest::default() };
-        if find_schema(&client, &self.dataset).await?.is_none() {
+        if let Some(mut schema) = find_schema(&client, &self.dataset).await? {
+            if !self.sample_files.is_empty() && has_untyped_property(&schema) {
+                let inputs =
+                    open_inputs(&self.sample_files, &self.input.create_read_options()?.adapt_to_schema(&schema))?;
+                let inferred = infer_columns(&inputs, &schema)?;
+                assign_types(&mut schema, &inferred);
+                request.dataset = Some(DatasetDefinition::from_schema(&schema));
+            }
+        } else {
             ensure!(
                 !self.sample_files.is_empty(),
                 "dataset {:?} does not exist; pass a FILE to infer its properties from, or run `userseq dataset put`",
@@ -108,8 +117,10 @@ impl AddArguments {
         for (name, property_type) in &load.properties {
             schema.add_property(name, *property_type)?;
         }
+        schema.add_parse_settings(&load.parsing)?;
         let options = options.adapt_to_schema(&schema);
         let inputs = open_inputs(&self.source.files, &options)?;
+        describe_null_words(&inputs, &schema)?.iter().for_each(|note| print_warning(note));
         let fingerprint = fingerprint_inputs(&inputs, &self.input)?;
         client.record_part_fingerprint(loader.dataset, loader.load_id, self.part, fingerprint).await?;
         if self.is_part_finished(&load, fingerprint)? {

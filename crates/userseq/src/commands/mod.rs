@@ -15,6 +15,7 @@ mod load;
 mod load_objects;
 mod load_parts;
 mod node;
+mod parse_settings;
 mod query;
 mod reference;
 mod replacement;

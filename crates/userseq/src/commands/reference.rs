@@ -119,9 +119,10 @@ fn read_commit_entries(path: &Path) -> Result<Vec<CommitEntry>> {
 }
 
 fn read_schema(path: &Path) -> Result<Schema> {
-    let DatasetDefinition { properties, event_order } = read_json(path)?;
+    let DatasetDefinition { properties, event_order, parsing } = read_json(path)?;
     let mut schema = Schema::with_properties(properties.iter().map(|(name, kind)| (name.as_str(), *kind)))?;
     schema.event_order = event_order.unwrap_or(schema.event_order);
+    schema.add_parse_settings(&parsing)?;
     Ok(schema)
 }
 
@@ -138,8 +139,8 @@ fn read_table(argument: &str, event_schema: &Schema, event_options: &ReadOptions
     match read_table_file(name, key, path, &options) {
         // `event_options` describe other files, so they apply only to a table that is invalid without them. A pipe cannot be reread.
         Err(_) if Path::new(path).is_file() => {
-            let ReadOptions { date_order, decimal_separator, float_labels, .. } = *event_options;
-            read_table_file(name, key, path, &ReadOptions { date_order, decimal_separator, float_labels, ..options })
+            let ReadOptions { parsing, .. } = *event_options;
+            read_table_file(name, key, path, &ReadOptions { parsing, ..options })
         }
         outcome => outcome,
     }

@@ -6,7 +6,7 @@ use std::io::Cursor;
 use rdkafka::Message;
 use rdkafka::message::OwnedMessage;
 use serde::de::IgnoredAny;
-use userseq_formats::{Error, ReadOptions, list_restyled_rows, read_stream};
+use userseq_formats::{Error, ReadOptions, read_stream};
 use userseq_model::{EventBatch, Schema};
 
 /// A message that is not an event of the dataset.
@@ -23,8 +23,8 @@ impl fmt::Display for InvalidMessage<'_> {
     }
 }
 
-/// Returns the events of the valid `messages`, and the other messages, both in order. The first value of an untyped
-/// property decides its type for the messages after it.
+/// Returns the events of the valid `messages`, and the other messages, both in order. The first valid message that
+/// needs a type or a parse setting decides it for the messages after it.
 pub(super) fn decode_messages<'a>(
     messages: &[&'a OwnedMessage],
     options: &ReadOptions,
@@ -33,13 +33,14 @@ pub(super) fn decode_messages<'a>(
     let (mut batches, mut invalid_messages) = (Vec::new(), Vec::new());
     let mut schema = schema.clone();
     // Parsing many messages at once is far cheaper than one by one, so only a group that fails is halved.
-    let mut pending_groups = split_by_naming(messages, options, &schema);
-    pending_groups.reverse();
+    let mut pending_groups = Vec::from_iter((!messages.is_empty()).then_some(messages));
     while let Some(group) = pending_groups.pop() {
         let outcome = parse_messages(group, options, &schema).and_then(|events| {
             let mut widened_schema = schema.clone();
             let properties = events.iter().flat_map(EventBatch::iter_properties);
             widened_schema.widen(properties).map_err(|error| error.to_string())?;
+            let settings = EventBatch::join_parse_settings(&events);
+            settings.and_then(|settings| widened_schema.parsing.merge(&settings)).map_err(|error| error.to_string())?;
             schema = widened_schema;
             Ok(events)
         });
@@ -55,18 +56,7 @@ pub(super) fn decode_messages<'a>(
     (batches, invalid_messages)
 }
 
-/// Splits `messages` wherever their naming rules change, since a stream has those of its first row.
-fn split_by_naming<'a, 'm>(
-    mut messages: &'a [&'m OwnedMessage],
-    options: &ReadOptions,
-    schema: &Schema,
-) -> Vec<&'a [&'m OwnedMessage]> {
-    let payloads = messages.iter().map(|message| message.payload().unwrap_or_default());
-    let is_restyled = list_restyled_rows(payloads, options, schema);
-    is_restyled.chunk_by(bool::eq).filter_map(|run| messages.split_off(..run.len())).collect()
-}
-
-/// Parses `messages` as a stream, in which no row settles an ambiguous date or number of another.
+/// Parses `messages` as a stream.
 fn parse_messages(
     messages: &[&OwnedMessage],
     options: &ReadOptions,
