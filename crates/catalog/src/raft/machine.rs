@@ -163,3 +163,51 @@ impl RaftStateMachine<Types> for StateMachine {
         Ok(content.map(|content| Checkpoint { meta: content.meta.clone(), snapshot: content }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use userseq_disk::MemoryDisk;
+
+    use super::super::{DIRECTORY, log_file};
+    use super::*;
+
+    async fn open_checkpoint(checkpoint: &[u8]) -> StateMachine {
+        let disk = MemoryDisk::new();
+        disk.create_directory(DIRECTORY).unwrap();
+        disk.write_atomic("catalog/raft/checkpoint", checkpoint).unwrap();
+        Content::read(&disk).unwrap().unwrap().write(&disk).unwrap();
+        StateMachine::open(Environment::from_system(), Arc::new(disk), Arc::default()).await.unwrap()
+    }
+
+    /// Voters have checkpoints at different positions, so a replay must give exactly the converted state of the release,
+    /// with its ids, sequences and epoch hashes. `tests/samples/write_all_commands.rs` wrote the sample.
+    #[tokio::test]
+    async fn a_log_with_every_released_command_replays_to_the_checkpoints_of_the_release() {
+        let sample = zstd::decode_all(&include_bytes!("../../tests/samples/all-commands-0.4.0.zst")[..]).unwrap();
+        let (log, checkpoints): (Bytes, Vec<Bytes>) = frame::decode(&sample).unwrap();
+        let disk = MemoryDisk::new();
+        disk.create_directory(DIRECTORY).unwrap();
+        disk.write_atomic("catalog/raft/log", &log).unwrap();
+        log_file::replace(&disk, &log_file::read(&disk).unwrap().to_operations()).unwrap();
+        let mut entries = log_file::read(&disk).unwrap().entries.into_values().skip(1);
+        let mut machine = open_checkpoint(&checkpoints[0]).await;
+        for checkpoint in &checkpoints[1..] {
+            let expected = open_checkpoint(checkpoint).await.content;
+            while machine.content.state.position < expected.state.position {
+                machine.apply_entry(entries.next().unwrap());
+            }
+            let [actual_text, expected_text] =
+                [&machine.content, &expected].map(|it| format!("{:#?}", (&it.state, &it.keys)));
+            let lines = Vec::from_iter(actual_text.lines().zip(expected_text.lines()));
+            if let Some(index) = lines.iter().position(|(actual, expected)| actual != expected) {
+                panic!(
+                    "(actual, expected) at {:?}: {:#?}",
+                    expected.state.position,
+                    &lines[index.saturating_sub(8)..=index]
+                );
+            }
+        }
+        assert!(entries.next().is_none());
+    }
+}

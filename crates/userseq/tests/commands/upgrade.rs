@@ -2,16 +2,22 @@
 //!
 //! The directory `node` of each is that of a single node that was killed after the steps that its test lists.
 
+mod histories;
+
 use serde_json::{Value, json};
 use userseq_testkit::cluster::wait_until;
 
 use crate::shell::{Background, Shell, wait_for_success};
 
+fn unpack_sample(shell: &mut Shell, name: &str) {
+    shell.variables.push(("SAMPLE_PATH", format!("{}/tests/samples/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"))));
+    wait_for_success(shell.spawn_script(r#"tar -xzf "$SAMPLE_PATH""#));
+}
+
 /// Unpacks the sample of `release`, and starts its node.
 fn start_sample(shell: &mut Shell, release: &str) -> Vec<Background> {
-    let path = format!("{}/tests/samples/release-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
-    shell.variables.push(("SAMPLE_PATH", path));
-    wait_for_success(shell.spawn_script(r#"tar -xzf "$SAMPLE_PATH" && mv node node-0"#));
+    unpack_sample(shell, &format!("release-{release}"));
+    std::fs::rename(shell.get_path("node"), shell.get_path("node-0")).unwrap();
     let nodes = shell.start_nodes(1, "");
     wait_until("the node answers", || Ok(shell.run_to_exit(r#"query ads {"type":"count"}"#).status.success())).unwrap();
     nodes
