@@ -74,13 +74,18 @@ impl Session {
     pub async fn record_export_through(&self, dataset_index: usize, node: Option<&Node>) -> Result<()> {
         let dataset = &self.datasets[dataset_index];
         // Earlier releases cannot export the occurrence numbers.
-        let has_occurrences = !self.is_earlier_release();
+        let has_generated_ids = !self.is_earlier_release();
         let download =
-            |client| download_export(node.map_or(client, |node| node.client.clone()), &dataset.name, has_occurrences);
+            |client| download_export(node.map_or(client, |node| node.client.clone()), &dataset.name, has_generated_ids);
         let (snapshot, bytes) = self.retry_request(Operation::Export, download).await?;
         let source = format!("an export at {}", format_timestamp(get_wall_time()));
-        let export =
-            Export { has_occurrences, source, snapshot, batches: decode_export(bytes, dataset)?, answers: Vec::new() };
+        let export = Export {
+            has_generated_ids,
+            source,
+            snapshot,
+            batches: decode_export(bytes, dataset)?,
+            answers: Vec::new(),
+        };
         self.record.lock().histories[dataset_index].exports.push(export);
         Ok(())
     }
@@ -94,9 +99,9 @@ pub fn decode_export(bytes: Vec<u8>, dataset: &Dataset) -> Result<Vec<EventBatch
 pub async fn download_export(
     client: Client,
     dataset: &str,
-    has_occurrences: bool,
+    has_generated_ids: bool,
 ) -> Result<(u64, Vec<u8>), ClientError> {
-    let filter = if has_occurrences { ExportFilter::with_occurrences() } else { ExportFilter::default() };
+    let filter = if has_generated_ids { ExportFilter::with_occurrences() } else { ExportFilter::default() };
     let (mut export, mut bytes) = (client.export_with_filter(dataset, None, &filter).await?, Vec::new());
     while let Some(chunk) = export.read_chunk().await? {
         bytes.extend_from_slice(&chunk);

@@ -13,9 +13,7 @@ pub fn check_load_counts(batches: &[EventBatch], counts: &LoadCounts, may_be_pur
     let (mut repeat_count, mut min_conflict_count, mut max_conflict_count) = (0, 0, 0);
     let mut values_by_identity: HashMap<Event, Vec<_>> = HashMap::new();
     // Each row without an id is an event of its own.
-    for mut row in
-        batches.iter().flat_map(EventBatch::iter_events).filter(|row| !matches!(row.event_id, OwnedId::Generated(_)))
-    {
+    for mut row in batches.iter().flat_map(EventBatch::iter_events).filter(|row| row.event_id != OwnedId::MISSING) {
         let values = std::mem::take(&mut row.properties);
         let earlier_values = values_by_identity.entry(row).or_default();
         if !earlier_values.is_empty() {

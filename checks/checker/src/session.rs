@@ -37,6 +37,8 @@ pub struct Dataset {
     pub domain: Domain,
     /// A sample of the rows sent so far, which later writes repeat and correct.
     pub sent_rows: Mutex<Vec<Event>>,
+    /// The rows without an id that were sent to an earlier release.
+    pub rows_without_ids: Mutex<std::collections::HashSet<Event>>,
 }
 
 pub struct Session {
@@ -80,6 +82,7 @@ impl Session {
             name: format!("check_{run_id}_{index}"),
             domain: Domain::generate(&mut random, DOMAIN_SIZE),
             sent_rows: Mutex::default(),
+            rows_without_ids: Mutex::default(),
         };
         let datasets = (0..options.dataset_count).map(create_dataset).collect();
         let is_earlier_release = options.is_earlier_release.into();

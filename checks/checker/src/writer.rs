@@ -9,7 +9,7 @@ use rand::Rng;
 use userseq_client::wire::{Commit, FinishedPart, LoadCommit, LoadRequest, SliceAddress};
 use userseq_client::{Client, generate_idempotency_key};
 use userseq_formats::{Format, WriteOptions, encode_batches};
-use userseq_model::{Amount, ConflictPolicy, DeletionFilter, ErrorCode, Event, EventBatch, Timestamp, Value};
+use userseq_model::{Amount, ConflictPolicy, DeletionFilter, ErrorCode, Event, EventBatch, OwnedId, Timestamp, Value};
 use userseq_testkit::CommitKind;
 use userseq_testkit::history::{Acknowledgement, ReplacementStart, Write};
 use userseq_testkit::random::{Random, move_row_to_present, pick};
@@ -30,10 +30,32 @@ struct Body {
 
 /// Encodes `rows` in a random format.
 fn encode_body(dataset: &Dataset, rows: &[Event], random: &mut Random) -> Result<Body> {
-    let batch = EventBatch::from_events(&dataset.domain.schema, rows);
+    let schema = &userseq_testkit::get_file_schema(&dataset.domain.schema, rows);
+    let batch = EventBatch::from_events(schema, rows);
+    let options = WriteOptions { occurrence_column: !batch.event_ids.generated_ids.is_empty() };
     let format = pick(random, &[Format::Ndjson, Format::Arrow, Format::Parquet]);
-    let bytes = encode_batches(std::slice::from_ref(&batch), format, &dataset.domain.schema, WriteOptions::default())?;
+    let bytes = encode_batches(std::slice::from_ref(&batch), format, schema, options)?;
     Ok(Body { batch, content_type: format.content_type(), bytes: bytes.into() })
+}
+
+/// Removes the generated ids, which an earlier release cannot read, and the decimal places that release 0.2.0 rounds.
+fn adapt_to_earlier_release(dataset: &Dataset, rows: &mut [Event]) {
+    let mut sent_rows = dataset.rows_without_ids.lock();
+    for row in rows.iter_mut() {
+        for value in row.properties.values_mut() {
+            if let Value::Decimal(amount) = value {
+                amount.0 -= amount.0 % Amount::from_millionths(1).0;
+            }
+        }
+        if row.event_id.as_id().is_generated() {
+            row.event_id = OwnedId::MISSING;
+            // Unlike the reference, an earlier release merges the equal rows of two commits.
+            while sent_rows.contains(row) {
+                row.timestamp += 1;
+            }
+        }
+    }
+    sent_rows.extend(rows.iter().filter(|row| row.event_id == OwnedId::MISSING).cloned());
 }
 
 /// The position of a write in the record.
@@ -48,20 +70,13 @@ impl Session {
         let row_count = random.random_range(1..=max_row_count);
         let mut sent_rows = dataset.sent_rows.lock();
         let mut rows = dataset.domain.generate_rows(random, row_count, &sent_rows);
-        // Release 0.2.0 rounds decimals to six places, and the datasets of earlier releases identify rows by as many.
-        let is_rounded = |row: &&mut Event| {
-            let has_id = !matches!(row.event_id, userseq_model::OwnedId::Generated(_));
-            self.is_earlier_release() || (self.options.is_earlier_release && !has_id)
-        };
-        for value in rows.iter_mut().filter(is_rounded).flat_map(|row| row.properties.values_mut()) {
-            if let Value::Decimal(amount) = value {
-                amount.0 -= amount.0 % Amount::from_millionths(1).0;
-            }
+        if self.is_earlier_release() {
+            adapt_to_earlier_release(dataset, &mut rows);
         }
         if !self.is_earlier_release() && dataset.name == self.datasets[0].name && random.random_bool(0.05) {
             move_row_to_present(random, &mut rows, get_wall_time());
         }
-        for row in rows.iter().take(20) {
+        for row in rows.iter().filter(|row| row.event_id != OwnedId::MISSING).take(20) {
             sent_rows.push(row.clone());
             if sent_rows.len() > SAMPLED_ROW_COUNT {
                 sent_rows.swap_remove(random.random_range(0..SAMPLED_ROW_COUNT));
@@ -74,9 +89,14 @@ impl Session {
         &self,
         dataset: usize,
         kind: CommitKind,
-        batches: Vec<EventBatch>,
+        mut batches: Vec<EventBatch>,
         sent_at: Timestamp,
     ) -> WriteIndex {
+        if self.is_earlier_release() {
+            // Its loads replace whole events.
+            let names = self.datasets[dataset].domain.schema.properties.iter().map(|property| property.name.clone());
+            batches.iter_mut().for_each(|batch| batch.file_columns = std::sync::Arc::new(names.clone().collect()));
+        }
         let writes = &mut self.record.lock().histories[dataset].writes;
         writes.push(Write { kind, batches, sent_at, acknowledgements: Vec::new() });
         WriteIndex { dataset, write: writes.len() - 1 }

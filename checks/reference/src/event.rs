@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use userseq_model::query::Field;
-use userseq_model::{Amount, Event, EventBatch, Id, Schema, Timestamp, Value};
+use userseq_model::{Amount, Event, EventBatch, Id, OwnedId, Schema, Timestamp, Value};
 
 use crate::derived::DerivedFields;
 
@@ -14,12 +14,14 @@ pub struct EventRef<'a> {
     pub timestamp: Timestamp,
     batch: &'a EventBatch,
     row: usize,
+    /// The values that the row kept from the event that it replaced.
+    kept_values: Option<&'a BTreeMap<String, Value>>,
     derived_fields: Option<&'a DerivedFields<'a>>,
 }
 
 impl<'a> EventRef<'a> {
     pub fn new(batch: &'a EventBatch, row: usize) -> Self {
-        Self { timestamp: batch.timestamps[row], batch, row, derived_fields: None }
+        Self { timestamp: batch.timestamps[row], batch, row, kept_values: None, derived_fields: None }
     }
 
     /// Returns the event with the further properties of one query.
@@ -27,8 +29,19 @@ impl<'a> EventRef<'a> {
         Self { derived_fields: Some(derived_fields), ..self }
     }
 
+    pub fn with_kept_values(self, kept_values: &'a BTreeMap<String, Value>) -> Self {
+        Self { kept_values: Some(kept_values).filter(|values| !values.is_empty()), ..self }
+    }
+
     pub fn to_event(self) -> Event {
-        self.batch.get_event(self.row)
+        let mut event = self.batch.get_event(self.row);
+        event.properties.extend(self.kept_values.cloned().unwrap_or_default());
+        event
+    }
+
+    /// Returns whether the row's file has a column for the property `name`.
+    pub fn has_column(self, name: &str) -> bool {
+        self.batch.find_property(name).is_some() || self.batch.file_columns.contains(name)
     }
 
     pub fn user_id(self) -> Id<'a> {
@@ -39,9 +52,20 @@ impl<'a> EventRef<'a> {
         self.batch.event_types.get(self.row).expect("event_type is never null")
     }
 
-    /// Returns the `event_id`, unless it is derived.
+    /// Returns the `event_id` or the generated id.
+    pub fn get_id(self) -> Id<'a> {
+        self.batch.event_ids.get(self.row)
+    }
+
     pub fn event_id(self) -> Option<Id<'a>> {
-        Some(self.batch.event_ids.get(self.row)).filter(|id| !matches!(id, Id::Generated(_)))
+        Some(self.get_id()).filter(|id| !id.is_generated())
+    }
+
+    pub fn get_property(self, name: &str) -> Value {
+        match self.batch.find_property(name) {
+            Some(column) => column.get(self.row),
+            None => self.kept_values.and_then(|values| values.get(name).cloned()).unwrap_or(Value::Null),
+        }
     }
 
     pub fn get_value(self, field: &Field) -> Value {
@@ -49,7 +73,7 @@ impl<'a> EventRef<'a> {
             return value;
         }
         match field.property_index {
-            Some(_) => self.batch.find_property(&field.name).map_or(Value::Null, |column| column.get(self.row)),
+            Some(_) => self.get_property(&field.name),
             None => self.event_type().into(),
         }
     }
@@ -63,32 +87,24 @@ impl<'a> EventRef<'a> {
         breakdown.iter().map(|field| self.get_value(field)).collect()
     }
 
-    /// Orders two events of one user. They are equal if they have one identity, or are identical rows without an id.
+    /// Orders two events of one user by their timestamps and types. Equal ones are *ties*.
     #[inline]
-    pub fn compare(self, other: Self, schema: &Schema) -> Ordering {
-        self.timestamp.cmp(&other.timestamp).then_with(|| self.compare_tied(other, schema))
-    }
-
-    fn compare_tied(self, other: Self, schema: &Schema) -> Ordering {
+    pub fn compare_times_and_types(self, other: Self, schema: &Schema) -> Ordering {
         let get_type_key = |event: Self| {
             let rank = schema.event_order.iter().position(|name| name == event.event_type());
             (rank.unwrap_or(usize::MAX), event.event_type())
         };
-        let get_values = |event: Self| widen_numbers(event.to_event().properties);
-        let compare_ids = || match (self.event_id(), other.event_id()) {
-            (None, None) => get_values(self).cmp(&get_values(other)),
-            (left, right) => left.cmp(&right),
-        };
-        get_type_key(self).cmp(&get_type_key(other)).then_with(compare_ids)
+        self.timestamp.cmp(&other.timestamp).then_with(|| get_type_key(self).cmp(&get_type_key(other)))
+    }
+
+    /// Returns what orders the event among its ties.
+    pub fn get_tie_key(self) -> (Option<OwnedId>, BTreeMap<String, Value>) {
+        let values = self.to_event().properties.into_iter().map(|(name, value)| (name, widen_number(value)));
+        (self.event_id().map(Into::into), values.collect())
     }
 }
 
-/// Returns what identifies an event without an id: its `values`, with all numbers as decimals.
-fn widen_numbers(mut values: BTreeMap<String, Value>) -> BTreeMap<String, Value> {
-    for value in values.values_mut() {
-        if let Some(amount) = value.to_amount() {
-            *value = Value::Decimal(amount);
-        }
-    }
-    values
+/// Converts an integer to the decimal that it equals.
+pub fn widen_number(value: Value) -> Value {
+    value.to_amount().map_or(value, Value::Decimal)
 }

@@ -25,6 +25,7 @@ mod paths;
 mod retention;
 mod table;
 mod tagged_values;
+mod versions;
 
 pub use accumulator::{Accumulator, Counters};
 pub use completeness::is_response_open;

@@ -10,7 +10,7 @@ use crate::parse_query;
 
 /// One dataset of a system under test, initially empty. Each call gets a schema that extends that of the last.
 pub trait TestDataset {
-    /// Commits `events`, which may be none. Identical rows without an id are not numbered yet.
+    /// Commits `events`, which may be none. Every file of a load has the columns of [`get_file_schema`].
     fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()>;
 
     /// Begins a load that replaces `range`. Returns the `base_sequence` for its commit, which precedes the next call.
@@ -25,6 +25,13 @@ pub trait TestDataset {
     -> Result<(QueryResult, Timestamp)>;
 }
 
+/// Returns `schema` without the properties that are null in all `events`.
+pub fn get_file_schema(schema: &Schema, events: &[Event]) -> Schema {
+    let mut schema = schema.clone();
+    schema.properties.retain(|property| events.iter().any(|event| event.properties.contains_key(&property.name)));
+    schema
+}
+
 /// The reference engine as a [`TestDataset`].
 #[derive(Default)]
 pub struct ReferenceDataset {
@@ -34,7 +41,11 @@ pub struct ReferenceDataset {
 impl TestDataset for ReferenceDataset {
     fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
         let sequence = self.commits.len() as u64 + 1;
-        self.commits.push(Commit { sequence, kind, batches: vec![EventBatch::from_events(schema, events)] });
+        self.commits.push(Commit {
+            sequence,
+            kind,
+            batches: vec![EventBatch::from_events(&get_file_schema(schema, events), events)],
+        });
         Ok(())
     }
 

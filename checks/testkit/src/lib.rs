@@ -18,6 +18,6 @@ mod shrink;
 pub mod tables;
 
 pub use answer::check_result;
-pub use dataset::{ReferenceDataset, TestDataset};
+pub use dataset::{ReferenceDataset, TestDataset, get_file_schema};
 pub use tables::parse_query;
 pub use userseq_reference::{CommitKind, TableContent};

@@ -57,7 +57,7 @@ async fn read_restored_dataset(session: &Session, client: Client, snapshot: u64)
     }
     let (_, bytes) = download_export(client, &dataset.name, true).await?;
     Ok(Export {
-        has_occurrences: true,
+        has_generated_ids: true,
         source: "a restored backup".to_owned(),
         snapshot,
         batches: decode_export(bytes, dataset)?,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::civil::{Date, Weekday};
 use userseq_model::query::{Field, Interval, Matcher, Predicate};
-use userseq_model::{Amount, Event, OwnedId, Period, Query, Schema, Timestamp, Value};
+use userseq_model::{Amount, Event, Period, Query, Schema, Timestamp, Value};
 
 use crate::derived::{Tables, add_derived_values};
 
@@ -14,13 +14,17 @@ pub fn list_users(schema: &Schema, query: &Query, events: &[Event], tables: &Tab
     let mut events = events.to_vec();
     events.sort_by_cached_key(|event| {
         let type_rank = schema.event_order.iter().take_while(|name| **name != event.event_type).count();
-        // The spelling of a derived id is empty, so it comes first.
+        // The spelling of a generated id is empty, so it comes first.
         let id = event.event_id.as_id().to_string();
-        let derived_order = match event.event_id {
-            OwnedId::Generated(occurrence) => Some((round_properties(event), occurrence)),
-            _ => None,
-        };
-        (event.user_id.clone(), event.timestamp, type_rank, event.event_type.clone(), id.len(), id, derived_order)
+        (
+            event.user_id.clone(),
+            event.timestamp,
+            type_rank,
+            event.event_type.clone(),
+            id.len(),
+            id,
+            event.properties.clone(),
+        )
     });
     events.iter_mut().for_each(|event| add_derived_values(query, tables, event));
     let users = events.chunk_by(|left, right| left.user_id == right.user_id).filter(|events| {
@@ -31,18 +35,6 @@ pub fn list_users(schema: &Schema, query: &Query, events: &[Event], tables: &Tab
         })
     });
     users.map(<[Event]>::to_vec).collect()
-}
-
-/// Returns the properties of `event` with each decimal at the nearest millionth; a tie goes away from zero.
-pub fn round_properties(event: &Event) -> BTreeMap<String, Value> {
-    let mut properties = event.properties.clone();
-    for value in properties.values_mut() {
-        if let Value::Decimal(amount) = value {
-            let remainder = amount.0 % 1_000_000;
-            amount.0 += remainder / 500_000 * 1_000_000 - remainder;
-        }
-    }
-    properties
 }
 
 pub fn get_value(event: &Event, field: &Field) -> Value {

@@ -12,32 +12,38 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use anyhow::Result;
-use userseq_model::{DeletionFilter, Event, OwnedId, QueryResult, Schema, Timestamp};
+use userseq_model::{DeclaredKey, DeletionFilter, Event, OwnedId, QueryResult, Schema, Timestamp};
 use userseq_testkit::scenario::{ScenarioSize, check_random_scenarios};
 use userseq_testkit::{CommitKind, TestDataset, parse_query};
 
-/// The current events. A derived id holds the row's occurrence number.
+/// The current events.
 #[derive(Default)]
 struct BruteForce {
     events: Vec<Event>,
     /// The events at the beginning of the last replacement.
     base_events: Vec<Event>,
     tables: derived::Tables,
+    key: DeclaredKey,
 }
 
-/// Returns what identifies `event`: its properties count only if its id is derived.
-fn get_identity(event: &Event) -> Event {
-    let mut identity = Event { properties: definitions::round_properties(event), ..event.clone() };
-    if !matches!(event.event_id, OwnedId::Generated(_)) {
+/// Returns `event` without what does not identify it.
+fn get_identity(event: &Event, key: &DeclaredKey) -> Event {
+    let mut identity = event.clone();
+    identity.properties.retain(|name, _| key.get_names().contains(name));
+    if key.is_empty() || identity.properties.len() < key.get_names().len() {
         identity.properties.clear();
+    } else {
+        identity.event_id = OwnedId::MISSING;
     }
     identity
 }
 
 impl TestDataset for BruteForce {
     fn commit(&mut self, _schema: &Schema, kind: CommitKind, rows: &[Event]) -> Result<()> {
+        let key = self.key.clone();
+        let get_identity = |event: &Event| get_identity(event, &key);
         self.events.retain(|event| match &kind {
-            CommitKind::Live | CommitKind::Bulk | CommitKind::Table(_) => true,
+            CommitKind::Live | CommitKind::Bulk | CommitKind::Table(_) | CommitKind::Key(_) => true,
             CommitKind::Deletion(DeletionFilter::Users(ids)) => !ids.contains(&event.user_id.as_id().to_string()),
             CommitKind::Deletion(DeletionFilter::Before(cutoff)) => event.timestamp >= *cutoff,
             CommitKind::Deletion(DeletionFilter::Events(selection)) => {
@@ -54,20 +60,22 @@ impl TestDataset for BruteForce {
                 let user_tables = self.tables.values_mut().filter(|content| content.table.key == "user_id");
                 user_tables.for_each(|content| content.rows.retain(|key, _| !ids.contains(key)));
             }
+            CommitKind::Key(key) => self.key = key.clone(),
             _ => {}
         }
         let mut identities_in_commit = HashSet::new();
-        for (index, row) in rows.iter().enumerate() {
-            let mut event = row.clone();
-            if let OwnedId::Generated(id) = &mut event.event_id {
-                id.number =
-                    rows[..index].iter().filter(|earlier| get_identity(earlier) == get_identity(row)).count() as u64;
-            }
+        let is_kept = |name: &String| {
+            !key.get_names().contains(name) && rows.iter().all(|row| !row.properties.contains_key(name))
+        };
+        for mut event in rows.iter().cloned() {
             let identity = get_identity(&event);
             let is_first_copy = identities_in_commit.insert(identity.clone());
             match self.events.iter_mut().find(|stored| get_identity(stored) == identity) {
                 None => self.events.push(event),
-                Some(stored) if kind != CommitKind::Live && is_first_copy => *stored = event,
+                Some(stored) if kind != CommitKind::Live && is_first_copy => {
+                    event.properties.extend(stored.properties.clone().into_iter().filter(|(name, _)| is_kept(name)));
+                    *stored = event;
+                }
                 Some(_) => {}
             }
         }
@@ -98,4 +106,9 @@ impl TestDataset for BruteForce {
 #[test]
 fn the_reference_agrees_with_an_exhaustive_search() {
     check_random_scenarios(ScenarioSize::TINY, 1_500, |_| Ok(BruteForce::default()));
+}
+
+#[test]
+fn the_reference_agrees_with_an_exhaustive_search_under_a_declared_key() {
+    check_random_scenarios(ScenarioSize::TINY.with_key(), 500, |_| Ok(BruteForce::default()));
 }

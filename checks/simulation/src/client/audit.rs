@@ -17,7 +17,7 @@ impl Client {
                 batches.push(batch);
             }
             Ok(Export {
-                has_occurrences: true,
+                has_generated_ids: true,
                 source: format!("machine {index}"),
                 snapshot: export.snapshot().0,
                 batches,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use userseq_cluster::{CommitReceipt, Node};
-use userseq_model::{Error, ErrorCode, Event, EventBatch, MICROS_PER_SECOND, OccurrenceCounter, QueryResponse, Result};
+use userseq_model::{Error, ErrorCode, Event, EventBatch, MICROS_PER_SECOND, QueryResponse, Result};
 use userseq_testkit::CommitKind;
 use userseq_testkit::history::{Acknowledgement, History, Read, Write};
 use userseq_testkit::random::{Domain, DomainSize, move_row_to_present};
@@ -120,8 +120,7 @@ impl Client {
         let batches = self.record.lock().history.writes[write_index].batches.clone();
         let rows = Vec::from_iter(batches.iter().flat_map(EventBatch::iter_events));
         let rows = self.cluster.random.with_generator(|random| self.domain.generate_conflicting_rows(random, &rows));
-        let mut batch = EventBatch::from_events(&self.domain.schema, &rows);
-        OccurrenceCounter::default().assign(&mut batch);
+        let batch = EventBatch::from_events(&self.domain.schema, &rows);
         let send = |node: Node| {
             let (dataset, batches) = (self.dataset, vec![batch.clone()]);
             async move {
@@ -248,9 +247,7 @@ impl Client {
     }
 
     async fn send_live_batch(&self, index: usize, write_index: usize) -> Result<u64> {
-        let mut batches = self.record.lock().history.writes[write_index].batches.clone();
-        let mut counter = OccurrenceCounter::default();
-        batches.iter_mut().for_each(|batch| counter.assign(batch));
+        let batches = self.record.lock().history.writes[write_index].batches.clone();
         let (dataset, key) = (self.dataset, write_index.to_string());
         let receipt = self.call(index, |node| async move { node.ingest(dataset, batches, Some(&key)).await }).await?;
         Ok(self.record_receipt(write_index, receipt))

@@ -1,6 +1,6 @@
 //! The guarantee on exports and backups.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail};
 use userseq_model::{Event, EventBatch, OwnedId};
@@ -18,11 +18,12 @@ pub(super) fn check_export(history: &History, dataset: &Dataset, export: &Export
 fn check_events(dataset: &Dataset, export: &Export) -> Result<()> {
     let expected = dataset.iter_events(export.snapshot).map(|event| (event, -1));
     let actual = export.batches.iter().flat_map(EventBatch::iter_events).map(|event| (event, 1));
+    let sent_ids: HashSet<_> = dataset.iter_events(export.snapshot).map(|event| event.event_id).collect();
     let mut surplus_counts: HashMap<Event, i64> = HashMap::new();
     for (mut event, count) in expected.chain(actual) {
-        if let OwnedId::Generated(id) = &mut event.event_id {
-            *id =
-                userseq_model::GeneratedId::from_occurrence(if export.has_occurrences { id.number as u32 } else { 0 });
+        // The history does not know the ids that the cluster gave to rows that were sent without one.
+        if event.event_id.as_id().is_generated() && !(export.has_generated_ids && sent_ids.contains(&event.event_id)) {
+            event.event_id = OwnedId::MISSING;
         }
         *surplus_counts.entry(event).or_default() += count;
     }

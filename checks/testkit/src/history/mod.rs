@@ -91,8 +91,8 @@ pub struct Export {
     pub snapshot: u64,
     /// Its events.
     pub batches: Vec<EventBatch>,
-    /// Whether events without an id have their occurrence numbers, which the export of an earlier release lacks.
-    pub has_occurrences: bool,
+    /// Whether events without an `event_id` have their generated ids, which the export of an earlier release lacks.
+    pub has_generated_ids: bool,
     /// Queries on the copy, and their responses.
     pub answers: Vec<(String, QueryResponse)>,
 }

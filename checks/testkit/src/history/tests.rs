@@ -100,7 +100,7 @@ fn reports_exports_with_other_events_or_answers() {
         let batches = vec![history.writes[0].batches[0].clone(); copy_count];
         let Read { query_json, response, .. } = create_read(15, 1, answered_count);
         history.exports.push(Export {
-            has_occurrences: true,
+            has_generated_ids: true,
             source: "a".into(),
             snapshot,
             batches,

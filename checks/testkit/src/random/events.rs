@@ -6,12 +6,15 @@ use std::ops::Range;
 use rand::Rng;
 use rand::seq::IndexedMutRandom;
 use userseq_model::query::UNBOUNDED_RANGE;
-use userseq_model::{DeletionFilter, Event, EventSelection, MICROS_PER_SECOND, OwnedId, Timestamp, Value};
+use userseq_model::{
+    DeletionFilter, Event, EventSelection, GeneratedId, MICROS_PER_SECOND, OwnedId, SourceId, Timestamp, Value,
+};
 
 use super::{Domain, EDGE_CASE_IDS, Random, pick, pick_skewed};
 
 /// Few enough for some events to get the same id by chance.
 const EVENT_ID_COUNT: u32 = 1_000;
+const SOURCE_COUNT: u64 = 5;
 
 impl Domain {
     /// Draws the erasure of one or two users, or an expiry at an early timestamp that events have.
@@ -92,8 +95,10 @@ impl Domain {
     }
 
     pub(super) fn generate_event_id(&self, random: &mut Random, id_count: u32) -> OwnedId {
-        if random.random_bool(self.derived_id_share) {
-            OwnedId::MISSING
+        if random.random_bool(self.generated_id_share) {
+            let index = random.random_range(0..u64::from(id_count));
+            let source = SourceId::from_parts(&[b"test", &(index % SOURCE_COUNT).to_le_bytes()]);
+            OwnedId::Generated(GeneratedId { source, number: index / SOURCE_COUNT })
         } else if !random.random_bool(self.text_id_share) {
             OwnedId::Integer(random.random_range(0..u64::from(id_count)))
         } else if random.random_bool(0.5) {

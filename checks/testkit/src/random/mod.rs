@@ -102,7 +102,7 @@ pub struct Domain {
     jitter_share: f64,
     /// Whether all types but the first are rare.
     has_dominant_type: bool,
-    derived_id_share: f64,
+    generated_id_share: f64,
     text_id_share: f64,
 }
 
@@ -139,7 +139,7 @@ impl Domain {
             tick_count: (size.max_tick_count >> random.random_range(0..4)).max(1),
             jitter_share: pick(random, &[0.0, 0.0, 0.2]),
             has_dominant_type: size.max_tick_count > 100 && random.random_bool(0.4),
-            derived_id_share: pick(random, &[0.0, 0.0, 0.3, 1.0]),
+            generated_id_share: pick(random, &[0.0, 0.0, 0.3, 1.0]),
             text_id_share: pick(random, &[0.0, 0.0, 0.3, 1.0]),
         }
     }

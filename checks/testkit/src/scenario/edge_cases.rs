@@ -1,6 +1,7 @@
 //! Scenarios over a small [`Domain`], with every kind of commit in random order.
 
 use rand::Rng;
+use userseq_model::DeclaredKey;
 use userseq_reference::CommitKind;
 
 use super::{Operation, Scenario, ScenarioSize, create_replacement, generate_query, generate_table_commit};
@@ -12,6 +13,11 @@ pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scen
     let early_property_count = pick(random, &[0, 2, usize::MAX, usize::MAX, usize::MAX]);
     let (mut operations, mut earlier_events) = (Vec::new(), Vec::new());
     let mut replaced_range = None;
+    if size.has_key {
+        let key =
+            DeclaredKey::new((0..random.random_range(1..=2)).map(|_| pick(random, &domain.schema.properties).name));
+        operations.push(Operation::Commit(CommitKind::Key(key), Vec::new()));
+    }
     for commit_index in 0..commit_count {
         let max_row_count = size.max_row_count / commit_count / pick(random, &[1, 1, 1, 20]);
         let row_count = random.random_range(0..=max_row_count.max(1));
@@ -20,6 +26,11 @@ pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scen
             for property in domain.schema.properties.iter().skip(early_property_count) {
                 rows.iter_mut().for_each(|row| drop(row.properties.remove(&property.name)));
             }
+        }
+        // A load keeps the stored values of a column that its files lack.
+        if row_count % 3 == 0 {
+            let property = &domain.schema.properties[row_count / 3 % domain.schema.properties.len()];
+            rows.iter_mut().for_each(|row| drop(row.properties.remove(&property.name)));
         }
         earlier_events.extend(rows.iter().cloned());
         operations.push(match replaced_range.take_if(|_| random.random_bool(0.5)) {

@@ -20,7 +20,7 @@ use userseq_reference::{Commit, CommitKind, Dataset};
 use crate::random::{Domain, DomainSize, EXTREME_PROPERTY, Random, create_random, pick};
 use crate::shrink::shrink_scenario;
 use crate::tables::has_table_key;
-use crate::{TestDataset, check_result, parse_query};
+use crate::{TestDataset, check_result, get_file_schema, parse_query};
 
 /// The total value from which attribution is refused: about 3 * 10^23 of the stored units of its property.
 const MAX_TOTAL_VALUE: i128 = 1 << 78;
@@ -36,6 +36,8 @@ pub struct ScenarioSize {
     pub max_row_count: usize,
     /// The number of queries after the last commit. A few more run between commits.
     pub query_count: usize,
+    /// Whether the dataset has a declared key.
+    has_key: bool,
     generate_scenario: fn(&mut Random, Self) -> Scenario,
 }
 
@@ -66,12 +68,18 @@ impl ScenarioSize {
     /// The same with up to a million events per user, and several units of work per scan.
     pub const LARGE_ADS: Self = Self { max_row_count: 1_800_000, ..Self::ADS };
 
+    /// Returns the same size for a dataset that first declares a key of one or two properties.
+    pub const fn with_key(self) -> Self {
+        Self { has_key: true, ..self }
+    }
+
     const fn new(domain: DomainSize, max_commit_count: usize, max_row_count: usize) -> Self {
         Self {
             domain,
             max_commit_count,
             max_row_count,
             query_count: 12,
+            has_key: false,
             generate_scenario: edge_cases::generate_scenario,
         }
     }
@@ -154,7 +162,11 @@ impl Scenario {
                 let beginning = open_replacement.take().filter(|(open_range, _)| *open_range == range);
                 *base_sequence = beginning.map_or(sequence - 1, |(_, sequence)| sequence);
             }
-            commits.push(Commit { sequence, kind, batches: vec![EventBatch::from_events(&self.schema, events)] });
+            commits.push(Commit {
+                sequence,
+                kind,
+                batches: vec![EventBatch::from_events(&get_file_schema(&self.schema, events), events)],
+            });
         }
         commits
     }
@@ -220,6 +232,9 @@ impl Operation {
                 Matcher::parse(selection.matcher_json(), schema).is_ok()
             }
             Self::Commit(CommitKind::Table(content), _) => has_table_key(schema, &content.table),
+            Self::Commit(CommitKind::Key(key), _) => {
+                key.get_names().iter().all(|name| schema.find_property(name).is_some())
+            }
             Self::Commit(_, events) => {
                 events.iter().flat_map(|event| event.properties.keys()).all(|name| schema.find_property(name).is_some())
             }

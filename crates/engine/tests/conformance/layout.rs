@@ -1,12 +1,13 @@
 //! One way of storing a dataset: its partitions, block sizes, grouping of commits, merges, splits and restarts.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use anyhow::Result;
 use rand::Rng;
-use userseq_model::{Event, EventBatch, HashRange, OccurrenceCounter, Schema, Sequence};
-use userseq_storage::{MemoryDisk, Slice, Snapshot, Store, StoreOptions};
+use userseq_model::{DeclaredKey, Event, EventBatch, HashRange, Schema, Sequence};
+use userseq_storage::{FileColumns, MemoryDisk, MergeInput, Origins, Slice, Snapshot, Store, StoreOptions};
 use userseq_testkit::CommitKind;
 use userseq_testkit::random::{Random, create_random, pick};
 
@@ -20,7 +21,12 @@ pub struct Layout {
     /// The live commits that have not been applied yet, and the sequence and schema of the last.
     pending_slices: Vec<Slice>,
     pending_commit: Option<(u64, Schema)>,
+    key: DeclaredKey,
     user_hashes: Vec<u64>,
+}
+
+fn create_inputs(slices: &[Slice]) -> Vec<MergeInput> {
+    slices.iter().map(|slice| MergeInput::new(slice.clone(), Origins::Fixed(0))).collect()
 }
 
 fn get_directory(range: HashRange) -> String {
@@ -61,7 +67,17 @@ impl Layout {
         let open_store = |range| Store::open(disk.clone(), &get_directory(range), range, options.clone());
         let stores = HashRange::FULL.split(store_count).map(open_store).collect::<Result<_, _>>()?;
         let (pending_slices, user_hashes) = (Vec::new(), Vec::new());
-        Ok(Self { random, is_maintained, disk, options, stores, pending_slices, pending_commit: None, user_hashes })
+        Ok(Self {
+            random,
+            is_maintained,
+            disk,
+            options,
+            stores,
+            pending_slices,
+            pending_commit: None,
+            key: DeclaredKey::default(),
+            user_hashes,
+        })
     }
 
     /// Returns the user hash of every committed row.
@@ -72,23 +88,29 @@ impl Layout {
     pub fn commit(&mut self, sequence: u64, schema: &Schema, kind: &CommitKind, events: &[Event]) -> Result<()> {
         self.user_hashes.extend(events.iter().map(|event| event.user_id.as_id().hash_user()));
         let batch_rows = events.len() / self.random.random_range(1..=3) + 1;
-        let mut batches: Vec<EventBatch> =
-            events.chunks(batch_rows).map(|rows| EventBatch::from_events(schema, rows)).collect();
+        let file_schema = userseq_testkit::get_file_schema(schema, events);
+        let batches: Vec<EventBatch> =
+            events.chunks(batch_rows).map(|rows| EventBatch::from_events(&file_schema, rows)).collect();
         if let CommitKind::Deletion(filter) = kind {
             self.apply_pending_commits()?;
             self.stores
                 .iter()
                 .try_for_each(|store| store.apply_deletion(Sequence(sequence), &Arc::new(filter.clone())))?;
+        } else if let CommitKind::Key(key) = kind {
+            self.apply_pending_commits()?;
+            self.stores.iter().for_each(|store| store.skip_commits(Sequence(sequence)));
+            self.key = key.clone();
         } else if *kind == CommitKind::Live {
-            let mut occurrences = OccurrenceCounter::default();
-            batches.iter_mut().for_each(|batch| occurrences.assign(batch));
             self.pending_slices.push(Slice::from_batches(&batches)?);
             self.pending_commit = Some((sequence, schema.clone()));
         } else {
             let slices: Vec<Slice> = batches.chunks(1).map(Slice::from_batches).collect::<Result<_, _>>()?;
+            let names = BTreeSet::from_iter(file_schema.properties.into_iter().map(|property| property.name));
             // Pending live commits land between the preparation of a load and its commit.
             let prepare_load = |store: &Store| -> Result<_> {
-                let mut load = store.prepare_load(schema, &slices)?;
+                let columns = FileColumns::from_iter([Some(&names)]);
+                let mut load =
+                    store.prepare_load_in_jobs(schema, self.key.clone(), columns, 1, |_| Ok(create_inputs(&slices)))?;
                 if let CommitKind::Replacement { range, base_sequence } = kind {
                     store.add_replaced_range(&mut load, Sequence(*base_sequence), range)?;
                 }
@@ -123,8 +145,11 @@ impl Layout {
 
     pub fn apply_pending_commits(&mut self) -> Result<()> {
         let Some((sequence, schema)) = self.pending_commit.take() else { return Ok(()) };
-        let slices = std::mem::take(&mut self.pending_slices);
-        Ok(self.stores.iter().try_for_each(|store| store.apply_live(Sequence(sequence), &schema, &slices))?)
+        let inputs = create_inputs(&std::mem::take(&mut self.pending_slices));
+        Ok(self
+            .stores
+            .iter()
+            .try_for_each(|store| store.apply_live_inputs(Sequence(sequence), &schema, self.key.clone(), &inputs))?)
     }
 
     /// Merges, reopens or splits one store, or leaves it as it is.

@@ -156,6 +156,12 @@ fn large_ties_match_the_reference() {
 }
 
 #[test]
+fn datasets_with_a_declared_key_match_the_reference() {
+    check_random_scenarios(ScenarioSize::SMALL.with_key(), 100, StoredDataset::new);
+    check_random_scenarios(ScenarioSize::TIED.with_key(), 20, StoredDataset::new);
+}
+
+#[test]
 fn many_users_match_the_reference() {
     check_random_scenarios(ScenarioSize::WIDE, 20, StoredDataset::new);
 }

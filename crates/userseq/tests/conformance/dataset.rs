@@ -14,7 +14,7 @@ use userseq_model::{ConflictPolicy, Event, EventBatch, QueryResponse, QueryResul
 use userseq_testkit::cluster::{LocalCluster, WAIT_TIMEOUT};
 use userseq_testkit::random::{Random, create_random, pick};
 use userseq_testkit::tables::format_rows;
-use userseq_testkit::{CommitKind, TestDataset, parse_query};
+use userseq_testkit::{CommitKind, TestDataset, get_file_schema, parse_query};
 
 use crate::BINARY;
 
@@ -120,19 +120,27 @@ impl ClusterDataset {
         // CSV reads an empty string as null.
         let has_empty_string =
             events.iter().any(|event| event.properties.values().any(|value| *value == Value::from("")));
-        let formats = [Format::Csv, Format::Ndjson, Format::Arrow, Format::Parquet];
-        let format = pick(&mut self.random, &formats[usize::from(has_empty_string)..]);
+        // NDJSON omits a column that has only nulls.
+        let has_null_column = get_file_schema(schema, events).properties.len() < schema.properties.len();
+        let formats = [Format::Csv, Format::Arrow, Format::Parquet, Format::Ndjson];
+        let format = pick(
+            &mut self.random,
+            &formats[usize::from(has_empty_string)..formats.len() - usize::from(has_null_column)],
+        );
         Ok((format, encode_events(schema, events, format)?))
     }
 }
 
 pub fn encode_events(schema: &Schema, events: &[Event], format: Format) -> Result<Vec<u8>> {
-    Ok(encode_batches(&[EventBatch::from_events(schema, events)], format, schema, WriteOptions::default())?)
+    let batch = EventBatch::from_events(schema, events);
+    let options = WriteOptions { occurrence_column: !batch.event_ids.generated_ids.is_empty() };
+    Ok(encode_batches(&[batch], format, schema, options)?)
 }
 
 impl TestDataset for ClusterDataset {
     fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
         self.put_schema(schema)?;
+        let schema = &get_file_schema(schema, events);
         if let CommitKind::Deletion(filter) = &kind {
             self.last_sequence = self.runtime.block_on(self.client.delete_events(&self.name, filter))?.sequence;
         }
