@@ -66,11 +66,6 @@ def test_purge_waits_for_files_of_replaced_table():
     3. Search the data directories for that user's value.
     """
 
-    def run_checked_command(cluster, *arguments):
-        process = cluster.run_command(*arguments, "--format", "json")
-        assert process.returncode == 0, process.stderr
-        return json.loads(process.stdout)
-
     def put_table(cluster, rows):
         return run_checked_command(
             cluster,

@@ -206,6 +206,8 @@ def test_two_replicas_in_one_zone_count_as_under_replicated(waits_for_repair):
         cluster.kill_nodes(*zone_c_indexes)
         if waits_for_repair:
             wait_until(lambda: not any("c" in zones for zones in list_replica_zones(cluster)), 480, "the repair")
+            # Zone c still has members, so the partitions count as under-replicated until it has their replicas again.
+            wait_until(lambda: all(len(zones) == 3 for zones in list_replica_zones(cluster)), 120, "three replicas")
         else:
             with ThreadPoolExecutor(2) as executor:
                 list(
@@ -216,9 +218,9 @@ def test_two_replicas_in_one_zone_count_as_under_replicated(waits_for_repair):
                 )
             for index in zone_c_indexes:
                 shutil.rmtree(cluster.nodes[index]["data_dir"])
-        wait_until(
-            lambda: cluster.request("GET", "/v1/cluster")[1]["under_replicated_partitions"] == 0, 120, "the repair"
-        )
+            wait_until(
+                lambda: cluster.request("GET", "/v1/cluster")[1]["under_replicated_partitions"] == 0, 120, "the repair"
+            )
         cluster.restart_nodes(*zone_c_indexes)
         status = wait_until(lambda: get_healthy_status(cluster), 120, "0 under-replicated partitions")
         replica_zones = collections.Counter(list_replica_zones(cluster))

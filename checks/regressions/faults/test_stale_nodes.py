@@ -398,11 +398,12 @@ def test_pin_on_paused_node_keeps_recreated_dataset():
 
 
 @pytest.mark.slow
-def test_paused_node_keeps_null_in_property_that_became_string():
-    """A paused node keeps `NULL` in a property that became a `string`.
+@pytest.mark.parametrize("value", ["NULL", "2026"])
+def test_paused_node_keeps_text_of_property_that_became_string(value):
+    """A paused node keeps the text of a null word or a number in a property that became a `string`.
 
     Steps: the property `country` has the type `unknown`. Pause a follower, and commit a batch with `DE` through another
-    node, which makes it a `string`. Send a CSV batch with `NULL` to the paused node, and resume it.
+    node, which makes it a `string`. Send a CSV batch with `value` to the paused node, and resume it.
     """
     attempt_count = 5
     with Cluster(3, thread_count=1) as cluster, ThreadPoolExecutor() as executor:
@@ -425,49 +426,11 @@ def test_paused_node_keeps_null_in_property_that_became_string():
 
             cluster.signal_node(paused_index, signal.SIGSTOP)
             assert send_country(path, "DE", leader_index)[0] == 200
-            response = executor.submit(send_country, path, "NULL", paused_index)
+            response = executor.submit(send_country, path, value, paused_index)
             time.sleep(0.2)
             cluster.signal_node(paused_index, signal.SIGCONT)
             status, reply = response.result()
             assert status == 200, reply
             query = {"type": "count", "breakdown": ["country"], "min_snapshot": reply["sequence"]}
             values = {row["group"][0] for row in cluster.query(f"ads-{attempt}", query)[1]["rows"]}
-            assert values == {"DE", "NULL"}, f"the acknowledged countries DE and NULL are stored as {values}"
-
-
-@pytest.mark.slow
-def test_paused_node_accepts_number_for_property_that_became_string():
-    """A paused node accepts a number for a property that became a `string`.
-
-    Steps: the property `coupon` has the type `unknown`. Pause a follower, and commit a batch with the coupon `SPRING`
-    through another node, which makes it a `string`. Send a CSV batch with the coupon `2026` to the paused node, and
-    resume it.
-    """
-    attempt_count = 5
-    with Cluster(3, thread_count=1) as cluster, ThreadPoolExecutor() as executor:
-
-        def send_coupon(path, coupon, index):
-            body = f"user_id,timestamp,event_type,coupon\nana,1790000000,purchase,{coupon}\n"
-            return cluster.request("POST", f"{path}/events", body, {"Content-Type": "text/csv"}, index=index)
-
-        for attempt in range(attempt_count):
-            path = f"/v1/datasets/ads-{attempt}"
-            wait_until(
-                lambda: cluster.request("GET", "/v1/cluster")[1]["under_replicated_partitions"] == 0, 60, "repair"
-            )
-            leader_url = next(
-                node["url"] for node in cluster.request("GET", "/v1/cluster")[1]["nodes"] if node["leader"]
-            )
-            leader_index = cluster.urls.index(leader_url.rstrip("/"))
-            paused_index = (leader_index + 1) % 3
-            assert cluster.request("PUT", path, {"properties": {"coupon": "unknown"}}, index=paused_index)[0] == 200
-
-            cluster.signal_node(paused_index, signal.SIGSTOP)
-            assert send_coupon(path, "SPRING", leader_index)[0] == 200
-            response = executor.submit(send_coupon, path, "2026", paused_index)
-            time.sleep(0.2)
-            cluster.signal_node(paused_index, signal.SIGCONT)
-            status, reply = response.result()
-            assert status != 400, (
-                f"a valid batch got {reply}; its repetition got {send_coupon(path, '2026', paused_index)}"
-            )
+            assert values == {"DE", value}, f"the acknowledged countries DE and {value} are stored as {values}"

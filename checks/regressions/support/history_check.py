@@ -38,7 +38,7 @@ from support.history_model import (
 )
 from support.namespaces import enter_private_namespaces
 
-SCHEMA = {"properties": {"c": "string", "v": "integer", "u": "unknown"}}
+SCHEMA = {"properties": {"c": "string", "v": "integer", "u": "unknown"}, "identity": {"append": True}}
 USERS = [str(number) if number % 2 else f"user-{number}" for number in range(300)]
 CAMPAIGNS = [f"c{number}" for number in range(6)]
 RETRIED_STATUSES = (0, 429, 503, 504)
@@ -205,19 +205,19 @@ class Workload:
             if not replaced_range and dataset != "cycle":
                 slices += [rows for _, rows in list(self.recent_batches[dataset])[-3:]]
             parts.append(slices)
+        bodies = [[self.encode_rows(rng, rows) for rows in slices] for slices in parts]
         for part in rng.sample(range(len(parts) + 1), len(parts) + 1):
             if part == len(parts) or rng.random() < 0.3:
                 abandoned_rows = self.create_rows(rng, dataset, 30, users, hours)
                 self.stage_part(rng, dataset, load_id, part, [self.encode_rows(rng, abandoned_rows)], is_finished=False)
-            if part < len(parts) and not self.stage_part(
-                rng, dataset, load_id, part, [self.encode_rows(rng, rows) for rows in parts[part]]
-            ):
+            if part < len(parts) and not self.stage_part(rng, dataset, load_id, part, bodies[part]):
                 return self.send_with_retries(rng, "abort", dataset, "DELETE", f"/loads/{load_id}")
         if dataset != "cycle":
             self.is_stopping.wait(rng.choice([0, 0, 0, 0, 2, 10, self.options.max_open_seconds]))
         if rng.random() < 0.1:
             return self.send_with_retries(rng, "abort", dataset, "DELETE", f"/loads/{load_id}")
         rows = [row for slices in parts for rows in slices for row in rows]
+        sources = [hash(body) for body, _ in itertools.chain(*bodies)]
         for _ in range(rng.choice([1, 1, 2])):
             self.send_with_retries(
                 rng,
@@ -227,6 +227,7 @@ class Workload:
                 f"/loads/{load_id}/commit?on_conflict=keep-first",
                 key=key,
                 rows=rows,
+                slices=list(zip(sources, itertools.chain(*parts))),
                 replaced_range=replaced_range,
                 replaced_snapshot=begin["reply"].get("replaced_snapshot"),
             )

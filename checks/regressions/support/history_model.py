@@ -155,14 +155,14 @@ def flatten_answer(name, reply):
     return {(group, field): row[field] for group, row in entries for field in ("conversions", "value")}
 
 
-def identify_rows(rows):
-    """Yield (user, identity, properties), numbering identical rows without an id."""
-    occurrences = collections.Counter()
-    for row in rows:
-        user, timestamp, event_type, event_id, properties = row
-        if event_id is None:
+def identify_rows(commit):
+    """Yield (user, identity, properties, the columns of its source). A row without an id is numbered in its source."""
+    for source, rows in commit.get("slices") or [(commit["key"], commit["rows"])]:
+        occurrences, columns = collections.Counter(), {name for row in rows for name, _ in row[4]}
+        for row in rows:
+            user, timestamp, event_type, event_id, properties = row
             occurrences[row] += 1
-        yield user, (timestamp, event_type, event_id or (properties, occurrences[row])), properties
+            yield user, (timestamp, event_type, event_id or (source, properties, occurrences[row])), properties, columns
 
 
 class DatasetModel:
@@ -202,13 +202,17 @@ class DatasetModel:
         if kind in ("batch", "load"):
             self.latest_timestamp = max(self.latest_timestamp or 0, *(row[1] for row in commit["rows"]))
         if kind == "batch":
-            for user, identity, properties in identify_rows(commit["rows"]):
+            for user, identity, properties, _ in identify_rows(commit):
                 self.edit_user(user).setdefault(identity, properties)
         elif kind == "load":
             for user, identity in saved_values.get(commit["key"], ()):
                 self.edit_user(user).pop(identity, None)
-            for user, identity, properties in reversed(list(identify_rows(commit["rows"]))):
-                self.edit_user(user)[identity] = properties
+            for user, identity, properties, columns in {
+                row[:2]: row for row in reversed(list(identify_rows(commit)))
+            }.values():
+                events = self.edit_user(user)
+                kept_values = [item for item in events.get(identity, ()) if item[0] not in columns]
+                events[identity] = tuple(sorted([*properties, *kept_values]))
         elif kind == "table":
             self.tables[commit["name"]] = dict(commit["rows"])
         elif kind == "audience":
@@ -259,7 +263,11 @@ class DatasetModel:
 def parse_export(content):
     rows = collections.Counter()
     for line in zlib.decompress(content).splitlines():
-        row = {name: value for name, value in json.loads(line).items() if value is not None and name != "_occurrence"}
+        row = {
+            name: value
+            for name, value in json.loads(line).items()
+            if value is not None and name not in ("_occurrence", "_generated_id")
+        }
         user, timestamp, event_type, event_id = (
             str(row.pop("user_id")),
             parse_time(row.pop("timestamp")),
@@ -502,12 +510,12 @@ class HistoryChecker:
                 model.apply_commit(entry, saved_values)
                 for identities, always_stored, ever_stored in committing_loads.values():
                     if entry["kind"] == "batch":
-                        ever_stored |= identities & {row[:2] for row in identify_rows(entry["rows"])}
+                        ever_stored |= identities & {row[:2] for row in identify_rows(entry)}
                     else:
                         always_stored &= (stored := model.select_stored(identities))
                         ever_stored |= stored
             elif role == 3:
-                identities = {row[:2] for row in identify_rows(entry["rows"])}
+                identities = {row[:2] for row in identify_rows(entry)}
                 committing_loads[entry["key"]] = (
                     identities,
                     model.select_stored(identities),
@@ -532,7 +540,7 @@ class HistoryChecker:
 
     def check_load_counts(self, entry):
         first_rows, expected, reply = {}, collections.Counter(), entry["reply"]
-        for user, identity, properties in identify_rows(entry["rows"]):
+        for user, identity, properties, _ in identify_rows(entry):
             previous = first_rows.get((user, identity))
             expected["stored" if previous is None else "duplicate" if previous == properties else "conflict"] += 1
             first_rows.setdefault((user, identity), properties)

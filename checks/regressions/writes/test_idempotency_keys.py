@@ -406,11 +406,6 @@ def test_table_load_refuses_key_that_was_used_with_other_options():
     dataset_path = "/v1/datasets/ads"
     key = "refresh"
 
-    def send_checked(cluster, method, path, body=None, headers=None):
-        status, response = cluster.request(method, path, body, headers)
-        assert status == 200, (method, path, status, response)
-        return response
-
     with Cluster(3) as cluster:
         send_checked(cluster, "PUT", dataset_path, {"properties": {"campaign": "string"}})
         table = {"name": "campaigns", "key": "campaign", "columns": {"advertiser": "string"}}
