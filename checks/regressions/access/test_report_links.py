@@ -3,12 +3,15 @@
 import signal
 import time
 
+import pytest
+
 from support.harness import Cluster, wait_until
 from support.secured_cluster import SecuredCluster
 
 REPORT_PATH = "/v1/datasets/ads/reports/weekly"
 
 
+@pytest.mark.extended
 def test_isolated_node_refuses_revoked_link():
     """An isolated node refuses a revoked link.
 

@@ -112,6 +112,7 @@ def test_dataset_token_cannot_read_s3_location_of_another_dataset():
         assert requests == []
 
 
+@pytest.mark.extended
 def test_expired_token_is_refused_after_override_quorum():
     """An expired token is refused after `override-quorum`.
 
@@ -145,7 +146,7 @@ def test_expired_token_is_refused_after_override_quorum():
         assert status == 401, f"an expired token dropped the dataset: {response}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_isolated_node_refuses_revoked_token():
     """An isolated node refuses a revoked token.
 

@@ -14,7 +14,7 @@ from support.manual_cluster import ManualCluster
 from support.wall_clock import LIBRARY_PATTERNS, WallClock, parse_time
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_files_of_dropped_dataset_are_deleted_while_tables_change():
     """The files of a dropped dataset are deleted while tables change.
 
@@ -213,7 +213,7 @@ def test_open_replacement_does_not_block_purge_past_its_deadline():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_override_quorum_warns_of_lost_erasure_that_can_be_repeated():
     """`override-quorum` warns of a lost erasure, which can then be repeated.
 
@@ -334,7 +334,7 @@ def get_last_cutoff(cluster):
     )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_one_slow_clock_does_not_stop_expiry():
     """One slow clock does not stop expiry.
 

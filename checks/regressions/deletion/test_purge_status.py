@@ -23,7 +23,7 @@ def run_checked_command(cluster, *arguments):
     return json.loads(process.stdout)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_purge_waits_for_files_of_dropped_table():
     """A purge waits for the files of a dropped table.
 
@@ -56,7 +56,7 @@ def test_purge_waits_for_files_of_dropped_table():
         assert not paths, f"purge-status printed {process.stdout.strip()}, but the table's value is in {paths}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_purge_waits_for_files_of_replaced_table():
     """A purge waits for the files of a replaced table.
 
@@ -115,7 +115,7 @@ def wait_for_purge(cluster, sequence, timeout):
     return False
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_purge_waits_for_staged_slices_of_erased_user():
     """A purge waits for staged slices of the erased user.
 
@@ -156,7 +156,7 @@ def list_open_files_with_secret(cluster):
     return paths
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_purge_covers_running_http_1_0_download():
     """A purge covers a running HTTP/1.0 download.
 
@@ -195,7 +195,7 @@ def find_files_containing(directory, text):
     return sorted(paths)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_purge_removes_conflict_examples_from_catalog():
     """A purge removes conflict examples from the catalog.
 
@@ -224,7 +224,7 @@ def test_purge_removes_conflict_examples_from_catalog():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_purge_stays_complete_after_later_writes():
     """A purge stays complete after later writes."""
     with Cluster(node_options=["--snapshot-retention", "1s", "--flush-interval", "1s"]) as cluster:
@@ -248,7 +248,7 @@ def test_purge_stays_complete_after_later_writes():
                 time.sleep(0.05)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_repeated_erasure_leaves_no_user_id_in_raft_log():
     """A repeated erasure leaves no user id in the Raft log.
 
@@ -286,7 +286,7 @@ def test_repeated_erasure_leaves_no_user_id_in_raft_log():
         assert not paths, f"purge-status is complete, but these files have the user id: {paths}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_purge_waits_for_down_member_whose_address_was_taken():
     """A purge waits for a down member whose address was taken.
 

@@ -15,7 +15,7 @@ HEADER = "user_id,timestamp,event_type\n"
 EVENT_COUNT = 1000
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_dry_run_of_replacement_does_not_count_stale_snapshot():
     """The dry run of a replacement does not count a stale snapshot.
@@ -181,7 +181,7 @@ def measure_replica_bytes(cluster):
     return byte_count
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_open_replacement_does_not_multiply_disk_use():
     """An open replacement does not multiply disk use.
 

@@ -17,7 +17,7 @@ from support.manual_cluster import ManualCluster
 from support.replica_groups import EVENT_COUNT, commit_batch, list_nodes
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_abandon_data_does_not_continue_from_damaged_store():
     """`abandon-data` does not continue from a damaged store.
 
@@ -168,7 +168,7 @@ def displace_empty_member(cluster):
     wait_until(lambda: cluster.get_status()["under_replicated_partitions"] == 0, 30, "three replicas")
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_abandon_data_ignores_displaced_member_without_data():
     """`abandon-data` ignores a displaced member without data.
@@ -205,7 +205,7 @@ def test_abandon_data_ignores_displaced_member_without_data():
         assert response[0] == answer[0] == 200, f"abandon-data got {response}, and a count {answer}; nodes: {states}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_abandon_data_succeeds_once_refused_stores_are_removed():
     """`abandon-data` succeeds once the refused stores are removed.
 
@@ -282,7 +282,7 @@ def commit_and_flush_batch(cluster, index, event_count, timestamp):
     )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_abandon_data_keeps_events_of_older_replica():
     """`abandon-data` keeps the events of an older replica.
 
@@ -347,7 +347,7 @@ def abandon_group(cluster, voter, group):
     return cluster.run_command("cluster", "abandon-data", *urls, "--accept-data-loss", "--url", cluster.urls[voter])
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_abandon_data_keeps_table_that_old_copy_has():
     """`abandon-data` keeps a table that an old copy has.
 

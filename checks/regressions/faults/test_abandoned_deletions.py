@@ -104,7 +104,7 @@ def test_abandon_data_accepts_copy_that_lacks_only_expiry():
         assert counts.get("kept") == EVENT_COUNT and "expired" not in counts, f"the event counts are {counts}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_abandon_data_does_not_undo_committed_replacement():
     """`abandon-data` does not undo a committed replacement.
 
@@ -142,7 +142,7 @@ def test_abandon_data_does_not_undo_committed_replacement():
         assert "deleted" not in counts, f"the purge is complete, but deleted events have returned: {counts}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_abandon_data_does_not_undo_deletion_by_time():
     """`abandon-data` does not undo a deletion by time.
 
@@ -180,7 +180,7 @@ def set_time_to_live(cluster, time_to_live):
     assert cluster.request("PUT", "/v1/datasets/ads/time-to-live", {"time_to_live": time_to_live})[0] == 200
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_abandon_data_does_not_undo_expiry():
     """`abandon-data` does not undo an expiry.
 
@@ -214,7 +214,7 @@ def test_abandon_data_does_not_undo_expiry():
         assert "expired" not in counts, f"the purge is complete, but expired events have returned: {counts}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_abandon_data_does_not_widen_committed_replacement():
     """`abandon-data` does not widen a committed replacement.
 
@@ -254,7 +254,7 @@ def test_abandon_data_does_not_widen_committed_replacement():
         assert counts["live"] == EVENT_COUNT, f"expected {EVENT_COUNT} live events, got {counts}, with {losses=}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_abandon_data_does_not_widen_open_replacement():
     """`abandon-data` does not widen an open replacement.
 

@@ -40,7 +40,7 @@ def test_cluster_check_names_displaced_member():
         assert is_named, f"the check omits the member {displaced_id}, which is down: {output!r}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_commit_is_retryable_while_displaced_member_has_its_slices():
     """A commit is retryable while a displaced member has its slices.
 
@@ -86,7 +86,7 @@ def test_commit_is_retryable_while_displaced_member_has_its_slices():
         assert status == 200 and answer["rows"][0]["events"] == event_count, f"the count is {status} {answer}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_displaced_member_counts_as_missing_replica():
     """A displaced member counts as a missing replica.
 
@@ -228,7 +228,7 @@ def try_scenario():
         return True
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_every_node_reaches_leader_at_its_new_address():
     """Every node reaches a leader at its new address.
 
@@ -253,7 +253,7 @@ def start_directory(cluster, directory_index, address_index):
     cluster.pids[address_index] = cluster.spawn_process(argv).pid
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_address_swap_does_not_cancel_removal():
     """An address swap does not cancel a removal.
 
@@ -284,7 +284,7 @@ def test_address_swap_does_not_cancel_removal():
         assert state == "removed", f"the node that was being removed is {state}: {members}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_displaced_member_keeps_its_replicas():
     """A displaced member keeps its replicas.
 
@@ -351,7 +351,7 @@ def create_rows(event_type):
     return [(f"user-{index}", 1790000000, event_type) for index in range(EVENT_COUNT)]
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_voter_with_old_disk_ignores_another_node_at_voter_address():
     """A voter with an old disk ignores another node at a voter address.
 
@@ -404,7 +404,7 @@ def test_voter_with_old_disk_ignores_another_node_at_voter_address():
             )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_refused_removal_keeps_its_copies_beside_displaced_member():
     """A refused removal keeps its copies beside a displaced member.
 

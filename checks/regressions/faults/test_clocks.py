@@ -48,7 +48,7 @@ def test_node_with_its_clock_in_1970_rejoins_secured_cluster():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_watermark_advances_beside_slow_clock_and_dead_voter():
     """The watermark advances beside a slow clock and a dead voter.
 
@@ -146,7 +146,7 @@ def check_new_cluster():
         assert lead_seconds < 120, f"with three right clocks, the watermark is {lead_seconds / 86400:.2f} days ahead"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_fast_clock_at_cluster_init_without_nodes_does_not_move_watermark():
     """A fast clock at `cluster init` without `--nodes` does not move the watermark.
 

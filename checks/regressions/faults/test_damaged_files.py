@@ -29,7 +29,7 @@ def get_delta_event_count(node):
     return int(re.search(r"^userseq_delta_events (\d+)", metrics, re.MULTILINE)[1])
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_dataset_compact_reports_replica_that_fails():
     """`dataset compact` reports a replica that fails.
@@ -55,7 +55,7 @@ def test_dataset_compact_reports_replica_that_fails():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_node_survives_failed_sync_during_its_restart():
     """A node survives a failed sync during its restart.
 
@@ -85,7 +85,7 @@ def test_node_survives_failed_sync_during_its_restart():
         cluster.wait_until_healthy([0, 1, 2], timeout=100)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_voter_without_its_checkpoint_rejoins():
     """A voter without its checkpoint rejoins.
 
@@ -141,7 +141,7 @@ def find_failure(file_name):
             )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_unreadable_file_is_rebuilt():
     """An unreadable file is rebuilt.
 
@@ -193,7 +193,7 @@ def count_events(answer):
     return sum(row["events"] for row in answer["rows"])
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_single_node_does_not_drop_damaged_log_tail():
     """A single node does not drop a damaged log tail.
 

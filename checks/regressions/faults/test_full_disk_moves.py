@@ -14,7 +14,7 @@ from support.tmpfs_cluster import TmpfsCluster
 FREE_BYTES = 30 << 20
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_adding_nodes_keeps_nearly_full_nodes_in_service():
     """Adding nodes keeps nearly full nodes in service.
@@ -51,7 +51,7 @@ def test_adding_nodes_keeps_nearly_full_nodes_in_service():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_new_nodes_take_partitions_from_full_group():
     """New nodes take partitions from a full group.
@@ -92,7 +92,7 @@ def test_new_nodes_take_partitions_from_full_group():
         pytest.fail(message)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_move_waits_for_disk_space_on_its_target():
     """A move waits for disk space on its target.
@@ -125,7 +125,7 @@ def test_move_waits_for_disk_space_on_its_target():
         print(readiness)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_adding_nodes_keeps_full_group_in_service():
     """Adding nodes keeps a full group in service.
@@ -157,7 +157,7 @@ def test_adding_nodes_keeps_full_group_in_service():
         assert all(node["state"] == "up" for node in nodes), "a node is out of service"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_repair_chooses_another_target_if_one_lacks_disk_space():
     """Repair chooses another target if one lacks disk space.

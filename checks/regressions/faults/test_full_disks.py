@@ -43,7 +43,6 @@ def test_batch_without_disk_space_does_not_block_deletion():
         check_deletion_on_full_group(free_bytes=3 << 20, send_batches=send_batch)
 
 
-@pytest.mark.slow
 @pytest.mark.usefixtures("private_namespaces")
 def test_nearly_full_replica_group_applies_deletion():
     """A nearly full replica group applies a deletion.
@@ -68,7 +67,6 @@ def test_suddenly_full_replica_group_applies_deletion():
         check_deletion_on_full_group(free_bytes=14 << 20)
 
 
-@pytest.mark.slow
 @pytest.mark.usefixtures("private_namespaces")
 def test_cluster_restarts_beside_voter_with_full_disk():
     """A cluster restarts beside a voter with a full disk.
@@ -117,7 +115,6 @@ class SmallDiskCluster(Cluster):
             subprocess.run(["umount", path], check=True)
 
 
-@pytest.mark.slow
 @pytest.mark.usefixtures("private_namespaces")
 def test_nearly_full_nodes_answer_queries_after_restart():
     """Nearly full nodes answer queries after a restart.
@@ -148,7 +145,6 @@ def test_nearly_full_nodes_answer_queries_after_restart():
         )
 
 
-@pytest.mark.slow
 @pytest.mark.usefixtures("private_namespaces")
 def test_feed_continues_beside_one_full_and_one_dead_replica():
     """A feed continues beside one full and one dead replica.
@@ -184,7 +180,7 @@ def test_feed_continues_beside_one_full_and_one_dead_replica():
         assert cluster.query("ads", query, index=entry_index)[0] == 200, "the batch is not visible"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_restart_of_full_replica_does_not_block_deletion():
     """The restart of a full replica does not block a deletion.
@@ -233,14 +229,14 @@ def test_restart_of_full_replica_does_not_block_deletion():
             time.sleep(1)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_restarted_cluster_remembers_full_replica():
     """A restarted cluster remembers a full replica."""
     check_restart_beside_full_replica(restarts_all_nodes=True)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_restarted_node_remembers_full_replica():
     """A restarted node remembers a full replica.
@@ -252,7 +248,7 @@ def test_restarted_node_remembers_full_replica():
     check_restart_beside_full_replica(restarts_all_nodes=False)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_restarted_node_accepts_batches_once_space_was_freed():
     """A restarted node accepts batches once space was freed.
@@ -373,7 +369,7 @@ def check_queries():
         return True
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_small_batches_do_not_take_nearly_full_group_out_of_service():
     """Small batches do not take a nearly full group out of service.
@@ -432,7 +428,7 @@ def fill_and_delete():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_small_deletion_frees_space_on_nearly_full_disk(monkeypatch):
     """A small deletion frees space on a nearly full disk.

@@ -6,7 +6,7 @@ import sys
 import pytest
 
 
-@pytest.mark.long_wait
+@pytest.mark.extended
 def test_history_has_no_violation(pytestconfig, tmp_path):
     options = [
         "--duration",

@@ -27,7 +27,7 @@ int close(int descriptor) {
 """
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_hung_close_does_not_hold_log_floor():
     """A hung `close` does not hold the log floor.
 
@@ -68,7 +68,7 @@ int fdatasync(int descriptor) { wait_for_disk(); return syscall(SYS_fdatasync, d
 """
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_load_is_visible_within_two_minutes_beside_hung_disk():
     """A load is visible within two minutes beside a hung disk.
 

@@ -20,7 +20,7 @@ VISIBILITY_TIMEOUT_SECONDS = 120
 BATCH = "user_id,timestamp,event_type\nana,2026-06-01T00:00:00Z,click\n"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_node_without_outbound_connections_does_not_hold_log_floor():
     """A node without outbound connections does not hold the log floor.
@@ -187,7 +187,7 @@ def check_cluster():
             time.sleep(2)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_batches_become_visible_beside_one_way_partition_of_follower():
     """Batches become visible beside a one-way partition of a follower.
 
@@ -271,7 +271,7 @@ def advertise_proxy(cluster, index):
     return proxy
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_writes_continue_if_leader_is_unreachable():
     """Writes continue if the leader is unreachable.
 

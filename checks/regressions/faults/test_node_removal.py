@@ -11,7 +11,7 @@ from support.harness import Cluster, wait_until
 from support.manual_cluster import ManualCluster
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_cancelled_audience_save_leaves_no_open_load():
     """A cancelled `audience save` leaves no open load.
 
@@ -118,7 +118,6 @@ def test_removal_beside_down_zone_returns_or_names_nodes():
             pytest.fail(f"remove-node did not return within {removal_timeout} s, with {move_count} moves in progress")
 
 
-@pytest.mark.slow
 def test_removal_does_not_wait_for_flush_interval():
     """A removal does not wait for the flush interval.
 
@@ -158,7 +157,7 @@ def test_removal_does_not_wait_for_flush_interval():
         assert status == 200, f"the node is not removed; (state, partition_count) of the nodes: {nodes}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_removal_beside_dead_node_keeps_three_voters():
     """A removal beside a dead node keeps three voters.
 

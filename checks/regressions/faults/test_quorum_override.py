@@ -34,7 +34,7 @@ def copy_disk(cluster, index):
     shutil.copytree(cluster.nodes[index]["data_dir"], cluster.directory / "copy")
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_override_from_older_log_deletes_no_store():
     """An override from an older log deletes no store.
 
@@ -138,7 +138,7 @@ def count_events(cluster, index, min_snapshot):
     return status == 200 and {row["group"][0]: row["events"] for row in answer["rows"]}
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_override_discards_lost_commits_of_store_that_was_flushed_in_mid_epoch():
     """An override discards lost commits of a store that was flushed in mid-epoch.
 
@@ -272,7 +272,7 @@ def run_scenario():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_override_keeps_intact_partitions_on_other_nodes():
     """An override keeps intact partitions on other nodes.
 

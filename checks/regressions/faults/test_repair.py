@@ -27,7 +27,6 @@ def start_joining_node(cluster, index):
     cluster.pids[index] = cluster.spawn_process(argv).pid
 
 
-@pytest.mark.slow
 def test_loads_commit_while_cluster_grows_from_one_node():
     """Loads commit while a cluster grows from one node.
 
@@ -130,7 +129,7 @@ def remove_node(cluster, index):
     cluster.kill_nodes(index)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_returning_replica_catches_up_beside_dead_node():
     """A returning replica catches up beside a dead node.
 
@@ -190,7 +189,7 @@ def get_healthy_status(cluster):
 
 
 @pytest.mark.parametrize("waits_for_repair", [False, True], ids=["removal", "repair"])
-@pytest.mark.slow
+@pytest.mark.extended
 def test_two_replicas_in_one_zone_count_as_under_replicated(waits_for_repair):
     """Two replicas in one zone count as under-replicated.
 
@@ -297,7 +296,7 @@ def replace_disk(cluster, index):
     cluster.wait_until_healthy([0, 1, 2])
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_repair_copies_finished_parts_of_open_load():
     """Repair copies the finished parts of an open load.
 
@@ -359,7 +358,7 @@ def check_lost_disk(lost_index):
             assert is_complete, f"after the loss of disk {lost_index}, node {index} answers {status} {answer}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_two_nodes_survive_loss_of_either_disk():
     """Two nodes survive the loss of either disk.
 

@@ -38,7 +38,7 @@ def wait_for_lineage_exchange(cluster):
     time.sleep(LINEAGE_EXCHANGE_SECONDS)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_former_voter_does_not_invalidate_restart_record():
     """A former voter does not invalidate a restart record.
@@ -255,7 +255,7 @@ def is_healthy(cluster):
     )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_commits_continue_if_voter_restarts_beside_dead_one():
     """Commits continue if a voter restarts beside a dead one.
 
@@ -348,7 +348,7 @@ def commit_load_after_erasure(cluster, dataset_path):
     return report
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_lagging_replica_does_not_change_counts_of_load():
     """A lagging replica does not change the counts of a load.
 
@@ -370,7 +370,7 @@ def build_body(numbers):
     return "user_id,timestamp,event_type,event_id\n" + "".join(f"{n},1790000000,click,{n}\n" for n in numbers)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_load_after_restart_counts_its_replaced_events():
     """A load after a restart counts its replaced events.
 

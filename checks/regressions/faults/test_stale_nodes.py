@@ -74,7 +74,7 @@ def run_scenario(pauses_voters, timeout_seconds):
             return f"with nodes {paused_indexes} paused, node {voter_indexes[0]} returned {status} {reply}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_query_with_lookup_table_does_not_wait_for_paused_node():
     """A query with a lookup table does not wait for a paused node.
 
@@ -92,7 +92,7 @@ def test_query_with_lookup_table_does_not_wait_for_paused_node():
     assert not any(failures), "; ".join(filter(None, failures))
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_paused_node_finds_recreated_dataset():
     """A paused node finds a recreated dataset.
 
@@ -166,7 +166,7 @@ def test_paused_node_exports_by_property_that_is_new_to_it():
             assert status != 400, f"a valid export got {reply}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_recreated_dataset_is_found_on_every_node():
     """A recreated dataset is found on every node.
 
@@ -210,7 +210,7 @@ def test_recreated_dataset_is_found_on_every_node():
             )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_load_through_isolated_node_keeps_its_partition_values():
     """A load through an isolated node keeps its partition values.
@@ -315,7 +315,7 @@ def format_purchases(event_id):
     return [f"{user_id},2026-11-01T10:00:00Z,purchase,{event_id},{REVENUE}" for user_id in range(200)]
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_paused_coordinator_reads_widened_integers_correctly():
     """A paused coordinator reads widened integers correctly.
 
@@ -397,7 +397,7 @@ def test_pin_on_paused_node_keeps_recreated_dataset():
         assert status == 200, f"the pin got 200, and the export of its snapshot {status}: {reply}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.parametrize("value", ["NULL", "2026"])
 def test_paused_node_keeps_text_of_property_that_became_string(value):
     """A paused node keeps the text of a null word or a number in a property that became a `string`.

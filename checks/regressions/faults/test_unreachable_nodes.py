@@ -13,7 +13,7 @@ from support.history_cluster import NamespaceCluster, Node
 EVENT_COUNT = 1000
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_queries_continue_if_many_unreachable_nodes_join():
     """Queries continue if many unreachable nodes join.
@@ -59,7 +59,7 @@ def start_removal(cluster: NamespaceCluster, node: Node) -> None:
     assert status == 200 or "TimeoutError" in str(reply), reply
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_repair_during_removal_skips_unreachable_nodes():
     """Repair during a removal skips unreachable nodes.
@@ -100,7 +100,7 @@ def test_repair_during_removal_skips_unreachable_nodes():
             time.sleep(1)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_queries_continue_if_unreachable_nodes_join():
     """Queries continue if unreachable nodes join.
@@ -137,7 +137,7 @@ def test_queries_continue_if_unreachable_nodes_join():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_unreachable_replacement_does_not_reduce_voter_count():
     """An unreachable replacement does not reduce the voter count.
@@ -201,7 +201,7 @@ def replace_node(cluster, leader, old_node):
 
 
 @pytest.mark.parametrize("removes_one_node", [False, True], ids=["two_nodes", "one_node"])
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_removal_beside_unreachable_nodes_keeps_every_copy(removes_one_node):
     """A removal beside unreachable nodes keeps every copy.

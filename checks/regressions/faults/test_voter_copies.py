@@ -26,7 +26,6 @@ def send_batch(node, timeout):
         time.sleep(0.5)
 
 
-@pytest.mark.slow
 @pytest.mark.usefixtures("private_namespaces")
 def test_waiting_copy_does_not_stop_running_voter():
     """A waiting copy does not stop the running voter.
@@ -75,7 +74,7 @@ def count_events(cluster, index):
         return None
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_grown_copy_of_sole_voter_stays_separate_cluster():
     """A grown copy of a sole voter stays a separate cluster.
 
@@ -123,7 +122,7 @@ def empty_disk(cluster, index):
     start_node(cluster, index)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_cluster_init_on_emptied_node_creates_no_second_cluster():
     """`cluster init` on an emptied node creates no second cluster.
 
@@ -180,7 +179,7 @@ def copy_directory(cluster):
     cluster.start_node(0)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_copy_of_former_sole_voter_acknowledges_no_write():
     """A copy of a former sole voter acknowledges no write.
 
@@ -228,7 +227,7 @@ def test_copy_of_former_sole_voter_acknowledges_no_write():
             assert counts == expected, f"node {index} counts {counts}; the acknowledged events are {expected}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_former_directory_of_moved_sole_voter_acknowledges_no_write():
     """The former directory of a moved sole voter acknowledges no write.
@@ -360,7 +359,7 @@ def check_paused_voter(is_same_machine):
         assert counts == [expected] * 3, f"{is_same_machine=}, {sequences=}, {is_healthy=}: L, D and C count {counts}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_paused_voter_and_its_copy_do_not_both_vote():
     """A paused voter and its copy do not both vote.

@@ -29,7 +29,7 @@ def run_checked_command(cluster, nodes, *arguments):
     return json.loads(result.stdout)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_backup_succeeds_beside_isolated_node():
     """A backup succeeds beside an isolated node.
@@ -79,7 +79,7 @@ def write_events(path):
             file.write(json.dumps(event) + "\n")
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_backup_of_large_events_can_be_restored():
     """A backup of large events can be restored.
 
@@ -124,7 +124,7 @@ def test_backup_of_older_snapshot_can_be_restored(cluster):
     assert result.returncode == 0, f"the backup succeeded, and its restore fails: {result.stderr.strip()}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.usefixtures("private_namespaces")
 def test_backup_does_not_take_snapshot_of_isolated_node():
     """A backup does not take the snapshot of an isolated node.

@@ -174,7 +174,6 @@ def test_repeated_export_does_not_mix_with_interrupted_parts(cluster):
     assert event_count == user_count + 1, f"the copy has {event_count} events, expected {user_count + 1}"
 
 
-@pytest.mark.slow
 @pytest.mark.xfail(
     raises=pytest.fail.Exception,
     reason="Pins that are created concurrently at the limit of 1,024 are acknowledged, but not recorded",
@@ -226,7 +225,7 @@ def run_attempt():
         assert is_pinned, f"the export of snapshot {snapshot} got {status}, and the renewal {renewal}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_late_pin_request_does_not_move_its_pin():
     """A late pin request does not move its pin.
 
@@ -284,7 +283,7 @@ def put_table(cluster, plan):
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_pin_keeps_replaced_table():
     """A pin keeps a replaced table.
 
@@ -314,7 +313,7 @@ def test_pin_keeps_replaced_table():
 ROW_COUNT = 400_000
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_running_table_export_keeps_its_replaced_table():
     """A running table export keeps its replaced table.
 
@@ -429,7 +428,7 @@ def export_during_widening(cluster, dataset_name, path):
     assert actual == expected, f"the export's row count and revenue are {actual}, expected {expected}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_export_survives_widening_of_property():
     """An export survives the widening of a property.
 

@@ -12,7 +12,7 @@ from support.harness import Cluster
 from support.s3_server import BUCKET_URL, S3Server
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_backup_retries_unanswered_upload():
     """A backup retries an unanswered upload.
 
@@ -124,7 +124,6 @@ class SmallDiskCluster(Cluster):
             subprocess.run(["umount", "--lazy", directory])
 
 
-@pytest.mark.slow
 @pytest.mark.usefixtures("private_namespaces")
 def test_s3_load_does_not_fill_disks():
     """An S3 load does not fill the disks.

@@ -154,7 +154,7 @@ def query_during_widening(cluster, dataset_name):
     return answer_count, errors
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_queued_query_reads_widened_integers_correctly():
     """A queued query reads widened integers correctly.
 

@@ -285,7 +285,7 @@ def test_shared_query_includes_finished_load():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_shared_query_returns_no_older_snapshot():
     """A shared query returns no older snapshot.
 

@@ -20,7 +20,7 @@ from support.harness import Cluster, wait_until
 from support.long_funnels import FUNNEL, count_running_queries, load_datasets
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_eight_long_scans_do_not_block_lookup():
     """Eight long scans do not block a lookup.
 
@@ -50,7 +50,7 @@ def send_checked(cluster, method, path, body=None):
     return response
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_erasures_with_many_audiences_do_not_stall_visibility():
     """Erasures with many audiences do not stall visibility.
 
@@ -171,7 +171,7 @@ def test_visibility_recovers_after_overload():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_sixteen_long_queries_do_not_refuse_lookup():
     """Sixteen long queries do not refuse a lookup.
 
@@ -219,7 +219,7 @@ def write_events(path):
     )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_scan_stops_at_its_timeout():
     """A scan stops at its timeout.
 

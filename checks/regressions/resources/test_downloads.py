@@ -46,7 +46,7 @@ def test_large_http_1_0_download_completes():
         assert row_count == event_count, f"expected {event_count} rows, got {row_count}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_slow_http_1_0_download_completes():
     """A slow HTTP/1.0 download completes.
 
@@ -93,7 +93,7 @@ def start_download(cluster):
     return connection, connection.getresponse()
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_stalled_download_releases_its_query_memory():
     """A stalled download releases its query memory.
 
@@ -143,7 +143,7 @@ def read_response(connection):
         return stream.read()
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_stalled_http_1_0_download_does_not_block_others():
     """A stalled HTTP/1.0 download does not block others.
 
@@ -188,6 +188,7 @@ def run_proxy(listener, node_port):
             threading.Thread(target=forward_bytes, args=arguments, daemon=True).start()
 
 
+@pytest.mark.extended
 def test_steady_download_is_not_aborted_as_stalled():
     """A steady download is not aborted as stalled.
 

@@ -44,7 +44,7 @@ def build_query():
     }
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_computed_properties_stay_within_query_budget():
     """Computed properties stay within the query budget.
 
@@ -65,7 +65,7 @@ def test_computed_properties_stay_within_query_budget():
         assert status in (200, 413), f"expected 200 or 413; the query got status {status}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_idle_lookup_tables_are_evicted_for_query():
     """Idle lookup tables are evicted for a query.
 
@@ -92,7 +92,7 @@ def test_idle_lookup_tables_are_evicted_for_query():
             time.sleep(0)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.xfail(
     raises=pytest.fail.Exception,
     reason="Three kinds of valid query keep state for each event or value of a bot, and so get 413 on a small node",
@@ -142,7 +142,7 @@ def test_queries_with_state_for_each_event_of_bot_are_answered():
             pytest.fail(f"statuses: {statuses}")
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_markov_attribution_of_bot_stays_within_query_budget():
     """Markov attribution of a bot stays within the query budget.
 
@@ -216,7 +216,7 @@ def restart_with_memory_limit(cluster: Cluster, memory_limit: int) -> None:
     time.sleep(10)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.xfail(
     raises=pytest.fail.Exception,
     reason="A scan takes about 2 KB for each event type of a block, and does not charge that to the query's budget",
@@ -241,7 +241,7 @@ def test_scan_of_many_event_types_stays_within_query_budget():
             pytest.fail(f"the count got {status}, and added {growth_bytes} bytes to {idle_bytes}")
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_small_lookup_table_fits_query_budget():
     """A small lookup table fits the query budget.
 

@@ -44,7 +44,7 @@ def send_batch(cluster, batch_index):
     raise TimeoutError(f"batch {batch_index} was refused for 60 s")
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_bot_at_one_timestamp_is_merged_within_memory_limit():
     """A bot at one timestamp is merged within the memory limit.
 
@@ -112,7 +112,7 @@ def test_bot_with_unique_urls_is_merged_within_memory_limit():
         assert not exited_nodes, f"nodes that exceeded {max_resident_bytes} bytes: {exited_nodes}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_identical_rows_of_one_user_load_within_memory_limit():
     """The identical rows of one user load within the memory limit.
 
@@ -156,7 +156,7 @@ def encode_batch():
     return output.getvalue()
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_decoded_batches_stay_within_memory_limit():
     """Decoded batches stay within the memory limit.
 
@@ -187,7 +187,7 @@ def read_peak_memory_mb(pid):
     return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * 1024 // 1_000_000
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_erasure_with_many_audiences_stays_within_memory_limit():
     """An erasure with many audiences stays within the memory limit.
 
@@ -228,7 +228,7 @@ def test_erasure_with_many_audiences_stays_within_memory_limit():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_many_event_types_are_refused_or_stay_within_memory_limit():
     """Many event types are refused or stay within the memory limit.
 
@@ -285,7 +285,7 @@ def read_stored_size(header: bytes) -> int:
     return value // 2
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_parquet_page_that_expands_past_its_declared_size_is_refused():
     """A Parquet page that expands past its declared size is refused.
 
@@ -333,7 +333,7 @@ def test_parquet_page_that_expands_past_its_declared_size_is_refused():
             assert status == 400, f"{codec} got {status} {answer}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_wrong_slice_count_ends_no_node():
     """A wrong `slice_count` ends no node.
 
@@ -363,7 +363,7 @@ def test_wrong_slice_count_ends_no_node():
         assert status == 200, f"a count query got {status}: {response}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_slice_with_three_decimal_places_stays_within_memory_limit():
     """A slice with three decimal places stays within the memory limit.
 
@@ -378,7 +378,7 @@ def test_slice_with_three_decimal_places_stays_within_memory_limit():
         assert peak_mib <= max_peak_mib, f"expected a peak of at most {max_peak_mib} MiB, got {peak_mib}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 @pytest.mark.xfail(
     raises=pytest.fail.Exception,
     reason="A node with `--memory-limit 1GiB` refuses a CSV slice of 55 MiB if its numbers have three decimal places",
@@ -400,7 +400,7 @@ def measure_ingest_bytes(cluster, row_count):
     return measure_peak_bytes(argv, input="user_id,timestamp,event_type,event_id\n" + rows, text=True)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_ingest_of_endless_stream_has_constant_memory():
     """`ingest` of an endless stream has constant memory.
 

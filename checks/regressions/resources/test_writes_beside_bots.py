@@ -13,7 +13,7 @@ from support.harness import Cluster
 from support.memory_watchdog import MemoryWatchdog
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_concurrent_batches_beside_million_ties_stay_within_memory_limit():
     """Concurrent batches beside a million ties stay within the memory limit.
 
@@ -36,7 +36,7 @@ def test_concurrent_batches_beside_million_ties_stay_within_memory_limit():
         watchdog.check_nodes(f"{batch_count} batches of one row")
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_batches_with_empty_csv_field_stay_within_memory_limit():
     """Batches with an empty CSV field stay within the memory limit.
 
@@ -88,7 +88,7 @@ def load_frame(cluster, directory_name, frame):
     return peak_megabytes
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_small_load_beside_bot_has_bounded_memory():
     """A small load beside a bot has bounded memory.
 
@@ -103,7 +103,7 @@ def test_small_load_beside_bot_has_bounded_memory():
         assert peak_megabytes < max_megabytes, f"a load of {SECOND_COUNT} events took {peak_megabytes} MB"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_small_load_commits_in_hours_of_bot():
     """A small load commits in the hours of a bot.
 

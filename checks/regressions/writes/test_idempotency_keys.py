@@ -80,7 +80,7 @@ class DelayingProxy(TcpProxy):
         time.sleep(8)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_delayed_request_does_not_undo_later_write():
     """A delayed request does not undo a later write.
 

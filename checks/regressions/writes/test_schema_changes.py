@@ -76,7 +76,6 @@ def test_concurrent_batches_add_one_column_with_compatible_types():
         assert not refusals, f"{len(refusals)} of {len(responses)} valid batches got 400, such as {refusals[:1]}"
 
 
-@pytest.mark.slow
 def test_load_commits_while_feed_adds_columns():
     """A load commits while a feed adds columns.
 
@@ -160,7 +159,7 @@ def test_batch_is_parsed_with_schema_of_recreated_dataset():
     check_batch("boolean", "1", 1)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_batch_with_new_column_does_not_recreate_dropped_dataset():
     """A batch with a new column does not recreate a dropped dataset.
 
@@ -278,7 +277,7 @@ def test_open_table_load_does_not_block_new_property(cluster):
     assert reply[0] == 400, f"a batch that clashes with a committed table got {reply}"
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_overlapping_commits_of_one_load_all_get_its_sequence():
     """Overlapping commits of one load all get its sequence.
 
