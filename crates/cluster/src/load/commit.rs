@@ -278,14 +278,8 @@ mod tests {
     #[test]
     fn the_counts_of_a_range_are_those_of_its_most_advanced_store() {
         let polls = [(1, 5, 5000), (2, 9, 7), (3, 2, 0)].map(|(node_id, sequence, replaced_count)| {
-            let (counted_sequence, counts) = (Sequence(sequence), Arc::default());
-            let summary = PreparationSummary {
-                latest_timestamp: None,
-                replaced_count,
-                counted_sequence,
-                required_sequence: Sequence::ZERO,
-                counts,
-            };
+            let summary =
+                PreparationSummary { replaced_count, counted_sequence: Sequence(sequence), ..Default::default() };
             (NodeId(node_id), Ok(vec![(HashRange::FULL, Ok(summary))]))
         });
         assert_eq!(sum_counts(&select_summaries(&polls.into())).1, 7);

@@ -10,11 +10,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Replacement, Sequence};
-use userseq_model::{Error, ErrorCode, HashRange, Result};
+use userseq_model::{Error, ErrorCode, HashRange, IdentityRules, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{PreparedLoad, StorageError};
 
 use super::Replicas;
+use super::purge::get_deleted_sequence;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
 use crate::context::{Context, wait_for};
 use crate::error::ClusterError;
@@ -91,7 +92,7 @@ impl LoadPreparer {
                     needs_retry |= matches!(preparation, Preparation::Failed(_));
                     store.preparations.lock().insert(load.id, preparation);
                     self.replicas.notify_change();
-                } else if load.status == LoadStatus::Sealed {
+                } else if load.status != LoadStatus::Committed(store.applied_sequence().next()) {
                     self.update_load(store, load.id).await?;
                 }
                 needs_retry |= load.status == LoadStatus::Sealed && self.recount_load(store, load.id).await?;
@@ -122,7 +123,7 @@ impl LoadPreparer {
         drop(state);
         let permit = self.permits.acquire().await;
         loop {
-            let (selection, _reservation) = match self.select_rows(store, load).await {
+            let (selection, reservation) = match self.select_rows(store, load).await {
                 Ok((selection, reservation)) => (Arc::new(selection), reservation),
                 Err(error) => return Ok(Preparation::Failed(error)),
             };
@@ -130,11 +131,13 @@ impl LoadPreparer {
                 Ok(dataset) => dataset,
                 Err(error) => return Ok(Preparation::Failed(error.into())),
             };
-            let precision = match (self.context.catalog.get_state(), load.status) {
-                (state, LoadStatus::Committed(sequence)) => state.get_commit_precision(dataset.id, sequence),
-                (state, _) => state.get_identity_precision(dataset.id),
+            let (sequence, legacy_precision) = match (self.context.catalog.get_state(), load.status) {
+                (state, LoadStatus::Committed(sequence)) => {
+                    (sequence, state.get_commit_precision(dataset.id, sequence))
+                }
+                (state, _) => (Sequence::MAX, state.get_identity_precision(dataset.id)),
             };
-            let scanned_ranges = predict_scanned_ranges(&self.context.catalog.get_state(), self.context.node_id());
+            let rules = IdentityRules { key: dataset.get_key_at(sequence), legacy_precision };
             let job_count =
                 selection.estimate_bytes(store.hash_range()).div_ceil(self.context.config.get_load_job_bytes());
             let (staged, rows, replacement) = (self.staged.clone(), selection.clone(), replacement.clone());
@@ -142,7 +145,7 @@ impl LoadPreparer {
                 let read_inputs = |range| staged.read_inputs(&rows, range);
                 let outcome = store.prepare_load_in_jobs(
                     &dataset.schema,
-                    precision,
+                    rules,
                     Default::default(),
                     job_count.next_power_of_two() as usize,
                     read_inputs,
@@ -155,18 +158,32 @@ impl LoadPreparer {
                 if let Some(Replacement { range, base_sequence }) = replacement {
                     store.add_replaced_range(&mut load, base_sequence, &range)?;
                 }
-                store.warm_up_load(&load, &scanned_ranges).map(|()| load)
+                store.estimate_combined_bytes(&mut load).map(|byte_count| (load, byte_count))
             });
-            return match preparation.await {
+            let (mut prepared_load, combined_bytes) = match preparation.await {
+                Ok(outcome) => outcome,
+                // The store is intact, and the next selection copies the damaged rows from a peer.
+                Err(StorageError::Corrupt { .. }) if selection.is_damaged() => continue,
+                Err(error) => return convert_failure(error),
+            };
+            drop(reservation);
+            let _reservation = match self.context.reserve_disk_space(combined_bytes).await {
+                Err(error) if combined_bytes > 0 => return Ok(Preparation::Failed(error.into())),
+                reservation => reservation,
+            };
+            let scanned_ranges = predict_scanned_ranges(&self.context.catalog.get_state(), self.context.node_id());
+            let update = store.run_job_at(&self.context, JobPriority::Low, move |store| {
+                store.update_load(&mut prepared_load)?;
+                store.warm_up_load(&prepared_load, &scanned_ranges).map(|()| prepared_load)
+            });
+            let outcome = update.await;
+            drop(permit);
+            return match outcome {
                 Ok(prepared_load) => {
-                    drop(permit);
                     self.replicas.warm_up_requests.add_dataset(load.dataset_id);
                     self.summarize_load(store, prepared_load, earlier_sequence, required_sequence).await
                 }
-                // The store is intact, and the next selection copies the damaged rows from a peer.
-                Err(StorageError::Corrupt { .. }) if selection.is_damaged() => continue,
-                Err(error @ (StorageError::Io { .. } | StorageError::Corrupt { .. })) => Err(error),
-                Err(error) => Ok(Preparation::Failed(Error::from(error).into())),
+                Err(error) => convert_failure(error),
             };
         }
     }
@@ -185,26 +202,37 @@ impl LoadPreparer {
         let wall_time = self.context.read_commit_time().await;
         let summarize = move |store: &OpenStore| {
             let written_bytes = store.statistics().written_bytes;
+            let counted_sequence = store.applied_sequence();
+            store.update_load(&mut load)?;
             let summary = PreparationSummary {
-                counted_sequence: store.applied_sequence(),
+                counted_sequence,
                 required_sequence,
                 replaced_count: store.count_replaced_events(&mut load)?,
+                combined_count: load.count_combined_rows(),
+                overlaps: store.count_overlaps(&mut load)?,
                 latest_timestamp: load.find_latest_timestamp(wall_time)?,
                 counts: Arc::new(load.get_counts().clone()),
             };
-            Ok(Preparation::Prepared { load, written_bytes, summary })
+            Ok(Preparation::Prepared { load: load.into(), written_bytes, summary })
         };
-        store.run_job_at(&self.context, JobPriority::Low, summarize).await
+        store.run_job_at(&self.context, JobPriority::Low, summarize).await.or_else(convert_failure)
     }
 
-    /// Counts again if `store` was behind when it counted, and has caught up. Returns whether it is still behind.
+    /// Counts again if `store` was behind when it counted, and has caught up, or if it has applied a load or a deletion since.
+    /// Returns whether it has yet to.
     async fn recount_load(&self, store: &Arc<OpenStore>, load_id: LoadId) -> Result<bool, StorageError> {
         let applied_sequence = store.applied_sequence();
-        let required_sequence = match store.preparations.lock().get(&load_id) {
-            Some(Preparation::Prepared { summary, .. }) if !summary.is_exact() => summary.required_sequence,
+        let changed_sequence = find_last_load_or_deletion(&self.context.catalog.get_state(), store);
+        let (awaited_sequence, required_sequence) = match store.preparations.lock().get(&load_id) {
+            Some(Preparation::Prepared { summary, .. }) if !summary.is_exact() => {
+                (summary.required_sequence, summary.required_sequence)
+            }
+            Some(Preparation::Prepared { summary, .. }) if summary.counted_sequence < changed_sequence => {
+                (changed_sequence, summary.required_sequence)
+            }
             _ => return Ok(false),
         };
-        if applied_sequence < required_sequence {
+        if applied_sequence < awaited_sequence {
             return Ok(true);
         }
         if let Some((load, _)) = store.take_prepared_load(load_id, |_| true) {
@@ -235,17 +263,22 @@ impl LoadPreparer {
         Ok((selection, self.context.reserve_disk_space(byte_count).await?))
     }
 
-    /// Probes the layers that flushes and merges have written while a prepared load waits for the other partitions.
-    /// The commit, during which live events wait, then probes only the newest epochs.
+    /// Updates a prepared load after flushes and merges, while it waits for the other partitions.
+    /// The commit, during which live events wait, then processes only the newest epochs.
     async fn update_load(&self, store: &Arc<OpenStore>, load_id: LoadId) -> Result<(), StorageError> {
         let written_bytes = store.statistics().written_bytes;
         if let Some((mut load, summary)) =
             store.take_prepared_load(load_id, |probed_bytes| probed_bytes != written_bytes)
         {
-            let load = store
-                .run_job_at(&self.context, JobPriority::Low, move |store| store.update_load(&mut load).map(|()| load))
-                .await?;
-            store.preparations.lock().insert(load_id, Preparation::Prepared { load, written_bytes, summary });
+            let update = store.run_job_at(&self.context, JobPriority::Low, move |store| {
+                store.update_load(&mut load).map(|()| Preparation::Prepared {
+                    load: load.into(),
+                    written_bytes,
+                    summary,
+                })
+            });
+            let preparation = update.await.or_else(convert_failure)?;
+            store.preparations.lock().insert(load_id, preparation);
             self.replicas.notify_change();
         }
         Ok(())
@@ -275,6 +308,23 @@ impl LoadPreparer {
         let replicas = table.iter_replicas(load.dataset_id, HashRange::FULL);
         replicas.map(|replica| (replica.key.range, get_outcome(replica))).collect()
     }
+}
+
+/// Fails if `error` makes the store or the disk unusable. Any other error is that of the load.
+fn convert_failure(error: StorageError) -> Result<Preparation, StorageError> {
+    match error {
+        StorageError::Io { .. } | StorageError::Corrupt { .. } => Err(error),
+        error => Ok(Preparation::Failed(Error::from(error).into())),
+    }
+}
+
+/// Returns the sequence of the last load or deletion in the dataset of `store`, or 0.
+fn find_last_load_or_deletion(state: &CatalogState, store: &OpenStore) -> Sequence {
+    let sequences = state.loads.values().filter_map(|load| match load.status {
+        LoadStatus::Committed(sequence) if load.dataset_id == store.key().dataset_id => Some(sequence),
+        _ => None,
+    });
+    sequences.fold(get_deleted_sequence(state, store), Sequence::max)
 }
 
 /// Returns the sealed and committed loads that `store` has yet to apply, in the order in which it will need them.

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 use userseq_catalog::{CatalogState, DatasetId, Epoch, HistoryId, LoadId, Sequence};
-use userseq_model::{AtomicSequence, DuplicateCounts, Error, HashRange, Timestamp};
+use userseq_model::{AtomicSequence, DuplicateCounts, Error, HashRange, Overlaps, Timestamp};
 use userseq_runtime::JobPriority;
 use userseq_storage::{PreparedLoad, StorageError, Store, sync};
 
@@ -144,24 +144,26 @@ impl Replica {
 }
 
 /// How far one store has come with one sealed load.
-#[expect(clippy::large_enum_variant, reason = "a store has one for each open load")]
 pub(super) enum Preparation {
     /// The last attempt could not read the staged slices or had no room for the runs.
     Failed(FetchError),
     /// The load has probed the layers that existed when the store had written `written_bytes`.
-    Prepared { load: PreparedLoad, written_bytes: u64, summary: PreparationSummary },
+    Prepared { load: Box<PreparedLoad>, written_bytes: u64, summary: PreparationSummary },
     /// The prepared load is being updated or applied.
     Taken(PreparationSummary),
 }
 
 /// What the commit of a load needs to know of one store's part of it.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PreparationSummary {
     /// The greatest timestamp that is not in the future.
     pub latest_timestamp: Option<Timestamp>,
     /// The events that the load replaced when it was prepared.
     pub replaced_count: u64,
-    /// The commits that `replaced_count` reflects, at least.
+    /// The rows that keep a value of the event that they replace.
+    pub combined_count: u64,
+    pub overlaps: Overlaps,
+    /// The commits that the previous three fields reflect, at least.
     pub counted_sequence: Sequence,
     /// The commits that it must reflect to be exact, which include those that were acknowledged before the seal.
     pub required_sequence: Sequence,
@@ -232,7 +234,7 @@ impl OpenStore {
         let summary = summary.clone();
         match std::mem::replace(preparation, Preparation::Taken(summary.clone())) {
             Preparation::Prepared { load, written_bytes, .. } if condition(written_bytes) => {
-                return Some((load, summary));
+                return Some((*load, summary));
             }
             other => *preparation = other,
         }
