@@ -43,6 +43,7 @@ pub(crate) fn decode_staged_index<Part>(
             .into_iter()
             .map(|(range, row_count, byte_count)| create_part(range, row_count, byte_count))
             .collect(),
+        column_groups: Vec::new(),
     };
     Ok(frame::decode::<Vec<_>>(index)?.into_iter().map(convert_set).collect())
 }
@@ -62,7 +63,12 @@ pub(crate) fn decode_staged_file(name: &str, content: &Bytes) -> Result<Vec<RowS
     for (address, content) in files {
         for (range, bytes) in decode_sections(name, &content, decode_segment_index)? {
             let slice = (!bytes.is_empty()).then(|| Slice::decode(bytes)).transpose()?;
-            row_sets.push(RowSet { range, addresses: vec![address], parts: Vec::from_iter(slice) });
+            row_sets.push(RowSet {
+                range,
+                addresses: vec![address],
+                parts: Vec::from_iter(slice),
+                column_groups: Vec::new(),
+            });
         }
     }
     Ok(row_sets)

@@ -1,6 +1,7 @@
 //! Groups consecutive batches into requests of a bounded size.
 
 use std::collections::HashMap;
+use std::iter::Peekable;
 
 use userseq_model::{EventBatch, PropertyColumn, PropertyType, TextColumn};
 
@@ -9,17 +10,25 @@ const SLICE_BYTE_COUNT: usize = 64 << 20;
 const FIXED_COLUMN_BYTES: usize = 3 * size_of::<u64>() + size_of::<u32>();
 
 /// Takes the content of one slice. It is empty once `batches` has ended.
-pub fn take_slice_batches<E>(batches: &mut impl Iterator<Item = Result<EventBatch, E>>) -> Result<Vec<EventBatch>, E> {
+pub fn take_slice_batches<E>(
+    batches: &mut Peekable<impl Iterator<Item = Result<EventBatch, E>>>,
+) -> Result<Vec<EventBatch>, E> {
     let (mut group, mut row_count, mut byte_count) = (Vec::new(), 0, 0);
     while row_count < SLICE_ROW_COUNT
         && byte_count < SLICE_BYTE_COUNT
-        && let Some(batch) = batches.next().transpose()?
+        && let Some(batch) =
+            batches.next_if(|batch| !batch.as_ref().is_ok_and(|batch| has_other_columns(&group, batch))).transpose()?
     {
         byte_count += count_batch_bytes(&batch);
         row_count += batch.len();
         group.extend((!batch.is_empty()).then_some(batch));
     }
     Ok(group)
+}
+
+/// Returns whether the file of `batch` has other columns than those of `group`. A slice records only one list of them.
+fn has_other_columns(group: &[EventBatch], batch: &EventBatch) -> bool {
+    !batch.is_empty() && group.first().is_some_and(|first| first.list_file_columns() != batch.list_file_columns())
 }
 
 /// The batches of one live request. Each property of one of them takes memory and bytes in the rows of them all.
@@ -106,7 +115,7 @@ mod tests {
     }
 
     fn list_slice_sizes(row_counts: &[usize]) -> Vec<Vec<usize>> {
-        let mut batches = row_counts.iter().map(|&row_count| Ok::<_, ()>(create_batch(row_count, 0)));
+        let mut batches = row_counts.iter().map(|&row_count| Ok::<_, ()>(create_batch(row_count, 0))).peekable();
         std::iter::repeat_with(|| take_slice_batches(&mut batches).unwrap())
             .take_while(|group| !group.is_empty())
             .map(|group| group.iter().map(EventBatch::len).collect())

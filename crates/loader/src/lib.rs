@@ -44,7 +44,7 @@ pub fn get_fingerprint(attempt: u64) -> u32 {
 pub fn group_into_slices<E: From<LoadError> + Send + 'static>(
     batches: impl Iterator<Item = Result<EventBatch, E>> + Send + 'static,
 ) -> impl Stream<Item = Result<Vec<EventBatch>, E>> {
-    stream::try_unfold(batches.fuse(), |mut batches| async {
+    stream::try_unfold(batches.fuse().peekable(), |mut batches| async {
         let task = tokio::task::spawn_blocking(move || {
             let group = take_slice_batches(&mut batches)?;
             Ok((!group.is_empty()).then_some((group, batches)))

@@ -81,14 +81,18 @@ fn measure_load(disk: Arc<dyn Disk>, paths: &[String]) -> Result<()> {
     let (schema, mut stages) = (infer_schema(&inputs)?, Stages::default());
     let mut staged_slices = vec![Vec::new(); PARTITION_COUNT];
     let batches = inputs.iter().map(|input| input.read_batches(&schema)).collect::<Result<Vec<_>, _>>()?;
-    let mut batches = batches.into_iter().zip(0..).flat_map(|(batches, file_index)| {
-        let mut row_count = 0;
-        batches.map(move |batch| {
-            let batch = assign_file_ids(batch?, file_index, row_count);
-            row_count += batch.len() as u64;
-            anyhow::Ok(batch)
+    let mut batches = batches
+        .into_iter()
+        .zip(0..)
+        .flat_map(|(batches, file_index)| {
+            let mut row_count = 0;
+            batches.map(move |batch| {
+                let batch = assign_file_ids(batch?, file_index, row_count);
+                row_count += batch.len() as u64;
+                anyhow::Ok(batch)
+            })
         })
-    });
+        .peekable();
     loop {
         let part = stages.measure("read", || take_slice_batches(&mut batches))?;
         if part.is_empty() {

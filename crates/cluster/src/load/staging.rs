@@ -20,7 +20,7 @@ use userseq_storage::{Slice, StorageError};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::SliceAddress;
-use super::staged::{RowSet, StageRows, StagedLoads};
+use super::staged::{RowSet, SliceColumns, StageRows, StagedLoads};
 use crate::context::Context;
 use crate::error::ClusterError;
 use crate::log::{MAX_STAND_IN_COUNT, take_next_holder};
@@ -74,6 +74,7 @@ pub(crate) async fn stage_slice(
     if !is_part_finished {
         context.add_event_types(dataset.id, Some(part_attempt), slice.get_event_types()).await?;
     }
+    let columns = SliceColumns::new(&slice, parsed_schema.is_some());
     let cut_slice = move || {
         slice.validate(&schema)?;
         check_replaced_range(&job_state, load_id, &slice)?;
@@ -81,7 +82,7 @@ pub(crate) async fn stage_slice(
             return Err(StorageError::Invalid("its events are not the stored rows of a table".to_owned()));
         }
         let row_count = slice.row_count() as u64;
-        Ok((row_count, if is_part_finished { Vec::new() } else { plan_writes(&job_state, address, &slice)? }))
+        Ok((row_count, if is_part_finished { Vec::new() } else { plan_writes(&job_state, address, &slice, &columns)? }))
     };
     let result: Result<_, StorageError> = context.environment().run_blocking(cut_slice).await;
     let (row_count, mut writes) = result.map_err(|error| describe(&error))?;
@@ -120,13 +121,19 @@ fn check_replaced_range(state: &CatalogState, load_id: LoadId, slice: &Slice) ->
 }
 
 /// Returns the rows of each partition, for its nodes that are up.
-fn plan_writes(state: &CatalogState, address: SliceAddress, slice: &Slice) -> Result<Vec<RangeWrite>, StorageError> {
+fn plan_writes(
+    state: &CatalogState,
+    address: SliceAddress,
+    slice: &Slice,
+    columns: &SliceColumns,
+) -> Result<Vec<RangeWrite>, StorageError> {
     let partitions = &state.placement.partitions;
     let first_nodes: BTreeSet<NodeId> = partitions[0].iter_nodes().collect();
     // Nodes that store every partition need no cut.
     let is_whole = partitions.iter().all(|partition| first_nodes == partition.iter_nodes().collect());
     let writes = partitions.iter().take(if is_whole { 1 } else { partitions.len() }).map(|partition| {
-        let row_set = RowSet::cut(address, slice, if is_whole { HashRange::FULL } else { partition.range })?;
+        let row_set =
+            RowSet::cut(address, slice, columns.clone(), if is_whole { HashRange::FULL } else { partition.range })?;
         let pending_nodes = partition.iter_nodes().filter(|node_id| state.is_up(*node_id)).collect();
         Ok(RangeWrite { row_set, pending_nodes, holders: Vec::new(), failure: None })
     });

@@ -146,7 +146,7 @@ impl LoadPreparer {
                 let outcome = store.prepare_load_in_jobs(
                     &dataset.schema,
                     rules,
-                    Default::default(),
+                    rows.list_file_columns(),
                     job_count.next_power_of_two() as usize,
                     read_inputs,
                 );

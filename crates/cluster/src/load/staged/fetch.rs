@@ -179,7 +179,12 @@ impl StagedLoads {
             while let Some((set, _)) = sources.next().filter(|_| byte_count < RESPONSE_BYTES) {
                 let parts = set.index.parts.iter().filter(|part| part.range.intersect(range).is_some());
                 match parts.filter_map(|part| loads.read_part(&set, part, range, true).transpose()).collect() {
-                    Ok(parts) => row_sets.push(RowSet { range, addresses: set.index.addresses.clone(), parts }),
+                    Ok(parts) => row_sets.push(RowSet {
+                        range,
+                        addresses: set.index.addresses.clone(),
+                        parts,
+                        column_groups: set.index.column_groups.clone(),
+                    }),
                     // Another set may have the same slices.
                     Err(_) if set.is_damaged() && row_sets.is_empty() => {
                         sources = loads.select_rows(load_id, &addresses, range).sources.into_iter();

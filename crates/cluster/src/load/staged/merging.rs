@@ -133,7 +133,7 @@ impl MergePlan {
                 }
             }
         }
-        Ok(RowSet { range, addresses, parts })
+        Ok(RowSet { range, addresses, parts, column_groups: selection.index_columns().list_groups() })
     }
 }
 

@@ -8,6 +8,7 @@
 //!
 //! Retries, copies and interrupted merges may store a slice several times. A [`Selection`] takes each once.
 
+mod columns;
 mod copies;
 mod fetch;
 mod file;
@@ -30,6 +31,7 @@ use userseq_model::Result;
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::WithPath;
 
+pub(crate) use self::columns::SliceColumns;
 pub(crate) use self::copies::{CopyRows, copy_rows, list_copy_nodes};
 pub(crate) use self::fetch::FetchError;
 pub(crate) use self::file::RowSet;

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use userseq_model::HashRange;
-use userseq_storage::{MergeInput, Origins, Slice, StorageError};
+use userseq_storage::{FileColumns, MergeInput, Origins, Slice, StorageError};
 
+use super::columns::ColumnIndex;
 use super::file::{StoredPart, StoredRowSet};
 use crate::SliceAddress;
 
 /// Row sets that together have each of some slices at most once.
 pub(crate) struct Selection {
+    /// The requested slices.
+    addresses: Vec<SliceAddress>,
     /// Each with the position of each of its slices among the requested ones, if it is selected.
     pub(super) sources: Vec<(Arc<StoredRowSet>, Vec<Option<u32>>)>,
     /// The requested slices that no set has.
@@ -33,7 +36,20 @@ impl Selection {
             sources.extend(positions.iter().any(Option::is_some).then(|| (set.clone(), positions)));
         }
         let missing_addresses = addresses.iter().zip(is_selected).filter(|(_, is_selected)| !is_selected);
-        Self { sources, missing_addresses: missing_addresses.map(|(address, _)| *address).collect() }
+        Self {
+            addresses: addresses.to_vec(),
+            sources,
+            missing_addresses: missing_addresses.map(|(address, _)| *address).collect(),
+        }
+    }
+
+    pub(super) fn index_columns(&self) -> ColumnIndex<'_> {
+        ColumnIndex::new(self.sources.iter().flat_map(|(set, _)| &set.index.column_groups), &self.addresses)
+    }
+
+    /// Returns the columns for each origin of [`Self::read_inputs`]. The selection must be of whole parts.
+    pub fn list_file_columns(&self) -> FileColumns {
+        self.index_columns().list_file_columns(&self.addresses)
     }
 
     /// Returns whether a read has found damage, so that the load must be fetched again.
