@@ -151,11 +151,12 @@ impl PartialOrd for OwnedId {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct IdColumn {
     /// An integer below [`Self::TEXT_TAG`]; that tag plus an index into `texts`; [`Self::GENERATED_TAG`] plus an
-    /// [occurrence number](GeneratedId::from_occurrence); or [`Self::ASSIGNED_TAG`] plus an index into `generated_ids`.
+    /// [occurrence number](GeneratedId::from_occurrence); or [`Self::ASSIGNED_TAG`] plus 2^32 times an index into
+    /// `generated_ids`, plus the low 32 bits of the number.
     pub words: Vec<u64>,
     /// The ids that are not canonical integers.
     pub texts: TextColumn,
-    /// The generated ids that do not fit a word.
+    /// The generated ids without the low 32 bits of their numbers.
     pub generated_ids: Vec<GeneratedId>,
 }
 
@@ -216,10 +217,18 @@ impl IdColumn {
         if id == GeneratedId::from_occurrence(id.number as u32) {
             return Self::GENERATED_TAG | id.number;
         }
-        if generated_ids.last() != Some(&id) {
-            generated_ids.push(id);
+        let base = GeneratedId { number: id.number >> 32 << 32, ..id };
+        if generated_ids.last() != Some(&base) {
+            generated_ids.push(base);
         }
-        Self::ASSIGNED_TAG | (generated_ids.len() - 1) as u64
+        Self::ASSIGNED_TAG | (generated_ids.len() as u64 - 1) << 32 | (id.number - base.number)
+    }
+
+    /// Returns the id of a word from [`Self::ASSIGNED_TAG`] on.
+    #[inline]
+    pub fn decode_generated_id(word: u64, generated_ids: &[GeneratedId]) -> GeneratedId {
+        let base = generated_ids[((word - Self::ASSIGNED_TAG) >> 32) as usize];
+        GeneratedId { number: base.number | u64::from(word as u32), ..base }
     }
 
     /// Returns the number of rows.
@@ -261,7 +270,7 @@ impl IdColumn {
     #[inline]
     pub fn get(&self, row: usize) -> Id<'_> {
         match self.words[row] {
-            word @ Self::ASSIGNED_TAG.. => Id::Generated(self.generated_ids[(word - Self::ASSIGNED_TAG) as usize]),
+            word @ Self::ASSIGNED_TAG.. => Id::Generated(Self::decode_generated_id(word, &self.generated_ids)),
             word => Self::decode_word(word, |index| self.texts.get(index)),
         }
     }

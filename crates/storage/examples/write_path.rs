@@ -4,6 +4,7 @@
 //! write_path load FILE...                 a bulk load of the files into 16 stores
 //! write_path live RATE SECONDS [CONFIG]   a live feed of RATE events/s into one store, a nightly load and its swap;
 //!                                         CONFIG is the generator's JSON configuration
+//! write_path bot ROWS VALUES              two loads of one user's rows of one timestamp, with VALUES distinct values
 //! ```
 //!
 //! Files are written below `TMPDIR`. `IDS=generated` replaces the event ids by those of files and live batches without
@@ -16,7 +17,9 @@ use anyhow::{Result, bail, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
 use userseq_generator::{Config, Generator};
-use userseq_model::{EventBatch, GeneratedId, HashRange, Id, IdColumn, Sequence, SourceId};
+use userseq_model::{
+    Event, EventBatch, GeneratedId, HashRange, Id, IdColumn, OwnedId, PropertyType, Schema, Sequence, SourceId, Value,
+};
 use userseq_storage::{Disk, LocalDisk, Slice, Store, StoreOptions};
 
 #[global_allocator]
@@ -195,6 +198,31 @@ fn measure_nightly_load(store: &Store, generator: &Generator, event_count: u64) 
     Ok(())
 }
 
+fn measure_bot(disk: Arc<dyn Disk>, row_count: u64, value_count: u64) -> Result<()> {
+    const SLICE_ROWS: u64 = 100_000;
+    let (schema, mut stages) = (Schema::with_properties([("bid", PropertyType::Integer)])?, Stages::default());
+    let create_event = |index: u64| Event {
+        user_id: OwnedId::Integer(1),
+        timestamp: 0,
+        event_type: "impression".into(),
+        event_id: OwnedId::Integer(index),
+        properties: [("bid".into(), Value::Integer((index * 7_919 % value_count) as i64))].into(),
+    };
+    let create_slice = |first_row: u64| {
+        let events = Vec::from_iter((first_row..row_count.min(first_row + SLICE_ROWS)).map(create_event));
+        Slice::from_load_batches(&[assign_file_ids(EventBatch::from_events(&schema, &events), 0, first_row)])
+    };
+    let slices: Vec<Slice> = (0..row_count).step_by(SLICE_ROWS as usize).map(create_slice).collect::<Result<_, _>>()?;
+    let store = Store::open(disk, "store", HashRange::FULL, StoreOptions::default())?;
+    for (name, sequence) in [("load", 1), ("reload", 2)] {
+        stages.measure(name, || store.apply_load(Sequence(sequence), store.prepare_load(&schema, &slices)?))?;
+    }
+    stages.measure("swap", || store.compact())?;
+    stages.report(row_count);
+    ensure!(store.snapshot(Sequence(2))?.count_events()? == row_count, "the reload changed the event count");
+    Ok(())
+}
+
 fn main() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let disk = Arc::new(LocalDisk::open(directory.path())?);
@@ -204,6 +232,9 @@ fn main() -> Result<()> {
             let config = config.first().map_or(Ok(Config::default()), |json| serde_json::from_str(json))?;
             measure_live(disk, seconds.parse()?, &Generator::new(Config { live_rate: rate.parse()?, ..config })?)
         }
-        _ => bail!("usage: write_path load FILE... | write_path live RATE SECONDS [CONFIG]"),
+        [mode, rows, values] if mode == "bot" => measure_bot(disk, rows.parse()?, values.parse()?),
+        _ => {
+            bail!("usage: write_path load FILE... | write_path live RATE SECONDS [CONFIG] | write_path bot ROWS VALUES")
+        }
     }
 }

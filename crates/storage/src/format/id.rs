@@ -121,10 +121,9 @@ impl IdPool {
         !self.texts.is_empty() || !self.uuids.is_empty()
     }
 
-    /// Reserves memory for `count` more UUIDs or generated ids. Only the part that is used takes physical memory.
+    /// Reserves memory for `count` more UUIDs. Only the part that is used takes physical memory.
     pub fn reserve(&mut self, count: usize) {
         self.uuids.reserve(count);
-        self.generated_ids.reserve(count);
     }
 
     pub fn clear(&mut self) {
@@ -157,6 +156,18 @@ impl IdPool {
         }
     }
 
+    /// Returns the equivalent of [`IdColumn::generated_ids`].
+    pub fn get_generated_ids(&self) -> &[GeneratedId] {
+        &self.generated_ids
+    }
+
+    /// Adds entries of [`IdColumn::generated_ids`]. Returns what must be added to the words that refer to them.
+    pub fn add_generated_ids(&mut self, ids: impl Iterator<Item = GeneratedId>) -> u64 {
+        let offset = (self.generated_ids.len() as u64) << 32;
+        self.generated_ids.extend(ids);
+        offset
+    }
+
     /// Returns whether `word` is that of a text id, in either variant.
     #[inline]
     pub fn is_text(word: u64) -> bool {
@@ -183,11 +194,11 @@ impl IdPool {
     }
 
     /// Returns the id of a word from [`Self::add`].
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, word: u64) -> StoredId<'_> {
         match word {
             Self::UUID_TAG..IdColumn::GENERATED_TAG => StoredId::Uuid(self.uuids[(word - Self::UUID_TAG) as usize]),
-            IdColumn::ASSIGNED_TAG.. => self.generated_ids[(word - IdColumn::ASSIGNED_TAG) as usize].into(),
+            IdColumn::ASSIGNED_TAG.. => IdColumn::decode_generated_id(word, &self.generated_ids).into(),
             _ => StoredId::Plain(IdColumn::decode_word(word, |index| self.texts.get(index))),
         }
     }

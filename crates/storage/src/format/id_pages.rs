@@ -5,10 +5,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use userseq_model::{GeneratedId, Id, IdColumn, SourceId, TextColumn};
 
-use super::id_sources::{IdSources, write_dictionary};
+use super::id_sources::{IdSources, SourceDecoder, SourceEncoder};
 use super::{ColumnDescriptor, Container, ContainerWriter, IdColumns, IdPool, IdsDescriptor, Pages, StoredIds};
 use crate::packed::Rows;
-use crate::{CacheSlot, CacheValue, Result, StorageError, StoredId};
+use crate::{CacheSlot, CacheValue, PackedColumn, Result, StorageError, StoredId};
 
 /// Event ids are read only for ties and duplicates, so a page is the unit that those read from disk.
 const PAGE_LEN: usize = 1 << 14;
@@ -106,10 +106,7 @@ impl Pages<IdPage> {
                 (StoredIds(IdColumns::Decompressed(texts)), None)
             }
             IdPage::Generated(ids, codes) => {
-                let dictionary = match self.get_last_page() {
-                    Some(IdPage::SourceDictionary(sources)) => Some(container.read_column(sources)?),
-                    _ => None,
-                };
+                let dictionary = self.read_source_dictionary(container)?;
                 (ids.read(container)?, Some(IdSources { codes: container.read_column(codes)?, dictionary }))
             }
             IdPage::SourceDictionary(_) => {
@@ -119,26 +116,23 @@ impl Pages<IdPage> {
         Ok(EventIds { ids, sources })
     }
 
+    #[inline]
+    fn read_source_dictionary<'a>(&self, container: &'a Container) -> Result<Option<PackedColumn<'a>>> {
+        let Some(IdPage::SourceDictionary(sources)) = self.get_last_page() else { return Ok(None) };
+        container.read_column(sources).map(Some)
+    }
+
     /// Writes the ids of `words`, which refer to `pool`.
     pub fn write_words(writer: &mut ContainerWriter, mut words: Vec<u64>, pool: &IdPool, encoding: IdEncoding) -> Self {
-        // The sources of all pages that have a generated id.
-        let (mut sources, mut has_sources) = (Vec::new(), Vec::new());
-        for words in words.chunks_mut(PAGE_LEN) {
+        let mut sources = SourceEncoder::new(pool, words.len());
+        let code_pages = Vec::from_iter(words.chunks_mut(PAGE_LEN).map(|words| {
             let has_generated_id = words.iter().fold(0, |max, &word| word.max(max)) >= IdColumn::GENERATED_TAG;
-            has_sources.push(has_generated_id);
-            if has_generated_id {
-                sources.extend(words.iter_mut().map(|word| {
-                    let Some(id) = pool.get(*word).to_generated() else { return SourceId::EXPLICIT.0 };
-                    *word = if encoding.clears_positions && id.is_position() { 0 } else { id.number };
-                    id.source.0
-                }));
-            }
-        }
-        let dictionary = write_dictionary(writer, &mut sources);
-        let (mut pages, mut code_pages) = (Self::new(), sources.chunks(PAGE_LEN));
-        for (words, has_sources) in words.chunks(PAGE_LEN).zip(has_sources) {
-            if has_sources && let Some(codes) = code_pages.next() {
-                let codes = writer.write_column(codes.iter().map(|&code| code as i64));
+            has_generated_id.then(|| sources.split_words(words, encoding.clears_positions))
+        }));
+        let mut pages = Self::new();
+        for (words, codes) in words.chunks(PAGE_LEN).zip(code_pages) {
+            if let Some(codes) = codes {
+                let codes = sources.write_codes(writer, &codes);
                 pages.push(
                     IdPage::Generated(IdsDescriptor::write_words(writer, words, pool), codes.into()),
                     words.len(),
@@ -157,7 +151,7 @@ impl Pages<IdPage> {
                 pages.push(IdPage::compress(writer, &pool.gather(words).texts), words.len());
             }
         }
-        if let Some(dictionary) = dictionary {
+        if let Some(dictionary) = sources.write_dictionary(writer) {
             pages.push(IdPage::SourceDictionary(dictionary), 0);
         }
         pages
@@ -165,15 +159,24 @@ impl Pages<IdPage> {
 
     /// Writes the ids at the indexes in `range`, which are in `container`.
     pub fn copy(&self, writer: &mut ContainerWriter, container: &Container, range: Range<usize>) -> Result<Self> {
-        if self.iter_range(range.clone()).any(|(page, ..)| matches!(page, IdPage::Generated(..))) {
+        let dictionary = self.read_source_dictionary(container)?;
+        if dictionary.is_some_and(|dictionary| dictionary.len() * size_of::<SourceId>() > range.len()) {
             let (mut words, mut pool) = (Vec::with_capacity(range.len()), IdPool::default());
             self.append_words(container, &range, &mut words, &mut pool)?;
             return Ok(Self::write_words(writer, words, &pool, IdEncoding::default()));
         }
         let mut pages = Self::new();
         for (page, _, indexes) in self.iter_range(range) {
-            let ids = self.read_page(page, container)?.ids;
-            pages.push(IdPage::Plain(IdsDescriptor::copy(writer, ids, indexes.clone())), indexes.len());
+            let EventIds { ids, sources } = self.read_page(page, container)?;
+            let ids = IdsDescriptor::copy(writer, ids, indexes.clone());
+            let page = match sources {
+                Some(sources) => IdPage::Generated(ids, writer.copy_column(sources.codes, indexes.clone()).into()),
+                None => IdPage::Plain(ids),
+            };
+            pages.push(page, indexes.len());
+        }
+        if let Some(dictionary) = dictionary {
+            pages.push(IdPage::SourceDictionary(writer.copy_column(dictionary, 0..dictionary.len())), 0);
         }
         Ok(pages)
     }
@@ -186,7 +189,7 @@ impl Pages<IdPage> {
         output: &mut Vec<u64>,
         pool: &mut IdPool,
     ) -> Result<()> {
-        let mut end = 0;
+        let (mut end, mut decoder) = (0, SourceDecoder::new(rows.iter_indexes().len()));
         for (page, first_row, indexes) in self.iter_range(rows.get_bounds()) {
             let start = end;
             end = rows.count_below(first_row + indexes.end, start);
@@ -200,6 +203,9 @@ impl Pages<IdPage> {
                     };
                     indexes.append_values(words, output, |word| drop_reference(word as u64));
                 }
+                (IdColumns::Words(numbers), Some(sources))
+                    if end - start == indexes.len()
+                        && decoder.append_words((numbers, sources), indexes.clone(), output, pool).is_some() => {}
                 _ => output
                     .extend(rows.iter_indexes().take(end).skip(start).map(|row| pool.add(ids.get(row - first_row)))),
             }

@@ -134,8 +134,10 @@ impl<'a> Encoder<'a> {
                 .sum(),
         );
         for &(EventBatch { event_ids: ids, .. }, positions) in &self.inputs {
-            if ids.texts.is_empty() && ids.generated_ids.is_empty() {
-                scatter_values(ids.words.iter().copied(), positions, &mut words);
+            if ids.texts.is_empty() {
+                let offset = pool.add_generated_ids(ids.generated_ids.iter().copied());
+                let translate = |&word: &u64| if word >= IdColumn::ASSIGNED_TAG { word + offset } else { word };
+                scatter_values(ids.words.iter().map(translate), positions, &mut words);
             } else {
                 scatter_values((0..ids.len()).map(|row| pool.parse_and_add(ids.get(row))), positions, &mut words);
             }
