@@ -101,7 +101,7 @@ pub async fn download_export(
     dataset: &str,
     has_generated_ids: bool,
 ) -> Result<(u64, Vec<u8>), ClientError> {
-    let filter = if has_generated_ids { ExportFilter::with_occurrences() } else { ExportFilter::default() };
+    let filter = if has_generated_ids { ExportFilter::with_generated_ids() } else { ExportFilter::default() };
     let (mut export, mut bytes) = (client.export_with_filter(dataset, None, &filter).await?, Vec::new());
     while let Some(chunk) = export.read_chunk().await? {
         bytes.extend_from_slice(&chunk);

@@ -152,7 +152,9 @@ impl Workload {
 
 async fn create_datasets(session: &Session) -> Result<()> {
     for dataset in &session.datasets {
-        let definition = &DatasetDefinition::from_schema(&dataset.domain.schema);
+        let mut definition = DatasetDefinition::from_schema(&dataset.domain.schema);
+        definition.identity.append = (!session.is_earlier_release()).then_some(true);
+        let definition = &definition;
         let put = |client: userseq_client::Client| async move { client.put_dataset(&dataset.name, definition).await };
         session.retry_request(Operation::Administration, put).await?;
         let clock_tolerance = session.options.clock_tolerance_ms * 1_000;

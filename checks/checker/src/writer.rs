@@ -131,7 +131,7 @@ impl Session {
             }
         }
         let commit = self.retry_request(Operation::LiveBatch, send).await?;
-        self.record_acknowledgement(index, commit);
+        self.record_acknowledgement(index, commit.clone());
         if random.random_bool(0.05) {
             tokio::time::sleep(Duration::from_millis(random.random_range(0..3_000))).await;
             self.record_acknowledgement(index, self.retry_request(Operation::LiveBatch, send).await?);
@@ -182,7 +182,7 @@ impl Session {
         let has_counts = !self.is_earlier_release();
         let commit_load = || async {
             let LoadCommit { sequence, event_count, counts } = self.retry_request(Operation::BulkLoad, send).await?;
-            self.record_acknowledgement(index, Commit { sequence, event_count, conflict_count: 0 });
+            self.record_acknowledgement(index, Commit { sequence, event_count, ..Commit::default() });
             if has_counts {
                 let is_later_deletion = |write: &Write| {
                     matches!(write.kind, CommitKind::Deletion(_) | CommitKind::Replacement { .. })
@@ -215,7 +215,7 @@ impl Session {
             client.commit_load(name, load.load_id, ConflictPolicy::Fail.into()).await
         };
         let LoadCommit { sequence, event_count, .. } = self.retry_request(Operation::BulkLoad, send).await?;
-        self.record_acknowledgement(index, Commit { sequence, event_count, conflict_count: 0 });
+        self.record_acknowledgement(index, Commit { sequence, event_count, ..Commit::default() });
         Ok(())
     }
 
@@ -235,7 +235,7 @@ impl Session {
         let commit = self.connect_retrying_client()?.delete_events(&dataset.name, &filter).await;
         self.record_acknowledgement(
             index,
-            Commit { sequence: commit.context("a deletion failed")?.sequence, event_count: 0, conflict_count: 0 },
+            Commit { sequence: commit.context("a deletion failed")?.sequence, event_count: 0, ..Commit::default() },
         );
         Ok(())
     }

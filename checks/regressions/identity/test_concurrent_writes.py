@@ -11,6 +11,7 @@ from support.harness import Cluster, wait_until
 from support.tcp_proxy import TcpProxy
 
 PATH = "/v1/datasets/ads"
+KEYED_DEFINITION = {"properties": {"order": "integer", "shipped": "string"}, "identity": {"key": ["order"]}}
 
 
 def time_batch(cluster, check_in, timestamp):
@@ -51,14 +52,10 @@ def test_batch_with_date_does_not_wait_for_paused_node():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="Two batches with one row in two spellings both count if they arrive while the catalog changes its leader",
-)
 def test_two_spellings_count_once_during_leader_change():
     """Two spellings count once during a leader change.
 
-    Steps: kill the leader of three nodes. For each of 20 users, post a row without an id to both other nodes
+    Steps: kill the leader of three nodes. For each of 20 users, post a row with a declared key to both other nodes
     simultaneously, with `2026-03-01 02:00:00+01:00` and with `2026-03-01T01:00:00Z`.
     """
     user_count = 20
@@ -69,21 +66,19 @@ def test_two_spellings_count_once_during_leader_change():
             return cluster.request("GET", "/v1/cluster")[1]["nodes"]
 
         def send_row(user_id, index, value):
-            body = f"user_id,timestamp,event_type,shipped\n{user_id},2026-11-01,buy,{value}\n"
-            return cluster.request("POST", f"{PATH}/events", body, {"Content-Type": "text/csv"}, index=index)[0]
+            body = f"user_id,timestamp,event_type,order,shipped\n{user_id},2026-11-01,buy,7,{value}\n"
+            status, reply = cluster.request("POST", f"{PATH}/events", body, {"Content-Type": "text/csv"}, index=index)
+            assert status == 200, reply
+            return reply["sequence"]
 
         wait_until(lambda: all(node["voter"] for node in list_nodes()), 30, "three voters")
         for index in range(3):
-            assert cluster.request("PUT", PATH, {"properties": {"shipped": "string"}}, index=index)[0] == 200
+            assert cluster.request("PUT", PATH, KEYED_DEFINITION, index=index)[0] == 200
         leader_index = next(cluster.urls.index(node["url"].rstrip("/")) for node in list_nodes() if node["leader"])
         targets = list(zip((index for index in range(3) if index != leader_index), spellings))
         cluster.kill_nodes(leader_index)
         futures = [[executor.submit(send_row, user_id, *target) for target in targets] for user_id in range(user_count)]
-        statuses = [sorted(future.result() for future in pair) for pair in futures]
-        duplicate_count = statuses.count([200, 200])
-        if duplicate_count != 0:
-            pytest.fail(f"both batches of {duplicate_count} of {user_count} users were committed")
-        assert [200, 400] in statuses, statuses
+        assert count_events(cluster, max(future.result() for pair in futures for future in pair)) == user_count
 
 
 def test_batch_during_load_commit_counts_once():
@@ -98,19 +93,20 @@ def test_batch_during_load_commit_counts_once():
             body = f"user_id,timestamp,event_type,shipped\n{user_id},2026-11-01,buy,{value}\n"
             return cluster.request(method, path, body, {"Content-Type": "text/csv"})[0]
 
-        assert cluster.request("PUT", PATH, {"properties": {"shipped": "string"}})[0] == 200
         for user_id, delay_seconds in enumerate([0, 0.002, 0.005, 0.015, 0.03]):
-            load_path = f"{PATH}/loads/{cluster.request('POST', f'{PATH}/loads', {})[1]['load_id']}"
+            path = f"{PATH}{user_id}"
+            assert cluster.request("PUT", path, {"properties": {"shipped": "string"}})[0] == 200
+            load_path = f"{path}/loads/{cluster.request('POST', f'{path}/loads', {})[1]['load_id']}"
             slice_path = f"{load_path}/parts/0/attempts/1/slices/0"
             assert send_row("PUT", slice_path, user_id, "2026-03-01 02:00:00+01:00") == 200
             part = {"attempt": 1, "slice_count": 1, "event_count": 1}
             assert cluster.request("PUT", f"{load_path}/parts/0", part)[0] == 200
             commit = executor.submit(cluster.request, "POST", f"{load_path}/commit", {})
             time.sleep(delay_seconds)
-            batch = executor.submit(send_row, "POST", f"{PATH}/events", user_id, "2026-03-01T01:00:00Z")
+            batch = executor.submit(send_row, "POST", f"{path}/events", user_id, "2026-03-01T01:00:00Z")
             statuses = [commit.result()[0], batch.result()]
             assert statuses != [200, 200], f"both writes of user {user_id} were committed"
-            assert statuses in ([200, 400], [409, 200]), statuses
+            assert statuses in ([200, 409], [409, 200]), statuses
 
 
 def test_concurrent_spellings_count_once(cluster):
@@ -123,7 +119,7 @@ def test_concurrent_spellings_count_once(cluster):
     def send_row(method, path, value):
         body = f"user_id,timestamp,event_type,shipped\nana,2026-11-01,buy,{value}\n"
         status, reply = cluster.request(method, path, body, {"Content-Type": "text/csv"})
-        assert status == 200 or (status == 400 and "duplicate" in str(reply)), reply
+        assert status == 200, reply
         return status == 200
 
     assert cluster.request("PUT", PATH, {"properties": {"shipped": "string"}})[0] == 200
@@ -142,11 +138,6 @@ def test_concurrent_spellings_count_once(cluster):
 ROW = "1,1793520000,buy,NULL\n"
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="An event counts twice if an open load has read its `NULL` as null, and a batch with the same row makes "
-    "the property a `string`",
-)
 def test_open_load_with_null_word_counts_once():
     """An open load with a null word counts once.
 
@@ -171,8 +162,7 @@ def test_open_load_with_null_word_counts_once():
         snapshot = cluster.request("GET", f"{dataset_path}/tables")[1]["snapshot"]
         rows = cluster.query("ads", {"type": "count", "min_snapshot": snapshot})[1]["rows"]
         event_count = sum(row["events"] for row in rows)
-        if event_count != 3:
-            pytest.fail(f"expected 3 events, got {event_count}")
+        assert event_count == 3, f"expected 3 events, got {event_count}"
 
 
 def test_open_load_with_another_reading_counts_once(cluster):
@@ -185,7 +175,7 @@ def test_open_load_with_another_reading_counts_once(cluster):
     def send_rows(method, path, price):
         body = f"user_id,timestamp,event_type,price\nana,2026-11-01,buy,{price}\nbo,2026-11-01,buy,0.5\n"
         status, reply = cluster.request(method, path, body, {"Content-Type": "text/csv"})
-        assert status == 200 or (status == 400 and "duplicate" in str(reply)), reply
+        assert status == 200, reply
         return status == 200
 
     assert cluster.request("PUT", PATH, {"properties": {"price": "decimal"}})[0] == 200
@@ -199,11 +189,6 @@ def test_open_load_with_another_reading_counts_once(cluster):
         assert status == 409, reply
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A load duplicates a row that another write commits with another reading of its `user_id`, after the load"
-    " has staged it",
-)
 def test_open_load_with_another_user_id_spelling_counts_once(cluster):
     """An open load with another `user_id` spelling counts once.
 
@@ -214,7 +199,7 @@ def test_open_load_with_another_user_id_spelling_counts_once(cluster):
     def send_rows(method, path, user_id):
         body = f"timestamp,event_type,user_id\n2026-11-01,buy,{user_id}\n"
         status, reply = cluster.request(method, path, body, {"Content-Type": "text/csv"})
-        assert status == 200 or (status == 400 and "duplicate" in str(reply)), reply
+        assert status == 200, reply
         return status == 200
 
     assert cluster.request("PUT", PATH, {})[0] == 200
@@ -224,16 +209,10 @@ def test_open_load_with_another_user_id_spelling_counts_once(cluster):
         part = {"attempt": 1, "slice_count": 1, "event_count": 1}
         assert cluster.request("PUT", f"{load_path}/parts/0", part)[0] == 200
         status, reply = cluster.request("POST", f"{load_path}/commit", {})
-        if status == 200:
-            pytest.fail(f"the load was committed: {reply}")
+        assert status != 200, f"the load was committed: {reply}"
         assert status == 409, reply
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A load duplicates a row that another write commits, in a reading other than a time's, after the replicas"
-    " have prepared it",
-)
 def test_prepared_load_with_another_reading_counts_once(cluster):
     """A prepared load with another reading counts once.
 
@@ -253,13 +232,18 @@ def test_prepared_load_with_another_reading_counts_once(cluster):
     assert cluster.request("POST", f"{load_path}/commit", {})[0] == 409
     send_rows("POST", f"{PATH}/events", ["ana,,1250"])
     status, reply = cluster.request("POST", f"{load_path}/commit?on_conflict=keep-first", {})
-    if status == 200:
-        pytest.fail(f"the load was committed: {reply}")
+    assert status != 200, f"the load was committed: {reply}"
     assert status == 409, reply
 
 
-def send_event(cluster, user_id, due):
-    event = {"user_id": user_id, "timestamp": "2026-02-01T09:00:00Z", "event_type": "order", "due": due}
+def send_event(cluster, user_id, shipped):
+    event = {
+        "user_id": user_id,
+        "timestamp": "2026-02-01T09:00:00Z",
+        "event_type": "order",
+        "order": 7,
+        "shipped": shipped,
+    }
     return cluster.request(
         "POST", "/v1/datasets/ads/events", json.dumps(event), {"Content-Type": "application/x-ndjson"}
     )
@@ -272,11 +256,11 @@ def count_events(cluster, sequence):
 def test_acknowledged_batch_that_is_not_visible_yet_counts_once():
     """An acknowledged batch that is not visible yet counts once.
 
-    Steps: a live batch has one event without an `event_id`, whose property `due` is `2026-03-01T10:00:00Z`. After its
+    Steps: a live batch has one event with a declared key, whose `shipped` is `2026-03-01T10:00:00Z`. After its
     200, the same node gets the same row with the spelling `2026-03-01 10:00:00`. This is repeated for ten users.
     """
     with Cluster() as cluster:
-        assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"due": "string"}})[0] == 200
+        assert cluster.request("PUT", "/v1/datasets/ads", KEYED_DEFINITION)[0] == 200
         for index in range(10):
             sequence = send_event(cluster, f"u{index}", "2026-03-01T10:00:00Z")[1]["sequence"]
             status, reply = send_event(cluster, f"u{index}", "2026-03-01 10:00:00")
@@ -285,13 +269,10 @@ def test_acknowledged_batch_that_is_not_visible_yet_counts_once():
         assert event_count == 10, f"10 events are stored as {event_count}"
 
 
-DELAYED_PATH = b"/v1/datasets/ads/events"
-
-
 def ingest_row(cluster, url, separator):
     path = cluster.write_file(f"{separator}.csv", "user_id,timestamp,event_type,price\nana,2026-11-01,buy,1.250\n")
     result = cluster.run_command("ingest", "ads", path, "--decimal-separator", separator, "--url", url)
-    assert result.returncode == 0 or "duplicate" in result.stderr, result.stderr
+    assert result.returncode == 0, result.stderr
     return result
 
 
@@ -301,21 +282,16 @@ class DelayingProxy(TcpProxy):
         self.cluster, self.concurrent_result = cluster, None
 
     def forward_request(self, chunk, node):
-        prefixes = tuple(b"POST " + DELAYED_PATH + suffix for suffix in (b" ", b"?"))
-        if chunk.startswith(prefixes) and self.concurrent_result is None:
+        if chunk.startswith(b"POST ") and b"/commit" in chunk.partition(b"\r\n")[0] and self.concurrent_result is None:
             self.concurrent_result = ingest_row(self.cluster, self.cluster.urls[0], "comma")
         node.sendall(chunk)
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="Two simultaneous runs of `ingest` both commit a row without an id, in two readings that are not of a time",
-)
 def test_simultaneous_ingests_count_once():
     """Simultaneous ingests count once.
 
-    Steps: ingest a row whose `price` is `1.250` twice, once with each decimal separator. A proxy delays the batch of
-    the first command, after its lookup, until the second has ended.
+    Steps: ingest a row whose `price` is `1.250` twice, once with each decimal separator. A proxy delays the commit of
+    the first command until the second has ended.
     """
     with Cluster(1) as cluster, DelayingProxy(cluster) as proxy:
         cluster.run_command("dataset", "put", "ads", "price=decimal", check=True)
@@ -323,8 +299,7 @@ def test_simultaneous_ingests_count_once():
         proxy.concurrent_result.check_returncode()
         snapshot = cluster.request("GET", "/v1/datasets/ads/tables")[1]["snapshot"]
         event_count = cluster.query("ads", {"type": "count", "min_snapshot": snapshot})[1]["rows"][0]["events"]
-        if event_count != 1:
-            pytest.fail(f"the dataset has {event_count} events, expected 1; exit code {result.returncode}")
+        assert event_count == 1, f"the dataset has {event_count} events, expected 1; exit code {result.returncode}"
 
 
 ROW_COUNT = 100
@@ -368,17 +343,16 @@ def test_simultaneous_spellings_of_time_count_once():
     """Simultaneous spellings of a time count once.
 
     Steps: post a row with `2026-03-01 02:00:00+01:00` and with `2026-03-01T01:00:00Z` as two simultaneous batches, for
-    up to 100 users.
+    100 users. The dataset has a declared key.
     """
     with Cluster(1) as cluster, ThreadPoolExecutor(2) as executor:
 
         def send_row(user_id, value):
-            body = f"user_id,timestamp,event_type,shipped\n{user_id},2026-11-01,buy,{value}\n"
-            return cluster.request("POST", f"{PATH}/events", body, {"Content-Type": "text/csv"})[0]
+            body = f"user_id,timestamp,event_type,order,shipped\n{user_id},2026-11-01,buy,7,{value}\n"
+            return cluster.request("POST", f"{PATH}/events", body, {"Content-Type": "text/csv"})[1]["sequence"]
 
-        assert cluster.request("PUT", PATH, {"properties": {"shipped": "string"}})[0] == 200
+        assert cluster.request("PUT", PATH, KEYED_DEFINITION)[0] == 200
         for user_id in range(100):
             values = ["2026-03-01 02:00:00+01:00", "2026-03-01T01:00:00Z"]
-            statuses = sorted(executor.map(send_row, [user_id] * 2, values))
-            assert statuses != [200, 200], f"both batches of user {user_id} were committed"
-            assert statuses == [200, 400], statuses
+            sequence = max(executor.map(send_row, [user_id] * 2, values))
+        assert count_events(cluster, sequence) == 100

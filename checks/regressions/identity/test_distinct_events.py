@@ -2,15 +2,9 @@
 
 import json
 
-import pytest
-
 from support.harness import Cluster
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="The count of identical events without `event_id` depends on where the sender cuts its batches",
-)
 def test_count_of_identical_events_does_not_depend_on_batches():
     """The count of identical events does not depend on batches.
 
@@ -30,10 +24,11 @@ def test_count_of_identical_events_does_not_depend_on_batches():
             )
             assert status == 200, body
         counts = [cluster.query("ads", {"type": "count", "min_snapshot": body["sequence"]})[1]["rows"][0]["events"]]
-        cluster.run_command("load", "ads", cluster.write_file("night.csv", header + row * 2)).check_returncode()
+        assert (
+            "--append" in cluster.run_command("load", "ads", cluster.write_file("night.csv", header + row * 2)).stderr
+        )
         counts.append(cluster.query("ads", {"type": "count"})[1]["rows"][0]["events"])
-        if counts != [2, 2]:
-            pytest.fail(f"expected 2 events before and after the load, got {counts}")
+        assert counts == [2, 2], f"expected 2 events before and after the load, got {counts}"
 
 
 def test_events_that_differ_in_seventh_decimal_place_both_count():
@@ -55,11 +50,6 @@ def test_events_that_differ_in_seventh_decimal_place_both_count():
         assert row["events"] == 2, f"expected 2 acknowledged events, got {row}"
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A live CSV batch gets 400 for a new event with the text `none`, although its property has always been a "
-    "`string`",
-)
 def test_text_none_is_accepted_beside_null(cluster):
     """The text `none` is accepted beside a null.
 
@@ -71,10 +61,11 @@ def test_text_none_is_accepted_beside_null(cluster):
     assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"medium": "string"}})[0] == 200
     for rows in batches:
         reply = cluster.request("POST", "/v1/datasets/ads/events", header + rows, {"Content-Type": "text/csv"})
-        if reply[0] != 200:
-            pytest.fail(f"a batch of new events got {reply}")
+        assert reply[0] == 200, f"a batch of new events got {reply}"
+    assert cluster.query("ads", {"type": "count", "min_snapshot": reply[1]["sequence"]})[1]["rows"][0]["events"] == 3
 
 
+REPLACE_DAY = ["--replace-from", "2026-11-01", "--replace-to", "2026-11-02", "--yes"]
 VALUES = {"postcodes": ("94107", "02134"), "skus": ("1001", "1001-B"), "dates": ("01/13/2026", "TBD")}
 
 
@@ -82,8 +73,8 @@ def test_corrected_rejected_row_can_be_loaded(cluster):
     """A corrected rejected row can be loaded.
 
     Steps: create a dataset from a file with `--rejected-rows`. One row lacks its `user_id`, and has the only postcode
-    with a leading zero (or the only SKU with a letter, or the only date `TBD`). Fill in the id, and load the file
-    again.
+    with a leading zero (or the only SKU with a letter, or the only date `TBD`). Fill in the id, and replace the day
+    with that file.
     """
     text = "user_id,timestamp,event_type,code\n1,2026-11-01,buy,{1}\n{0},2026-11-01,buy,{2}\n"
     problems = []
@@ -93,7 +84,7 @@ def test_corrected_rejected_row_can_be_loaded(cluster):
         cluster.run_command("load", name, path, "--rejected-rows", rejected_path).check_returncode()
         if (column := json.loads(rejected_path.read_text())["column"]) != "user_id":
             problems.append(f"{name}: the row is rejected for the column {column!r}")
-        result = cluster.run_command("load", name, cluster.write_file(path.name, text.format(2, *values)))
+        result = cluster.run_command("load", name, cluster.write_file(path.name, text.format(2, *values)), *REPLACE_DAY)
         if result.returncode:
             problems.append(f"{name}: {result.stderr.strip()}")
     assert not problems, "\n".join(problems)
@@ -109,8 +100,9 @@ def test_strings_that_are_equal_as_numbers_are_distinct(cluster):
     assert cluster.request("PUT", "/v1/datasets/ads", {"properties": properties})[0] == 200
     for column, value in [("version", "1.1"), ("$version", "1.10")]:
         text = f"User ID,timestamp,event_type,{column}\nana,2026-11-01,open,{value}\n"
-        result = cluster.run_command("load", "ads", cluster.write_file("events.csv", text))
+        result = cluster.run_command("load", "ads", cluster.write_file("events.csv", text), "--append")
         assert result.returncode == 0, f"the load of {column} failed: {result.stderr}"
+    assert cluster.query("ads", {"type": "count"})[1]["rows"][0]["events"] == 2
 
 
 def test_feed_of_similar_strings_is_stored(cluster):
@@ -131,10 +123,6 @@ def test_feed_of_similar_strings_is_stored(cluster):
     assert row["events"] == 2 * len(keywords), f"the dataset has {row['events']} events"
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="`ingest` commits a part of a valid file, and then refuses the rest because of a row that it has just sent",
-)
 def test_ingest_accepts_every_row_of_valid_file(cluster):
     """`ingest` accepts every row of a valid file.
 
@@ -148,8 +136,7 @@ def test_ingest_accepts_every_row_of_valid_file(cluster):
     path = cluster.write_file("events.csv", "user_id,timestamp,event_type,medium\n" + lines)
     results = [cluster.run_command(command, "ads", path) for command in ["ingest", "ingest", "load"]]
     errors = [result.stderr for result in results if result.returncode]
-    if errors:
-        pytest.fail(f"{len(errors)} of {len(results)} commands refuse a valid file: {errors[:1]}")
+    assert not errors, f"{len(errors)} of {len(results)} commands refuse a valid file: {errors[:1]}"
 
 
 def test_load_that_differs_in_seventh_decimal_place_is_accepted(cluster):
@@ -162,7 +149,9 @@ def test_load_that_differs_in_seventh_decimal_place_is_accepted(cluster):
     definition = {"properties": {"revenue": "decimal", "region": "string"}}
     assert cluster.request("PUT", "/v1/datasets/ads", definition)[0] == 200
     for values in ("0.0000121,", "0.0000124,NA"):
-        result = cluster.run_command("load", "ads", cluster.write_file("bids.csv", f"{row_start}{values}\n"))
+        result = cluster.run_command(
+            "load", "ads", cluster.write_file("bids.csv", f"{row_start}{values}\n"), "--append"
+        )
         assert result.returncode == 0, f"the distinct event {values} is refused: {result.stderr}"
     row = cluster.query("ads", {"type": "count"})[1]["rows"][0]
     assert row["events"] == 2, f"expected 2 events, got {row}"
@@ -180,7 +169,7 @@ def test_load_of_new_events_is_not_refused_as_reload():
         content = f"{header},country\n{key},spring,\nben,2026-11-01T11:00:00Z,click,spring,fr\n"
         assert cluster.run_command("load", "ads", cluster.write_file("first.csv", content)).returncode == 0
         cluster.write_file("events/country=de/late.csv", f"{header}\n{key},summer\n")
-        result = cluster.run_command("load", "ads", cluster.directory / "events")
+        result = cluster.run_command("load", "ads", cluster.directory / "events", "--append")
         assert result.returncode == 0, f"exit status {result.returncode}: {result.stderr}"
         query = {"type": "count", "min_snapshot": json.loads(result.stdout)["sequence"]}
         event_count = cluster.query("ads", query)[1]["rows"][0]["events"]
@@ -212,5 +201,6 @@ def test_json_file_with_similar_strings_loads(cluster):
     ]
     assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"term": "string"}})[0] == 200
     cluster.run_command("ingest", "ads", cluster.write_file("feed.ndjson", lines[0])).check_returncode()
-    result = cluster.run_command("load", "ads", cluster.write_file("night.ndjson", "".join(lines)))
+    result = cluster.run_command("load", "ads", cluster.write_file("night.ndjson", "".join(lines)), "--key", "term")
     assert result.returncode == 0, result.stderr.strip()
+    assert cluster.query("ads", {"type": "count"})[1]["rows"][0]["events"] == 2

@@ -8,16 +8,11 @@ import numpy as np
 import pandas as pd
 import pyarrow
 import pyarrow.parquet
-import pytest
 import userseq
 
 from support.harness import Cluster
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A live event with an empty or padded string counts twice once the nightly CSV file has it too",
-)
 def test_empty_and_padded_strings_count_once_across_formats(cluster):
     """Empty and padded strings count once across formats.
 
@@ -40,8 +35,7 @@ def test_empty_and_padded_strings_count_once_across_formats(cluster):
     assert result.returncode == 0 or "--replace-from" in result.stderr, result.stderr
     query = {"type": "count", "breakdown": ["keyword"], "min_snapshot": reply["sequence"]}
     counts = {row["group"][0]: row["events"] for row in cluster.query("ads", query)[1]["rows"]}
-    if sum(counts.values()) != len(events):
-        pytest.fail(f"{len(events)} clicks count as {counts}")
+    assert sum(counts.values()) == len(events), f"{len(events)} clicks count as {counts}"
 
 
 def test_float_with_two_shortest_spellings_counts_once_across_formats():
@@ -58,7 +52,7 @@ def test_float_with_two_shortest_spellings_counts_once_across_formats():
         events.to_parquet(cluster.directory / "day.parquet")
         events.to_csv(cluster.directory / "day.csv", index=False)
         for file_name in ("day.parquet", "day.csv"):
-            cluster.run_command("load", "ads", cluster.directory / file_name).check_returncode()
+            cluster.run_command("load", "ads", cluster.directory / file_name, "--key", "bid").check_returncode()
         status, response = cluster.query("ads", {"type": "count", "breakdown": ["bid"]})
         assert status == 200, response
         event_count = sum(row["events"] for row in response["rows"])
@@ -87,11 +81,6 @@ def test_fractional_epoch_with_id_counts_once_across_formats(cluster):
     assert event_count == len(digits), f"{len(digits)} purchases count as {event_count}"
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A fractional epoch and RFC 3339 text of one instant are two events, if they have no id or the second "
-    "write is live",
-)
 def test_fractional_epoch_without_id_counts_once_across_formats(cluster):
     """A fractional epoch without an id counts once across formats.
 
@@ -109,14 +98,9 @@ def test_fractional_epoch_without_id_counts_once_across_formats(cluster):
             assert result.returncode == 0 or "--replace-from" in result.stderr, result.stderr
     rows = cluster.query("ads", {"type": "count", "breakdown": ["event_type"]})[1]["rows"]
     counts = {row["group"][0]: row["events"] for row in rows}
-    if counts != {"buy": 1, "view": 1}:
-        pytest.fail(f"one event of each type counts as {counts}")
+    assert counts == {"buy": 1, "view": 1}, f"one event of each type counts as {counts}"
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A live event with an empty string and no id counts twice if a CSV file has already loaded it",
-)
 def test_live_empty_string_does_not_duplicate_csv_row(cluster):
     """A live empty string does not duplicate a CSV row.
 
@@ -129,10 +113,9 @@ def test_live_empty_string_does_not_duplicate_csv_row(cluster):
     event = {"user_id": "ana", "timestamp": 1793527200, "event_type": "click", "keyword": keyword}
     headers = {"Content-Type": "application/x-ndjson"}
     status, reply = cluster.request("POST", "/v1/datasets/ads/events", json.dumps(event), headers)
-    assert status in (200, 400), reply
+    assert status in (200, 409), reply
     [row] = cluster.query("ads", {"type": "count", "min_snapshot": reply.get("sequence", 0)})[1]["rows"]
-    if row["events"] != 1:
-        pytest.fail(f"one click counts as {row['events']}")
+    assert row["events"] == 1, f"one click counts as {row['events']}"
 
 
 def test_live_batch_of_midnights_counts_once():
@@ -142,21 +125,14 @@ def test_live_batch_of_midnights_counts_once():
     events = pd.DataFrame({"user_id": "ana", "timestamp": timestamps, "event_type": "impression", "hour": hours})
     with Cluster() as cluster, userseq.Client(cluster.urls) as client:
         client.put_dataset("ads", {"hour": "string"})
-        try:
-            for _, batch in events.groupby("hour"):
-                client.ingest("ads", batch.reset_index(drop=True))
-            client.load("ads", events)
-        except userseq.RequestError:
-            return
+        for _, batch in events.groupby("hour"):
+            client.ingest("ads", batch.reset_index(drop=True))
+        cluster.run_checked_command("dataset", "put", "ads", "--key", "hour")
+        client.load("ads", events)
         event_count = client.query("ads", userseq.Count()).rows[0]["events"]
         assert event_count == len(events), f"the dataset has {event_count} events, expected {len(events)}"
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="`load` silently drops the `event_id` of a pandas Parquet file whose index has consecutive ids, so events"
-    " count twice",
-)
 def test_event_ids_in_parquet_range_index_count_once(cluster):
     """Event ids in a Parquet range index count once.
 
@@ -171,8 +147,7 @@ def test_event_ids_in_parquet_range_index_count_once(cluster):
     frame.set_index("event_id").to_parquet(path)
     cluster.run_command("load", "ads", path)
     event_count = cluster.query("ads", {"type": "count"})[1]["rows"][0]["events"]
-    if event_count != len(event_ids):
-        pytest.fail(f"expected {len(event_ids)} events, got {event_count}")
+    assert event_count == len(event_ids), f"expected {len(event_ids)} events, got {event_count}"
 
 
 TIMESTAMP = "2026-02-01T09:00:00Z"
@@ -223,7 +198,7 @@ def test_time_in_repeated_hour_counts_once_across_formats(cluster):
         csv_path = cluster.write_file(f"{name}.csv", f"{','.join(row)}\n{','.join(map(str, row.values()))}\n")
         for path in (parquet_path, csv_path):
             result = cluster.run_command("load", name, path, "--timezone", "America/New_York")
-            assert result.returncode == 0 or "would duplicate" in result.stderr, result.stderr
+            assert result.returncode == 0 or "--append" in result.stderr, result.stderr
         counts.append(cluster.query(name, {"type": "count"})[1]["rows"][0]["events"])
     assert counts == [1, 1], f"one event in each of two datasets counts as {counts}"
 

@@ -1,7 +1,5 @@
 """A reload adds nothing or is refused."""
 
-import pytest
-
 from support.harness import Cluster
 from support.property_values import count_by_property, format_events, has_diagnostic
 from support.s3_server import BUCKET_URL, S3Server
@@ -113,7 +111,7 @@ def test_reload_adds_nothing_after_similar_column_was_added(cluster):
     assert result.returncode == 0 or "--rename" in result.stderr, result.stderr
     expected_count = 3 if result.returncode == 0 else 2
     result = cluster.run_command("load", "ads", sheet_path)
-    assert result.returncode == 0 or "--rename" in result.stderr or "duplicate" in result.stderr, result.stderr
+    assert result.returncode == 0 or "--rename" in result.stderr, result.stderr
     event_count = cluster.query("ads", {"type": "count"})[1]["rows"][0]["events"]
     assert event_count == expected_count, f"{event_count} events after the reload, expected {expected_count}"
 
@@ -128,7 +126,7 @@ def test_reload_adds_nothing_after_its_exact_spelling_was_declared(cluster):
     definition = {"properties": {"Cost ($)": "integer"}}
     assert cluster.request("PUT", "/v1/datasets/ads", definition)[0] == 200
     result = cluster.run_command("load", "ads", path)
-    assert result.returncode == 0 or "duplicate" in result.stderr, result.stderr
+    assert result.returncode == 0, result.stderr
     event_count = cluster.query("ads", {"type": "count"})[1]["rows"][0]["events"]
     assert event_count == 1, f"the dataset has {event_count} events after the reload, expected 1"
 
@@ -144,7 +142,7 @@ def test_reload_adds_nothing_after_its_column_was_declared_with_another_type(clu
     definition = {"properties": {"Cost ($)": "string"}}
     assert cluster.request("PUT", "/v1/datasets/ads", definition)[0] == 200
     result = cluster.run_command("load", "ads", path)
-    assert result.returncode == 0 or "duplicate" in result.stderr, result.stderr
+    assert result.returncode == 0, result.stderr
     event_count = cluster.query("ads", {"type": "count"})[1]["rows"][0]["events"]
     assert event_count == 1, f"the dataset has {event_count} events after the reload, expected 1"
 
@@ -175,7 +173,7 @@ def test_reload_of_null_words_adds_nothing_after_move_by_export(cluster):
         assert cluster.request("PUT", f"/v1/datasets/{name}", {"properties": properties})[0] == 200
         cluster.run_command(*command, name, export_directory, check=True)
         result = cluster.run_command("load", name, first_path)
-        assert result.returncode == 0 or "would duplicate" in result.stderr, result.stderr
+        assert result.returncode == 0 or "--append" in result.stderr, result.stderr
         event_counts[name] = count_events(cluster, name)
     assert set(event_counts.values()) == {2}, f"the event counts are {event_counts}, expected 2 each"
 
@@ -187,7 +185,7 @@ def test_reload_of_null_words_adds_nothing_after_feed_added_their_column(cluster
     live batch with `?add_columns=true` adds `coupon` as a `string`. The load commits. The same file is loaded again.
     """
     loaded_rows = HEADER + "ana,2026-11-01T10:00:00Z,buy,NULL\n"
-    live_rows = HEADER + "bob,2026-11-02T10:00:00Z,buy,FALL\n"
+    live_rows = HEADER + "bob,2026-11-09T10:00:00Z,buy,FALL\n"
 
     def send_request(method, path, body=None):
         headers = {"Content-Type": "text/csv"} if isinstance(body, str) else {}
@@ -204,7 +202,7 @@ def test_reload_of_null_words_adds_nothing_after_feed_added_their_column(cluster
     for path, body in requests:
         send_request("POST", path, body)
     result = cluster.run_command("load", "ads", cluster.write_file("day1.csv", loaded_rows))
-    assert result.returncode == 0 or "would duplicate" in result.stderr, result.stderr
+    assert result.returncode == 0 or "--append" in result.stderr, result.stderr
     query = {"type": "count", "min_snapshot": send_request("GET", "/tables")["snapshot"]}
     event_count = sum(row["events"] for row in send_request("POST", "/query", query)["rows"])
     assert event_count == 2, f"the dataset has {event_count} events, expected 2"
@@ -240,7 +238,9 @@ def test_restored_dataset_does_not_duplicate_null_words(cluster):
     cluster.run_command("restore", "copy", cluster.directory / "backup", check=True)
     for dataset in ["ads", "copy"]:
         reply = send_row(dataset)
-        assert reply[0] == 400, f"the repeat in {dataset} got {reply}"
+        assert reply[0] == 200, f"the repeat in {dataset} got {reply}"
+        rows = cluster.query(dataset, {"type": "count", "min_snapshot": reply[1]["sequence"]})[1]["rows"]
+        assert rows[0]["events"] == 1, f"{dataset} has {rows}"
 
 
 def test_reload_from_s3_adds_nothing_after_property_was_declared():
@@ -280,10 +280,6 @@ def test_reload_from_s3_adds_nothing_after_property_was_declared():
         assert not problems, "; ".join(problems)
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A job that loads `events.csv` again from another working directory counts its events twice",
-)
 def test_reload_from_another_working_directory_adds_nothing(cluster):
     """A reload from another working directory adds nothing.
 
@@ -293,7 +289,7 @@ def test_reload_from_another_working_directory_adds_nothing(cluster):
     for attempt in [1, 2]:
         name = f"run_id={attempt}"
         path = cluster.write_file(f"{name}/events.csv", "user_id,timestamp,event_type\nana,2026-11-01,click\n")
-        cluster.run_command("load", "ads", path.name, cwd=path.parent, check=True)
+        result = cluster.run_command("load", "ads", path.name, cwd=path.parent)
+        assert result.returncode == 0 or (attempt == 2 and "--append" in result.stderr), result.stderr
     event_count = cluster.query("ads", {"type": "count"})[1]["rows"][0]["events"]
-    if event_count != 1:
-        pytest.fail(f"expected 1 event, got {event_count}")
+    assert event_count == 1, f"expected 1 event, got {event_count}"

@@ -6,9 +6,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::ParseSettings;
 use userseq_model::query::Scope;
-use userseq_model::{
-    Error, IdentityPrecision, PrecisionMap, Property, PropertyType, Query, RoundedRanges, Schema, Timestamp,
-};
+use userseq_model::{DeclaredKey, Error, IdentityDeclaration, Property, PropertyType, Query, Schema, Timestamp};
 use utoipa::ToSchema;
 
 use super::TableDefinition;
@@ -27,6 +25,36 @@ pub struct DatasetDefinition {
     /// Parse settings and column aliases to add. Existing ones cannot change here.
     #[serde(default, skip_serializing_if = "ParseSettings::is_empty")]
     pub parsing: ParseSettings,
+    /// Declares how rows without an `event_id` are identified.
+    #[serde(default, skip_serializing_if = "IdentityChange::is_empty")]
+    pub identity: IdentityChange,
+}
+
+/// Declares how a dataset identifies its rows without an `event_id`. An absent field stays as it is.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct IdentityChange {
+    /// The properties that take the place of `event_id` in the rows that have all of them. They cannot change later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub key: Option<DeclaredKey>,
+    /// Whether a row with neither an id nor a key always differs from the rows of other files and batches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub append: Option<bool>,
+}
+
+impl IdentityChange {
+    /// Returns whether it changes nothing.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// Declares the same, and withdraws nothing.
+impl From<&IdentityDeclaration> for IdentityChange {
+    fn from(IdentityDeclaration { key, append }: &IdentityDeclaration) -> Self {
+        Self { key: (!key.is_empty()).then(|| key.clone()), append: append.then_some(true) }
+    }
 }
 
 impl DatasetDefinition {
@@ -37,6 +65,7 @@ impl DatasetDefinition {
             properties: index_properties(schema),
             event_order: has_own_order.then(|| schema.event_order.clone()),
             parsing: *schema.parsing.clone(),
+            ..Self::default()
         }
     }
 }
@@ -63,17 +92,12 @@ pub struct Dataset {
     /// Present if the dataset has lost acknowledged events.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
-    /// Present if the decimals of some events without an id are compared to 6 places instead of 12, as in releases before
-    /// 0.4.0.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_rounded_identities: bool,
-    /// Those events, once they are known. It serves backups and the command line, and is no stable interface.
+    /// How rows without an `event_id` are identified. Absent if nothing is declared.
+    #[serde(default, skip_serializing_if = "IdentityDeclaration::is_empty")]
+    pub identity: IdentityDeclaration,
+    /// Present if a running feed has reached the times of loaded rows, so that events may count twice.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Object>)]
-    pub rounded_ranges: Option<Arc<RoundedRanges>>,
-    /// Present while the scan for `rounded_ranges` runs. It serves backups, and is no stable interface.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_scanning_ranges: bool,
+    pub identity_warning: Option<String>,
 }
 
 impl Dataset {
@@ -87,9 +111,8 @@ impl Dataset {
             time_to_live_seconds: None,
             tables: Vec::new(),
             warning: None,
-            has_rounded_identities: false,
-            rounded_ranges: None,
-            is_scanning_ranges: false,
+            identity: IdentityDeclaration::default(),
+            identity_warning: None,
         }
     }
 
@@ -97,15 +120,6 @@ impl Dataset {
     pub fn parse_query(&self, query_json: &str, now: Timestamp) -> Result<Query, Error> {
         let tables = Vec::from_iter(self.tables.iter().map(|table| Arc::new(table.to_table())));
         Query::parse_in_scope(query_json, Scope { schema: &self.to_schema(), tables: &tables, now: Some(now) })
-    }
-
-    /// Returns how the decimals of events without an id are compared.
-    pub fn get_identity_precision(&self) -> PrecisionMap {
-        match &self.rounded_ranges {
-            Some(ranges) => PrecisionMap::Partial(ranges.clone()),
-            None if self.has_rounded_identities => IdentityPrecision::Rounded.into(),
-            None => IdentityPrecision::Exact.into(),
-        }
     }
 
     /// Returns the dataset's schema.

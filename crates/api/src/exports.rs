@@ -11,7 +11,8 @@ pub struct ExportFilter {
     to: Option<String>,
     events: Option<String>,
     columns: Option<String>,
-    occurrences: Option<bool>,
+    /// Whether to add the column `_generated_id`.
+    pub generated_ids: Option<bool>,
 }
 
 impl ExportFilter {
@@ -19,12 +20,12 @@ impl ExportFilter {
     pub fn new(selection: Option<&EventSelection>, columns: Option<&[String]>) -> Self {
         let [from, to] = selection.map(|selection| format_bounds(selection.range())).unwrap_or_default();
         let events = selection.map(|selection| selection.matcher_json().to_owned());
-        Self { from, to, events, columns: columns.map(|columns| columns.join(",")), occurrences: None }
+        Self { from, to, events, columns: columns.map(|columns| columns.join(",")), generated_ids: None }
     }
 
-    /// Selects everything, with the column `_occurrence`.
-    pub fn with_occurrences() -> Self {
-        Self { occurrences: Some(true), ..Self::default() }
+    /// Selects everything, with the column `_generated_id`.
+    pub fn with_generated_ids() -> Self {
+        Self { generated_ids: Some(true), ..Self::default() }
     }
 
     /// Returns the query that counts the selected events of `snapshot`, or else of the newest one.

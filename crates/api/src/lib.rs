@@ -56,7 +56,7 @@ pub struct ErrorBody {
 pub struct Empty {}
 
 /// The acknowledgement of a live batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Commit {
     /// The position of the commit. Pass it as `min_snapshot` to read the commit.
     pub sequence: u64,
@@ -65,6 +65,9 @@ pub struct Commit {
     /// The rows that were dropped because an earlier row of the batch has their identity and other values.
     #[serde(default)]
     pub conflict_count: u64,
+    /// See [`Dataset::identity_warning`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub identity_warning: Option<String>,
 }
 
 /// The answer to a request that had files or a body read.

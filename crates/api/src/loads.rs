@@ -98,6 +98,8 @@ pub struct CommitOptions {
     pub on_conflict: ConflictPolicy,
     /// Whether the rows are those of a dataset that had lost events. Every answer then has a warning.
     pub is_incomplete: bool,
+    /// Whether a file that was loaded before may now give other users, timestamps or event types.
+    pub allows_reread: bool,
 }
 
 impl From<ConflictPolicy> for CommitOptions {

@@ -1,6 +1,6 @@
 //! The JSON files of a backup, and the names of its parts.
 //!
-//! A JSON file is `{"version": 2, "sha256": ..., "content": ...}`. The checksum covers the text of `content`.
+//! A JSON file is `{"version": 3, "sha256": ..., "content": ...}`. The checksum covers the text of `content`.
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::de::DeserializeOwned;
@@ -13,9 +13,8 @@ use crate::{BackupError, Location, Result, SnapshotPlan};
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 /// Written first, and removed if possible once the manifest exists.
 pub(crate) const PLAN_NAME: &str = "in-progress.json";
-/// Version 1 is a subset, and implies rounded identities. Its readers would drop the occurrence numbers, and restore a
-/// table that has lost rows.
-const VERSION: u32 = 2;
+/// Each earlier version is a subset. Their readers would drop the generated ids and the declared key.
+const VERSION: u32 = 3;
 
 /// A complete backup.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,18 +35,6 @@ impl Manifest {
             return Err(BackupError::Refused(format!("{location} {problem}: {MANIFEST_NAME} is missing")));
         }
         read_document(location, MANIFEST_NAME).await
-    }
-}
-
-impl AsMut<SnapshotPlan> for Manifest {
-    fn as_mut(&mut self) -> &mut SnapshotPlan {
-        &mut self.plan
-    }
-}
-
-impl AsMut<SnapshotPlan> for SnapshotPlan {
-    fn as_mut(&mut self) -> &mut SnapshotPlan {
-        self
     }
 }
 
@@ -108,10 +95,7 @@ pub(crate) async fn write_document(location: &Location, name: &str, content: &im
     location.write_file(name, serde_json::to_vec(&document).expect("the content is valid JSON").into()).await
 }
 
-pub(crate) async fn read_document<T: DeserializeOwned + AsMut<SnapshotPlan>>(
-    location: &Location,
-    name: &str,
-) -> Result<T> {
+pub(crate) async fn read_document<T: DeserializeOwned>(location: &Location, name: &str) -> Result<T> {
     let describe = |error| BackupError::corrupt(name, error);
     let Document { version, sha256, content } =
         serde_json::from_slice(&location.read_file(name).await?).map_err(describe)?;
@@ -121,7 +105,5 @@ pub(crate) async fn read_document<T: DeserializeOwned + AsMut<SnapshotPlan>>(
         )));
     }
     verify_sha256(name, content.get().as_bytes(), &sha256)?;
-    let mut content: T = serde_json::from_str(content.get()).map_err(describe)?;
-    content.as_mut().dataset.has_rounded_identities |= version == 1;
-    Ok(content)
+    serde_json::from_str(content.get()).map_err(describe)
 }

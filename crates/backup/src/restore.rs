@@ -10,10 +10,10 @@ use userseq_client::wire::{
 };
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, Input, ReadOptions};
-use userseq_loader::{LoadError, Loader, group_into_slices};
+use userseq_loader::{LoadError, Loader, StagedPart, group_into_slices};
 use userseq_model::{
-    ConflictPolicy, ErrorCode, EventBatch, OffsetRange, OffsetUpdate, PropertyType, RESERVED_COLUMNS,
-    RESTORE_KEY_PREFIX, RoundedRanges, Schema, Table,
+    ConflictPolicy, ErrorCode, EventBatch, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, RESTORE_KEY_PREFIX, Schema,
+    Table, WriteHistory,
 };
 
 use crate::manifest::verify_sha256;
@@ -47,7 +47,6 @@ pub async fn restore_backup(
     };
     let find_table_sequence = |name: &str| tables.as_ref()?.sequences.get(name).copied();
     let mut stored_reports = Vec::new();
-    let mut ranges = None;
     if !has_events {
         // It never decreases, so periods that the backup lacks would count as complete.
         if complete_until > manifest.plan.complete_until {
@@ -64,10 +63,16 @@ pub async fn restore_backup(
             }
         }
         let event_order = Some(schema.event_order.clone());
-        client
-            .put_dataset(dataset, &DatasetDefinition { event_order, ..DatasetDefinition::from_schema(&schema) })
-            .await?;
-        ranges = restore_identity_precision(client, dataset, (location, manifest), concurrency).await?;
+        let identity = (&manifest.plan.dataset.identity).into();
+        let definition = DatasetDefinition { event_order, identity, ..DatasetDefinition::from_schema(&schema) };
+        let key = client.put_dataset(dataset, &definition).await?.identity.key;
+        if key != manifest.plan.dataset.identity.key {
+            return Err(BackupError::Refused(format!(
+                "dataset {dataset:?} has the key {:?}, which may merge events of the backup; restore into a new dataset, \
+                 and then declare the key",
+                key.get_names()
+            )));
+        }
         // Before the events, so that a consumer that starts meanwhile does not read the topic from its beginning.
         if let Some(offsets) = &manifest.plan.offsets {
             restore_offsets(client, dataset, offsets).await?;
@@ -89,10 +94,6 @@ pub async fn restore_backup(
         }
         None => {}
     }
-    if let Some(ranges) = ranges {
-        // Until `load` began, the abort of another load could remove them.
-        client.round_identities(dataset, &ranges).await?;
-    }
     for table in iter_restored_tables(manifest) {
         let load = begin_table_load(client, dataset, manifest, table).await?;
         if let Some(LoadCommit { sequence, .. }) = load.committed {
@@ -107,7 +108,7 @@ pub async fn restore_backup(
         } else {
             let (loader, table) = (Loader { load_id: load.load_id, ..loader }, table.to_definition().to_table());
             restore_parts(&loader, &load, (location, manifest), Some(&table), concurrency, report_progress).await?;
-            loader.commit(ConflictPolicy::Fail).await?;
+            loader.commit(CommitOptions::default()).await?;
         }
     }
     for report in &manifest.plan.reports {
@@ -123,6 +124,7 @@ pub async fn restore_backup(
         complete_until: manifest.plan.complete_until,
         on_conflict: ConflictPolicy::KeepFirst,
         is_incomplete: manifest.plan.dataset.warning.is_some(),
+        allows_reread: false,
     };
     Ok(client.commit_load(dataset, load.load_id, options).await?)
 }
@@ -159,55 +161,6 @@ fn create_content_error(dataset: &str, name: &str, difference: &str) -> BackupEr
         "dataset {dataset:?} has the table or report {name:?}, which {difference}; drop the dataset, or restore into a \
          new one"
     ))
-}
-
-/// Makes `dataset` recognise the same duplicates as the one that was backed up. Returns its ranges, if any.
-async fn restore_identity_precision(
-    client: &Client,
-    dataset: &str,
-    (location, manifest): (&Location, &Manifest),
-    concurrency: usize,
-) -> Result<Option<RoundedRanges>> {
-    if manifest.plan.dataset.has_rounded_identities {
-        let ranges = match &manifest.plan.dataset.rounded_ranges {
-            Some(ranges) if !ranges.covers(&RoundedRanges::create_unbounded()) => RoundedRanges::clone(ranges),
-            _ => find_rounded_ranges(location, manifest, concurrency).await?,
-        };
-        client.round_identities(dataset, &ranges).await?;
-        return Ok(Some(ranges));
-    }
-    if client.get_dataset(dataset).await?.has_rounded_identities {
-        return Err(BackupError::Refused(format!(
-            "dataset {dataset:?} compares decimals to 6 places, and the backup to 12; drop the dataset, or restore into a \
-             new one"
-        )));
-    }
-    Ok(None)
-}
-
-/// Reads the events of a backup that lacks its ranges. The result depends only on the backup.
-async fn find_rounded_ranges(location: &Location, manifest: &Manifest, concurrency: usize) -> Result<RoundedRanges> {
-    let schema = create_schema(manifest);
-    let has_decimals = schema.properties.iter().any(|property| property.property_type == PropertyType::Decimal);
-    let schema = &schema;
-    let scan_file = |file: PartFile| async move {
-        let (batches, schema) = (open_part(location, (schema.clone(), None), &file).await?, schema.clone());
-        let scan_batches = move || {
-            let mut ranges = RoundedRanges::default();
-            for batch in batches {
-                ranges.add_batch(&batch?, &schema);
-            }
-            Ok::<_, BackupError>(ranges)
-        };
-        tokio::task::spawn_blocking(scan_batches).await.map_err(LoadError::from)?
-    };
-    let files = manifest.files.iter().filter(|file| has_decimals && file.table.is_none());
-    let mut results = stream::iter(Vec::from_iter(files.cloned().map(scan_file))).buffered(concurrency);
-    let mut ranges = RoundedRanges::default();
-    while let Some(result) = results.try_next().await? {
-        ranges.merge(&result);
-    }
-    Ok(ranges)
 }
 
 fn iter_restored_tables(manifest: &Manifest) -> impl Iterator<Item = &TableSummary> {
@@ -281,7 +234,9 @@ async fn restore_parts(
     let missing_files = files.iter().filter(|file| load.finished_parts.binary_search(&file.part).is_err());
     let restore_file = |file: &&PartFile| {
         let (file, table_key) = (PartFile::clone(file), table.map(|table| table.key.clone()));
-        restore_part(loader, location, (schema.clone(), table_key), file)
+        let is_first_file = table.is_none() && file.part == 0;
+        let history = if is_first_file { manifest.plan.write_history.clone() } else { WriteHistory::default() };
+        restore_part(loader, location, (schema.clone(), table_key), file, history)
     };
     let mut uploads = stream::iter(missing_files).map(restore_file).buffer_unordered(concurrency);
     let mut finished_count = load.finished_parts.len() as u64;
@@ -342,29 +297,28 @@ async fn open_part(
         verify_sha256(&name, &content, &sha256)?;
         let renames = if table_key.is_none() { list_renames(&name, &content, &schema)? } else { Vec::new() };
         let options = ReadOptions { renames, table_key, ..ReadOptions::default() };
-        Ok(Input::from_bytes(&name, content, Some(Format::Parquet), &options)?.read_batches(&schema)?)
+        // The rows of a backup before version 3 get their generated ids here.
+        Ok(Input::from_bytes(&name, content, Some(Format::Parquet), &options)?.read_load_batches(&schema)?)
     };
     tokio::task::spawn_blocking(open_batches).await.map_err(LoadError::from)?
 }
 
+/// The part records `history` in place of its own, so that the rows of a feed do not count as loaded ones.
 async fn restore_part(
     loader: &Loader<'_>,
     location: &Location,
     (schema, table_key): (Schema, Option<String>),
     file: PartFile,
+    history: WriteHistory,
 ) -> Result<()> {
     let batches = open_part(location, (schema, table_key), &file).await?;
-    let groups = group_into_slices(batches.map(|batch| -> Result<_> {
-        let mut batch = batch?;
-        batch.event_ids.keep_occurrences();
-        Ok(batch)
-    }));
-    let totals =
+    let groups = group_into_slices(batches.map(|batch| batch.map_err(BackupError::from)));
+    let StagedPart { totals, .. } =
         loader.stage_part(file.part, userseq_loader::draw_attempt(None), groups, SLICE_CONCURRENCY, |_| {}).await?;
     if totals.event_count != file.event_count {
         return Err(BackupError::corrupt(&file.format_name(), format!("it has {} events", totals.event_count)));
     }
-    Ok(loader.finish_part(file.part, totals).await?)
+    Ok(loader.finish_part(file.part, &StagedPart { totals, history }).await?)
 }
 
 #[cfg(test)]

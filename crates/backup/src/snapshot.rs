@@ -1,7 +1,7 @@
 //! Pins a snapshot and downloads its parts in parallel.
 
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,14 +10,11 @@ use serde::{Deserialize, Serialize};
 use userseq_client::Client;
 use userseq_client::wire::{Dataset, ExportFilter, OffsetsBySource, Report, TableSummary};
 use userseq_model::query::QueryType;
-use userseq_model::{QueryResponse, QueryResult, Timestamp};
+use userseq_model::{QueryResponse, QueryResult, Timestamp, WriteHistory};
 
 use crate::{BackupError, ReportProgress, Result};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
-const RANGE_SCAN_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// After this time a plan omits the rounded ranges, so that a stalled scan does not prevent a backup.
-const RANGE_SCAN_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// Which snapshot to read, and how.
 #[derive(Clone, Copy, Debug)]
@@ -61,8 +58,11 @@ pub struct SnapshotPlan {
     /// The reports of the dataset when the backup began. Only a backup has them.
     #[serde(default)]
     pub reports: Vec<Report>,
+    /// What the dataset remembered of its writes when the backup began. Only a backup has it.
+    #[serde(default)]
+    pub write_history: WriteHistory,
     /// The events and the columns. A backup has all of them.
-    #[serde(skip, default = "ExportFilter::with_occurrences")]
+    #[serde(skip, default = "ExportFilter::with_generated_ids")]
     pub(crate) filter: ExportFilter,
 }
 
@@ -112,11 +112,16 @@ impl SnapshotPlan {
         let snapshot = client.create_pin(dataset, pin_id, options.snapshot, pin_duration).await?.snapshot;
         let offsets = Some(client.list_offsets(dataset, Some(snapshot)).await?);
         // The tables are listed before the count, during which the snapshot may expire.
-        let (filter, tables, reports) = match scope {
-            PlanScope::Export(filter) => (filter, Vec::new(), Vec::new()),
+        let (filter, tables, reports, write_history) = match scope {
+            PlanScope::Export(filter) => (filter, Vec::new(), Vec::new(), WriteHistory::default()),
             PlanScope::Backup => {
                 let tables = client.list_tables(dataset, Some(snapshot)).await?.tables;
-                (ExportFilter::with_occurrences(), tables, client.list_reports(dataset).await?)
+                (
+                    ExportFilter::with_generated_ids(),
+                    tables,
+                    client.list_reports(dataset).await?,
+                    client.get_write_history(dataset).await?,
+                )
             }
         };
         let plan_table = |table: TableSummary| TablePlan { part_count: options.count_parts(table.row_count), table };
@@ -124,14 +129,7 @@ impl SnapshotPlan {
             count_events(client, dataset, &filter, Some(snapshot)).await?;
         let part_count = options.count_parts(event_count);
         // Read after the snapshot, so that the schema has every property of its events.
-        let mut description = client.get_dataset(dataset).await?;
-        // Without the scan's ranges, a restore derives wider ones from all rows.
-        let deadline = Instant::now() + RANGE_SCAN_TIMEOUT;
-        while description.is_scanning_ranges && Instant::now() < deadline {
-            client.renew_pin(dataset, pin_id, pin_duration).await?;
-            tokio::time::sleep(RANGE_SCAN_POLL_INTERVAL).await;
-            description = client.get_dataset(dataset).await?;
-        }
+        let description = client.get_dataset(dataset).await?;
         Ok(Self {
             dataset: description,
             snapshot,
@@ -142,6 +140,7 @@ impl SnapshotPlan {
             complete_until,
             tables: tables.into_iter().map(plan_table).collect(),
             reports,
+            write_history,
             filter,
         })
     }

@@ -22,7 +22,9 @@ pub async fn load_history(
     generator: &Arc<Generator>,
     progress: &ProgressBar,
 ) -> Result<LoadReport> {
-    client.put_dataset(dataset, &DatasetDefinition::from_schema(&generator.schema())).await?;
+    let mut definition = DatasetDefinition::from_schema(&generator.schema());
+    definition.identity.key = Some(generator.key());
+    client.put_dataset(dataset, &definition).await?;
     let (part_count, generator) = (generator.history_part_count(), Arc::clone(generator));
     load_parts(client, dataset, part_count, move |index| generator.generate_history_part(index), progress).await
 }
@@ -58,9 +60,9 @@ async fn load_parts(
         })
         .buffered(concurrency)
         .map(|group| group.map_err(BenchError::from));
-    let totals =
+    let staged_part =
         loader.stage_part(0, userseq_loader::draw_attempt(None), groups, concurrency, |_| progress.inc(1)).await?;
-    loader.finish_part(0, totals).await?;
+    loader.finish_part(0, &staged_part).await?;
     let staging_seconds = start_time.elapsed().as_secs_f64();
     progress.set_prefix("Committing");
     let commit = loader.commit(Default::default()).await?;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
-use userseq_model::{ErrorCode, PrecisionMap, RoundedRanges, format_timestamp};
+use userseq_model::{RETRY_KEY_PREFIX, WriteHistory, format_timestamp};
 
 use crate::ClientError;
 use crate::connection::{Connection, Json, Route};
@@ -146,8 +146,22 @@ impl Client {
         body: Bytes,
         idempotency_key: Option<&str>,
     ) -> Result<Commit> {
-        let key = idempotency_key.map_or_else(generate_idempotency_key, str::to_owned);
+        self.send_file_events(dataset, content_type, body, idempotency_key, false).await
+    }
+
+    /// Like [`Self::send_events`]. With `is_from_file`, a load has recorded the rows, so they do not count as a feed.
+    pub async fn send_file_events(
+        &self,
+        dataset: &str,
+        content_type: &str,
+        body: Bytes,
+        idempotency_key: Option<&str>,
+        is_from_file: bool,
+    ) -> Result<Commit> {
+        let generate_key = || format!("{RETRY_KEY_PREFIX}{}", generate_idempotency_key());
+        let key = idempotency_key.map_or_else(generate_key, str::to_owned);
         self.fetch((Method::POST, &["datasets", dataset, "events"]), |request| {
+            let request = request.query(&[("from_file", is_from_file.then_some(true))]);
             request.header(IDEMPOTENCY_KEY_HEADER, &key).header(CONTENT_TYPE, content_type).body(body.clone())
         })
         .await
@@ -175,22 +189,9 @@ impl Client {
         self.execute((Method::POST, &["datasets", dataset, "compact"]), identity).await
     }
 
-    /// Gives a dataset its final precision, with [rounded identities](crate::wire::Dataset::has_rounded_identities) also
-    /// in `ranges`. Unless it has those already, it must be without writes of this release.
-    pub async fn round_identities(&self, dataset: &str, ranges: &RoundedRanges) -> Result<Dataset> {
-        self.fetch((Method::POST, &["datasets", dataset, "round-identities"]), |request| request.json(ranges)).await
-    }
-
-    /// Returns the precision of a dataset, which no longer changes. It waits for any scan for rounded ranges.
-    pub async fn freeze_precision(&self, dataset: &str) -> Result<PrecisionMap> {
-        let customize = |request: RequestBuilder| request.query(&[("freeze", true)]).json(&RoundedRanges::default());
-        let description = match self.fetch((Method::POST, &["datasets", dataset, "round-identities"]), customize).await
-        {
-            // Releases before 0.4.0 lack the endpoint.
-            Err(error) if error.code() == Some(ErrorCode::NotFound) => self.get_dataset(dataset).await,
-            outcome => outcome,
-        };
-        Ok(description?.get_identity_precision())
+    /// Returns what a dataset remembers of its writes.
+    pub async fn get_write_history(&self, dataset: &str) -> Result<WriteHistory> {
+        self.fetch((Method::GET, &["datasets", dataset, "write-history"]), identity).await
     }
 
     /// Begins a bulk load, or returns the one that was begun with `idempotency_key`.
@@ -233,6 +234,19 @@ impl Client {
         self.fetch((Method::PUT, &path), |request| request.header(CONTENT_TYPE, content_type).body(body.clone())).await
     }
 
+    /// Records the `history` of the encoded slices of an attempt, before it finishes its part.
+    pub async fn record_part_history(
+        &self,
+        dataset: &str,
+        load_id: u64,
+        (part, attempt): (u32, u64),
+        history: &WriteHistory,
+    ) -> Result<()> {
+        let [load_id, part, attempt] = [load_id, part.into(), attempt].map(|id| id.to_string());
+        let path = ["datasets", dataset, "loads", &load_id, "parts", &part, "attempts", &attempt, "write-history"];
+        self.execute((Method::PUT, &path), |request| request.json(history)).await
+    }
+
     /// Adds a part to the load, once all its slices are staged.
     pub async fn finish_load_part(&self, dataset: &str, load_id: u64, part: u32, totals: FinishedPart) -> Result<()> {
         let path = ["datasets", dataset, "loads", &load_id.to_string(), "parts", &part.to_string()];
@@ -245,8 +259,8 @@ impl Client {
             ["complete_until", "min_complete_until"].map(|name| (name, options.complete_until.map(format_timestamp)));
         let segments = ["datasets", dataset, "loads", &load_id.to_string(), "commit"];
         let on_conflict = [("on_conflict", options.on_conflict)];
-        let incomplete = [("incomplete", options.is_incomplete.then_some(true))];
-        let customize = |request: RequestBuilder| request.query(&complete_until).query(&on_conflict).query(&incomplete);
+        let flags = [("incomplete", options.is_incomplete), ("allow_reread", options.allows_reread)];
+        let customize = |request: RequestBuilder| request.query(&complete_until).query(&on_conflict).query(&flags);
         self.fetch((Method::POST, &segments), customize).await
     }
 

@@ -13,7 +13,7 @@ use userseq_client::wire::{Commit, ErrorBody, IDEMPOTENCY_KEY_HEADER};
 use userseq_client::{Client, ClientError, ClientOptions};
 use userseq_model::{Error, ErrorCode};
 
-const COMMIT: Commit = Commit { sequence: 7, event_count: 1, conflict_count: 0 };
+const COMMIT: Commit = Commit { sequence: 7, event_count: 1, conflict_count: 0, identity_warning: None };
 
 /// Answers with the scripted errors, then with `COMMIT`, and records the idempotency key of each batch. Every query gets
 /// the first error, if there is one.

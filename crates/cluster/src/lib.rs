@@ -17,6 +17,7 @@ mod abandonment;
 mod compaction;
 mod config;
 mod context;
+mod declarations;
 mod deletion;
 mod download;
 mod error;

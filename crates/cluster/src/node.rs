@@ -77,6 +77,7 @@ impl Node {
         crate::rounded_ranges::register_service(&context, &replicas);
         ExportService { context: context.clone(), replicas: replicas.clone(), file_server }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
+        crate::declarations::KeyCheckService::register(&context, replicas.clone());
         crate::pins::register_services(&context, &replicas);
         let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());

@@ -3,15 +3,16 @@
 //! | rows | source | number |
 //! |---|---|---|
 //! | of a file | its bytes and directory values | the position |
+//! | of a slice | its bytes, part and index | the position |
 //! | of a live batch | its rows in any format and order, and the client's key | the rank among ties |
 //! | of a stream, or with `_occurrence` | the row's own values | the index among identical rows |
 
 use std::io;
 
-use userseq_model::{EventBatch, GeneratedId, Id, RETRY_KEY_PREFIX, SourceId, hash_row_values};
+use userseq_model::{EventBatch, GeneratedId, Id, RETRY_KEY_PREFIX, Schema, SourceId, hash_row_values};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::{Body, Error, Input, Result};
+use crate::{Batches, Body, Error, Input, Result};
 
 impl Input {
     /// Hashes the bytes of the input and the values in the names of its directories.
@@ -31,9 +32,26 @@ impl Input {
     pub fn compute_source_id(&self) -> Result<SourceId> {
         Ok(SourceId::from_parts(&[b"file", &self.hash_content()?.to_le_bytes()]))
     }
+
+    /// Like [`Self::read_batches`], with the generated ids of a file of a bulk load.
+    pub fn read_load_batches(&self, schema: &Schema) -> Result<Batches> {
+        let (source, mut position) = (self.compute_source_id()?, 0);
+        Ok(Box::new(self.read_batches(schema)?.map(move |batch| {
+            let mut batch = batch?;
+            batch.assign_source(source, &mut position);
+            Ok(batch)
+        })))
+    }
 }
 
 impl Body {
+    /// Generates the ids of the slice `slice_index` of `part`. Two equal slices of one load both count.
+    pub fn assign_slice_ids(&mut self, part: u32, slice_index: u32) {
+        let (hash, address) = (self.hash_bytes().to_le_bytes(), [part, slice_index].map(u32::to_le_bytes));
+        let (source, mut position) = (SourceId::from_parts(&[b"slice", &hash, address.as_flattened()]), 0);
+        self.batches.iter_mut().for_each(|batch| batch.assign_source(source, &mut position));
+    }
+
     /// Generates the ids of a live batch that has the idempotency `key`.
     pub fn assign_live_ids(&mut self, key: Option<&str>) {
         if !self.has_occurrence_column {

@@ -7,10 +7,10 @@ use std::pin::pin;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::task::JoinError;
-use userseq_client::wire::{FinishedPart, LoadCommit, SLICE_CONTENT_TYPE, SliceAddress};
+use userseq_client::wire::{CommitOptions, FinishedPart, LoadCommit, SLICE_CONTENT_TYPE, SliceAddress};
 use userseq_client::{Client, ClientError};
 use userseq_formats::take_slice_batches;
-use userseq_model::{ConflictPolicy, EventBatch};
+use userseq_model::{DeclaredKey, EventBatch, PartHistory, WriteHistory};
 use userseq_storage::{Slice, StorageError};
 
 /// The reason that a part was not staged. The load stays open, and the part can be sent again.
@@ -53,6 +53,14 @@ pub fn group_into_slices<E: From<LoadError> + Send + 'static>(
     })
 }
 
+/// A part whose slices are all staged.
+pub struct StagedPart {
+    /// Its attempt and size.
+    pub totals: FinishedPart,
+    /// What the commit checks against the dataset's earlier writes, and then adds to them.
+    pub history: WriteHistory,
+}
+
 /// A bulk load that has been begun.
 pub struct Loader<'a> {
     /// The cluster.
@@ -66,7 +74,7 @@ pub struct Loader<'a> {
 impl Loader<'_> {
     /// Stages each of `groups` as one slice, with up to `concurrency` being sorted or sent at a time.
     /// `attempt` comes from [`draw_attempt`].
-    /// `report_progress` receives the number of events staged so far. Pass the totals to [`Self::finish_part`].
+    /// `report_progress` receives the number of events staged so far. Pass the result to [`Self::finish_part`].
     pub async fn stage_part<E: From<LoadError>>(
         &self,
         part: u32,
@@ -74,22 +82,25 @@ impl Loader<'_> {
         groups: impl Stream<Item = Result<Vec<EventBatch>, E>>,
         concurrency: usize,
         report_progress: impl Fn(u64),
-    ) -> Result<FinishedPart, E> {
+    ) -> Result<StagedPart, E> {
+        let key = &self.client.get_dataset(self.dataset).await.map_err(LoadError::from)?.identity.key;
         // The node that receives a slice cuts and distributes it, so the URLs take turns.
         let clients: Vec<Client> = (0..concurrency).map(|index| self.client.prefer_url(index)).collect();
         let uploads = groups.zip(stream::iter(0..)).map(|(group, slice_index)| {
             let address = SliceAddress { part, attempt, slice_index };
             let client = &clients[slice_index as usize % concurrency];
-            group.map(|batches| async move { Ok(self.stage_slice(client, address, batches).await?) })
+            group.map(|batches| async move { Ok(self.stage_slice(client, address, batches, key.clone()).await?) })
         });
-        let mut row_counts = pin!(uploads.try_buffer_unordered(concurrency));
+        let mut slices = pin!(uploads.try_buffer_unordered(concurrency));
+        let mut history = PartHistory::default();
         let mut totals = FinishedPart { attempt, slice_count: 0, event_count: 0 };
-        while let Some(row_count) = row_counts.try_next().await? {
+        while let Some((row_count, slice_history)) = slices.try_next().await? {
+            history.merge(slice_history);
             totals.slice_count += 1;
             totals.event_count += row_count;
             report_progress(totals.event_count);
         }
-        Ok(totals)
+        Ok(StagedPart { totals, history: history.finish() })
     }
 
     async fn stage_slice(
@@ -97,23 +108,30 @@ impl Loader<'_> {
         client: &Client,
         address: SliceAddress,
         batches: Vec<EventBatch>,
-    ) -> Result<u64, LoadError> {
+        key: DeclaredKey,
+    ) -> Result<(u64, PartHistory), LoadError> {
         let settings = EventBatch::join_parse_settings(&batches)?;
         if !settings.is_empty() {
             client.record_part_settings(self.dataset, self.load_id, address, &settings).await?;
         }
-        let body = tokio::task::spawn_blocking(move || Slice::from_load_batches(&batches)).await??.as_bytes().clone();
-        Ok(client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count)
+        let encode_slice = move || (Slice::from_load_batches(&batches), PartHistory::from_batches(&batches, &key));
+        let (slice, history) = tokio::task::spawn_blocking(encode_slice).await?;
+        let body = slice?.as_bytes().clone();
+        Ok((
+            client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count,
+            history,
+        ))
     }
 
     /// Adds a staged part to the load.
-    pub async fn finish_part(&self, part: u32, totals: FinishedPart) -> Result<(), ClientError> {
-        self.client.finish_load_part(self.dataset, self.load_id, part, totals).await
+    pub async fn finish_part(&self, part: u32, StagedPart { totals, history }: &StagedPart) -> Result<(), ClientError> {
+        self.client.record_part_history(self.dataset, self.load_id, (part, totals.attempt), history).await?;
+        self.client.finish_load_part(self.dataset, self.load_id, part, *totals).await
     }
 
     /// Commits the finished parts atomically.
-    pub async fn commit(&self, on_conflict: ConflictPolicy) -> Result<LoadCommit, ClientError> {
-        self.client.commit_load(self.dataset, self.load_id, on_conflict.into()).await
+    pub async fn commit(&self, options: CommitOptions) -> Result<LoadCommit, ClientError> {
+        self.client.commit_load(self.dataset, self.load_id, options).await
     }
 
     /// Discards the load. The cluster also does so for a load that stays idle.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use userseq_api::Dataset;
 use userseq_cluster::Node;
-use userseq_model::{ErrorCode, IdentityPrecision, PrecisionMap, Result};
+use userseq_model::{ErrorCode, Result};
 
 /// Returns a dataset after every acknowledged change or, without a quorum, as this node knows it.
 pub async fn read_dataset(node: &Node, name: &str) -> Result<Arc<userseq_catalog::Dataset>> {
@@ -20,17 +20,12 @@ pub fn describe_dataset(node: &Node, dataset: &userseq_catalog::Dataset) -> Data
     let state = node.catalog().get_state();
     let warning = userseq_cluster::describe_losses(&state, dataset.id);
     let tables = state.list_tables(dataset.id, state.last_sequence).iter().map(|table| (&**table).into()).collect();
-    let (has_rounded_identities, rounded_ranges) = match state.get_identity_precision(dataset.id) {
-        PrecisionMap::Uniform(precision) => (precision == IdentityPrecision::Rounded, None),
-        PrecisionMap::Partial(ranges) => (true, Some(ranges)),
-    };
     Dataset {
         time_to_live_seconds,
         tables,
         warning,
-        has_rounded_identities,
-        rounded_ranges,
-        is_scanning_ranges: state.range_scans.contains_key(&dataset.id),
+        identity: dataset.identity.clone(),
+        identity_warning: state.describe_feed_overlap(dataset),
         ..Dataset::from_schema(&dataset.name, &dataset.schema)
     }
 }

@@ -190,18 +190,53 @@ pub fn parse_inputs(
     thread_count: usize,
     progress: ProgressBar,
 ) -> impl Iterator<Item = Result<EventBatch>> + Send + 'static {
+    let batches = parse_indexed_inputs(inputs, schema, thread_count, progress);
+    warn_of_similar_event_types(batches.map(|(_, batch)| batch))
+}
+
+/// Like [`parse_inputs`], for the files of a bulk load, whose rows without an `event_id` get their generated ids.
+pub fn parse_load_inputs(
+    inputs: Vec<Input>,
+    schema: Schema,
+    thread_count: usize,
+    progress: ProgressBar,
+) -> impl Iterator<Item = Result<EventBatch>> + Send + 'static {
+    let (sender, receiver) = mpsc::sync_channel(thread_count);
+    let (hashed_inputs, mut sources) = (inputs.clone(), Vec::new());
+    thread::spawn(move || hashed_inputs.iter().try_for_each(|input| sender.send(input.compute_source_id()).ok()));
+    let assign_source = move |(input_index, batch): (usize, Result<EventBatch>)| {
+        let mut batch = batch?;
+        while sources.len() <= input_index {
+            sources.push((receiver.recv()??, 0));
+        }
+        let (source, position) = &mut sources[input_index];
+        batch.assign_source(*source, position);
+        Ok(batch)
+    };
+    warn_of_similar_event_types(parse_indexed_inputs(inputs, schema, thread_count, progress).map(assign_source))
+}
+
+/// Yields each batch with the index of its input.
+fn parse_indexed_inputs(
+    inputs: Vec<Input>,
+    schema: Schema,
+    thread_count: usize,
+    progress: ProgressBar,
+) -> impl Iterator<Item = (usize, Result<EventBatch>)> + Send + 'static {
     let (sender, receiver) = mpsc::sync_channel(thread_count.saturating_sub(1));
     thread::spawn(move || {
-        let mut units = inputs.iter().flat_map(|input| match input.read_units(&schema) {
-            Ok(units) => Either::Left(units),
-            Err(error) => Either::Right(std::iter::once(Err(error))),
-        });
-        units.try_for_each(|unit| sender.send(start_parser(unit)).ok())
+        inputs.iter().enumerate().try_for_each(|(input_index, input)| {
+            let mut units = match input.read_units(&schema) {
+                Ok(units) => Either::Left(units),
+                Err(error) => Either::Right(std::iter::once(Err(error))),
+            };
+            units.try_for_each(|unit| sender.send((input_index, start_parser(unit))).ok())
+        })
     });
-    warn_of_similar_event_types(receiver.into_iter().flat_map(move |(byte_count, batches)| {
+    receiver.into_iter().flat_map(move |(input_index, (byte_count, batches))| {
         progress.inc(byte_count);
-        batches
-    }))
+        batches.into_iter().map(move |batch| (input_index, batch))
+    })
 }
 
 /// Passes `batches` on, and at their end names the event types that are probably misspellings of each other.

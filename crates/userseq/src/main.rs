@@ -4,6 +4,7 @@ mod allocator;
 mod commands;
 mod config_file;
 mod connection;
+mod declaration;
 mod directory_lock;
 mod download;
 mod fingerprint;

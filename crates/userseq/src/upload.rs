@@ -9,12 +9,12 @@ use clap::Args;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use userseq_client::ClientError;
-use userseq_client::wire::{FinishedPart, LoadCommit, LoadCounts, ReadReport};
+use userseq_client::wire::{CommitOptions, FinishedPart, LoadCommit, LoadCounts, ReadReport};
 use userseq_formats::Input;
-use userseq_loader::{Loader, draw_attempt, group_into_slices};
+use userseq_loader::{Loader, StagedPart, draw_attempt, group_into_slices};
 use userseq_model::{ConflictPolicy, ErrorCode, EventBatch, Schema};
 
-use crate::inputs::{count_cores, parse_inputs, start_input_bar};
+use crate::inputs::{count_cores, parse_load_inputs, start_input_bar};
 use crate::progress::start_spinner;
 use crate::render::escape_text;
 use crate::render::format_count;
@@ -41,22 +41,36 @@ pub struct Part {
     groups: BoxStream<'static, Result<Vec<EventBatch>>>,
     concurrency: usize,
     progress: ProgressBar,
+    pub is_empty: bool,
+}
+
+fn choose_concurrency(thread_count: Option<NonZeroUsize>) -> usize {
+    thread_count.map_or_else(|| count_cores().min(MAX_DEFAULT_THREAD_COUNT), usize::from)
 }
 
 impl FileArguments {
     /// Starts to parse `inputs`, and returns once the first slice is valid. Most mistakes show in the first rows, so
     /// they are reported before the cluster does any work.
     pub async fn read_part(&self, inputs: Vec<Input>, schema: &Schema) -> Result<Part> {
-        let concurrency = self.threads.map_or_else(|| count_cores().min(MAX_DEFAULT_THREAD_COUNT), usize::from);
         let progress = start_input_bar("Loading", &inputs);
-        let batches = parse_inputs(inputs, schema.clone(), concurrency, progress.clone());
-        let mut groups = group_into_slices(batches).fuse().boxed();
-        let first_group = groups.next().await.transpose()?;
-        Ok(Part { groups: stream::iter(first_group.map(Ok)).chain(groups).boxed(), concurrency, progress })
+        let batches = parse_load_inputs(inputs, schema.clone(), choose_concurrency(self.threads), progress.clone());
+        Part::start(batches, self.threads, progress).await
     }
 }
 
 impl Part {
+    /// Reads `batches` until they fill a slice or end.
+    pub async fn start(
+        batches: impl Iterator<Item = Result<EventBatch>> + Send + 'static,
+        thread_count: Option<NonZeroUsize>,
+        progress: ProgressBar,
+    ) -> Result<Self> {
+        let mut groups = group_into_slices(batches).fuse().boxed();
+        let first_group = groups.next().await.transpose()?;
+        let (concurrency, is_empty) = (choose_concurrency(thread_count), first_group.is_none());
+        Ok(Self { groups: stream::iter(first_group.map(Ok)).chain(groups).boxed(), concurrency, progress, is_empty })
+    }
+
     /// Stages every slice and then, if `before_finishing` succeeds, adds them to the load as part `number`.
     pub async fn upload(
         self,
@@ -65,10 +79,23 @@ impl Part {
         fingerprint: Option<u64>,
         before_finishing: impl FnOnce() -> Result<()>,
     ) -> Result<ReadReport<FinishedPart>> {
+        let ReadReport { outcome: staged_part, rounded_value_count } = self.stage(loader, number, fingerprint).await?;
+        before_finishing()?;
+        loader.finish_part(number, &staged_part).await?;
+        Ok(ReadReport { outcome: staged_part.totals, rounded_value_count })
+    }
+
+    /// Stages every slice as part `number`.
+    pub async fn stage(
+        self,
+        loader: &Loader<'_>,
+        number: u32,
+        fingerprint: Option<u64>,
+    ) -> Result<ReadReport<StagedPart>> {
         let report_progress = |event_count| self.progress.set_message(format!("{} events", format_count(event_count)));
         let mut rounded_value_count = 0;
         let groups = self.groups.inspect_ok(|batches| rounded_value_count += EventBatch::count_rounded_values(batches));
-        let totals = loader
+        let staged_part = loader
             .stage_part(
                 number,
                 draw_attempt(fingerprint.map(|bits| bits as u32)),
@@ -78,20 +105,26 @@ impl Part {
             )
             .await;
         self.progress.finish_and_clear();
-        let totals = totals?;
-        before_finishing()?;
-        loader.finish_part(number, totals).await?;
-        Ok(ReadReport { outcome: totals, rounded_value_count })
+        Ok(ReadReport { outcome: staged_part?, rounded_value_count })
     }
 }
 
-/// What a load does with rows that have the identity of an earlier row and other values.
+/// What a load does with rows that contradict earlier rows.
 #[derive(Args, Clone, Copy)]
 pub struct ConflictArguments {
     /// What to do if over 1% of an event type's rows have the user_id, timestamp and event_id of an earlier row but
     /// other values: commit nothing, or drop them
     #[arg(long, value_name = "fail|keep-first", default_value = "fail")]
     pub on_conflict: ConflictPolicy,
+    /// Commit a file that was loaded before as other users, timestamps or event types, and keep those events too
+    #[arg(long)]
+    allow_reread: bool,
+}
+
+impl From<ConflictArguments> for CommitOptions {
+    fn from(ConflictArguments { on_conflict, allow_reread }: ConflictArguments) -> Self {
+        Self { on_conflict, allows_reread: allow_reread, ..Self::default() }
+    }
 }
 
 /// Commits a load once `upload` has finished its parts and counted their rounded values. If that fails or is
@@ -99,7 +132,7 @@ pub struct ConflictArguments {
 /// aborts it too.
 pub async fn complete_load(
     loader: &Loader<'_>,
-    on_conflict: ConflictPolicy,
+    options: CommitOptions,
     is_resumable: bool,
     upload: impl Future<Output = Result<u64>>,
 ) -> Result<ReadReport<LoadCommit>> {
@@ -114,7 +147,7 @@ pub async fn complete_load(
         abort().await;
     }
     let rounded_value_count = outcome?;
-    let outcome = signals.run_interruptibly(commit_load(loader, on_conflict)).await;
+    let outcome = signals.run_interruptibly(commit_load(loader, options)).await;
     if outcome.as_ref().is_err_and(|error| error.downcast_ref().is_some_and(is_refusal)) {
         abort().await;
     }
@@ -122,9 +155,9 @@ pub async fn complete_load(
 }
 
 /// Commits the finished parts of a load.
-pub async fn commit_load(loader: &Loader<'_>, on_conflict: ConflictPolicy) -> Result<LoadCommit> {
+pub async fn commit_load(loader: &Loader<'_>, options: CommitOptions) -> Result<LoadCommit> {
     let spinner = start_spinner("Committing");
-    let commit = match loader.commit(on_conflict).await {
+    let commit = match loader.commit(options).await {
         Err(error) if is_refusal(&error) => Err(error).context("nothing was committed")?,
         outcome => outcome.context("the load may or may not be committed; repeating the command adds no duplicates")?,
     };
@@ -136,5 +169,5 @@ pub async fn commit_load(loader: &Loader<'_>, on_conflict: ConflictPolicy) -> Re
 }
 
 fn is_refusal(error: &ClientError) -> bool {
-    error.code() == Some(ErrorCode::Conflict)
+    matches!(error.code(), Some(ErrorCode::Conflict | ErrorCode::AmbiguousIdentity))
 }

@@ -85,6 +85,7 @@ pub fn iter_shard_commits<'a>(
         shards.par_iter().zip(later_commits).with_max_len(1).map(|(&shard, mut commits)| {
             let batches = generator.generate_shard_history(shard).collect();
             commits.push(Commit { sequence: HISTORY_SEQUENCE, kind: CommitKind::Bulk, batches });
+            commits.push(Commit { sequence: 0, kind: CommitKind::Key(generator.key()), batches: Vec::new() });
             (shard, commits)
         })
     })

@@ -199,6 +199,8 @@ pub struct RecordLiveRows {
     pub dataset_id: DatasetId,
     /// The rows.
     pub coverage: Coverage,
+    /// Whether the dataset had its key when `coverage` was computed.
+    pub has_key: bool,
 }
 
 impl Proposal for RecordLiveRows {
@@ -206,8 +208,12 @@ impl Proposal for RecordLiveRows {
     const IS_RELAYED: bool = true;
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        state.check_live_rows(self.dataset_id, &self.coverage, [])?;
-        state.extend_history(self.dataset_id, &WriteHistory { live: self.coverage.clone(), ..WriteHistory::default() });
+        let mut history = WriteHistory { live: self.coverage.clone(), ..WriteHistory::default() };
+        if !self.has_key && !state.get_dataset_by_id(self.dataset_id)?.identity.key.is_empty() {
+            history.assume_ids();
+        }
+        state.check_live_rows(self.dataset_id, &history.live, [])?;
+        state.extend_history(self.dataset_id, &history);
         Ok(())
     }
 }

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use userseq_catalog::{
-    AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitIncompleteLoad, CommitLoad, InheritLoss, LoadId,
+    AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitIncompleteLoad, CommitLoad, Dataset, InheritLoss, LoadId,
     LoadStatus, OverlapCheck, Partition, RecordLoadReport, Rejection, RequestedChange, SealLoad, Sequence, StoredTable,
 };
 use userseq_model::{
-    ConflictPolicy, DuplicateCounts, Error, ErrorCode, LoadReport, MAX_LOOKUP_KEY_COUNT, Result, Timestamp, TypeCounts,
-    USER_KEY,
+    ConflictPolicy, DuplicateCounts, Error, ErrorCode, LoadReport, MAX_LOOKUP_KEY_COUNT, Overlaps, Result, Timestamp,
+    TypeCounts, USER_KEY, create_ambiguity_error,
 };
 use userseq_runtime::NodeId;
 
@@ -127,6 +127,7 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         Some(table) => check_table_rows(table, counts.sum_types(), options.on_conflict)?,
         None => counts.check_policy(options.on_conflict)?,
     }
+    check_overlaps(state.get_dataset_by_id(load.dataset_id)?, &summaries)?;
     let report = Arc::new(LoadReport::new(&counts, replaced_count));
     let overlap_check = OverlapCheck {
         probed_sequence: summaries.iter().map(|summary| summary.counted_sequence).min().unwrap_or_default(),
@@ -156,6 +157,22 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         Err(CatalogError::Rejected(Rejection::Stale(_))) => Ok(None),
         outcome => outcome?.map(Some),
     }
+}
+
+/// Fails if the replicas have found rows of a load that may repeat stored events of `dataset`.
+fn check_overlaps(dataset: &Dataset, summaries: &[&PreparationSummary]) -> Result<()> {
+    let mut overlaps = Overlaps::default();
+    summaries.iter().for_each(|summary| overlaps.add(summary.overlaps.clone()));
+    if overlaps.row_count == 0 || dataset.identity.append {
+        return Ok(());
+    }
+    let problem = format!(
+        "{} rows may duplicate stored events{}: they have the same user_id, timestamp and event_type, and one of the two \
+         has no event_id",
+        overlaps.row_count,
+        overlaps.example.map_or(String::new(), |example| format!(", such as {example}"))
+    );
+    Err(create_ambiguity_error(&dataset.name, problem))
 }
 
 /// Unlike events, no two rows of a table may conflict.

@@ -19,8 +19,7 @@ use userseq_catalog::{
     InheritReplacement, Load, LoadId, LoadPart, LoadStatus, RecordFingerprint, Sequence, TouchLoad,
 };
 use userseq_model::{
-    ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, RESTORE_KEY_PREFIX, Result, RoundedRanges, Schema,
-    Timestamp,
+    ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, RESTORE_KEY_PREFIX, Result, Schema, Timestamp,
 };
 
 pub(crate) use self::staged::{FetchError, RowSet, Selection, StagedLoads};
@@ -295,8 +294,8 @@ impl Node {
         self.commit_validated_load(load_id, options, || std::future::ready(Ok(()))).await
     }
 
-    /// Records what earlier releases did not record about the dataset of the open load `load_id`: its final precision and,
-    /// for a replacement, its latest timestamp. Both wait for replicas, so they must not delay the base of a replacement.
+    /// Records what earlier releases did not record about the dataset of the open load `load_id`: for a replacement,
+    /// its latest timestamp. That waits for replicas, so it must not delay the base of a replacement.
     async fn upgrade_dataset_for_commit(&self, load_id: LoadId) -> Result<()> {
         let mut state = self.catalog().get_state();
         if !state.loads.contains_key(&load_id) {
@@ -305,9 +304,6 @@ impl Node {
         let load = state.get_load(load_id)?;
         if load.status != LoadStatus::Open {
             return Ok(());
-        }
-        if state.range_scans.contains_key(&load.dataset_id) {
-            self.finalize_precision(load.dataset_id, RoundedRanges::default()).await?;
         }
         if state.find_replacement(load_id).is_some() {
             self.record_latest_timestamp(state.get_dataset_by_id(load.dataset_id)?).await?;

@@ -104,7 +104,7 @@ impl Log {
     /// Commits `batch` and returns its sequence. After an error other than `overloaded` it may still commit.
     pub async fn append(
         &self,
-        _: IngestTicket,
+        ticket: IngestTicket,
         dataset: &Dataset,
         batch: AppendBatch,
         new_columns: Option<NewColumns>,
@@ -112,14 +112,20 @@ impl Log {
         let permit = self.admission.admit(batch.count_events())?;
         let event_types = Vec::from_iter(batch.inputs.iter().flat_map(list_event_types));
         let removal = self.context.add_event_types(batch.dataset_id, None, &event_types).await?;
-        let outcome = match plan_schema_change(&self.context, dataset, &batch.inputs, new_columns).await {
+        let mut schema_plan = plan_schema_change(&self.context, dataset, &batch.inputs, new_columns).await;
+        if schema_plan.is_ok() && !ticket.is_from_file {
+            schema_plan = self.context.record_live_rows(dataset, &batch, &event_types).await.and(schema_plan);
+        }
+        let outcome = match schema_plan {
             Ok(None) => self.route_batch(batch, permit).await,
             Ok(Some(schema_plan)) => self.route_batch_with_schema(batch, schema_plan, permit).await,
             Err(error) => Err(error),
         };
         let is_refused = match &outcome {
             Ok(sequence) => [KEY_CONFLICT, OFFSET_CONFLICT].contains(sequence),
-            Err(error) => matches!(error.code, ErrorCode::Overloaded | ErrorCode::InvalidRequest),
+            Err(error) => {
+                matches!(error.code, ErrorCode::Overloaded | ErrorCode::InvalidRequest | ErrorCode::AmbiguousIdentity)
+            }
         };
         if is_refused && let Some(removal) = removal {
             // The client needs the refusal of its batch, whether or not this succeeds.

@@ -86,7 +86,8 @@ pub fn encode_live_body(batches: &[EventBatch]) -> Result<Vec<u8>> {
         schema.add_property(&property.name, property.property_type).map_err(Error::from_write)?;
     }
     let settings = EventBatch::join_parse_settings(batches).map_err(Error::from_write)?;
-    let mut encoder = RecordBatchEncoder::new(&schema, WriteOptions { occurrence_column: true });
+    let occurrence_column = batches.iter().any(|batch| !batch.event_ids.generated_ids.is_empty());
+    let mut encoder = RecordBatchEncoder::new(&schema, WriteOptions { occurrence_column });
     encoder.record_used_settings(&settings);
     let mut writer = BinaryWriter::new(Vec::new(), Format::Arrow, encoder.arrow_schema())?;
     batches.iter().try_for_each(|batch| writer.write(&encoder.encode(batch)?))?;

@@ -4,9 +4,6 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use userseq_api::{Dataset, DatasetDefinition, DatasetList, Empty};
-use userseq_catalog::{FreezePrecision, RoundIdentities};
-use userseq_model::{Error, RoundedRanges};
-use userseq_service::describe_dataset;
 use utoipa::IntoParams;
 
 use super::ApiState;
@@ -56,42 +53,6 @@ pub(super) async fn put_dataset(
     JsonBody(definition): JsonBody<DatasetDefinition>,
 ) -> ApiResult<Json<Dataset>> {
     Ok(Json(api.writes.put_dataset(&access.principal, &access.name, definition, add_columns, key).await?))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct FreezeParameter {
-    /// No later request changes the precision, even if the dataset has had no write.
-    #[serde(default)]
-    freeze: bool,
-}
-
-/// Gives a dataset its final precision, which compares decimals like a release before 0.4.0 in the ranges of the body.
-/// It serves the command line, and is no stable interface.
-#[utoipa::path(
-    post,
-    path = "/v1/datasets/{dataset}/round-identities",
-    params(FreezeParameter),
-    request_body(content = Object),
-    responses((status = OK, body = Dataset))
-)]
-pub(super) async fn round_identities(
-    State(api): ApiState,
-    access: DatasetAccess,
-    QueryString(FreezeParameter { freeze }): QueryString<FreezeParameter>,
-    JsonBody(requested_ranges): JsonBody<RoundedRanges>,
-) -> ApiResult<Json<Dataset>> {
-    let (dataset, mut ranges) =
-        (api.node.refresh_dataset(access.authorize(Role::Write)?).await?, RoundedRanges::default());
-    // This sorts the ranges and limits their number.
-    ranges.merge(&requested_ranges);
-    api.node.finalize_precision(dataset.id, ranges.clone()).await?;
-    let command = RoundIdentities { dataset_id: dataset.id, ranges: ranges.into(), is_scanned: false };
-    api.node.catalog().propose(command).await.map_err(Error::from)?;
-    if freeze {
-        api.node.catalog().propose(FreezePrecision { dataset_id: dataset.id }).await.map_err(Error::from)?;
-    }
-    Ok(Json(describe_dataset(&api.node, &dataset)))
 }
 
 /// Folds the delta into the base on every live replica.

@@ -24,11 +24,22 @@ pub(super) struct EventParameters {
     pub add_columns: bool,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BatchParameters {
+    /// Adds the columns that the dataset lacks in every spelling of their names.
+    #[serde(default)]
+    add_columns: bool,
+    /// A load has recorded the rows as those of a file. It serves `userseq ingest`, and is no stable interface.
+    #[serde(default)]
+    from_file: bool,
+}
+
 /// Commits one live batch of CSV, NDJSON, Arrow or Parquet atomically.
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/events",
-    params(EventParameters, ParseOptions, ("Idempotency-Key" = Option<String>, Header), ("Userseq-Offsets" = Option<String>, Header)),
+    params(BatchParameters, ParseOptions, ("Idempotency-Key" = Option<String>, Header), ("Userseq-Offsets" = Option<String>, Header)),
     request_body(content(
         ("application/x-ndjson"),
         ("text/csv"),
@@ -41,7 +52,7 @@ pub(super) async fn commit_events(
     State(api): ApiState,
     access: DatasetAccess,
     IdempotencyKey(idempotency_key): IdempotencyKey,
-    QueryString(EventParameters { add_columns }): QueryString<EventParameters>,
+    QueryString(BatchParameters { add_columns, from_file }): QueryString<BatchParameters>,
     QueryString(parse_options): QueryString<ParseOptions>,
     headers: HeaderMap,
     RequestBody(body): RequestBody,
@@ -51,6 +62,7 @@ pub(super) async fn commit_events(
         offsets: parse_offsets_header(&headers)?,
         adds_columns: add_columns,
         parse_options,
+        is_from_file: from_file,
     };
     let reply = api.writes.commit_batch(&access.principal, &access.name, request, body).await?;
     api.metrics.record_live_events(reply.outcome.event_count);

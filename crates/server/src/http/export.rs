@@ -40,9 +40,9 @@ pub(super) struct ExportParameters {
     events: Option<String>,
     /// Only these properties, separated by commas. The four reserved columns are always written.
     columns: Option<String>,
-    /// Adds the column `_occurrence`, the number of an event without an id among its identical copies.
-    #[serde(default)]
-    occurrences: bool,
+    /// Adds the column `_generated_id`, by which a load recognises the events that have no `event_id`.
+    #[serde(default, alias = "occurrences")]
+    generated_ids: bool,
 }
 
 /// Downloads a snapshot. The header `Userseq-Snapshot` names it.
@@ -52,8 +52,18 @@ pub(super) async fn export_dataset(
     access: DatasetAccess,
     QueryString(parameters): QueryString<ExportParameters>,
 ) -> ApiResult<Response> {
-    let ExportParameters { snapshot, format, part, part_count, property_count, from, to, events, columns, occurrences } =
-        parameters;
+    let ExportParameters {
+        snapshot,
+        format,
+        part,
+        part_count,
+        property_count,
+        from,
+        to,
+        events,
+        columns,
+        generated_ids,
+    } = parameters;
     let format = parse_file_format(format.as_deref())?;
     let range = (from.is_some() || to.is_some()).then(|| parse_range(from.as_deref(), to.as_deref())).transpose()?;
     let part = ExportPart { snapshot: snapshot.map(Sequence), index: part, count: part_count };
@@ -61,7 +71,7 @@ pub(super) async fn export_dataset(
     let request = ExportRequest { part, property_count, range, matcher_json: events, columns };
     let (export, schema) = api.queries.export_events(&access.principal, &access.name, &request).await?;
     let output = PendingOutput::default();
-    let writer = EventWriter::new(output.clone(), format, &schema, WriteOptions { occurrence_column: occurrences })
+    let writer = EventWriter::new(output.clone(), format, &schema, WriteOptions { occurrence_column: generated_ids })
         .map_err(Error::from)?;
     Ok(stream_export(&api, export, format, FileWriter::Events(writer), output))
 }

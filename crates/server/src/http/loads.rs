@@ -43,6 +43,9 @@ pub(super) struct CommitParameters {
     /// The rows are those of a dataset that had lost events, so every answer of this one gets a warning too.
     #[serde(default)]
     incomplete: bool,
+    /// Commits slices that were loaded before as other users, timestamps or event types, and keeps those events too.
+    #[serde(default)]
+    allow_reread: bool,
 }
 
 #[derive(Deserialize)]
@@ -155,13 +158,14 @@ pub(super) async fn commit_load(
     Path(LoadPath { load_id }): Path<LoadPath>,
     QueryString(parameters): QueryString<CommitParameters>,
 ) -> ApiResult<Json<LoadCommit>> {
-    let CommitParameters { complete_until, min_complete_until, on_conflict, incomplete } = parameters;
+    let CommitParameters { complete_until, min_complete_until, on_conflict, incomplete, allow_reread } = parameters;
     let complete_until = complete_until.as_deref().map_or(Ok(MAX_TIMESTAMP), parse_timestamp)?;
     let min_complete_until = min_complete_until.as_deref().map(parse_timestamp).transpose()?;
     let options = CommitOptions {
         complete_until,
         min_complete_until,
         is_incomplete: incomplete,
+        allows_reread: allow_reread,
         ..CommitOptions::new(on_conflict)
     };
     Ok(Json(api.writes.commit_load(&access.principal, &access.name, load_id, options).await?))

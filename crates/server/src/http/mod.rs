@@ -14,6 +14,7 @@ mod events;
 mod export;
 mod extract;
 mod flat_results;
+mod identity;
 mod loads;
 mod metrics;
 mod objects;
@@ -137,7 +138,9 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(parse_settings::get_parse_settings))
         .routes(routes!(parse_settings::patch_parse_settings))
         .routes(routes!(parse_settings::record_part_settings))
-        .routes(routes!(datasets::round_identities))
+        .routes(routes!(identity::declare_identity))
+        .routes(routes!(identity::get_write_history))
+        .routes(routes!(identity::record_part_history))
         .routes(routes!(deletions::delete_events))
         .routes(routes!(deletions::list_deletions))
         .routes(routes!(deletions::drop_dataset))

@@ -11,7 +11,7 @@ use userseq_api::{DatasetDefinition, FinishedPart, ObjectInput, ObjectList, Obje
 use userseq_catalog::{Dataset, LoadId, LoadPart, PartAttempt};
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
-use userseq_model::{Error, ErrorCode, EventBatch, Result, Schema};
+use userseq_model::{Error, ErrorCode, EventBatch, PartHistory, Result, Schema};
 use userseq_service::read_dataset;
 use userseq_storage::Slice;
 use utoipa::IntoParams;
@@ -136,10 +136,11 @@ async fn stage_object(
 ) -> Result<ReadReport<FinishedPart>> {
     let input = open_object(api, access, request, &dataset.schema, 0).await?;
     let schema = dataset.schema.clone();
-    let batches = api.environment.run_blocking(move || input.read_batches(&schema)).await;
+    let batches = api.environment.run_blocking(move || input.read_load_batches(&schema)).await;
     let mut batches = batches.map_err(Error::from)?.fuse().peekable();
     let (attempt, mut slice_count, mut event_count) = (api.environment.generate_random(), 0, 0);
-    let mut rounded_value_count = 0;
+    let (mut rounded_value_count, mut history) = (0, PartHistory::default());
+    let part_attempt = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
     loop {
         let group;
         (group, batches) = api.environment.run_blocking(move || (take_slice_batches(&mut batches), batches)).await;
@@ -148,15 +149,18 @@ async fn stage_object(
             break;
         }
         rounded_value_count += EventBatch::count_rounded_values(&group);
-        let part_attempt = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
         let settings = EventBatch::join_parse_settings(&group)?;
         api.writes.record_part_settings(&access.principal, &access.name, part_attempt, settings).await?;
-        let slice = api.environment.run_blocking(move || Slice::from_load_batches(&group)).await;
+        let key = dataset.identity.key.clone();
+        let encode_slice = move || (Slice::from_load_batches(&group), PartHistory::from_batches(&group, &key));
+        let (slice, slice_history) = api.environment.run_blocking(encode_slice).await;
+        history.merge(slice_history);
         let slice = slice.map_err(Error::from)?.as_bytes().clone();
         let address = SliceAddress { part, attempt, slice_index: slice_count };
         event_count += api.node.add_load_slice(load_id, address, slice).await?;
         slice_count += 1;
     }
+    api.writes.record_part_history(&access.principal, &access.name, part_attempt, history.finish()).await?;
     api.node.finish_load_part(load_id, part, LoadPart { attempt, slice_count, event_count }).await?;
     Ok(ReadReport { outcome: FinishedPart { attempt, slice_count, event_count }, rounded_value_count })
 }

@@ -9,7 +9,7 @@ use crate::harness::{DATASET, TestCluster, create_csv};
 const FIRST_SLICE: SliceAddress = SliceAddress { part: 0, attempt: 1, slice_index: 0 };
 
 /// Stages each of `files` as one slice of `part`, and finishes the part.
-async fn add_part(cluster: &TestCluster, load_id: u64, part: u32, files: &[String]) {
+pub async fn add_part(cluster: &TestCluster, load_id: u64, part: u32, files: &[String]) {
     let mut event_count = 0;
     for (file, slice_index) in files.iter().zip(0..) {
         let address = SliceAddress { part, slice_index, ..FIRST_SLICE };

@@ -4,6 +4,7 @@ mod cluster;
 mod deletions;
 mod events;
 mod harness;
+mod identity;
 mod links;
 mod load_schemas;
 mod loads;

@@ -27,6 +27,8 @@ pub struct BatchRequest {
     pub adds_columns: bool,
     /// Overrides the dataset's parse settings.
     pub parse_options: ParseOptions,
+    /// Whether a load has recorded the rows as those of a file, so that they do not count as a feed.
+    pub is_from_file: bool,
 }
 
 /// A request, and its body.
@@ -74,15 +76,20 @@ impl WriteService {
         extended_dataset: Arc<Dataset>,
         batch: &LiveBatch,
     ) -> Result<ReadReport<Commit>> {
-        let ticket = self.node.issue_ingest_ticket()?;
+        let mut ticket = self.node.issue_ingest_ticket()?;
+        ticket.is_from_file = batch.request.is_from_file;
         let (body, key, mut reply) =
             self.parse_batch(Arc::clone(&extended_dataset), batch, batch.request.parse_options).await?;
         if body.has_provisional_column {
             self.node.confirm_schema(&dataset, None).await?;
         }
         let (new_columns, offsets) = (find_new_columns(&dataset, &extended_dataset), batch.request.offsets.clone());
-        let receipt = self.node.ingest_with_offsets(ticket, dataset, body.batches, key, offsets, new_columns).await?;
+        let receipt = self
+            .node
+            .ingest_with_offsets(ticket, Arc::clone(&dataset), body.batches, key, offsets, new_columns)
+            .await?;
         reply.outcome.sequence = receipt.sequence.0;
+        reply.outcome.identity_warning = self.node.catalog().get_state().describe_feed_overlap(&dataset);
         Ok(reply)
     }
 
@@ -94,14 +101,20 @@ impl WriteService {
         options: ParseOptions,
     ) -> Result<(Body, Option<BatchKey>, ReadReport<Commit>)> {
         let key = batch.request.idempotency_key.clone();
-        let inspect = move |body: &Body| {
+        let finish = move |body: &mut Body| {
+            body.assign_live_ids(key.as_deref());
             let event_count = body.batches.iter().map(|batch| batch.len() as u64).sum();
-            let outcome = Commit { sequence: 0, event_count, conflict_count: count_conflicts(&body.batches) };
+            let outcome = Commit {
+                sequence: 0,
+                event_count,
+                conflict_count: count_conflicts(&body.batches),
+                identity_warning: None,
+            };
             let reply = ReadReport { outcome, rounded_value_count: EventBatch::count_rounded_values(&body.batches) };
             (key.map(|text| BatchKey { text, body_hash: body.hash_bytes() }), reply)
         };
         let (body, (key, reply)) =
-            self.parse_with_schema(dataset, None, (batch.format, options), batch.bytes.clone(), inspect).await?;
+            self.parse_with_schema(dataset, (batch.format, options), batch.bytes.clone(), finish).await?;
         Ok((body, key, reply))
     }
 

@@ -23,6 +23,7 @@ impl WriteService {
         key: RequestKey,
     ) -> Result<userseq_api::Dataset> {
         authorize_dataset(principal, Role::Write, name)?;
+        let identity = definition.identity.clone();
         let (catalog, definition) = (self.node.catalog(), convert_definition(name, definition));
         let key = key.bind(&(&definition.definition, &definition.settings));
         catalog.check_ready()?;
@@ -36,6 +37,7 @@ impl WriteService {
             match self.node.extend_dataset_once(key, command).await {
                 // The local state now has the properties that were added meanwhile.
                 Err(CatalogError::Rejected(Rejection::Stale(_))) if matches_spellings => {}
+                Ok(_) if !identity.is_empty() => return self.declare_identity(principal, name, identity).await,
                 outcome => return Ok(describe_dataset(&self.node, &*outcome?)),
             }
         }

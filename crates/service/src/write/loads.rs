@@ -64,16 +64,26 @@ impl WriteService {
                 let replaced_range = replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
                 let replaced_range = replaced_range.map_err(|error| error.with_context("replace"))?;
                 let mut extension = None;
+                let identity = dataset.as_ref().map(|definition| definition.identity.clone()).unwrap_or_default();
                 if let Some(definition) = dataset {
                     let definition = self.name_properties(convert_definition(name, definition), header).await?;
                     self.create_or_check_dataset(&definition).await?;
                     extension = Some(definition);
                 }
-                self.node.begin_range_scan_for_load(name).await?;
                 let load = self
                     .node
                     .begin_load_with_base(name, idempotency_key, fingerprint, replaced_range, base_load_id)
                     .await?;
+                if !identity.is_empty()
+                    && let Err(error) = self.declare_identity(principal, name, identity).await
+                {
+                    if load.finished_parts.is_empty()
+                        && matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict)
+                    {
+                        self.node.abort_load(load.load_id).await?;
+                    }
+                    return Err(error);
+                }
                 if let Some(ExtendDataset { definition, settings, .. }) = extension {
                     self.extend_load(LoadId(load.load_id), &definition.properties, &settings).await?;
                 }

@@ -3,6 +3,7 @@
 mod batches;
 mod definitions;
 mod deletions;
+mod identity;
 mod load_columns;
 mod loads;
 mod new_columns;

@@ -1,12 +1,11 @@
 //! Parses bodies of events within the node's budgets of threads and memory.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use userseq_catalog::{Dataset, PartAttempt};
+use userseq_catalog::Dataset;
 use userseq_formats::{Body, BodyBudget, Format, find_table_key_type};
-use userseq_model::{IdentityPrecision, OccurrenceCounter, ParseOptions, PrecisionMap, Result};
+use userseq_model::{ParseOptions, Result};
 use userseq_runtime::JobPriority;
 
 use super::WriteService;
@@ -32,50 +31,29 @@ impl WriteService {
         self.environment.run_blocking_at(JobPriority::Feed, self.reserve_parser(parse).await).await
     }
 
-    /// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job unless the numbers must
-    /// wait for the precision of the dataset. Those of a `part` never do.
+    /// Parses `bytes` and calls `finish` on them, in one blocking job.
     pub(super) async fn parse_with_schema<T: Send + 'static>(
         &self,
         dataset: Arc<Dataset>,
-        part: Option<PartAttempt>,
         (format, options): (Format, ParseOptions),
         bytes: Bytes,
-        inspect: impl FnOnce(&Body) -> T + Send + 'static,
+        finish: impl FnOnce(&mut Body) -> T + Send + 'static,
     ) -> Result<(Body, T)> {
         let state = self.node.catalog().get_state();
-        // Replicas renumber the rows of a load. A fixed precision gives a repeated slice the same bytes.
-        let precision =
-            part.map_or_else(|| state.get_identity_precision(dataset.id), |_| IdentityPrecision::Rounded.into());
         let table_key = state.find_stored_table(dataset.id).map(|table| {
             let owner = state.get_dataset_by_id(state.get_owner_id(dataset.id));
             (table.key.clone(), owner.ok().and_then(|owner| find_table_key_type(&owner.schema, &table.key)))
         });
-        let finish = move |mut body: Body, precision: PrecisionMap| {
-            if !body.has_occurrence_column {
-                let mut counter = OccurrenceCounter::new(precision);
-                body.batches.iter_mut().for_each(|batch| counter.assign(batch));
-            }
-            let findings = inspect(&body);
-            (body, findings)
-        };
-        let dataset_id = dataset.id;
         let parse = move |budget: &BodyBudget| -> Result<_> {
-            let body = match table_key {
+            let mut body = match table_key {
                 Some((key, key_type)) => {
                     budget.read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?.1
                 }
                 None => budget.read_body_with_options(bytes, format, &dataset.schema, options)?,
             };
-            Ok(match part.is_none() && precision.needs_ranges(&body.batches) {
-                true => ControlFlow::Continue((body, finish)),
-                false => ControlFlow::Break(finish(body, precision)),
-            })
+            let findings = finish(&mut body);
+            Ok((body, findings))
         };
-        let (body, finish) = match self.run_parser(parse).await? {
-            ControlFlow::Continue(unfinished) => unfinished,
-            ControlFlow::Break(outcome) => return Ok(outcome),
-        };
-        let precision = self.node.wait_for_final_precision(dataset_id).await?;
-        Ok(self.environment.run_blocking_at(JobPriority::Feed, move || finish(body, precision)).await)
+        self.run_parser(parse).await
     }
 }

@@ -6,7 +6,9 @@ use userseq_api::{ReadReport, SLICE_CONTENT_TYPE, StagedSlice};
 use userseq_catalog::{Dataset, LoadId, PartAttempt};
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Body, BodyBudget, find_table_key_type};
-use userseq_model::{Error, ErrorCode, EventBatch, ParseOptions, Principal, PropertyType, Result};
+use userseq_model::{
+    Error, ErrorCode, EventBatch, ParseOptions, PartHistory, Principal, PropertyType, Result, WriteHistory,
+};
 use userseq_storage::{Slice, StorageError};
 
 use super::WriteService;
@@ -23,7 +25,7 @@ impl WriteService {
         options: ParseOptions,
         body: Upload,
     ) -> Result<ReadReport<StagedSlice>> {
-        self.authorize_load(principal, name, load_id).await?;
+        let key = self.authorize_load(principal, name, load_id).await?.identity.key.clone();
         let format = (body.content_type != SLICE_CONTENT_TYPE).then(|| body.parse_format()).transpose()?;
         let (bytes, _reservation) = self.uploads.read_body(body).await?;
         let Some(format) = format else {
@@ -31,25 +33,31 @@ impl WriteService {
             return Ok(ReadReport { outcome, rounded_value_count: 0 });
         };
         let (SliceAddress { part, attempt, slice_index: index }, bytes) = (address, &bytes);
-        let encode =
-            |body: &Body| (Slice::from_load_batches(&body.batches), EventBatch::count_rounded_values(&body.batches));
-        let stage = |dataset: Arc<Dataset>, slice: Slice, rounded_value_count| async move {
-            let event_count =
-                self.node.add_parsed_slice(load_id, address, slice.as_bytes().clone(), &dataset.schema).await?;
-            Ok(ReadReport { outcome: StagedSlice { event_count }, rounded_value_count })
+        let encode = &move |body: &mut Body| {
+            body.assign_slice_ids(part, index);
+            Slice::from_load_batches(&body.batches).map(|slice| EncodedBody {
+                slice,
+                history: PartHistory::from_batches(&body.batches, &key).finish(),
+                rounded_value_count: EventBatch::count_rounded_values(&body.batches),
+            })
         };
         let part = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
+        let stage = |dataset: Arc<Dataset>, EncodedBody { slice, history, rounded_value_count }| async move {
+            let event_count =
+                self.node.add_parsed_slice(load_id, address, slice.as_bytes().clone(), &dataset.schema).await?;
+            self.record_part_history(principal, name, part, history).await?;
+            Ok(ReadReport { outcome: StagedSlice { event_count }, rounded_value_count })
+        };
         let parse_and_stage = |dataset| async move {
-            let (body, (slice, rounded_value_count)) = self
-                .parse_with_schema(Arc::clone(&dataset), Some(part), (format, options), bytes.clone(), encode)
-                .await?;
+            let (body, encoded) =
+                self.parse_with_schema(Arc::clone(&dataset), (format, options), bytes.clone(), encode.clone()).await?;
             let settings = EventBatch::join_parse_settings(&body.batches)?;
             drop(body.batches);
             if body.has_provisional_column {
                 self.node.confirm_schema(&dataset, Some(part)).await?;
             }
             self.record_part_settings(principal, name, part, settings).await?;
-            stage(dataset, slice?, rounded_value_count).await
+            stage(dataset, encoded?).await
         };
         let error = match self.node.retry_if_load_schema_changed(part, parse_and_stage).await {
             Err(error) if is_refusal(&error) => error,
@@ -59,13 +67,13 @@ impl WriteService {
         let state = self.node.catalog().read_linearizable().await.map_err(Error::from)?;
         let Some(dataset) = state.find_slice_dataset(part, index).map(Arc::new) else { return Err(error) };
         let dataset = &dataset;
-        let stage_repeat = |parsed: Result<(Body, EncodedBody)>| async move {
-            let (body, (slice, rounded_value_count)) = parsed?;
+        let stage_repeat = |parsed: Result<(Body, Result<EncodedBody, StorageError>)>| async move {
+            let (body, encoded) = parsed?;
             drop(body.batches);
-            stage(Arc::clone(dataset), slice?, rounded_value_count).await
+            stage(Arc::clone(dataset), encoded?).await
         };
         let parsed =
-            self.parse_with_schema(Arc::clone(dataset), Some(part), (format, options), bytes.clone(), encode).await;
+            self.parse_with_schema(Arc::clone(dataset), (format, options), bytes.clone(), encode.clone()).await;
         let mut outcome = stage_repeat(parsed).await;
         // The keys of a table follow a property of its owner, which may have been absent or narrower. The recorded hash of the
         // slice shows which.
@@ -81,10 +89,11 @@ impl WriteService {
                     break;
                 }
                 let (key, dataset, bytes) = (table.key.clone(), Arc::clone(dataset), bytes.clone());
+                let encode = encode.clone();
                 let parse = move |budget: &BodyBudget| -> Result<_> {
-                    let (_, body) =
+                    let (_, mut body) =
                         budget.read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?;
-                    let encoded = encode(&body);
+                    let encoded = encode(&mut body);
                     Ok((body, encoded))
                 };
                 outcome = stage_repeat(self.run_parser(parse).await).await;
@@ -94,8 +103,11 @@ impl WriteService {
     }
 }
 
-/// The slice of a body, and the number of its rounded values.
-type EncodedBody = (std::result::Result<Slice, StorageError>, u64);
+struct EncodedBody {
+    slice: Slice,
+    history: WriteHistory,
+    rounded_value_count: u64,
+}
 
 fn is_refusal(error: &Error) -> bool {
     matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict)

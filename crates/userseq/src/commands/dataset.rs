@@ -6,8 +6,10 @@ use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
 use userseq_model::{MICROS_PER_SECOND, PropertyType, format_duration};
 
 use super::deletion::{DropArguments, TimeToLiveArguments};
+use super::export::print_warning;
 use super::parse_settings::ParsingArguments;
 use crate::connection::ClientArguments;
+use crate::declaration::DeclarationArguments;
 use crate::output::{OutputFormat, print_json, print_outcome, print_text};
 use crate::progress::start_spinner;
 use crate::render::{Table, escape_text};
@@ -16,7 +18,7 @@ use crate::render::{Table, escape_text};
 pub enum DatasetCommand {
     /// List the datasets and their properties
     List,
-    /// Create a dataset, or add properties to it
+    /// Create a dataset, add properties to it, or declare how it identifies rows without an event_id
     Put {
         /// The name of the dataset
         dataset: String,
@@ -26,6 +28,8 @@ pub enum DatasetCommand {
         /// The order of event types that share a timestamp. It is fixed when the dataset is created
         #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
         event_order: Option<Vec<String>>,
+        #[command(flatten)]
+        declaration: DeclarationArguments,
     },
     /// Show or change how a dataset's input is parsed, and its column aliases
     Parsing(ParsingArguments),
@@ -50,15 +54,17 @@ impl DatasetCommand {
         match self {
             Self::List => {
                 let datasets = arguments.create_reader()?.list_datasets().await?;
+                datasets.iter().filter_map(|dataset| dataset.identity_warning.as_deref()).for_each(print_warning);
                 match arguments.format {
                     OutputFormat::Json => print_json(&DatasetList { datasets }),
                     OutputFormat::Table => print_text(build_property_table(&datasets)),
                 }
             }
-            Self::Put { dataset, properties, event_order } => {
+            Self::Put { dataset, properties, event_order, declaration } => {
                 let definition = DatasetDefinition {
                     properties: properties.into_iter().collect(),
                     event_order,
+                    identity: declaration.to_change(),
                     ..Default::default()
                 };
                 let dataset = arguments.create_writer()?.put_dataset(&dataset, &definition).await?;
@@ -88,6 +94,12 @@ fn build_property_table(datasets: &[Dataset]) -> Table {
         let mut name = escape_text(&dataset.name);
         if let Some(seconds) = dataset.time_to_live_seconds {
             name += &format!(" (time to live {})", format_duration(seconds.cast_signed() * MICROS_PER_SECOND));
+        }
+        if !dataset.identity.key.is_empty() {
+            name += &format!(" (key {})", escape_text(&dataset.identity.key.get_names().join(", ")));
+        }
+        if dataset.identity.append {
+            name += " (append)";
         }
         if dataset.properties.is_empty() {
             table.add_row([name.clone()]);

@@ -44,13 +44,18 @@ pub struct ExportArguments {
     /// Only these properties, after the four reserved columns
     #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
     columns: Option<Vec<String>>,
+    /// Add the column _generated_id, so that a load of the files recognises the events that have no event_id
+    #[arg(long)]
+    generated_ids: bool,
 }
 
 impl ExportArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let schema = arguments.create_reader()?.get_dataset(&self.snapshot.dataset).await?.to_schema();
         let selection = self.selection.is_present().then(|| self.selection.parse(&schema)).transpose()?;
-        self.snapshot.run_export(ExportFilter::new(selection.as_ref(), self.columns.as_deref()), arguments).await
+        let mut filter = ExportFilter::new(selection.as_ref(), self.columns.as_deref());
+        filter.generated_ids = self.generated_ids.then_some(true);
+        self.snapshot.run_export(filter, arguments).await
     }
 }
 
@@ -112,6 +117,10 @@ impl RestoreArguments {
         let (client, location) =
             (arguments.create_writer()?, Location::open(&self.location, arguments.get_write_retry_timeout())?);
         let (manifest, concurrency) = (Manifest::read(&location).await?, self.threads.get());
+        let snapshot = manifest.plan.snapshot;
+        print_warning(&format!(
+            "this restores any user who was erased after snapshot {snapshot} of the backup; repeat those erasures"
+        ));
         let report_progress = create_reporter(start_bar("Restoring", 1));
         let commit =
             restore_backup(&client, &self.dataset, (&location, &manifest), concurrency, &report_progress).await?;

@@ -3,6 +3,8 @@
 //! Batches are committed one after another, so the first copy of an event in the input wins. Each batch holds the
 //! rows that arrived during the previous commit: a slow stream is sent at once, and a fast one in large batches.
 
+mod file_load;
+
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
 use std::{env, iter, thread};
@@ -14,11 +16,15 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, ReadReport};
-use userseq_formats::{BatchGroup, Format, ReadOptions, Units, encode_live_body, open_inputs, read_stream};
-use userseq_model::{EventBatch, IdentityPrecision, PrecisionMap, Schema, assign_occurrences};
+use userseq_formats::{
+    BatchGroup, Format, Units, assign_stream_ids, encode_live_body, open_inputs, read_stream, select_rows,
+};
+use userseq_model::{DeclaredKey, EventBatch, IdKind, IdentityDeclaration};
 
+use self::file_load::{FileLoad, FirstPass};
+use super::export::print_warning;
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
-use crate::inputs::{InputArguments, count_cores, extend_schema, parse_inputs, start_input_bar};
+use crate::inputs::{InputArguments, extend_schema, start_input_bar};
 use crate::output::print_json;
 use crate::progress::start_spinner;
 use crate::render::format_count;
@@ -35,7 +41,8 @@ const MAX_STREAM_MEMORY_ROW_COUNT: usize = 7 << 18;
 pub struct IngestArguments {
     /// The name of an existing dataset
     dataset: String,
-    /// The events. A file or directory is validated before any of it is sent; standard input is sent as it arrives
+    /// The events. A file or directory is validated before any of it is sent, and its rows without an id or key are
+    /// committed as one load; standard input is sent as it arrives
     #[arg(default_value = "-")]
     file: PathBuf,
     /// Add the columns of the file that the dataset lacks to it
@@ -57,6 +64,14 @@ struct Summary {
     rounded_value_count: u64,
 }
 
+/// Where the live batches go.
+struct Destination<'a> {
+    client: &'a Client,
+    dataset: &'a str,
+    /// Whether a load has recorded their rows as those of a file.
+    is_from_file: bool,
+}
+
 impl IngestArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let client = arguments.create_writer()?;
@@ -64,24 +79,44 @@ impl IngestArguments {
             format!("dataset {:?} does not exist; `userseq load` or `userseq dataset put` creates it", self.dataset)
         })?;
         let options = self.input.create_read_options()?.adapt_to_schema(&schema);
-        if self.add_columns {
-            ensure!(self.file != Path::new("-"), "--add-columns requires a file or a directory");
-            schema = extend_schema(schema, &open_inputs(std::slice::from_ref(&self.file), &options)?)?;
-        }
-        let (files, progress) = open_files(&self.file, &options, &schema)?;
-        if self.add_columns {
-            client.add_columns(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
-        }
-        let (runtime, reader_client, dataset) =
-            (tokio::runtime::Handle::current(), client.clone(), self.dataset.clone());
-        let freeze_precision = move || Ok(runtime.block_on(reader_client.freeze_precision(&dataset))?);
-        let row_counts =
-            RowCounts::new(if self.file == Path::new("-") { MAX_STREAM_MEMORY_ROW_COUNT } else { usize::MAX });
-        let batches = start_reader(files, freeze_precision, row_counts, progress.clone());
+        let IdentityDeclaration { key, append } = client.get_dataset(&self.dataset).await?.identity;
+        let mut destination = Destination { client: &client, dataset: &self.dataset, is_from_file: false };
         let mut summary = Summary::default();
-        let outcome = send_batches(&client, &self.dataset, batches, &mut summary, &progress).await;
-        progress.finish_and_clear();
-        self.input.report_rejected_rows(&options)?;
+        let outcome = if self.file == Path::new("-") {
+            ensure!(!self.add_columns, "--add-columns requires a file or a directory");
+            let units = read_stream("standard input", Box::new(std::io::stdin()), &options, &schema)?;
+            let progress = start_spinner("Sending");
+            let batches = start_reader(iter::once(Ok(units)), create_id_generator(append), progress.clone());
+            let outcome = send_batches(&destination, batches, &mut summary, progress).await;
+            self.input.report_rejected_rows(&options)?;
+            outcome
+        } else {
+            let inputs = open_inputs(std::slice::from_ref(&self.file), &options)?;
+            if self.add_columns {
+                schema = extend_schema(schema, &inputs)?;
+            }
+            let load = FileLoad { client: &client, dataset: &self.dataset, schema: &schema, key: &key };
+            let FirstPass { commit, row_count } =
+                load.run(inputs.clone(), || self.input.report_rejected_rows(&options)).await?;
+            if let Some(ReadReport { outcome: commit, rounded_value_count }) = commit {
+                let (sequence, event_count) = (Some(commit.sequence), commit.event_count);
+                // A second pass counts the rounded values of all rows again.
+                let rounded_value_count = if event_count == row_count { rounded_value_count } else { 0 };
+                summary = Summary { sequence, event_count, conflict_count: 0, batch_count: 1, rounded_value_count };
+                destination.is_from_file = true;
+            } else if self.add_columns {
+                client.add_columns(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
+            }
+            let inputs = if summary.event_count < row_count { inputs } else { Vec::new() };
+            let progress = start_input_bar("Sending", &inputs);
+            let keep_rows_with_ids = move |batch: EventBatch| {
+                let rows = list_rows(&batch, &key, true);
+                Ok(select_rows(batch, &rows))
+            };
+            let files = inputs.into_iter().map(move |input| input.read_units(&schema));
+            let batches = start_reader(files, keep_rows_with_ids, progress.clone());
+            send_batches(&destination, batches, &mut summary, progress).await
+        };
         outcome.with_context(|| {
             format!("stopped after {} events; sending the same input again adds no duplicates", summary.event_count)
         })?;
@@ -92,51 +127,37 @@ impl IngestArguments {
     }
 }
 
-/// The units of each file. A file is opened only when its turn comes.
-type Files = Box<dyn Iterator<Item = userseq_formats::Result<Units>> + Send>;
-
-fn open_files(path: &Path, options: &ReadOptions, schema: &Schema) -> Result<(Files, ProgressBar)> {
-    if path == "-" {
-        let units = read_stream("standard input", Box::new(std::io::stdin()), options, schema)?;
-        return Ok((Box::new(iter::once(Ok(units))), start_spinner("Sending")));
-    }
-    let inputs = open_inputs(&[path.to_owned()], options)?;
-    if options.rejected_rows.is_none() {
-        let progress = start_input_bar("Validating", &inputs);
-        parse_inputs(inputs.clone(), schema.clone(), count_cores(), progress.clone())
-            .try_for_each(|batch| batch.map(drop))?;
-        progress.finish_and_clear();
-    }
-    let (progress, schema) = (start_input_bar("Sending", &inputs), schema.clone());
-    Ok((Box::new(inputs.into_iter().map(move |input| input.read_units(&schema))), progress))
+/// Returns the rows of `batch` that have an `event_id` or `key` if `has_id` is set, and else the others.
+fn list_rows(batch: &EventBatch, key: &DeclaredKey, has_id: bool) -> Vec<usize> {
+    let get_kind = batch.classify_ids(key);
+    (0..batch.len()).filter(|row| (get_kind(*row) != IdKind::Generated) == has_id).collect()
 }
 
-/// Parses `files` on a thread, and numbers identical rows without an `event_id` over the whole input. It calls
-/// `freeze_precision` before the first batch whose numbers depend on the dataset's precision.
+/// Returns the function that generates the missing ids of each batch of a stream. With `append`, a row equals one of
+/// another stream only if both streams begin with the same row.
+fn create_id_generator(append: bool) -> impl FnMut(EventBatch) -> Result<EventBatch> {
+    let (mut row_counts, mut salt) = (RowCounts::new(MAX_STREAM_MEMORY_ROW_COUNT), (!append).then_some(0));
+    move |mut batch| {
+        assign_stream_ids(&mut batch, |hash| *salt.get_or_insert(hash), |hash| row_counts.add_row(hash)).with_context(
+            || format!("cannot count identical rows in a temporary file in {:?}; set TMPDIR", env::temp_dir()),
+        )?;
+        Ok(batch)
+    }
+}
+
+/// Parses the units of each of `files` on a thread, and passes each batch through `prepare_batch`.
 fn start_reader(
-    mut files: Files,
-    freeze_precision: impl Fn() -> Result<PrecisionMap> + Send + 'static,
-    mut row_counts: RowCounts,
+    mut files: impl Iterator<Item = userseq_formats::Result<Units>> + Send + 'static,
+    mut prepare_batch: impl FnMut(EventBatch) -> Result<EventBatch> + Send + 'static,
     progress: ProgressBar,
 ) -> Receiver<Result<EventBatch>> {
     let (sender, receiver) = mpsc::sync_channel(QUEUED_BATCH_COUNT);
     thread::spawn(move || {
-        let describe_failure =
-            || format!("cannot count identical rows in a temporary file in {:?}; set TMPDIR", env::temp_dir());
-        let mut precision = PrecisionMap::from(IdentityPrecision::Rounded);
         let mut forward_batches = |mut units: Units| -> Result<()> {
             while let Some(unit) = units.next().transpose()? {
                 progress.inc(unit.byte_count());
                 for batch in unit.read_batches() {
-                    let mut batch = batch?;
-                    if precision.needs_ranges(std::slice::from_ref(&batch)) {
-                        precision = freeze_precision()?;
-                    }
-                    if !units.has_occurrence_column() {
-                        assign_occurrences(&mut batch, &precision, |fingerprint| row_counts.add_row(fingerprint))
-                            .with_context(describe_failure)?;
-                    }
-                    sender.send(Ok(batch))?;
+                    sender.send(Ok(prepare_batch(batch?)?))?;
                 }
             }
             Ok(())
@@ -150,11 +171,10 @@ fn start_reader(
 }
 
 async fn send_batches(
-    client: &Client,
-    dataset: &str,
+    &Destination { client, dataset, is_from_file }: &Destination<'_>,
     batches: Receiver<Result<EventBatch>>,
     summary: &mut Summary,
-    progress: &ProgressBar,
+    progress: ProgressBar,
 ) -> Result<()> {
     // Encoding the next body overlaps with the commit of the previous one.
     let (sender, mut bodies) = tokio::sync::mpsc::channel(1);
@@ -165,9 +185,13 @@ async fn send_batches(
         }
         Some(())
     });
+    let mut has_warned = false;
     while let Some(body) = bodies.recv().await {
         let (body, batches) = body?;
-        let commit = client.send_events(dataset, Format::Arrow.content_type(), body, None).await?;
+        let commit = client.send_file_events(dataset, Format::Arrow.content_type(), body, None, is_from_file).await?;
+        if let Some(warning) = commit.identity_warning.filter(|_| !std::mem::replace(&mut has_warned, true)) {
+            print_warning(&warning);
+        }
         summary.sequence = Some(commit.sequence);
         summary.event_count += commit.event_count;
         summary.conflict_count += commit.conflict_count;

@@ -14,6 +14,7 @@ use super::export::print_warning;
 use super::load_objects::{ObjectLoad, find_object_urls};
 use super::replacement::{LoadOpener, ReplacementArguments};
 use crate::connection::{ClientArguments, find_schema, find_schema_allowing_stale, wait_until_visible};
+use crate::declaration::DeclarationArguments;
 use crate::fingerprint::fingerprint_inputs;
 use crate::inputs::{InputArguments, extend_schema, infer_schema};
 use crate::output::{OutputFormat, print_json, print_text};
@@ -47,6 +48,8 @@ pub struct LoadArguments {
     #[command(flatten)]
     conflicts: ConflictArguments,
     #[command(flatten)]
+    declaration: DeclarationArguments,
+    #[command(flatten)]
     input: InputArguments,
     #[command(flatten)]
     replacement: ReplacementArguments,
@@ -70,11 +73,12 @@ impl LoadArguments {
                     urls: &urls,
                     settings: self.input.describe_settings(),
                     idempotency_key: self.idempotency_key.as_deref(),
-                    on_conflict: self.conflicts.on_conflict,
+                    commit_options: self.conflicts.into(),
                     objects_per_node: self.source.threads.map(usize::from),
                     opener: &opener,
                     adds_columns: self.add_columns,
                     event_order: self.event_order.clone(),
+                    identity: self.declaration.to_change(),
                 };
                 load.run(&client, arguments).await
             }
@@ -114,10 +118,11 @@ impl LoadArguments {
         let fingerprint = self.idempotency_key.as_ref().map(|_| fingerprint_inputs(&inputs, &self.input));
         let fingerprint = fingerprint.transpose()?;
         let part = self.source.read_part(inputs, &schema).await?;
-        let definition = DatasetDefinition::from_schema(&schema);
-        let definition =
-            DatasetDefinition { event_order: self.event_order.clone().or(definition.event_order), ..definition };
-        let dataset = (existing_schema.as_ref() != Some(&schema)).then_some(definition);
+        let mut definition = DatasetDefinition::from_schema(&schema);
+        definition.event_order = self.event_order.clone().or(definition.event_order);
+        definition.identity = self.declaration.to_change();
+        let dataset =
+            (existing_schema.as_ref() != Some(&schema) || !definition.identity.is_empty()).then_some(definition);
         let request = LoadRequest { dataset, fingerprint, ..LoadRequest::default() };
         let load = opener.begin_load(self.idempotency_key.as_deref(), request).await?;
         if let Some(commit) = load.committed {
@@ -125,8 +130,7 @@ impl LoadArguments {
         }
         let loader = Loader { client, dataset: &self.dataset, load_id: load.load_id };
         let upload = part.upload(&loader, 0, fingerprint, || self.input.report_rejected_rows(&options));
-        let stage_events = async { Ok(upload.await?.rounded_value_count) };
-        complete_load(&loader, self.conflicts.on_conflict, false, stage_events).await
+        complete_load(&loader, self.conflicts.into(), false, async { Ok(upload.await?.rounded_value_count) }).await
     }
 
     async fn check_files(&self, arguments: &ClientArguments) -> Result<()> {

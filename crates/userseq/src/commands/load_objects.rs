@@ -7,10 +7,13 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use userseq_client::Client;
-use userseq_client::wire::{DatasetDefinition, Load, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings};
+use userseq_client::wire::{
+    CommitOptions, DatasetDefinition, IdentityChange, Load, LoadCommit, LoadRequest, ObjectInput, ReadReport,
+    ReadSettings,
+};
 use userseq_formats::{Input, ReadOptions, extend_schema};
 use userseq_loader::Loader;
-use userseq_model::{ConflictPolicy, ErrorCode, Schema};
+use userseq_model::{ErrorCode, Schema};
 use userseq_s3::S3Url;
 
 use super::export::print_warning;
@@ -38,11 +41,12 @@ pub struct ObjectLoad<'a> {
     pub urls: &'a [&'a str],
     pub settings: ReadSettings,
     pub idempotency_key: Option<&'a str>,
-    pub on_conflict: ConflictPolicy,
+    pub commit_options: CommitOptions,
     pub objects_per_node: Option<usize>,
     pub opener: &'a LoadOpener<'a>,
     pub adds_columns: bool,
     pub event_order: Option<Vec<String>>,
+    pub identity: IdentityChange,
 }
 
 impl ObjectLoad<'_> {
@@ -63,6 +67,7 @@ impl ObjectLoad<'_> {
         };
         let mut definition = DatasetDefinition::from_schema(&schema);
         definition.event_order = self.event_order.clone().or(definition.event_order);
+        definition.identity = self.identity.clone();
         // The fingerprint discards the parts of an earlier run if its listing, which numbered them, was another.
         let fingerprint = Some(fingerprint_value(&inputs)?);
         let request = LoadRequest { dataset: Some(definition), fingerprint, ..LoadRequest::default() };
@@ -72,7 +77,7 @@ impl ObjectLoad<'_> {
         }
         let loader = Loader { client, dataset: self.dataset, load_id: load.load_id };
         let upload = self.load_objects(client, &load, &inputs, &schema, arguments);
-        complete_load(&loader, self.on_conflict, self.idempotency_key.is_some(), upload).await
+        complete_load(&loader, self.commit_options, self.idempotency_key.is_some(), upload).await
     }
 
     /// Returns the options that this process needs. The nodes apply the others.

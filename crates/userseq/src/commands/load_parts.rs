@@ -172,7 +172,7 @@ impl CommitArguments {
             self.part_count,
             self.name.key
         );
-        let commit = commit_load(&loader, self.conflicts.on_conflict).await?;
+        let commit = commit_load(&loader, self.conflicts.into()).await?;
         wait_until_visible(&client, commit.sequence).await;
         print_json(&commit)
     }

@@ -9,13 +9,17 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde::Deserialize;
 use userseq_client::wire::{DatasetDefinition, DeletionRequest, TableDefinition};
-use userseq_formats::{Input, ReadOptions, find_table_key_type, open_inputs};
+use userseq_formats::{Input, ReadOptions, assign_batch_ids, find_table_key_type, open_inputs};
 use userseq_model::query::Scope;
-use userseq_model::{EventBatch, MIN_TIMESTAMP, Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp};
+use userseq_model::{
+    DeclaredKey, EventBatch, MIN_TIMESTAMP, Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp,
+};
 use userseq_reference::{Commit, CommitKind, Dataset, TableContent, is_response_open};
 
 use super::query::read_query;
-use crate::inputs::{InputArguments, count_cores, infer_schema, parse_inputs, read_text_file, start_input_bar};
+use crate::inputs::{
+    InputArguments, count_cores, infer_schema, parse_inputs, parse_load_inputs, read_text_file, start_input_bar,
+};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
 use crate::render::render_response;
@@ -39,7 +43,7 @@ pub struct ReferenceArguments {
     /// A table for the query, which precedes all commits. KEY is a property, or user_id. Repeatable
     #[arg(long, value_name = "NAME=KEY=FILE")]
     table: Vec<String>,
-    /// The dataset's definition, as JSON with `properties` and `event_order` [default: inferred from the events]
+    /// The dataset's definition, as JSON with `properties`, `event_order` and `identity` [default: inferred from the events]
     #[arg(long, value_name = "FILE")]
     schema: Option<PathBuf>,
     /// The time of the commits, in RFC 3339. It is `now` in the query, and later events do not advance `complete_until` [default: now]
@@ -62,6 +66,8 @@ struct CommitEntry {
     /// What an entry of the kind `deletion` removes.
     deletion: Option<DeletionRequest>,
     sequence: Option<u64>,
+    /// The key of a live batch, which distinguishes it from one with the same rows.
+    idempotency_key: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -77,9 +83,15 @@ impl ReferenceArguments {
         let query_json = read_query(&self.query_file)?;
         let entries = match &self.commits {
             Some(path) => read_commit_entries(path)?,
-            None => vec![CommitEntry { kind: EntryKind::Bulk, files: self.files, deletion: None, sequence: None }],
+            None => vec![CommitEntry {
+                kind: EntryKind::Bulk,
+                files: self.files,
+                deletion: None,
+                sequence: None,
+                idempotency_key: None,
+            }],
         };
-        let declared_schema = self.schema.as_deref().map(read_schema).transpose()?;
+        let (declared_schema, key) = self.schema.as_deref().map(read_definition).transpose()?.unzip();
         let options = declared_schema.iter().fold(self.input.create_read_options()?, ReadOptions::adapt_to_schema);
         let inputs = entries.iter().map(|entry| open_inputs(&entry.files, &options)).collect::<Result<Vec<_>, _>>()?;
         let mut schema = declared_schema.map_or_else(|| infer_schema(&inputs.concat()), Ok)?;
@@ -95,8 +107,8 @@ impl ReferenceArguments {
         let mut commits = read_commits(&entries, inputs, &schema)?;
         widen_columns(&mut schema, &mut commits)?;
         let query = parse_query(&schema)?;
-        let table_commits = contents.into_iter().map(CommitKind::Table);
-        commits.splice(..0, table_commits.map(|kind| Commit { sequence: 0, kind, batches: Vec::new() }));
+        let first_commits = contents.into_iter().map(CommitKind::Table).chain(key.map(CommitKind::Key));
+        commits.splice(..0, first_commits.map(|kind| Commit { sequence: 0, kind, batches: Vec::new() }));
         self.input.report_rejected_rows(&options)?;
         let response = answer_query(&query, &schema, &commits, watermark)?;
         match format {
@@ -118,12 +130,14 @@ fn read_commit_entries(path: &Path) -> Result<Vec<CommitEntry>> {
     Ok(entries)
 }
 
-fn read_schema(path: &Path) -> Result<Schema> {
-    let DatasetDefinition { properties, event_order, parsing } = read_json(path)?;
+fn read_definition(path: &Path) -> Result<(Schema, DeclaredKey)> {
+    let DatasetDefinition { properties, event_order, parsing, identity } = read_json(path)?;
     let mut schema = Schema::with_properties(properties.iter().map(|(name, kind)| (name.as_str(), *kind)))?;
     schema.event_order = event_order.unwrap_or(schema.event_order);
     schema.add_parse_settings(&parsing)?;
-    Ok(schema)
+    let key = identity.key.unwrap_or_default();
+    key.get_names().iter().try_for_each(|name| schema.require_property(name).map(drop))?;
+    Ok((schema, key))
 }
 
 /// Reads the table that a value of `--table` names.
@@ -168,14 +182,20 @@ fn read_commits(entries: &[CommitEntry], inputs: Vec<Vec<Input>>, schema: &Schem
         let previous_sequence = commits.last().map_or(0, |commit| commit.sequence);
         let sequence = entry.sequence.unwrap_or(previous_sequence.saturating_add(1));
         ensure!(sequence > previous_sequence, "sequences must increase, but {sequence} follows {previous_sequence}");
-        let batches = parse_inputs(entry_inputs, schema.clone(), count_cores(), progress.clone());
+        let mut batches: Vec<_> = match entry.kind {
+            EntryKind::Bulk => {
+                parse_load_inputs(entry_inputs, schema.clone(), count_cores(), progress.clone()).collect()
+            }
+            _ => parse_inputs(entry_inputs, schema.clone(), count_cores(), progress.clone()).collect::<Result<_>>(),
+        }?;
+        assign_batch_ids(&mut batches, entry.idempotency_key.as_deref());
         let kind = match (&entry.kind, entry.deletion.clone(), entry.files.is_empty()) {
             (EntryKind::Live, None, _) => CommitKind::Live,
             (EntryKind::Bulk, None, _) => CommitKind::Bulk,
             (EntryKind::Deletion, Some(request), true) => CommitKind::Deletion(request.into_filter(schema)?),
             _ => bail!("commit {sequence}: the kind \"deletion\" takes the field deletion, and the others take files"),
         };
-        commits.push(Commit { sequence, kind, batches: batches.collect::<Result<_>>()? });
+        commits.push(Commit { sequence, kind, batches });
     }
     progress.finish_and_clear();
     Ok(commits)

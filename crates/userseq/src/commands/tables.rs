@@ -179,7 +179,7 @@ impl UploadArguments {
         };
         let upload = part.upload(&loader, 0, None, || self.input.report_rejected_rows(&options));
         let upload = async { Ok(upload.await?.rounded_value_count) };
-        let commit = complete_load(&loader, self.conflicts.on_conflict, false, upload).await?.outcome;
+        let commit = complete_load(&loader, self.conflicts.into(), false, upload).await?.outcome;
         wait_until_visible(&client, commit.sequence).await;
         print_json(&TableCommit::from(commit))
     }

@@ -42,6 +42,9 @@ fn start_with_events(node_count: u16) -> Shell {
 fn backup_under_live_load_restores_into_a_cluster_of_another_size() {
     let (source, target, is_done) = (start_with_events(3), Shell::start_cluster(1), AtomicBool::new(false));
     source.run("dataset time-to-live ads 36500d --yes");
+    // The first batch gives the dataset a parse setting, which the backup must have too.
+    source.write_file("live.csv", format_purchases(&[(0, "1.5")]));
+    source.run("ingest ads live.csv");
     let (backup, expected_answers) = std::thread::scope(|scope| {
         scope.spawn(|| {
             for id in (0..200).take_while(|_| !is_done.load(Ordering::Relaxed)) {

@@ -10,6 +10,7 @@ mod deletion;
 mod disk_faults;
 mod documentation;
 mod files;
+mod identity;
 mod ingest;
 #[cfg(feature = "kafka-tls")]
 mod kafka_gateway;

@@ -150,10 +150,12 @@ impl Shell {
         self.spawn(arguments).wait_with_output().unwrap()
     }
 
-    /// Runs a command that must fail, and returns its error, which must be one line.
+    /// Runs a command that must fail, and returns its error, which must be one line after the warning of a restore.
     pub fn run_failing(&self, arguments: &str) -> String {
         let Output { status, stderr, .. } = self.run_to_exit(arguments);
-        let error = String::from_utf8(stderr).unwrap();
+        let stderr = String::from_utf8(stderr).unwrap();
+        let error: String =
+            stderr.split_inclusive('\n').skip_while(|line| line.starts_with("warning: this restores")).collect();
         assert_eq!(status.code(), Some(1), "{arguments}: {error}");
         assert!(error.starts_with("error: ") && error.lines().count() == 1, "{error}");
         error

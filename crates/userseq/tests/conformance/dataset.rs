@@ -59,7 +59,9 @@ impl ClusterDataset {
     }
 
     pub fn put_schema(&self, schema: &Schema) -> Result<()> {
-        self.runtime.block_on(self.client.put_dataset(&self.name, &DatasetDefinition::from_schema(schema)))?;
+        let mut definition = DatasetDefinition::from_schema(schema);
+        definition.identity.append = Some(true);
+        self.runtime.block_on(self.client.put_dataset(&self.name, &definition))?;
         Ok(())
     }
 
@@ -143,6 +145,11 @@ impl TestDataset for ClusterDataset {
         let schema = &get_file_schema(schema, events);
         if let CommitKind::Deletion(filter) = &kind {
             self.last_sequence = self.runtime.block_on(self.client.delete_events(&self.name, filter))?.sequence;
+        }
+        if let CommitKind::Key(key) = &kind {
+            let mut definition = DatasetDefinition::default();
+            definition.identity.key = Some(key.clone());
+            self.runtime.block_on(self.client.put_dataset(&self.name, &definition))?;
         }
         if let CommitKind::Replacement { .. } = kind {
             let load_id = self.open_load_id.take().context("no replacement is open")?;

@@ -22,6 +22,13 @@ fn random_scenarios_match_the_reference() -> Result<()> {
 }
 
 #[test]
+fn random_scenarios_with_a_declared_key_match_the_reference() -> Result<()> {
+    let cluster = get_shared_cluster()?;
+    check_random_scenarios(ScenarioSize::SMALL.with_key(), 12, |seed| ClusterDataset::create(cluster.clone(), seed));
+    Ok(())
+}
+
+#[test]
 fn the_guarantees_hold_under_faults() -> Result<()> {
     let names = [
         "kill-leader",

@@ -1,0 +1,35 @@
+//! Declarations of identity, and the write histories that loaders and backups exchange with the catalog.
+
+use userseq_api::{Dataset, IdentityChange};
+use userseq_catalog::{PartAttempt, RecordPartHistory};
+use userseq_model::{Principal, Result, Role, WriteHistory};
+
+use super::WriteService;
+use crate::{authorize_dataset, describe_dataset};
+
+impl WriteService {
+    /// Declares how the dataset `name` identifies its rows without an `event_id`.
+    pub async fn declare_identity(&self, principal: &Principal, name: &str, change: IdentityChange) -> Result<Dataset> {
+        authorize_dataset(principal, Role::Write, name)?;
+        Ok(describe_dataset(&self.node, &*self.node.declare_identity(name, change.key, change.append).await?))
+    }
+
+    /// Returns what the dataset `name` remembers of its writes.
+    pub async fn get_write_history(&self, principal: &Principal, name: &str) -> Result<WriteHistory> {
+        authorize_dataset(principal, Role::Read, name)?;
+        let dataset = self.node.refresh_dataset(name).await?;
+        Ok(WriteHistory::clone(&self.node.catalog().get_state().get_write_history(dataset.id)))
+    }
+
+    /// Adds `history` to that of an attempt, before it finishes its part.
+    pub async fn record_part_history(
+        &self,
+        principal: &Principal,
+        name: &str,
+        part: PartAttempt,
+        history: WriteHistory,
+    ) -> Result<()> {
+        self.authorize_load(principal, name, part.load_id.0).await?;
+        Ok(self.node.catalog().propose(RecordPartHistory { part, history }).await?)
+    }
+}

@@ -1,0 +1,57 @@
+# The identity of rows without an id
+
+## Problem
+
+Up to 0.4.0 such a row was identified by its parsed values and its number among identical rows. Parsing depended on the format and on
+neighbouring rows, so one row could become two events. Second readings, row locks and rounded ranges patched that, and 26 of the 57
+known issues still lost, doubled or misread events. Two live events became four when the nightly file added a column.
+
+## Decision
+
+Storage compares only user, timestamp, type and an id. A row without one gets an id from its source. Where two sources may have the
+same events, the write is refused until the dataset declares a key or `append`. [The manual](../docs/identity.md) has the rules.
+
+| Option | Why not |
+|---|---|
+| Values, with pure parsing | A file with one more column still doubles its feed. |
+| A nightly load replaces its range by default | It deletes late events that the file lacks. |
+| User, timestamp and type alone | It merges events in logs with whole seconds. |
+| Looking up each live row | That is the lock and lookup that this removes. |
+
+## What the first design got wrong
+
+These came from tracing each outcome through each write path, before any code.
+
+**Ties within one load.** The first rule refused any two rows of different sources with one user, timestamp and type. That refuses
+a directory of Spark parts with whole seconds, a frame that Python cuts into slices, and every restore. Only stored rows are compared
+now, and not those that the load replaces.
+
+**`ingest FILE` as live batches.** The live path has no lookup, so the same rows in another format would have doubled silently. Its
+rows without ids are now one load. Loading the whole file was simpler, but would let `ingest` overwrite events that have ids.
+
+**Standard input** has no content to hash before its first row is sent, and timing decides its batches.
+
+| Id of a row | Fails when |
+|---|---|
+| Its batch's content | The same input is cut differently. |
+| The first row's hash, and the line number | Two inputs begin alike and then differ in a tied row: one is lost. |
+| A hash of all rows so far | `tail -f` restarts, and repeats ten lines. |
+| A hash of user, timestamp and type of all rows so far | Two inputs differ only in values: one is lost. |
+| Its values, and its number among identical rows | Another format or option parses a value differently. |
+
+The last is what 0.4.0 did, and stays, with its table of row counts. A first version left padding and all null markers out of the hash,
+which would have merged `""`, `none` and null in one-row batches. Only words such as `NULL`, which an untyped property reads as null, are left out.
+
+**Comparing settings of a known file.** Options, stored settings and the types of properties all change a reading. The catalog
+compares the result instead: a sum of hashes of each row's user, timestamp and type. Other changes replace the rows by their ids.
+
+**A key or `append`, but not both.** Purchases have no `auction_id`, so a keyed dataset could never have loaded them beside a feed.
+
+**Checking in the batch's commit.** One rejected batch would fail its whole segment. The entry node instead records a batch's hours before
+it logs the batch, and only if its own copy of the catalog lacks them: about one proposal an hour for each node. A batch that then fails leaves
+its hours behind, which can only refuse more.
+
+## Limits
+
+"A running feed is never refused" and "nothing doubles" conflict when a feed reaches the times of a file, with nothing declared. The batch is
+accepted, and the reply and the dataset get a warning.
