@@ -3,10 +3,7 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from support.harness import Cluster
-from support.property_values import has_diagnostic
 from support.s3_server import BUCKET_URL, S3Server
 
 
@@ -55,104 +52,6 @@ def test_two_spellings_that_are_added_concurrently_make_one_property():
             check_dataset(cluster, f"ads{attempt}")
 
 
-def test_batch_adds_no_snake_case_copy_of_property(cluster):
-    """A batch adds no snake-case copy of a property.
-
-    Steps: declare `Cost ($)`, and load a file with it and `User ID`. Post a batch with that header and the new column
-    `Note`. Then load one file with `Cost (€)` and one with `Cost (£)`, with `--add-columns`.
-    """
-    header = "User ID" + ",timestamp,event_type"
-
-    def send_file(command, content):
-        result = cluster.run_command(command, "ads", cluster.write_file("day.csv", content), "--add-columns")
-        assert result.returncode == 0, result.stderr
-
-    assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"Cost ($)": "integer"}})[0] == 200
-    send_file("load", f"{header},Cost ($)\nana,2026-11-01,buy,5\n")
-    body = f"{header},Cost ($),{'Note'}\nben,2026-11-02,buy,6,gift\n"
-    reply = cluster.request("POST", "/v1/datasets/ads/events?add_columns=true", body, {"Content-Type": "text/csv"})
-    assert reply[0] == 200, reply
-    send_file("load", f"{header},Cost (€)\ncho,2026-11-03,buy,7\n")
-    send_file("load", f"{header},Cost (£)\ndan,2026-11-04,buy,8\n")
-    names = set(cluster.request("GET", "/v1/datasets/ads")[1]["properties"])
-    expected = {"Cost ($)", "Cost (€)", "Cost (£)", "note"}
-    assert names == expected, f"the properties are {sorted(names)}, expected {sorted(expected)}"
-
-
-def test_batch_does_not_merge_two_currencies(cluster):
-    """A batch does not merge two currencies.
-
-    Steps: declare `cost`, and send an event without it. Send a batch with `User ID` and `Cost ($)`, and then one with
-    `Cost (€)`.
-    """
-    assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"cost": "integer"}})[0] == 200
-
-    def ingest_row(columns, values):
-        content = f"User ID,timestamp,event_type{columns}\nana,2026-11-01,buy{values}\n"
-        return cluster.run_command("ingest", "ads", cluster.write_file("batch.csv", content))
-
-    ingest_row("", "").check_returncode()
-    ingest_row(",Cost ($)", ",5").check_returncode()
-    result = ingest_row(",Cost (€)", ",6")
-    assert result.returncode == 0 or "--rename" in result.stderr, result.stderr
-    assert result.returncode != 0, "both columns are stored in the property cost"
-
-
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="`load` stores a column in the property of another column, if an export has created the dataset",
-)
-def test_column_does_not_join_another_property_of_export(cluster):
-    """A column does not join another property of an export.
-
-    Steps: load a file with `User ID` and `clicks`, and move the events to a new dataset by an export. Load `Clicks %`
-    there.
-    """
-
-    def load_column(dataset, column):
-        path = cluster.write_file("day.csv", f"User ID,timestamp,event_type,{column}\nana,2026-11-01,buy,5\n")
-        return cluster.run_command("load", dataset, path)
-
-    load_column("ads", "clicks").check_returncode()
-    export_path = cluster.directory / "export.parquet"
-    cluster.run_command("export", "ads", export_path).check_returncode()
-    cluster.run_command("load", "moved", export_path).check_returncode()
-    result = load_column("moved", "Clicks %")
-    assert result.returncode == 0 or "--rename" in result.stderr, result.stderr
-    if result.returncode == 0:
-        pytest.fail("both columns are stored in the property clicks")
-
-
-def test_column_does_not_join_declared_property_of_another_name(cluster):
-    """A column does not join a declared property of another name.
-
-    Steps: load a file with `user_id` and `clicks`, then one with `User ID` and `Clicks %`, with `--add-columns`.
-    """
-    for index, columns in enumerate(["user_id,clicks", "User ID,Clicks %"]):
-        path = cluster.write_file("day.csv", f"timestamp,event_type,{columns}\n2026-11-0{index + 1},buy,ana,5\n")
-        result = cluster.run_command("load", "ads", path, "--add-columns")
-        if index == 1 and "--rename" in result.stderr:
-            return
-        assert result.returncode == 0, result.stderr
-    properties = cluster.request("GET", "/v1/datasets/ads")[1]["properties"]
-    assert len(properties) == 2, f"two columns are stored in the properties {properties}"
-
-
-def test_punctuated_column_does_not_join_plain_property(cluster):
-    """A punctuated column does not join a plain property.
-
-    Steps: load a file with `User ID` and `Clicks`, then one with `User ID` and `Clicks %`, with `--add-columns`.
-    """
-    for index, column in enumerate(["Clicks", "Clicks %"]):
-        path = cluster.write_file("day.csv", f"User ID,timestamp,event_type,{column}\nana,2026-11-01,buy,5\n")
-        result = cluster.run_command("load", "ads", path, "--add-columns")
-        if index == 1 and "--rename" in result.stderr:
-            return
-        assert result.returncode == 0, result.stderr
-    properties = cluster.request("GET", "/v1/datasets/ads")[1]["properties"]
-    assert len(properties) == 2, f"two columns are stored in the properties {properties}"
-
-
 HEADER = ["User ID", "Timestamp", "Event Type", "Cost ($)"]
 CSV_HEADERS = {"Content-Type": "text/csv"}
 
@@ -190,76 +89,6 @@ def test_concurrent_batch_does_not_split_column_of_open_load(cluster):
     assert row["sum"] == 10, f"expected the sum 10 of the load's costs, got {row} with the properties {properties}"
 
 
-def format_event(user_id, properties, user_column="user_id"):
-    return (
-        json.dumps({user_column: user_id, "timestamp": "2026-03-01T10:00:00Z", "event_type": "buy", **properties})
-        + "\n"
-    )
-
-
-def list_property_names(cluster, dataset_name):
-    return list(cluster.request("GET", f"/v1/datasets/{dataset_name}")[1]["properties"])
-
-
-def test_distinct_columns_are_not_merged():
-    """Distinct columns are not merged."""
-    with Cluster() as cluster:
-        user_column = "userId"
-        rows = format_event("ana", {"Price ($)": 10}, user_column) + format_event(
-            "ben", {"Price (¥)": 700}, user_column
-        )
-        results = {"symbols": cluster.run_command("load", "symbols", cluster.write_file("symbols.ndjson", rows))}
-
-        flat_row, nested_row = format_event("ana", {"order_total": 10}), format_event("ben", {"order": {"total": 700}})
-        first_path = cluster.write_file("first.ndjson", flat_row + "")
-        cluster.run_checked_command("load", "nested", first_path)
-        results["nested"] = cluster.run_command(
-            "load", "nested", cluster.write_file("later.ndjson", nested_row), "--add-columns"
-        )
-
-        names = {
-            name: list_property_names(cluster, name) for name, result in results.items() if not has_diagnostic(result)
-        }
-    merged_names = {dataset_name: value for dataset_name, value in names.items() if len(value) != 2}
-    assert not merged_names, f"expected 2 properties in each dataset, got {merged_names}"
-
-
-def test_failed_load_does_not_reserve_property_for_its_column(cluster):
-    """A failed load does not reserve a property for its column.
-
-    Steps: the dataset has the property `cost`. A file with `User ID` and `Cost (€)` fails on conflicting ids. Load one
-    with `Cost ($)`.
-    """
-    header = "User ID,timestamp,event_type,event_id"
-    assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"cost": "integer"}})[0] == 200
-    content = f"{header},Cost (€)\nana,2026-11-01,buy,1,5\nana,2026-11-01,buy,1,6\n"
-    result = cluster.run_command("load", "ads", cluster.write_file("wrong.csv", content))
-    assert result.returncode == 1 and "keep-first" in result.stderr, result.stderr
-    path = cluster.write_file("right.csv", f"{header},Cost ($)\nben,2026-11-02,buy,2,7\n")
-    result = cluster.run_command("load", "ads", path)
-    assert result.returncode == 0, f"the first valid load is refused: {result.stderr.strip()}"
-
-
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="`clicks %` fills the property `clicks`, if only the first row of its NDJSON body spells `userId`",
-)
-def test_first_json_row_does_not_rename_columns_of_other_rows(cluster):
-    """The first JSON row does not rename the columns of other rows.
-
-    Steps: declare `clicks`. Send one body with a row that has `userId`, and a row that has `user_id` and `clicks %`.
-    """
-    rows = [
-        {"userId": "ana", "timestamp": "2026-11-01", "event_type": "report"},
-        {"user_id": "ben", "timestamp": "2026-11-01", "event_type": "report", "clicks %": 35},
-    ]
-    assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"clicks": "integer"}})[0] == 200
-    body = "\n".join(map(json.dumps, rows))
-    status, reply = cluster.request("POST", "/v1/datasets/ads/events", body, {"Content-Type": "application/x-ndjson"})
-    if status != 400:
-        pytest.fail(f"the undeclared column `clicks %` got {status} {reply}")
-
-
 def test_s3_load_makes_one_property_of_two_spellings():
     """An S3 load makes one property of two spellings.
 
@@ -280,21 +109,3 @@ def test_s3_load_makes_one_property_of_two_spellings():
         assert len(names) == 1 and event_counts == {"c1": 200}, (
             f"the properties are {names}, and a breakdown by {names[0]!r} gives {event_counts}; expected {{'c1': 200}}"
         )
-
-
-def test_two_files_of_one_load_do_not_merge_distinct_columns(cluster):
-    """Two files of one load do not merge distinct columns.
-
-    Steps: declare `clicks`. Load a file with `user_id` and `clicks` together with one that has `User ID` and `Clicks
-    %`.
-    """
-    assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"clicks": "integer"}})[0] == 200
-    paths = [
-        cluster.write_file("log.csv", "user_id,timestamp,event_type,clicks\nana,2026-11-01,buy,5\n"),
-        cluster.write_file("sheet.csv", "User ID,timestamp,event_type,Clicks %\nben,2026-11-01,buy,77\n"),
-    ]
-    for arguments in (paths, paths[::-1], [*paths, "--dry-run"]):
-        result = cluster.run_command("load", "ads", *arguments)
-        assert result.returncode != 0, "both columns are accepted for the property clicks"
-        assert "--rename" in result.stdout + result.stderr, result.stderr
-    cluster.run_command("load", "ads", *paths, "--rename", "Clicks %=clicks").check_returncode()

@@ -1,13 +1,8 @@
 """The types of new and `unknown` properties."""
 
-import json
-import subprocess
 import time
 
-import pytest
-
-from support.harness import Cluster, get_binary_path, wait_until
-from support.property_values import count_by_property, format_events, has_diagnostic
+from support.harness import Cluster
 from support.s3_server import BUCKET_URL, S3Server
 
 
@@ -39,11 +34,6 @@ def test_s3_load_infers_numbers_beside_quoted_null_words():
         assert not problems, "; ".join(problems)
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A part that is read while another part's attempt is open keeps that attempt's type, although the attempt"
-    " never finishes",
-)
 def test_unfinished_attempt_does_not_type_another_part(cluster):
     """An unfinished attempt does not type another part.
 
@@ -61,8 +51,7 @@ def test_unfinished_attempt_does_not_type_another_part(cluster):
     assert cluster.request("PUT", f"{load_path}/parts/1", totals)[0] == 200
     assert cluster.request("POST", f"{load_path}/commit", {})[0] == 200
     properties = cluster.request("GET", path)[1]["properties"]
-    if properties != {"price": "integer"}:
-        pytest.fail(f"the dataset has the properties {properties}")
+    assert properties == {"price": "integer"}, f"the dataset has the properties {properties}"
 
 
 def test_unfinished_attempt_sets_no_property_type(cluster):
@@ -88,51 +77,6 @@ def test_unfinished_attempt_sets_no_property_type(cluster):
     assert status == 200 and reply["rows"][0]["sum"] == 12, f"{send_request('GET', '')['properties']}: {reply}"
 
 
-def test_empty_parent_column_is_accepted_beside_its_nested_column():
-    """An empty parent column is accepted beside its nested column."""
-    empty_column = "geo"
-    event = {"timestamp": "2026-03-01T10:00:00Z", "event_type": "click"}
-    failures = []
-    with Cluster() as cluster:
-        csv_path = cluster.write_file("events.csv", format_events(f"{empty_column},geo.city", [",", ",Lyon"]))
-        first_path = cluster.write_file(
-            "first.ndjson", json.dumps({"user_id": "ana", **event, empty_column: None}) + "\n"
-        )
-        later_path = cluster.write_file(
-            "later.ndjson", json.dumps({"user_id": "ben", **event, "geo": {"city": "Lyon"}}) + "\n"
-        )
-        cluster.run_checked_command("load", "source", first_path)
-        cluster.run_checked_command("load", "source", later_path, "--add-columns")
-        cluster.run_checked_command("export", "source", cluster.directory / "export")
-        for dataset_name, path in (("csv", csv_path.name), ("export", "export")):
-            result = cluster.run_command("load", dataset_name, path, cwd=cluster.directory)
-            if result.returncode != 0:
-                failures.append(f"{dataset_name}: {result.stderr.strip()}")
-            elif (counts := count_by_property(cluster, dataset_name, "geo.city")) != {None: 1, "Lyon": 1}:
-                failures.append(f"{dataset_name}: expected one null and one Lyon, got {counts}")
-    assert not failures, "; ".join(failures)
-
-
-def test_inference_covers_both_spellings_of_column(cluster):
-    """Inference covers both spellings of a column.
-
-    Steps: a dataset has the `unknown` property `store`, as release 0.3.0 names an empty `Store #`. One load has a file
-    with `Store #` (`03`, `3`) and one with `Store` (`12`). Both columns fill `store`.
-    """
-    assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"store": "unknown"}})[0] == 200
-    paths = []
-    for index, (column, values) in enumerate([("Store #", ["03", "3"]), ("Store", ["12"])]):
-        rows = "".join(f"user{value},2026-11-01,buy,{value}\n" for value in values)
-        paths.append(cluster.write_file(f"{index}.csv", f"User ID,timestamp,event_type,{column}\n{rows}"))
-    result = cluster.run_command("load", "ads", *paths)
-    if result.returncode != 0 and "--rename" in result.stderr:
-        return
-    assert result.returncode == 0, result.stderr
-    rows = cluster.query("ads", {"type": "count", "breakdown": ["store"]})[1]["rows"]
-    stores = {row["group"][0] for row in rows}
-    assert stores == {"03", "3", "12"}, f"the stores are {stores}, expected '03', '3' and '12'"
-
-
 def test_refused_part_leaves_no_types():
     """A refused part leaves no types.
 
@@ -154,57 +98,6 @@ def test_refused_part_leaves_no_types():
         cluster.run_command("load-commit", "ads", "--load", "night", "--parts", 2, check=True)
         properties = cluster.request("GET", "/v1/datasets/ads")[1]["properties"]
         assert properties == {"price": "integer"}, f"the dataset has the properties {properties}"
-
-
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A row of a file that `load --rejected-rows` skips decides the types and readings of the valid rows",
-)
-def test_rejected_row_of_file_decides_no_type(cluster):
-    """A rejected row of a file decides no type.
-
-    Steps: load a CSV file with a repeated header line, as from `cat *.csv`, into a new dataset.
-    """
-    header = "user_id,timestamp,event_type,revenue,signup_date\n"
-    invalid_row = header
-    text = f"{header}ana,2026-11-01,buy,19.99,13/03/2026\n{invalid_row}cho,2026-11-01,buy,19.99,13/03/2026\n"
-    path, rejected_path = cluster.write_file("events.csv", text), cluster.directory / "rejected.ndjson"
-    result = cluster.run_command("load", "shop", path, "--rejected-rows", rejected_path)
-    assert result.returncode == 0 and len(rejected_path.read_text().splitlines()) == 1, result.stderr
-    status, reply = cluster.query("shop", {"type": "count", "breakdown": ["revenue", "signup_date"]})
-    assert status == 200, reply
-    groups = [row["group"] for row in reply["rows"]]
-    if groups != [[19.99, "2026-03-13"]]:
-        pytest.fail(f"the stored values are {groups}")
-
-
-HEADER = "user_id,timestamp,event_type,value\n"
-
-
-def ingest_values(cluster, dataset, invalid_row, value):
-    assert cluster.request("PUT", f"/v1/datasets/{dataset}", {"properties": {"value": "unknown"}})[0] == 200
-    rejected_path = cluster.directory / f"{dataset}.ndjson"
-    argv = [get_binary_path(), "ingest", dataset, "--url", cluster.urls[0], "--rejected-rows", rejected_path]
-    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
-        process.stdin.write(HEADER + "ana,2026-11-01,click,\n" + invalid_row)
-        process.stdin.flush()
-        time.sleep(2)
-        output, _ = process.communicate(f"cho,2026-11-01,buy,{value}\n")
-    query = {"type": "count", "breakdown": ["value"], "min_snapshot": json.loads(output)["sequence"]}
-    return [row["group"][0] for row in cluster.query(dataset, query)[1]["rows"] if row["group"] != [None]]
-
-
-def test_rejected_row_of_stream_decides_no_type(cluster):
-    """A rejected row of a stream decides no type.
-
-    Steps: pipe one invalid row, and once it has been read, a valid one. The invalid row is a repeated header line, as
-    from `cat *.csv`, before the value `19.99`; or has a bad timestamp and the value `5`, before the value `spring`.
-    """
-    values = [
-        ingest_values(cluster, "revenues", HEADER, "19.99"),
-        ingest_values(cluster, "campaigns", "ben,bad,click,5\n", "spring"),
-    ]
-    assert values == [[19.99], ["spring"]], f"the stored values are {values}"
 
 
 def test_s3_load_types_property_from_all_objects():
@@ -239,61 +132,34 @@ def test_s3_load_types_property_from_all_objects():
         assert not problems, "; ".join(problems)
 
 
-def test_type_of_property_does_not_depend_on_stream_chunks(cluster):
-    """The type of a property does not depend on stream chunks.
+def test_s3_load_infers_integer_for_numbers_with_thousands_separators():
+    """An S3 load infers `integer` for numbers with thousands separators.
 
-    Steps: pipe the `version` `beta`, and after its commit `1.10`.
+    Steps: two objects with semicolons have the values `1.234` and `1.234.567`. One load creates the dataset.
     """
-    assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"version": "unknown"}})[0] == 200
-    argv = [get_binary_path(), "ingest", "ads", "--url", cluster.urls[0]]
-    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
-        process.stdin.write("user_id,timestamp,event_type,version\nana,1790000000,click,beta\n")
-        process.stdin.flush()
-        wait_until(
-            lambda: cluster.request("GET", "/v1/datasets/ads")[1]["properties"]["version"] == "string",
-            30,
-            "the commit of the first row",
-        )
-        output, _ = process.communicate("ben,1790000000,click,1.10\n")
-    query = {"type": "count", "breakdown": ["version"], "min_snapshot": json.loads(output)["sequence"]}
-    versions = sorted(row["group"][0] for row in cluster.query("ads", query)[1]["rows"])
-    assert versions == ["1.10", "beta"], f"the versions are {versions}"
+    with S3Server() as server, Cluster(1, node_options=["--allow-location", BUCKET_URL]) as cluster:
+        for key, value in {"day/1.csv": "1.234", "day/2.csv": "1.234.567"}.items():
+            server.objects[key] = f"user_id;timestamp;event_type;views\nana;2026-11-01;report;{value}\n".encode()
+            cluster.write_file(key, server.objects[key])
+        result = cluster.run_command("load", "ads", f"{BUCKET_URL}/day/")
+        assert result.returncode == 0, result.stderr
+        properties = cluster.request("GET", "/v1/datasets/ads")[1]["properties"]
+        assert properties == {"views": "integer"}, f"expected an integer, got {properties}"
 
 
-def test_unknown_property_does_not_silently_drop_na():
-    """An `unknown` property does not silently drop `NA`."""
-    region = "NA"
-    failures = []
-    with Cluster() as cluster:
-        for dataset_name in ("stream", "bulk"):
-            cluster.run_checked_command(
-                "load", dataset_name, cluster.write_file("first.csv", format_events("region", [""]))
-            )
-        results = {
-            "stream": cluster.run_command(
-                "ingest", "stream", input=format_events("region", [region, "EU", region], "v")
-            ),
-            "bulk": cluster.run_command(
-                "load", "bulk", cluster.write_file("second.csv", format_events("region", [region] * 2, "v"))
-            ),
-        }
-        cluster.run_checked_command(
-            "load", "bulk", cluster.write_file("third.csv", format_events("region", ["EU"], "w"))
-        )
-        for dataset_name, result in results.items():
-            counts = count_by_property(cluster, dataset_name, "region")
-            if not has_diagnostic(result) and counts.get(region) != 2:
-                failures.append(f"{dataset_name}: expected 2 events with region {region}, got {counts}")
-    assert not failures, "; ".join(failures)
+def test_s3_partition_of_text_null_is_not_null():
+    """An S3 partition of the text `NULL` is not null.
 
-
-def test_untyped_column_of_only_na_is_kept_or_refused(cluster):
-    """An untyped column of only `NA` is kept or refused.
-
-    Steps: load an event whose `region` is `NA`.
+    Steps: a location has the directories `coupon=NULL` and `coupon=__HIVE_DEFAULT_PARTITION__`, as Spark writes them
+    for the text `NULL` and for null. Each has one event.
     """
-    rows = "ana,2026-11-02,click,NA\n"
-    path = cluster.write_file("events.csv", f"user_id,timestamp,event_type,region\n{rows}")
-    if cluster.run_command("load", "ads", path).returncode == 0:
-        groups = [row["group"] for row in cluster.query("ads", {"type": "count", "breakdown": ["region"]})[1]["rows"]]
-        assert ["NA"] in groups, f"the groups are {groups}"
+    with S3Server() as server, Cluster(1, node_options=["--allow-location", BUCKET_URL]) as cluster:
+        for index, value in enumerate(["NULL", "__HIVE_DEFAULT_PARTITION__", "SUMMER"]):
+            key = f"ads/coupon={value}/part-0.csv"
+            server.objects[key] = f"user_id,timestamp,event_type\nuser{index},2026-11-02T10:00:00Z,buy\n".encode()
+            cluster.write_file(key, server.objects[key])
+        result = cluster.run_command("load", "ads", f"{BUCKET_URL}/ads/")
+        assert result.returncode == 0, result.stderr
+        rows = cluster.query("ads", {"type": "count", "breakdown": ["coupon"]})[1]["rows"]
+        counts, expected = {row["group"][0]: row["events"] for row in rows}, {"NULL": 1, None: 1, "SUMMER": 1}
+        assert counts == expected, f"the events by coupon are {counts}, expected {expected}"

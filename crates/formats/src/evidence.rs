@@ -27,8 +27,10 @@ bitflags! {
         const COMMA_FRACTION = 1 << 9;
         /// A number such as `1.234` outside a file with semicolons: ambiguous, but usually a fraction.
         const USUALLY_POINT = 1 << 10;
-        /// Any other number whose value depends on the separator.
+        /// A number such as `1,234` outside such a file.
         const AMBIGUOUS_NUMBER = 1 << 11;
+        /// Either kind in a file with semicolons, whose writer usually has a decimal comma.
+        const USUALLY_COMMA = 1 << 12;
     }
 }
 
@@ -79,7 +81,8 @@ impl Evidence {
             (None, Some(_)) => Self::COMMA_ONLY,
             (Some(_), None) => Self::POINT_ONLY,
             _ if point == comma => Self::empty(),
-            _ if is_semicolon_delimited || text.contains(',') => Self::AMBIGUOUS_NUMBER,
+            _ if is_semicolon_delimited => Self::USUALLY_COMMA,
+            _ if text.contains(',') => Self::AMBIGUOUS_NUMBER,
             _ => Self::USUALLY_POINT,
         };
         let observe = |plain: Option<&str>, fraction| {
@@ -130,15 +133,17 @@ impl Evidence {
     }
 
     /// Returns the separator that the numeric `columns` of a write prove, or else a point where that is the usual reading.
-    /// A column such as `3,7` may be a list, so it never turns the `1.234` of another column into thousands.
+    /// A column may be a list such as `3,7` or a latitude such as `52.52`, so it never overturns another's usual reading.
     pub(crate) fn infer_decimal_separator(columns: &[Self]) -> Option<DecimalSeparator> {
         let joined = Self::from_iter(columns.iter().copied());
-        let expects_point = |column: &Self| {
-            column.contains(Self::USUALLY_POINT) && !column.intersects(Self::COMMA_ONLY | Self::AMBIGUOUS_NUMBER)
-        };
+        let has_unproven =
+            |usual, proof| columns.iter().any(|column| column.contains(usual) && !column.contains(proof));
         match joined.find_proven_separator() {
-            Some(DecimalSeparator::Comma) if columns.iter().any(expects_point) => None,
-            None if !joined.intersects(Self::COMMA_ONLY | Self::AMBIGUOUS_NUMBER) => Some(DecimalSeparator::Point),
+            Some(DecimalSeparator::Comma) if has_unproven(Self::USUALLY_POINT, Self::COMMA_ONLY) => None,
+            Some(DecimalSeparator::Point) if has_unproven(Self::USUALLY_COMMA, Self::POINT_ONLY) => None,
+            None if !joined.intersects(Self::COMMA_ONLY | Self::AMBIGUOUS_NUMBER | Self::USUALLY_COMMA) => {
+                Some(DecimalSeparator::Point)
+            }
             separator => separator,
         }
     }

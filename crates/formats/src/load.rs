@@ -56,8 +56,10 @@ impl Load {
     pub(crate) fn get_key_survey(&self) -> Option<&ColumnSurvey> {
         let join_surveys = || {
             let columns = self.iter_surveys().flat_map(|survey| &survey.columns);
-            let keys = columns.filter(|column| column.role == Role::Reserved(Reserved::UserId));
-            keys.cloned().reduce(ColumnSurvey::merge)
+            let mut keys = columns.filter(|column| column.role == Role::Reserved(Reserved::UserId));
+            let mut joined = keys.next()?.clone();
+            keys.for_each(|key| joined.merge(key.clone()));
+            Some(joined)
         };
         self.key_survey.get_or_init(join_surveys).as_ref()
     }

@@ -31,7 +31,8 @@ impl<'a> ReservedCells<'a> {
     ) -> Result<(), Problem> {
         if let Some(other) = self.0[reserved as usize].replace((column, cell)) {
             let (other_rank, rank) = names.rank_user_id_columns([other.0, column]).ok_or(Problem::RepeatedColumn)?;
-            if (is_placeholder_id(other.1), other_rank) < (is_placeholder_id(cell), rank) {
+            let keeps_other = if other_rank < rank { !is_placeholder_id(other.1) } else { is_placeholder_id(cell) };
+            if keeps_other {
                 self.0[reserved as usize] = Some(other);
             }
         }

@@ -16,7 +16,7 @@ use crate::label_evidence::LabelEvidence;
 use crate::limits::MAX_COLUMN_COUNT;
 use crate::names::{ColumnNames, Reserved, Role};
 use crate::parallel::map_in_parallel;
-use crate::parse::{Cell, CellReader, Conventions, parse_plain_date};
+use crate::parse::{Cell, CellReader, Conventions, MAX_NUMBER_LENGTH, parse_plain_date, parse_short_integer};
 use crate::reader::{Block, BlockReader, Descriptor};
 use crate::reserved::ReservedCells;
 use crate::source::Source;
@@ -43,7 +43,7 @@ pub(crate) struct ColumnSurvey {
 
 impl ColumnSurvey {
     /// Adds the survey of `later` rows.
-    pub(crate) fn merge(mut self, later: Self) -> Self {
+    pub(crate) fn merge(&mut self, later: Self) {
         self.evidence |= later.evidence;
         self.labels |= later.labels;
         self.first_text = self.first_text.take().or(later.first_text);
@@ -51,7 +51,6 @@ impl ColumnSurvey {
         for (order_index, spellings) in later.date_spellings.iter().enumerate() {
             spellings.iter().for_each(|(date, text)| self.add_date_spelling(order_index, *date, text));
         }
-        self
     }
 
     fn add_date_spelling(&mut self, order_index: usize, date: Date, text: &str) {
@@ -120,12 +119,7 @@ impl Survey {
     fn merge(&mut self, later: Self) {
         for later_column in later.columns {
             match self.columns.iter().position(|column| column.name == later_column.name) {
-                Some(index) => {
-                    let merged = self.columns.swap_remove(index).merge(later_column);
-                    let last_index = self.columns.len();
-                    self.columns.push(merged);
-                    self.columns.swap(index, last_index);
-                }
+                Some(index) => self.columns[index].merge(later_column),
                 None => self.columns.push(later_column),
             }
         }
@@ -224,6 +218,15 @@ impl Surveyor<'_> {
         has_quoted_timestamp: bool,
     ) -> (Evidence, LabelEvidence) {
         let labels = match column.role {
+            // Most values of a wide file are words in columns that are known to be text.
+            Role::Property(_)
+                if column.evidence.contains(Evidence::TEXT)
+                    && column.labels.contains(LabelEvidence::NON_DATE)
+                    && let Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text) = cell
+                    && is_plain_text(text) =>
+            {
+                LabelEvidence::empty()
+            }
             Role::Property(_) => return self.observe_property(cell),
             Role::Reserved(Reserved::UserId) if self.options.table_key_type.is_some() => {
                 let (evidence, labels) = self.observe_property(cell);
@@ -248,10 +251,16 @@ impl Surveyor<'_> {
     fn observe_property(&self, cell: Cell<'_>) -> (Evidence, LabelEvidence) {
         match cell {
             Cell::Null => (Evidence::empty(), LabelEvidence::NULL),
-            Cell::Bare(text) | Cell::Number(text) if crate::parse::parse_short_integer(text).is_some() => {
+            Cell::Bare(text) | Cell::Number(text) if parse_short_integer(text).is_some() => {
                 (Evidence::NUMBER, LabelEvidence::NON_DATE)
             }
             _ => (Evidence::observe(cell, self.is_semicolon_delimited), LabelEvidence::observe(cell)),
         }
     }
+}
+
+/// Returns whether `text` is certainly no number, version or date.
+#[inline(always)]
+fn is_plain_text(text: &str) -> bool {
+    text.len() > MAX_NUMBER_LENGTH || matches!(text.as_bytes(), [b'A'..=b'z' | b'/', ..])
 }

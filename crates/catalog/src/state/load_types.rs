@@ -81,7 +81,9 @@ impl CatalogState {
             types.attempts.remove(&part.part_number).and_then(|mut attempts| attempts.remove(&part.attempt));
         let settings = types.attempt_settings.remove(&part.part_number).and_then(|mut it| it.remove(&part.attempt));
         let load = self.get_load(part.load_id)?.clone();
-        properties.map_or(Ok(()), |properties| self.add_load_properties(&load, &properties))?;
+        properties.map_or(Ok(()), |properties| self.add_load_properties(&load, &properties)).map_err(|error| {
+            Error::new(error.code, format!("{}; declare its type, or give load-begin a sample file", error.message))
+        })?;
         self.add_load_settings(&load, &settings.unwrap_or_default())
     }
 

@@ -17,7 +17,7 @@ const NULL_KEYS: [&str; 14] =
 /// The advertising id of a device that refuses tracking, with and without hyphens.
 const NIL_UUIDS: [&str; 2] = ["00000000-0000-0000-0000-000000000000", "00000000000000000000000000000000"];
 /// No longer text is a float, a version or a date.
-const MAX_NUMBER_LENGTH: usize = 32;
+pub(crate) const MAX_NUMBER_LENGTH: usize = 32;
 
 impl CellReader<'_> {
     /// Returns the id or event type that `cell` stands for.

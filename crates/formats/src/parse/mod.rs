@@ -13,7 +13,9 @@ pub(crate) use cell::{Cell, IdValue, is_null_marker, is_null_name};
 pub(crate) use conventions::{CellReader, Claims, Conventions, Inference};
 pub(crate) use float::{find_tie, format_float};
 pub use label::is_float_spelling;
-pub(crate) use label::{is_null_key, is_placeholder_id, is_text_id, may_be_number, starts_with_iso_date};
+pub(crate) use label::{
+    MAX_NUMBER_LENGTH, is_null_key, is_placeholder_id, is_text_id, may_be_number, starts_with_iso_date,
+};
 pub(crate) use number::{Number, NumberReadings, is_ip_address, parse_short_integer};
 pub(crate) use problem::Problem;
 pub(crate) use timestamp::check_timestamp;

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use memchr::{memchr_iter, memchr2, memchr2_iter, memrchr2};
 
-use super::csv::{Dialect, find_quoted_field, is_escaped};
+use super::csv::{Dialect, find_last_unquoted_index, find_quoted_field, is_escaped};
 use crate::Quoting;
 use crate::limits::MAX_ROW_BYTES;
 use crate::source::Reader;
@@ -140,7 +140,16 @@ fn find_last_row_end(bytes: &[u8], dialect: Option<Dialect>) -> Option<usize> {
     if dialect.is_some_and(|dialect| dialect.quoting == Quoting::Escaped) {
         return memchr2_iter(b'\n', b'\r', bytes).rfind(|&index| !is_escaped(bytes, index)).map(|index| index + 1);
     }
-    let (mut start, mut row_end) = (0, None);
+    let find_from = |start| find_row_end_from(bytes, start, dialect);
+    // One thread cuts the whole input, so it must not visit every quoted field.
+    let last_line_end = memrchr2(b'\n', b'\r', bytes)?;
+    let start = dialect.and_then(|dialect| find_last_unquoted_index(&bytes[..last_line_end], dialect));
+    start.and_then(find_from).or_else(|| find_from(0))
+}
+
+/// Like [`find_last_row_end`], among the bytes from `start` on, which is outside quotes.
+fn find_row_end_from(bytes: &[u8], mut start: usize, dialect: Option<Dialect>) -> Option<usize> {
+    let mut row_end = None;
     loop {
         let quoted_field =
             dialect.filter(Dialect::has_quotes).and_then(|dialect| find_quoted_field(bytes, start, dialect));
@@ -149,6 +158,23 @@ fn find_last_row_end(bytes: &[u8], dialect: Option<Dialect>) -> Option<usize> {
         match quoted_field {
             Some((_, Some(closing_index))) => start = closing_index + 1,
             _ => return row_end,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config { rng_seed: proptest::test_runner::RngSeed::Fixed(1), cases: 20_000, ..Default::default() })]
+
+        #[test]
+        fn the_search_from_the_end_finds_the_row_end_of_a_full_scan(text in "[a\",\n\r \\\\]{0,16}") {
+            for quoting in [Quoting::Standard, Quoting::Backslash, Quoting::None] {
+                let (bytes, dialect) = (text.as_bytes(), Some(Dialect::new(b',', Some(quoting))));
+                assert_eq!(find_last_row_end(bytes, dialect), find_row_end_from(bytes, 0, dialect));
+            }
         }
     }
 }

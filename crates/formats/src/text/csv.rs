@@ -140,6 +140,15 @@ pub(super) fn find_quoted_field(bytes: &[u8], start: usize, dialect: Dialect) ->
     Some((opening_index, find_closing_quote(bytes, opening_index, dialect.quoting).map(|(index, _)| index)))
 }
 
+/// Returns an index that is outside quotes whatever precedes it: the one after the last single quote that follows an ordinary
+/// character. That quote either closes a field or is part of an unquoted one. A line end follows `bytes`.
+pub(super) fn find_last_unquoted_index(bytes: &[u8], dialect: Dialect) -> Option<usize> {
+    let is_ordinary = |byte: &u8| !is_field_end(*byte, dialect.delimiter) && !b" \"\\".contains(byte);
+    let is_match =
+        |index: &usize| bytes[..*index].last().is_some_and(is_ordinary) && bytes.get(index + 1) != Some(&b'"');
+    memchr_iter(b'"', bytes).rfind(is_match).map(|index| index + 1)
+}
+
 /// Returns the index of the closing quote, and whether the field contains escapes.
 #[inline]
 fn find_closing_quote(bytes: &[u8], opening_index: usize, quoting: Quoting) -> Option<(usize, bool)> {
@@ -187,6 +196,25 @@ fn unescape_field(bytes: &[u8], quoting: Quoting) -> String {
 #[inline]
 fn is_field_end(byte: u8, delimiter: u8) -> bool {
     byte == delimiter || byte == b'\n' || byte == b'\r'
+}
+
+/// Returns the index of the first `byte` or line end from `start` on, or else the length of `bytes`.
+#[inline(always)]
+fn find_byte_or_line_end(bytes: &[u8], start: usize, byte: u8) -> usize {
+    const ONES: u64 = u64::MAX / 0xff;
+    // Fields are too short for `memchr` to pay, so eight bytes are tested at a time. The lowest flag is exact.
+    let flag_bytes = |word: u64, byte: u8| {
+        let differences = word ^ (ONES * u64::from(byte));
+        differences.wrapping_sub(ONES) & !differences & (ONES << 7)
+    };
+    let mut index = start;
+    while let Some(word) = bytes[index..].first_chunk().map(|chunk| u64::from_le_bytes(*chunk)) {
+        match flag_bytes(word, byte) | flag_bytes(word, b'\n') | flag_bytes(word, b'\r') {
+            0 => index += size_of::<u64>(),
+            flags => return index + flags.trailing_zeros() as usize / 8,
+        }
+    }
+    index + bytes[index..].iter().take_while(|&&other| !is_field_end(other, byte)).count()
 }
 
 struct RowSplitter {
@@ -254,6 +282,17 @@ impl RowSplitter {
     }
 
     fn split_quoted_field(&mut self, bytes: &[u8], opening_index: usize) -> usize {
+        // Most quoted fields have no escape and no line end, and the field ends with its quote.
+        let index = find_byte_or_line_end(bytes, opening_index + 1, b'"');
+        if self.dialect.quoting == Quoting::Standard
+            && index > opening_index + 1
+            && let [b'"', next, ..] = bytes[index..]
+            && is_field_end(next, self.dialect.delimiter)
+        {
+            let (column_index, range) = (self.fields.fields.len(), opening_index + 1..index);
+            self.fields.fields.push(Field { column_index, kind: FieldKind::Quoted, range, is_escaped: false });
+            return index + 1;
+        }
         let Some((closing_index, is_escaped)) = find_closing_quote(bytes, opening_index, self.dialect.quoting) else {
             (self.problem, self.may_span_lines) = (Some(Problem::UnclosedQuote), true);
             return bytes.len();
@@ -274,20 +313,7 @@ impl RowSplitter {
 
     #[inline]
     fn find_field_end(&self, bytes: &[u8], start: usize) -> usize {
-        const ONES: u64 = u64::MAX / 0xff;
-        // Fields are too short for `memchr` to pay, so eight bytes are tested at a time. The lowest flag is exact.
-        let flag_bytes = |word: u64, byte: u8| {
-            let differences = word ^ (ONES * u64::from(byte));
-            differences.wrapping_sub(ONES) & !differences & (ONES << 7)
-        };
-        let mut index = start;
-        while let Some(word) = bytes[index..].first_chunk().map(|chunk| u64::from_le_bytes(*chunk)) {
-            match flag_bytes(word, self.dialect.delimiter) | flag_bytes(word, b'\n') | flag_bytes(word, b'\r') {
-                0 => index += size_of::<u64>(),
-                flags => return index + flags.trailing_zeros() as usize / 8,
-            }
-        }
-        index + bytes[index..].iter().take_while(|&&byte| !is_field_end(byte, self.dialect.delimiter)).count()
+        find_byte_or_line_end(bytes, start, self.dialect.delimiter)
     }
 
     fn has_value(&self) -> bool {

@@ -21,12 +21,19 @@ const CASES: &[Case] = &[
     ("", "skip", &[("0", "H,price\nK,1.125\n3,buy,web,192.168.100.200")], "price", "1.125"),
     ("", "skip", &[("0", "H,price,ip\nK,\"1,250\",\n,1800000000,view,,192.168.100.200")], "price", ""),
     ("", "skip", &[("0", "H\nu,01/03/2026,buy\n,13/03/2026,buy")], "timestamp", ""),
+    ("", "", &[("0", "user_id;timestamp;event_type;price;latitude\n1;2026-11-01;buy;1.250;52.52")], "price", "is ambiguous"),
+    // Two spellings of the id.
+    ("", "", &[("0", "H,event_id,eventId\nK,x1,4624")], "event_id", "--rename"),
+    ("", "skip", &[("0", "{J,\"eventId\":1}\n{J,\"eventId\":2,\"event_id\":null}")], "event_id", "--rename"),
+    ("eventId=unknown", "", &[("0", "H,event_id,eventId\nK,x1,4624"), ("1", "H,eventId\nK,ab12")], "eventId", "4624|ab12"),
+    ("eventId=string clicks=integer", "rename:eventId=event_id", &[("0", "H,eventId,Clicks %\nK,e2,50")], "Clicks %", "50"),
     // Labels.
     ("term=string", "", &[("0", "H,term\nK,shoes\nK,6.022e23")], "term", "shoes|6.022e23"),
     ("ad=string", "", &[("0", "H,Ad\nK,7.0\nK,101.0"), ("1", "H,ad\nK,7.0")], "ad", "7|101|7"),
     ("os=string", "", &[("0", "H,os\nK,13.0"), ("1", "H,os\nK,"), ("2", "H,os\nK,17.1")], "os", "13.0||17.1"),
     ("", "", &[("0", "H,event_id\nK,1\nK,1.0\nK,1.10")], "event_id", "--float-labels"),
     ("", "float_labels=text", &[("0", "H,event_id\nK,1\nK,1.0\nK,1.10")], "event_id", "1|1.0|1.10"),
+    ("", "", &[("0", "H,event_id\nK,101.0\nK,\"101.0\"")], "event_id", "--float-labels"),
     // One load has one separator and one date order.
     ("", "", &[("0", "H,price\nK,19.99"), ("1", "H,price\nK,\"19,99\"")], "price", "--decimal-separator"),
     ("", "", &[("0", "H,price,sizes\nK,19.99,\"38,40\"")], "price", "--decimal-separator"),
@@ -52,7 +59,7 @@ const CASES: &[Case] = &[
 
 /// Reads `files` as `load --add-columns` does.
 fn load_files(files: &[(&str, Vec<u8>)], options: &ReadOptions, mut schema: Schema) -> Result<Vec<EventBatch>> {
-    let (_directory, inputs) = open_files(files, options)?;
+    let (_directory, inputs) = open_files(files, &options.clone().adapt_to_schema(&schema))?;
     let (inferred, _) = infer_schema_with_notes(&inputs, &schema)?;
     extend_schema(&mut schema, &inferred).unwrap();
     read_inputs(&inputs, &schema)

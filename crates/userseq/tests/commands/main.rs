@@ -19,6 +19,7 @@ mod object_faults;
 mod objects;
 mod offline;
 mod operations;
+mod parse_settings;
 mod precision;
 mod readings;
 mod reports;

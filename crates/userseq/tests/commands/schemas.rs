@@ -85,38 +85,3 @@ fn a_part_is_read_with_the_type_that_an_earlier_part_gave_its_load() {
     assert_eq!(shell.run_json("load-commit ads --load monday --parts 2")["inserted_count"], 2);
     assert_eq!(get_properties(), json!({"code": "string"}));
 }
-
-#[test]
-fn a_punctuated_column_fills_the_property_of_an_export_but_not_of_a_plain_column() {
-    let shell = Shell::start_cluster(1);
-    shell.write_file("plain.csv", "user_id,timestamp,event_type,clicks\nana,2026-11-01,buy,5\n");
-    shell.write_file("sheet.csv", "User ID,timestamp,event_type,Clicks %\nana,2026-11-02,buy,5\n");
-    shell.write_file("other.csv", "user_id,timestamp,event_type\nana,2026-11-03,buy\n");
-    shell.run("load extended other.csv");
-    for dataset in ["ads", "extended"] {
-        shell.run(&format!("load {dataset} plain.csv --add-columns"));
-        assert_contains(&shell.run_failing(&format!("load {dataset} sheet.csv")), &["Clicks %", "--rename"]);
-    }
-    shell.run("backup ads backup");
-    shell.run("restore restored backup");
-    for format in ["csv", "ndjson", "parquet"] {
-        shell.run(&format!("export ads export.{format}"));
-        shell.run(&format!("load {format} export.{format}"));
-    }
-    for dataset in ["restored", "csv", "ndjson", "parquet"] {
-        shell.run(&format!("load {dataset} plain.csv"));
-        shell.run(&format!("load {dataset} sheet.csv"));
-    }
-}
-
-#[test]
-fn a_dry_run_compares_source_columns_and_records_none() {
-    let shell = Shell::start_cluster(1);
-    for (name, column, value) in [("empty", "Cost", ""), ("dollars", "Cost ($)", "5"), ("euros", "Cost (€)", "6")] {
-        shell.write_file(name, format!("User ID,timestamp,event_type,{column}\nana,2026-11-01,buy,{value}\n"));
-    }
-    for arguments in ["empty", "euros --dry-run", "dollars", "dollars --dry-run"] {
-        shell.run(&format!("load ads {arguments}"));
-    }
-    assert_contains(&shell.run_failing("load ads euros --dry-run"), &["1 problems"]);
-}

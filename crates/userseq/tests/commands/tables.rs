@@ -291,7 +291,7 @@ fn a_key_matches_the_events_that_have_its_text_whatever_type_they_get() {
         (
             "code,label\n01/03/2026,a\n13/03/2026,b\n",
             &[&["01/03/2026", "TBD"], &["03/01/2026", "13/03/2026"]],
-            json!([["01/03/2026", "a"], ["2026-01-03", null], ["2026-03-13", "b"], ["TBD", null]]),
+            json!([["01/03/2026", "a"], ["03/01/2026", null], ["13/03/2026", "b"], ["TBD", null]]),
         ),
         (
             "code,label\n03/01/2026,a\n03/13/2026,b\nTBD,c\n",
@@ -316,7 +316,7 @@ fn two_spellings_of_a_date_are_one_key_only_in_a_column_of_dates() {
     let shell = Shell::start_cluster(1);
     let query = json!({"type": "count", "events": {"event": "buy"}, "breakdown": ["code", "codes.label"]});
     for (dataset, rows, labels) in [
-        ("texts", "13/03/2026,a\n13/3/2026,b\n14/03/2026,c\n14/3/2026,d\n2.0.1,e", json!(["b", null, null])),
+        ("texts", "13/03/2026,a\n13/3/2026,b\n14/03/2026,c\n14/3/2026,d\n2.0.1,e", json!(["b", "d", null])),
         ("dates", "13/03/2026,a\n13/3/2026,a\n14/3/2026,b", json!(["a", "b", null])),
     ] {
         put_table_and_load(&shell, dataset, &format!("code,label\n{rows}\n"), &[&["13/3/2026", "TBD"], &["14/3/2026"]]);
