@@ -151,6 +151,12 @@ impl Broker {
     fn format_command(&self, options: &str) -> String {
         format!("consume ads --brokers {} --topic events {options}", self.address)
     }
+
+    /// Returns a command that reads to the end without verifying checksums, which the built-in broker's markers lack.
+    fn prepare_transaction_command(&self, shell: &Shell) -> String {
+        shell.write_file("kafka.properties", "check.crcs=false");
+        self.format_command("--until-end --kafka-config kafka.properties")
+    }
 }
 
 fn create_config(address: &str) -> ClientConfig {
@@ -349,7 +355,7 @@ fn a_consumer_outlasts_an_outage_of_the_broker() {
 #[test]
 fn retention_is_a_loss_only_if_it_deleted_unread_messages() {
     let (shell, broker) = (start_cluster(1), Broker::start());
-    let command = broker.format_command("--until-end");
+    let command = broker.prepare_transaction_command(&shell);
     broker.produce_transaction(1..2);
     assert_eq!(shell.run_json(&command)["event_count"], 1);
     broker.delete_messages_before(2);
@@ -359,8 +365,8 @@ fn retention_is_a_loss_only_if_it_deleted_unread_messages() {
     broker.produce([(0, format_event(3))]);
     broker.delete_messages_before(3);
     assert_contains(&shell.run_failing(&command), &["deleted offsets 2 to 2 of partition 0", "auto.offset.reset"]);
-    shell.write_file("kafka.properties", "auto.offset.reset=earliest");
-    assert_eq!(shell.run_json(&format!("{command} --kafka-config kafka.properties"))["event_count"], 1);
+    shell.write_file("kafka.properties", "check.crcs=false\nauto.offset.reset=earliest");
+    assert_eq!(shell.run_json(&command)["event_count"], 1);
 }
 
 #[test]

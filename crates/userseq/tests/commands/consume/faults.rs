@@ -52,7 +52,7 @@ fn a_marker_in_place_of_the_last_message_is_an_error() {
     // The marker at offset 2 is first the end of the partition, and then followed by messages.
     for ids in [10..12, 12..20] {
         recreated_broker.produce_transaction(ids);
-        let error = shell.run_failing(&recreated_broker.format_command("--until-end"));
+        let error = shell.run_failing(&recreated_broker.prepare_transaction_command(&shell));
         assert_contains(&error, &["recreated or truncated", "offset 2 holds a transaction marker"]);
     }
 }
@@ -62,13 +62,13 @@ fn a_marker_of_another_topic_is_an_error() {
     let (shell, broker, recreated_broker) = (start_cluster(1), Broker::start(), Broker::start());
     for ids in [0..2, 2..4] {
         broker.produce_transaction(ids);
-        assert_eq!(shell.run_json(&broker.format_command("--until-end"))["event_count"], 2);
+        assert_eq!(shell.run_json(&broker.prepare_transaction_command(&shell))["event_count"], 2);
     }
     [10..15, 15..20].into_iter().for_each(|ids| recreated_broker.produce_transaction(ids));
-    let error = shell.run_failing(&recreated_broker.format_command("--until-end"));
+    let error = shell.run_failing(&recreated_broker.prepare_transaction_command(&shell));
     // Both the topic's id and the message before the marker differ, and either may be compared first.
     assert_contains(&error, &["\"events\" was recreated", "--source"]);
-    assert_eq!(shell.run_json(&broker.format_command("--until-end"))["event_count"], 0);
+    assert_eq!(shell.run_json(&broker.prepare_transaction_command(&shell))["event_count"], 0);
     assert_eq!(shell.count_events("ads"), 5);
 }
 
