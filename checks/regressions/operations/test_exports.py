@@ -174,10 +174,7 @@ def test_repeated_export_does_not_mix_with_interrupted_parts(cluster):
     assert event_count == user_count + 1, f"the copy has {event_count} events, expected {user_count + 1}"
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="Pins that are created concurrently at the limit of 1,024 are acknowledged, but not recorded",
-)
+@pytest.mark.slow
 def test_concurrent_pins_beyond_limit_are_refused():
     """Concurrent pins beyond the limit are refused.
 
@@ -195,8 +192,7 @@ def test_concurrent_pins_beyond_limit_are_refused():
             with ThreadPoolExecutor(32) as pool:
                 statuses = list(pool.map(create_pin, range(1, 1021)))
                 statuses += pool.map(create_pin, range(1021, 1053))
-            if statuses.count(200) > 1024:
-                pytest.fail(f"{statuses.count(200)} pins were acknowledged")
+            assert (statuses.count(200), statuses.count(429)) == (1024, 28)
 
 
 def send_batch(cluster):

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{DatasetId, RecordPin, Sequence};
+use userseq_catalog::{AcquirePin, DatasetId, MAX_PINS_PER_DATASET, RecordPin, Sequence};
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Request, Task};
 
@@ -112,6 +112,7 @@ impl Node {
         sequence: Option<Sequence>,
         duration: Duration,
     ) -> Result<Sequence> {
+        check_duration(duration)?;
         let create = || async move {
             // This needs the catalog, so a node that is cut off neither pins its old snapshot nor pins only itself.
             let (_, new_sequence) = self.list_retained_tables(dataset_name, sequence).await?;
@@ -125,7 +126,16 @@ impl Node {
             };
             let (dataset_id, sequence) = match self.catalog().get_state().find_pinned_sequence(dataset_id, pin_id) {
                 Some(pinned_sequence) => (dataset_id, check_sequence(pinned_sequence)?),
-                None => (self.find_exported_snapshot(dataset_name, Some(new_sequence)).await?.0.id, new_sequence),
+                None => {
+                    let dataset_id = self.find_exported_snapshot(dataset_name, Some(new_sequence)).await?.0.id;
+                    // The catalog decides first, so a refused request leaves nothing behind and can be repeated.
+                    let pin = RecordPin { dataset_id, pin_id, sequence: new_sequence, duration };
+                    let recorded_sequence = self.catalog().propose(AcquirePin { pin }).await?.map_err(|_| {
+                        let message = format!("dataset {dataset_name:?} has the limit of {MAX_PINS_PER_DATASET} pins");
+                        Error::new(ErrorCode::Overloaded, message)
+                    })?;
+                    (dataset_id, recorded_sequence.unwrap_or(new_sequence))
+                }
             };
             check_sequence(self.send_pin(PinSnapshot { dataset_id, pin_id, sequence: Some(sequence), duration }).await?)
         };
@@ -134,6 +144,7 @@ impl Node {
 
     /// Makes a pin last at least `duration` from now, and returns its snapshot. Zero releases it.
     pub async fn renew_pin(&self, dataset_name: &str, pin_id: u64, duration: Duration) -> Result<Sequence> {
+        check_duration(duration)?;
         let renew = || async move {
             let dataset_id = self.get_dataset(dataset_name).await?.id;
             let sequence = self.catalog().get_state().find_pinned_sequence(dataset_id, pin_id);
@@ -144,9 +155,6 @@ impl Node {
 
     async fn send_pin(&self, request: PinSnapshot) -> Result<Sequence> {
         let PinSnapshot { dataset_id, pin_id, duration, .. } = request;
-        if duration > MAX_PIN_DURATION {
-            return Err(Error::invalid_request(format!("a pin lasts at most {MAX_PIN_DURATION:?}, not {duration:?}")));
-        }
         let outcomes = call_storing_nodes(&self.context, request).await;
         // A replica that missed the first request has the newer snapshot of a later copy.
         let mut pinned_sequence = outcomes.values().flatten().flatten().copied().min();
@@ -173,6 +181,13 @@ impl Node {
             create_expiry_error(pin_id)
         })
     }
+}
+
+fn check_duration(duration: Duration) -> Result<()> {
+    if duration > MAX_PIN_DURATION {
+        return Err(Error::invalid_request(format!("a pin lasts at most {MAX_PIN_DURATION:?}, not {duration:?}")));
+    }
+    Ok(())
 }
 
 fn create_expiry_error(pin_id: u64) -> Error {

@@ -134,6 +134,7 @@ define_commands![
     RoundIdentities,
     RedactLoadReports,
     RecordPin,
+    AcquirePin,
     WidenLoad,
     ExtendAttempt,
     ChangeParseSettings,

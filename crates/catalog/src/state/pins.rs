@@ -43,6 +43,10 @@ impl CatalogState {
         pins.filter(|(_, pin)| pin.expires_at > self.clock).map(|((_, pin_id), pin)| (*pin_id, *pin))
     }
 
+    fn has_capacity_for_pin(&self, dataset_id: DatasetId, pin_id: u64) -> bool {
+        self.iter_pins(dataset_id).filter(|(id, _)| *id != pin_id).count() < MAX_PINS_PER_DATASET
+    }
+
     fn insert_pin_tombstone(&mut self, dataset_id: DatasetId, pin_id: u64) {
         let tombstones = self.iter_pin_records(dataset_id).filter(|(_, pin)| pin.sequence == TOMBSTONE_SEQUENCE);
         let tombstones = Vec::from_iter(tombstones.map(|(id, pin)| (pin.expires_at, id)));
@@ -82,11 +86,33 @@ impl Proposal for RecordPin {
         }
         if duration.is_zero() {
             state.insert_pin_tombstone(dataset_id, pin_id);
-        } else if state.iter_pins(dataset_id).filter(|(id, _)| *id != pin_id).count() < MAX_PINS_PER_DATASET {
+        } else if state.has_capacity_for_pin(dataset_id, pin_id) {
             let expires_at = pin.expires_at.max(clock.saturating_add(duration));
             state.pins.insert((dataset_id, pin_id), Pin { expires_at, ..pin });
         }
         Ok(Some(pin.sequence))
+    }
+}
+
+/// Like [`RecordPin`], but reports that a dataset has too many pins.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AcquirePin {
+    /// The pin.
+    pub pin: RecordPin,
+}
+
+/// The dataset has [`MAX_PINS_PER_DATASET`] other pins.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinLimitError;
+
+impl Proposal for AcquirePin {
+    type Reply = Result<Option<Sequence>, PinLimitError>;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Self::Reply, Rejection> {
+        if !state.has_capacity_for_pin(self.pin.dataset_id, self.pin.pin_id) {
+            return Ok(Err(PinLimitError));
+        }
+        self.pin.apply(state).map(Ok)
     }
 }
 

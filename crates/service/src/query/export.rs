@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use userseq_catalog::{Dataset, MAX_PINS_PER_DATASET};
+use userseq_catalog::Dataset;
 use userseq_cluster::Export;
 use userseq_model::{
-    Error, ErrorCode, EventSelection, HashRange, Principal, RESERVED_COLUMNS, Result, Role, Schema, Sequence, Timestamp,
+    Error, EventSelection, HashRange, Principal, RESERVED_COLUMNS, Result, Role, Schema, Sequence, Timestamp,
 };
 
 use super::{ExportPermit, QueryService};
@@ -108,12 +108,6 @@ impl QueryService {
         duration: Duration,
     ) -> Result<Sequence> {
         authorize_dataset(principal, Role::Read, dataset)?;
-        let state = self.node.catalog().get_state();
-        let pins = state.get_dataset(dataset).into_iter().flat_map(|dataset| state.iter_pins(dataset.id));
-        if pins.filter(|(id, _)| *id != pin_id).count() >= MAX_PINS_PER_DATASET {
-            let message = format!("dataset {dataset:?} has the limit of {MAX_PINS_PER_DATASET} pins");
-            return Err(Error::new(ErrorCode::Overloaded, message));
-        }
         self.node.create_pin(dataset, pin_id, snapshot, duration).await
     }
 

@@ -60,7 +60,6 @@ async fn a_pin_survives_a_rolling_restart_and_the_moves_of_its_partitions() {
     cluster.compare_events(&events.unwrap(), snapshot.0);
 }
 
-/// With [`MAX_PINS_PER_DATASET`] other pins, the catalog does not record the pin 1.
 async fn start_with_other_pins(pin_count: u64) -> Cluster {
     let mut cluster = Cluster::start(3, create_config()).await;
     cluster.ingest(0, 0..100).await;
@@ -72,7 +71,7 @@ async fn start_with_other_pins(pin_count: u64) -> Cluster {
 
 #[tokio::test(start_paused = true)]
 async fn a_late_request_neither_moves_nor_shortens_a_pin() {
-    for pin_count in [0, MAX_PINS_PER_DATASET as u64] {
+    for pin_count in [0, MAX_PINS_PER_DATASET as u64 - 1] {
         let (mut cluster, second) = (start_with_other_pins(pin_count).await, Duration::from_secs(1));
         let snapshot = cluster.node(0).create_pin(DATASET, 1, None, HOUR).await.unwrap();
         cluster.ingest(0, 100..200).await;
@@ -91,7 +90,7 @@ async fn a_late_request_neither_moves_nor_shortens_a_pin() {
 
 #[tokio::test(start_paused = true)]
 async fn a_late_request_does_not_restore_a_released_pin() {
-    for pin_count in [0, MAX_PINS_PER_DATASET as u64] {
+    for pin_count in [0, MAX_PINS_PER_DATASET as u64 - 1] {
         let cluster = start_with_other_pins(pin_count).await;
         let snapshot = cluster.node(0).create_pin(DATASET, 1, None, HOUR).await.unwrap();
         assert_eq!(cluster.node(0).renew_pin(DATASET, 1, Duration::ZERO).await, Ok(snapshot));
@@ -118,4 +117,13 @@ async fn a_whole_export_reads_a_snapshot_while_it_is_pinned() {
     sleep(3 * retention).await;
     let error = node.export(DATASET, Some(snapshot)).await.err();
     assert_eq!(error.map(|error| error.code), Some(ErrorCode::SnapshotExpired));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pin_beyond_the_limit_is_refused_until_another_is_released() {
+    let cluster = start_with_other_pins(MAX_PINS_PER_DATASET as u64).await;
+    let node = cluster.node(0);
+    assert_eq!(node.create_pin(DATASET, 1, None, HOUR).await.unwrap_err().code, ErrorCode::Overloaded);
+    node.renew_pin(DATASET, 100, Duration::ZERO).await.unwrap();
+    node.create_pin(DATASET, 1, None, HOUR).await.unwrap();
 }
