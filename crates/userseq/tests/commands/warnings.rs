@@ -98,3 +98,25 @@ fn summed_table_columns_and_grouped_first_times_are_named_in_every_output() {
     let output = shell.run_to_exit(&format!("query ads {query} --output result.csv"));
     assert_contains(&String::from_utf8_lossy(&output.stderr), &["190 more warnings"]);
 }
+
+#[test]
+fn a_restore_warns_of_erased_users_before_it_writes() {
+    let shell = start_cluster();
+    shell.run("backup ads backup");
+    // The dataset has events, so this restore fails before its first write.
+    assert_contains(
+        &String::from_utf8_lossy(&shell.run_to_exit("restore ads backup").stderr),
+        &["warning: this restores any user who was erased after"],
+    );
+}
+
+#[test]
+fn event_type_keys_that_differ_only_in_spaces_conflict() {
+    let shell = start_cluster();
+    let command = "table put ads types types.csv --key event_type";
+    shell.write_file("types.csv", "event_type,stage\nclick ,early\n click,late\n");
+    assert_contains(&shell.run_failing(command), &[r#"key "click""#, "--on-conflict"]);
+    shell.run(&format!("{command} --on-conflict keep-first"));
+    let query = json!({"type": "count", "events": {"event": "click"}, "breakdown": ["types.stage"]});
+    assert_eq!(shell.query_rows("ads", query)[0]["group"], json!(["early"]));
+}
