@@ -31,7 +31,6 @@ mod pins;
 mod query;
 mod replica;
 mod requests;
-mod rounded_ranges;
 mod slices;
 mod space;
 mod stale_schema;

@@ -74,7 +74,6 @@ impl Node {
         let file_server = FileServer::start(&context);
         let throttle = Arc::new(Throttle::new(context.settings().repair_bytes_per_second));
         let replicas = Replicas::start(&context, files.clone(), staged.clone(), file_server.clone(), throttle.clone());
-        crate::rounded_ranges::register_service(&context, &replicas);
         ExportService { context: context.clone(), replicas: replicas.clone(), file_server }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
         crate::declarations::KeyCheckService::register(&context, replicas.clone());
@@ -84,7 +83,6 @@ impl Node {
         let node = Self { context, files, staged, replicas, log, coordinator };
         node.register_purge_check();
         node.context.environment().spawn(node.clone().abort_orphaned_loads());
-        node.context.environment().spawn(node.clone().run_range_scans());
         Ok(node)
     }
 
@@ -234,7 +232,7 @@ impl Node {
         self.query_as(&Principal::for_node(), dataset_name, query_json).await
     }
 
-    /// Commits `batches`, whose derived ids are already numbered, as one live batch.
+    /// Commits `batches`, whose rows all have ids, as one live batch.
     ///
     /// After `no_quorum` or `partition_unavailable` the batch may or may not commit. Repeating it with the same
     /// `idempotency_key` within an hour, on any node, commits it at most once and returns its sequence. Other
@@ -280,7 +278,6 @@ impl Node {
         self.catalog().get_state().get_dataset_by_id(dataset.id)?;
         self.context.check_in_service()?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
-        self.begin_range_scan(dataset.id).await?;
         let key = key.map_or(CommitKey::None, |key| key.bind(&dataset));
         let conflict = match self
             .log

@@ -13,13 +13,13 @@ use crate::{
 /// Events in input order. Every column has one entry per event.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EventBatch {
-    /// User ids; never derived or empty.
+    /// User ids; never generated or empty.
     pub user_ids: IdColumn,
     /// Timestamps.
     pub timestamps: Vec<Timestamp>,
     /// Event types; never null.
     pub event_types: DictionaryColumn,
-    /// Event ids; derived where the input has none.
+    /// Event ids; generated where the input has none.
     pub event_ids: IdColumn,
     /// Properties by name, in any order. A property of the schema that is absent here is null in every event.
     /// A column's type may be narrower than the schema's, or wider, which widens the dataset.

@@ -33,6 +33,12 @@ impl SourceId {
         Self(hash >> 2 | Self::MIGRATED_FLAG)
     }
 
+    /// Returns whether the source is from [`Self::from_migrated_values`].
+    #[inline]
+    pub fn is_migrated(self) -> bool {
+        (Self::MIGRATED_FLAG..Self::WRITER_FLAG).contains(&self.0)
+    }
+
     /// Hashes `parts`, the first of which should name the kind of source. The result is stored, and must never change.
     pub fn from_parts(parts: &[&[u8]]) -> Self {
         let mut hasher = Xxh3Default::new();

@@ -167,21 +167,6 @@ impl IdColumn {
     pub const GENERATED_TAG: u64 = 0b11 << 62;
     /// Marks a word that holds an index into the generated ids.
     pub const ASSIGNED_TAG: u64 = 0b111 << 61;
-    /// Marks an occurrence number that a bulk load keeps. It numbers the other identical rows itself, from 0.
-    pub const KEPT_OCCURRENCE_FLAG: u64 = 1 << 31;
-
-    /// Makes a bulk load keep the occurrence numbers of these rows.
-    pub fn keep_occurrences(&mut self) {
-        let derived_words = self.words.iter_mut().filter(|word| **word >= Self::GENERATED_TAG);
-        derived_words.for_each(|word| *word |= Self::KEPT_OCCURRENCE_FLAG);
-    }
-
-    /// Returns `word` with the least occurrence number that a bulk load may give its row.
-    #[inline]
-    pub fn reset_occurrence(word: u64) -> u64 {
-        const KEPT_TAG: u64 = IdColumn::GENERATED_TAG | IdColumn::KEPT_OCCURRENCE_FLAG;
-        if word & KEPT_TAG == KEPT_TAG { word ^ Self::KEPT_OCCURRENCE_FLAG } else { word.min(Self::GENERATED_TAG) }
-    }
 
     /// Returns whether a row's id is [`Id::MISSING`].
     pub fn has_missing(&self) -> bool {

@@ -10,7 +10,6 @@ mod dictionary_builder;
 mod duplicates;
 mod error;
 mod event;
-mod event_key;
 mod flat_result;
 pub mod formula;
 mod generated_id;
@@ -50,7 +49,6 @@ pub use duplicates::{
 };
 pub use error::{Error, ErrorCode, Result};
 pub use event::Event;
-pub use event_key::EventKey;
 pub use flat_result::FlatLayout;
 pub use generated_id::{GENERATED_ID_COLUMN, GeneratedId, SourceId};
 pub use hash_range::HashRange;

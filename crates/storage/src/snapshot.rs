@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use userseq_model::{EventBatch, HashRange, IdentityPrecision, Property, Schema, Sequence};
+use userseq_model::{EventBatch, HashRange, IdentityRules, Property, Schema, Sequence};
 
 use crate::build::{BuildPlan, read_batches};
 use crate::mask::Mask;
@@ -14,8 +14,6 @@ pub struct RunView {
     pub(crate) run: Arc<Run>,
     pub(crate) hash_range: HashRange,
     pub(crate) mask: Option<Arc<Mask>>,
-    /// The rows of this origin and above are of commits after the snapshot. `mask` hides them too.
-    pub(crate) first_hidden_origin: Option<usize>,
 }
 
 impl RunView {
@@ -105,15 +103,7 @@ impl Snapshot {
     pub fn from_batches(schema: &Schema, batches: &[EventBatch]) -> Result<Self> {
         let slices: Vec<Slice> = batches.chunks(1).map(Slice::from_batches).collect::<Result<_>>()?;
         let inputs = MergeInput::from_slices(&slices);
-        Self::from_plan(&BuildPlan::for_load(schema, IdentityPrecision::Exact, &inputs))
-    }
-
-    /// Builds an in-memory snapshot from `inputs`, read as live commits.
-    pub fn from_live_inputs(schema: &Schema, inputs: &[MergeInput]) -> Result<Self> {
-        Self::from_plan(&BuildPlan::for_live_commits(schema, IdentityPrecision::Exact, inputs))
-    }
-
-    fn from_plan(plan: &BuildPlan) -> Result<Self> {
+        let plan = BuildPlan::for_load(schema, IdentityRules::default(), &inputs);
         let runs = plan.build_runs(HashRange::FULL, &StoreOptions::default(), None)?;
         Ok(Self::new(Sequence(1), HashRange::FULL, runs.into_iter().map(|(view, _)| view).collect()))
     }

@@ -294,8 +294,8 @@ impl Node {
         self.commit_validated_load(load_id, options, || std::future::ready(Ok(()))).await
     }
 
-    /// Records what earlier releases did not record about the dataset of the open load `load_id`: for a replacement,
-    /// its latest timestamp. That waits for replicas, so it must not delay the base of a replacement.
+    /// If the open load `load_id` is a replacement, records the latest timestamp of its dataset, which earlier releases did
+    /// not. That waits for replicas, so it must not delay the base of the replacement.
     async fn upgrade_dataset_for_commit(&self, load_id: LoadId) -> Result<()> {
         let mut state = self.catalog().get_state();
         if !state.loads.contains_key(&load_id) {

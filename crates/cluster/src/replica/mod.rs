@@ -262,9 +262,7 @@ impl Replicas {
         let dataset_ids = [dataset_id, state.get_owner_id(dataset_id)];
         let pinned_sequences = dataset_ids.into_iter().filter_map(|id| self.pins.lock().find_oldest_sequence(id));
         let recorded_pins = dataset_ids.into_iter().flat_map(|id| state.iter_pins(id));
-        let scan_sequence = state.range_scans.get(&dataset_id).map(|scan| scan.last_sequence);
-        let scan_sequence = scan_sequence.filter(|sequence| purge::is_retention_allowed(self, dataset_id, *sequence));
-        let pinned_sequences = pinned_sequences.chain(recorded_pins.map(|(_, sequence)| sequence)).chain(scan_sequence);
+        let pinned_sequences = pinned_sequences.chain(recorded_pins.map(|(_, sequence)| sequence));
         pinned_sequences.chain(state.iter_replacement_bases(dataset_id)).fold(state.get_snapshot_floor(), Sequence::min)
     }
 

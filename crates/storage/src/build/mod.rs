@@ -217,9 +217,6 @@ impl<'a> BuildPlan<'a> {
         if let Some(counts) = counts {
             dropped_rows::add_counts(dropped_rows, &run.open_transient_reader(), counts)?;
         }
-        Ok(JobOutcome::Built(Some((
-            RunView { run, hash_range: job.get_hash_range(), mask: None, first_hidden_origin: None },
-            file,
-        ))))
+        Ok(JobOutcome::Built(Some((RunView { run, hash_range: job.get_hash_range(), mask: None }, file))))
     }
 }

@@ -75,7 +75,9 @@ impl OrderedRows {
         } else {
             writer.write_column(rows.iter().map(|&row| table.output_origins.map_origin(table.get_origin(row)).into()))
         };
-        let id_words = Vec::from_iter(rows.iter().map(|&row| table.event_ids[row as usize]));
+        let get_word =
+            |row: usize| table.compact_ids.get(row).copied().filter(|&word| word != 0).unwrap_or(table.event_ids[row]);
+        let id_words = Vec::from_iter(rows.iter().map(|&row| get_word(row as usize)));
         let event_ids = Pages::write_words(writer, id_words, &table.event_id_pool, table.id_encoding);
         RowColumns { timestamps, properties, origins, event_ids }
     }

@@ -11,6 +11,7 @@ use super::table::{Table, TableProperty};
 use super::users::User;
 use super::{BuildKind, BuildPlan};
 use crate::format::{CodeMap, Container};
+use crate::identity::RowReader;
 use crate::migration::occurrences;
 use crate::packed::Rows;
 use crate::{Block, Origins, PackedColumn, Result, RunView, Slice};
@@ -176,9 +177,18 @@ impl<'a> SourceReader<'a> {
         }
         rows.append_values(container.read_column(&columns.timestamps)?, &mut table.timestamps, identity);
         self.read_origins(group, &rows, first_row..end_row, &mut table.origins)?;
+        // The first new id may share the last entry of the pool.
+        let first_id_index = table.event_id_pool.get_generated_ids().len().saturating_sub(1);
         columns.event_ids.append_words(container, &rows, &mut table.event_ids, &mut table.event_id_pool)?;
         if self.kind != BuildKind::SliceMerge {
             upgrade_ids(table, first_row, self.kind, self.legacy_precision);
+        }
+        if self.kind == BuildKind::Load
+            && table.event_id_pool.get_generated_ids()[first_id_index..].iter().any(|id| id.source.is_migrated())
+        {
+            let (dictionaries, legacy_precision) = (self.source.dictionaries(), self.legacy_precision);
+            let reader = RowReader { container, dictionaries, columns, entry_offsets, type_codes, legacy_precision };
+            compact_ids(table, first_row, reader, rows.iter_indexes())?;
         }
         for descriptor in &columns.properties {
             let TableProperty { property, cells, .. } = &mut table.properties[self.table_indexes[descriptor.index]];
@@ -210,6 +220,24 @@ impl<'a> SourceReader<'a> {
         }
         Ok(())
     }
+}
+
+/// Finds the [compact ids](occurrences::compact_id) of the rows of `table` from `first_row` on, which are `rows` of `reader`.
+fn compact_ids(
+    table: &mut Table,
+    first_row: usize,
+    reader: RowReader,
+    rows: impl Iterator<Item = usize>,
+) -> Result<()> {
+    for (row, table_row) in rows.zip(first_row..) {
+        if let Some(id) = table.get_event_id(table_row as u32).to_generated().filter(|id| id.source.is_migrated())
+            && let Some(id) = occurrences::compact_id(id, reader, row)?
+        {
+            table.compact_ids.resize(table_row, 0);
+            table.compact_ids.push(table.event_id_pool.add(id.into()));
+        }
+    }
+    Ok(())
 }
 
 /// Upgrades the ids of earlier formats in the rows of `table` from `first_row` on.

@@ -44,6 +44,8 @@ pub(crate) struct Table {
     pub(super) output_origins: Origins,
     /// The words of `event_id_pool`.
     pub(super) event_ids: Vec<u64>,
+    /// For each row, a word that the output stores in place of that in `event_ids`, or 0. Rows past its end have none.
+    pub(super) compact_ids: Vec<u64>,
     pub(super) event_id_pool: IdPool,
     pub(super) id_encoding: IdEncoding,
     pub(super) properties: Vec<TableProperty>,
@@ -71,6 +73,7 @@ impl Table {
             origins: Vec::new(),
             output_origins: Origins::Stored,
             event_ids: Vec::new(),
+            compact_ids: Vec::new(),
             event_id_pool: IdPool::default(),
             id_encoding: IdEncoding::default(),
             properties: properties.iter().zip(value_counts).map(create_column).collect(),
@@ -104,6 +107,7 @@ impl Table {
         self.timestamps.clear();
         self.origins.clear();
         self.event_ids.clear();
+        self.compact_ids.clear();
         self.event_id_pool.clear();
         self.properties.iter_mut().for_each(|property| property.cells.clear());
     }

@@ -10,6 +10,7 @@ use userseq_model::{
 
 use super::{Matches, Side};
 use crate::format::{Cell, CodeSet, Layout, PropertyDescriptor};
+use crate::identity::RowReader;
 use crate::{IdBuffer, Result, Section, TextBuffer};
 
 /// The slots of rows are searched one by one if they are further apart than this on average.
@@ -112,7 +113,8 @@ impl<'a> RowCombiner<'a> {
                 entry_rows = offsets.get_offset_range(entry..entry + 1);
                 batch.user_ids.push(user_ids.get(user_indexes.get(entry) as usize).spell(&mut IdBuffer::default()));
             }
-            batch.event_ids.push(section.read_event_id(row)?.spell(&mut IdBuffer::default()));
+            let event_id = RowReader::from_section(section).expand_id(row, section.read_event_id(row)?)?;
+            batch.event_ids.push(event_id.spell(&mut IdBuffer::default()));
         }
         let mut add_column = |section: Section, descriptor: &PropertyDescriptor, cells: IndexedCells| {
             if !cells.is_empty() {

@@ -127,6 +127,12 @@ impl<'a> RowReader<'a> {
         Ok(occurrences::upgrade_id(id, self.legacy_precision.get_precision(self.get_event_type(row), timestamp)).into())
     }
 
+    /// Returns `id`, the stored id of `row`, as an export has it.
+    #[inline]
+    pub fn expand_id<'b>(&self, row: usize, id: StoredId<'b>) -> Result<StoredId<'b>> {
+        occurrences::expand_id(self.upgrade_id(row, id)?, |precision, hasher| self.hash_pairs(row, precision, hasher))
+    }
+
     fn read_value(&self, descriptor: &PropertyDescriptor, row: usize) -> Result<Option<StoredValue<'a>>> {
         descriptor.read_value(self.container, self.dictionaries, self.entry_offsets, row)
     }
@@ -206,9 +212,6 @@ impl<'a> IdentityReader<'a> {
     /// Returns the identity that `row`, whose stored id is `id`, has without a key.
     #[inline]
     pub fn convert_id(&self, row: usize, id: StoredId) -> Result<RowIdentity> {
-        let id = occurrences::expand_id(self.rows.upgrade_id(row, id)?, |precision, hasher| {
-            self.rows.hash_pairs(row, precision, hasher)
-        });
-        id.map(RowIdentity::from_id)
+        self.rows.expand_id(row, id).map(RowIdentity::from_id)
     }
 }

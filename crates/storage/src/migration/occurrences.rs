@@ -9,8 +9,8 @@
 
 use userseq_model::{GeneratedId, IdentityPrecision, SourceId};
 
-use crate::StoredId;
-use crate::identity::ValueHasher;
+use crate::identity::{RowReader, ValueHasher};
+use crate::{Result, StoredId};
 
 /// Marks an occurrence that a staged restore keeps. A load numbers the other rows of equal values from 0.
 const KEPT_OCCURRENCE_FLAG: u64 = 1 << 31;
@@ -53,11 +53,19 @@ pub(crate) fn get_precision(id: StoredId) -> IdentityPrecision {
     }
 }
 
-/// Returns what orders the generated ids of rows with equal values. It ignores the precision, in which replicas may differ
-/// for a row that has no seventh decimal place.
+/// Returns what orders the generated ids of rows with equal values. It ignores the form of a migrated source, in which replicas
+/// may differ.
 #[inline]
 pub(crate) fn get_tie_breaker(id: StoredId) -> Option<(u64, SourceId)> {
-    id.to_generated().map(|id| (id.number, if is_occurrence(id) { SourceId::UNASSIGNED } else { id.source }))
+    id.to_generated().map(|id| {
+        (id.number, if is_occurrence(id) || id.source.is_migrated() { SourceId::UNASSIGNED } else { id.source })
+    })
+}
+
+/// Reverses [`expand_id`] for `row`, which is from an export or a backup, unless its values differ from those of `id`.
+pub(crate) fn compact_id(id: GeneratedId, rows: RowReader, row: usize) -> Result<Option<GeneratedId>> {
+    let compact_id = upgrade_id(id, IdentityPrecision::Exact);
+    Ok((rows.expand_id(row, compact_id.into())? == id.into()).then_some(compact_id))
 }
 
 /// Replaces a reserved source of the upgraded `id` by its hash. `add_pairs` must add the name and then the value of each

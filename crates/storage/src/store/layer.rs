@@ -35,7 +35,7 @@ impl LayerRun {
     pub fn get_view(&self, sequence: Sequence) -> RunView {
         let mask = self.masks.iter().rfind(|(first_sequence, _)| *first_sequence <= sequence);
         let mask = mask.map(|(_, mask)| mask.clone());
-        RunView { run: self.run.clone(), hash_range: self.hash_range, mask, first_hidden_origin: None }
+        RunView { run: self.run.clone(), hash_range: self.hash_range, mask }
     }
 
     /// Like [`Self::get_view`], also hiding the rows whose origin is at least `first_hidden_origin`.
@@ -48,7 +48,7 @@ impl LayerRun {
             *cache = Some((sequence, Arc::new(mask)));
         }
         let mask = cache.as_ref().map(|(_, mask)| mask.clone());
-        Ok(RunView { mask, first_hidden_origin: Some(first_hidden_origin), ..view })
+        Ok(RunView { mask, ..view })
     }
 
     /// Estimates the number of (all, hidden) rows in the run's valid range.

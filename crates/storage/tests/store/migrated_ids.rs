@@ -1,12 +1,13 @@
 //! Logs and staged loads of formats 1 to 4, whose rows without an id are identified by their values and an occurrence.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use anyhow::Result;
 use userseq_model::{
-    Amount, Event, EventBatch, GeneratedId, IdentityPrecision, OwnedId, PrecisionMap, RoundedRanges, Value,
+    Amount, Event, EventBatch, GeneratedId, HashRange, IdentityPrecision, OwnedId, PrecisionMap, RoundedRanges, Value,
 };
-use userseq_storage::{MemoryDisk, MergeInput, Origins, Slice, Store};
+use userseq_storage::{MemoryDisk, MergeInput, Origins, Slice, Store, StoreOptions};
 
 use crate::compatibility::export_events;
 use crate::model::{DIRECTORY, create_full_schema, create_generated_id, open_store};
@@ -129,5 +130,19 @@ fn a_new_row_never_matches_a_migrated_one_by_its_values() -> Result<()> {
     events[0].event_id = create_generated_id(0, 0);
     commit_events(&store, &precision, false, &events)?;
     assert_eq!(export_events(&store)?.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn a_restore_keeps_the_ids_of_migrated_rows_without_storing_their_hashes() -> Result<()> {
+    let precision = PrecisionMap::default();
+    let load_events = |events: &[Event]| {
+        let store = Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, StoreOptions::default())?;
+        commit_events(&store, &precision, true, events)?;
+        anyhow::Ok((export_events(&store)?, store.statistics().disk_bytes))
+    };
+    let revenues = Vec::from_iter((0..1000).map(|index| index % 900));
+    let (exported, disk_bytes) = load_events(&create_old_events(&precision, ("bid", 0), &revenues))?;
+    assert_eq!(load_events(&[&exported[..], &exported].concat())?, (exported, disk_bytes));
     Ok(())
 }
