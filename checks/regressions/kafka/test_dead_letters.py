@@ -5,12 +5,12 @@ import subprocess
 from datetime import UTC, datetime, timedelta
 
 import polars as pl
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
 from support.harness import Cluster
 from support.kafka_broker import KafkaBroker, build_consume_command, consume_until_end, count_events
+
+EVENT_COUNT = 20_000
 
 
 def build_event(index):
@@ -118,7 +118,7 @@ def test_new_message_of_bot_is_stored():
         path = cluster.directory / "events.parquet"
         constants = {name: pl.lit(value) for name, value in event.items()}
         pl.select(**constants, url=pl.format(url_format, pl.int_range(event_count).hash())).write_parquet(path)
-        cluster.run_command("load", "ads", path, check=True)
+        cluster.run_command("load", "ads", path, "--append", check=True)
         broker.append_messages("events", 0, [{**event, "url": "/checkout"}])
         result = consume_until_end(cluster, broker.address, "--dead-letter-topic", "invalid")
         result.check_returncode()
@@ -133,32 +133,17 @@ def build_message(index):
     return message
 
 
-def test_only_refused_messages_of_two_naming_styles_become_dead_letters():
-    """Only the refused messages of two naming styles become dead letters.
-
-    Steps: load 100 events without an `event_id` from Parquet, with the timestamp property `received_at`. The topic
-    still has them as JSON, and then 900 new events. Every second message has `userId` in place of `user_id`. Run
-    `consume` with `--dead-letter-topic`.
-    """
-    loaded_count = 100
-    message_count = 1000
+def test_two_naming_styles_cause_no_dead_letters():
+    """Every second one of 20,000 messages has `userId` in place of `user_id`."""
     with Cluster(1) as cluster, KafkaBroker({"events": 1, "invalid": 1}) as broker:
-        path = cluster.directory / "history.parquet"
-        pq.write_table(pa.Table.from_pylist([build_event(index) for index in range(loaded_count)]), path)
-        cluster.run_command("load", "ads", path, check=True)
-        broker.append_messages("events", 0, [build_message(index) for index in range(message_count)])
+        cluster.run_checked_command("dataset", "put", "ads", "received_at=string")
+        for start in range(0, EVENT_COUNT, 1000):
+            broker.append_messages("events", 0, [build_message(index) for index in range(start, start + 1000)])
         consume_until_end(cluster, broker.address, "--dead-letter-topic", "invalid").check_returncode()
-        event_count, dead_letter_count = count_events(cluster), len(broker.list_messages("invalid"))
-        assert (event_count, dead_letter_count) == (message_count, loaded_count), (
-            f"expected {message_count} events and {loaded_count} dead letters, got {event_count} and {dead_letter_count}"
-        )
+        assert (count_events(cluster), broker.list_messages("invalid")) == (EVENT_COUNT, [])
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="`consume` treats a valid, new message as invalid if its filtered reload lookup exceeds 256 MiB",
-)
 def test_new_message_beside_many_similar_events_is_stored():
     """A new message beside many similar events is stored.
 
@@ -172,58 +157,19 @@ def test_new_message_beside_many_similar_events_is_stored():
         path = cluster.directory / "events.parquet"
         constants = {name: pl.lit(value) for name, value in event.items()}
         pl.select(**constants, url=pl.format(url_format, pl.int_range(event_count).hash())).write_parquet(path)
-        cluster.run_command("load", "ads", path, check=True)
+        cluster.run_command("load", "ads", path, "--append", check=True)
         broker.append_messages("events", 0, [{**event, "url": 101.0}])
         result = consume_until_end(cluster, broker.address, "--dead-letter-topic", "invalid")
         result.check_returncode()
-        is_stored = json.loads(result.stdout)["event_count"] == 1
-        assert is_stored or "cannot be checked for duplicates" in result.stderr, result.stderr
-        if not is_stored:
-            pytest.fail(f"the event is not stored: {result.stderr}")
-
-
-EVENT_COUNT = 20_000
-
-
-@pytest.mark.slow
-def test_overlap_with_load_does_not_stall_consumer():
-    """An overlap with a load does not stall a consumer.
-
-    Steps: load 20,000 events without an `event_id` from Parquet, with the timestamp property `received_at`. The topic
-    still has the same events as JSON, with `received_at` from `datetime.isoformat()`, and then one new event. Run
-    `consume` with `--dead-letter-topic`.
-    """
-    timeout_seconds = 20
-
-    def build_message(index):
-        event = build_event(index)
-        extra_fields = {}
-        return {**event, "received_at": event["received_at"].isoformat(), **extra_fields}
-
-    with Cluster(3) as cluster, KafkaBroker({"events": 1, "invalid": 1}) as broker:
-        path = cluster.directory / "history.parquet"
-        pq.write_table(pa.Table.from_pylist([build_event(index) for index in range(EVENT_COUNT)]), path)
-        cluster.run_command("load", "ads", path, check=True)
-        messages = [build_message(index) for index in range(EVENT_COUNT + 1)]
-        for start in range(0, len(messages), 1000):
-            broker.append_messages("events", 0, messages[start : start + 1000])
-        command = build_consume_command(cluster, broker.address, "--until-end", "--dead-letter-topic", "invalid")
-        try:
-            subprocess.run(command, capture_output=True, timeout=timeout_seconds, check=True)
-        except subprocess.TimeoutExpired:
-            offsets = cluster.request("GET", "/v1/datasets/ads/offsets/events")[1]
-            pytest.fail(f"after {timeout_seconds} s, {offsets} of {len(messages)} messages")
-        event_count = count_events(cluster)
-        assert event_count == len(messages), f"expected {len(messages)} events, got {event_count}"
-        assert len(broker.list_messages("invalid")) == EVENT_COUNT, f"expected {EVENT_COUNT} dead letters"
+        assert json.loads(result.stdout)["event_count"] == 1, f"the event is not stored: {result.stderr}"
 
 
 @pytest.mark.slow
 def test_refused_column_does_not_stall_consumer():
     """A refused column does not stall a consumer.
 
-    Steps: the column `cost ($)` has filled the property `cost`. Of 20,000 messages, every tenth has `cost (%)`. Run
-    `consume` with `--dead-letter-topic`.
+    Steps: the column `cost ($)` has filled the property `cost`. Of 20,000 messages, which have 4,096 sets of optional
+    fields, every tenth has `cost (%)`. Run `consume` with `--dead-letter-topic`.
     """
     message_count = 20_000
     timeout_seconds = 20
@@ -231,12 +177,13 @@ def test_refused_column_does_not_stall_consumer():
 
     def build_message(index):
         column = "cost (%)" if index in refused_indexes else "cost ($)"
-        return {"User ID": index, "Timestamp": 1793520000, "Event Type": "click", column: 5}
+        optional_fields = {f"flag_{bit}": 1 for bit in range(12) if index >> bit & 1}
+        return {"User ID": index, "Timestamp": 1793520000, "Event Type": "click", column: 5, **optional_fields}
 
     with Cluster(3) as cluster, KafkaBroker({"events": 1, "invalid": 1}) as broker:
         path = cluster.write_file("history.csv", "User ID,Timestamp,Event Type,cost ($)\nana,2026-11-01,click,5\n")
-        assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"cost": "integer"}})[0] == 200
-        cluster.run_command("load", "ads", path, check=True)
+        cluster.run_command("load", "ads", path, "--append", check=True)
+        cluster.run_checked_command("dataset", "put", "ads", *(f"flag_{bit}=integer" for bit in range(12)))
         for start in range(0, message_count, 1000):
             broker.append_messages("events", 0, [build_message(index) for index in range(start, start + 1000)])
         command = build_consume_command(cluster, broker.address, "--until-end", "--dead-letter-topic", "invalid")
@@ -261,7 +208,7 @@ def test_two_types_for_untyped_property_do_not_stop_consumer():
         first_file = cluster.write_file(
             "first.csv", f"user_id,timestamp,event_type,coupon\nana,2026-11-01T09:00:00Z,view,{''}\n"
         )
-        assert cluster.run_command("load", "ads", first_file).returncode == 0
+        assert cluster.run_command("load", "ads", first_file, "--append").returncode == 0
         events = [
             {
                 "user_id": f"user{index}",

@@ -27,80 +27,41 @@ def test_columns_of_message_do_not_depend_on_its_batch():
         assert row["sum"] == 0, f"no message has the column clicks, but its sum is {row['sum']}"
 
 
-def test_first_message_decides_column_of_property():
-    """The first message decides the column of a property.
-
-    Steps: declare `cost`. Consume a message with `Cost (€)` and, in the same batch, one with `Cost ($)`.
-    """
+@pytest.mark.parametrize("batch_size", [1, 4])
+@pytest.mark.parametrize("step", [1, -1])
+def test_only_alias_decides_punctuated_column(cluster, batch_size, step):
+    """`Cost (€)` is an alias of `cost`, and `Cost ($)` is none, in any order and batching."""
     event = {"userId": "ana", "timestamp": "2026-11-01", "eventType": "click"}
-    messages = [{**event, "Cost (€)": 5}, {**event, "Cost ($)": 7}]
-    with Cluster(1) as cluster, KafkaBroker({"events": 1, "invalid": 1}) as broker:
-        assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"cost": "decimal"}})[0] == 200
-        for batch in [messages]:
-            broker.append_messages("events", 0, batch)
+    messages = [event | field for field in [{"Cost (€)": 1}, {"COST": 20}, {"cost": 300}, {"Cost ($)": 4000}]][::step]
+    definition = {"properties": {"cost": "decimal"}, "parsing": {"aliases": {"Cost (€)": "cost"}}}
+    assert cluster.request("PUT", "/v1/datasets/ads", definition)[0] == 200
+    with KafkaBroker({"events": 1, "invalid": 1}) as broker:
+        for start in range(0, len(messages), batch_size):
+            broker.append_messages("events", 0, messages[start : start + batch_size])
             consume_until_end(cluster, broker.address, "--dead-letter-topic", "invalid").check_returncode()
-        [row] = cluster.query("ads", {"type": "count", "sum": "cost"})[1]["rows"]
-        assert row["sum"] == 5, f"the first message has the cost 5, but the sum is {row['sum']}"
+        assert [json.loads(value) for _, value, _ in broker.list_messages("invalid")] == [event | {"Cost ($)": 4000}]
+    assert count_events(cluster) == 3
+    assert cluster.query("ads", {"type": "count", "sum": "cost"})[1]["rows"][0]["sum"] == 321
 
 
-def test_feed_fills_property_with_and_without_its_sdk_prefix():
-    """A feed fills a property with and without its SDK prefix.
-
-    Steps: load a file with `userId` and `$os`. Consume messages that alternate between `$os` and `OS`.
-    """
+def test_feed_and_nightly_file_fill_property_with_and_without_its_sdk_prefix(cluster):
+    """A load with `$os` stores that alias. Messages then alternate between `$os` and `OS`, and a file has `OS`."""
     messages = [
         {"userId": user_id, "timestamp": "2026-11-01", "eventType": "view", column: "ios"}
         for user_id, column in enumerate(["$os", "OS"] * 5)
     ]
-    with Cluster(1) as cluster, KafkaBroker({"events": 1, "invalid": 1}) as broker:
-        path = cluster.write_file("history.csv", "userId,timestamp,eventType,$os\nana,2026-11-01,view,ios\n")
-        cluster.run_command("load", "ads", path).check_returncode()
+    path = cluster.write_file("history.csv", "userId,timestamp,eventType,$os\nana,2026-11-01,view,ios\n")
+    cluster.run_checked_command("load", "ads", path, "--append")
+    with KafkaBroker({"events": 1}) as broker:
         broker.append_messages("events", 0, messages)
-        consume_until_end(cluster, broker.address, "--dead-letter-topic", "invalid").check_returncode()
-        event_count = count_events(cluster) - 1
-        assert event_count == len(messages), f"{event_count} of {len(messages)} messages are stored"
+        consume_until_end(cluster, broker.address).check_returncode()
+    path = cluster.write_file("nightly.csv", "User ID,Timestamp,Event Type,OS\nben,2026-11-01,view,ios\n")
+    cluster.run_checked_command("load", "ads", path)
+    assert count_events(cluster) == 12
+    [row] = cluster.query("ads", {"type": "count", "breakdown": ["os"]})[1]["rows"]
+    assert row["group"] == ["ios"]
 
 
-def test_feed_does_not_merge_two_currencies_in_new_dataset():
-    """A feed does not merge two currencies in a new dataset.
-
-    Steps: declare `cost` in a new dataset. Consume a message with `userId` and `Cost ($)`, and then one with `Cost
-    (€)`.
-    """
-    with Cluster(1) as cluster, KafkaBroker({"events": 1}) as broker:
-        assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"cost": "decimal"}})[0] == 200
-        for user_id, column in enumerate(["Cost ($)", "Cost (€)"]):
-            event = {"userId": user_id, "timestamp": "2026-11-01", "eventType": "click", column: 5}
-            broker.append_messages("events", 0, [event])
-            consume_until_end(cluster, broker.address)
-        event_count = count_events(cluster)
-        assert event_count > 0
-        assert event_count == 1, "the property cost has the values of both Cost ($) and Cost (€)"
-
-
-def test_message_order_does_not_decide_punctuated_column():
-    """Message order does not decide a punctuated column.
-
-    Steps: declare `os` in a new dataset, and consume messages with `userId` that alternate between `os` and `$os`.
-    """
-    columns = ["os", "$os"] * 10
-    messages = [
-        {"userId": user_id, "timestamp": "2026-11-01", "eventType": "view", **values}
-        for user_id, values in enumerate([{}] * 100 + [{column: "ios"} for column in columns])
-    ]
-    with Cluster(1) as cluster, KafkaBroker({"events": 1, "invalid": 1}) as broker:
-        assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"os": "string"}})[0] == 200
-        broker.append_messages("events", 0, messages)
-        consume_until_end(cluster, broker.address, "--dead-letter-topic", "invalid").check_returncode()
-        event_count = count_events(cluster)
-        assert event_count == len(messages), f"{event_count} of {len(messages)} events are stored"
-
-
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason='In a Kafka message, the string "1.250" is a fraction although another message has "12.750.000" in that '
-    "property",
-)
 def test_thousands_separators_are_read_alike_in_every_message():
     """Thousands separators are read alike in every message.
 
@@ -110,28 +71,8 @@ def test_thousands_separators_are_read_alike_in_every_message():
     with Cluster(1) as cluster, KafkaBroker({"events": 1}) as broker:
         assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"price": "decimal"}})[0] == 200
         broker.append_messages("events", 0, [{**row, "price": price} for price in ("12.750.000", "1.250")])
-        options = []
-        command = build_consume_command(cluster, broker.address, "--until-end", *options)
+        command = build_consume_command(cluster, broker.address, "--until-end")
         result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
         query = {"type": "count", "breakdown": ["price"], "min_snapshot": json.loads(result.stdout)["sequence"]}
         prices = sorted(row["group"][0] for row in cluster.query("ads", query)[1]["rows"])
-        if prices != [1250, 12_750_000]:
-            pytest.fail(f"the prices are {prices}")
-
-
-def test_later_sdk_key_does_not_get_nightly_file_refused():
-    """A later SDK key does not get a nightly file refused.
-
-    Steps: declare `os`. Consume two messages with `userId` and `os`, and a third with `$os`. Load a file with `User ID`
-    and `OS`.
-    """
-    fields = {"timestamp": 1793520000, "event_type": "click"}
-    with Cluster(1) as cluster, KafkaBroker({"events": 1, "invalid": 1}) as broker:
-        assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {"os": "string"}})[0] == 200
-        messages = [{"userId": index, **fields, column: "iOS"} for index, column in enumerate(["os", "os", "$os"])]
-        for batch in [messages]:
-            broker.append_messages("events", 0, batch)
-            consume_until_end(cluster, broker.address, "--dead-letter-topic", "invalid").check_returncode()
-        path = cluster.write_file("nightly.csv", "User ID,Timestamp,Event Type,OS\n7,1793520000,click,iOS\n")
-        result = cluster.run_command("load", "ads", path)
-        assert result.returncode == 0, f"the load was refused: {result.stderr.strip()}"
+        assert prices == [1250, 12_750_000]

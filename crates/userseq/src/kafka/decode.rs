@@ -1,5 +1,6 @@
 //! Converts messages to events, and finds the invalid ones.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::Cursor;
 
@@ -7,7 +8,7 @@ use rdkafka::Message;
 use rdkafka::message::OwnedMessage;
 use serde::de::IgnoredAny;
 use userseq_formats::{Error, ReadOptions, read_stream};
-use userseq_model::{EventBatch, Schema};
+use userseq_model::{EventBatch, GeneratedId, Schema, SourceId};
 
 /// A message that is not an event of the dataset.
 pub(super) struct InvalidMessage<'a> {
@@ -35,7 +36,8 @@ pub(super) fn decode_messages<'a>(
     // Parsing many messages at once is far cheaper than one by one, so only a group that fails is halved.
     let mut pending_groups = Vec::from_iter((!messages.is_empty()).then_some(messages));
     while let Some(group) = pending_groups.pop() {
-        let outcome = parse_messages(group, options, &schema).and_then(|events| {
+        let outcome = parse_messages(group, options, &schema).and_then(|mut events| {
+            assign_generated_ids(&mut events, group)?;
             let mut widened_schema = schema.clone();
             let properties = events.iter().flat_map(EventBatch::iter_properties);
             widened_schema.widen(properties).map_err(|error| error.to_string())?;
@@ -54,6 +56,29 @@ pub(super) fn decode_messages<'a>(
         }
     }
     (batches, invalid_messages)
+}
+
+/// Identifies each row without an `event_id` by the topic, partition and offset of its message.
+fn assign_generated_ids(batches: &mut [EventBatch], mut messages: &[&OwnedMessage]) -> Result<(), String> {
+    let row_count: usize = batches.iter().map(EventBatch::len).sum();
+    // A message is one line, and so at most one row.
+    if row_count != messages.len() && row_count > 0 {
+        return Err(format!("{} messages have {row_count} rows", messages.len()));
+    }
+    let mut sources = BTreeMap::new();
+    for batch in batches {
+        let batch_messages = messages.split_off(..batch.len()).expect("each row has a message");
+        batch.event_ids.assign_missing(|row| {
+            let (message, partition) = (batch_messages[row], batch_messages[row].partition());
+            let hash_source =
+                || SourceId::from_parts(&[b"kafka", message.topic().as_bytes(), &partition.to_le_bytes()]);
+            GeneratedId {
+                source: *sources.entry(partition).or_insert_with(hash_source),
+                number: message.offset().cast_unsigned(),
+            }
+        });
+    }
+    Ok(())
 }
 
 /// Parses `messages` as a stream.

@@ -165,14 +165,16 @@ impl Worker {
             self.reject_messages(&invalid_messages, dead_letters).await?;
             let is_empty = batches.iter().all(EventBatch::is_empty);
             let Err(error) = self.commit_events(batches, ranges).await else { return Ok(true) };
-            let is_refusal = matches!(get_error_code(&error), Some(ErrorCode::InvalidRequest | ErrorCode::TooLarge));
-            if !is_refusal || is_empty {
+            let code = get_error_code(&error);
+            if is_empty || !matches!(code, Some(ErrorCode::InvalidRequest | ErrorCode::TooLarge | ErrorCode::Conflict))
+            {
                 return Err(error);
             }
-            // Another writer may have given a property its type meanwhile.
+            // Another writer may have stored the type of a property, or a parse setting, meanwhile.
             let current_schema = self.fetch_schema().await?;
             match messages {
                 _ if current_schema != schema => schema = current_schema,
+                _ if code == Some(ErrorCode::Conflict) => return Err(error),
                 [message] => {
                     self.reject_messages(&[InvalidMessage { message, reason: error.to_string() }], dead_letters).await?
                 }
