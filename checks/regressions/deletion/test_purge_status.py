@@ -157,10 +157,10 @@ def list_open_files_with_secret(cluster):
 
 
 @pytest.mark.extended
-def test_purge_covers_running_http_1_0_download():
-    """A purge covers a running HTTP/1.0 download.
+def test_purge_covers_running_download():
+    """A purge covers a running download.
 
-    Steps: start an export of 60 MB over HTTP/1.0, and read only its first bytes. Erase a user, and wait until the purge
+    Steps: start an export of 60 MB, and read only its first bytes. Erase a user, and wait until the purge
     is complete. Search the open files of the node's data directory for a value of that user.
     """
     purge_timeout_seconds = 150
@@ -171,7 +171,7 @@ def test_purge_covers_running_http_1_0_download():
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type,note\n" + "".join(rows))
         cluster.run_checked_command("load", "ads", path)
         with socket.create_connection(("127.0.0.1", cluster.first_port)) as connection:
-            connection.sendall(b"GET /v1/datasets/ads/export?format=csv HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n")
+            connection.sendall(b"GET /v1/datasets/ads/export?format=csv HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n")
             print(connection.recv(15))
             sequence = cluster.request("POST", "/v1/datasets/ads/deletions", {"user_ids": user_ids})[1]["sequence"]
             deadline = time.monotonic() + purge_timeout_seconds

@@ -19,38 +19,10 @@ from support.harness import Cluster, find_free_ports
 PATH = "/v1/datasets/ads"
 
 
-def test_large_http_1_0_download_completes():
-    """A large HTTP/1.0 download completes.
+def test_slow_download_completes():
+    """A slow download completes.
 
-    Steps: one node with `--memory-limit 512MiB` has events whose CSV export takes 39 MB. Request that export over
-    HTTP/1.0.
-    """
-    batch_count = 9
-    user_count = 10000
-    with Cluster(1, node_options=["--memory-limit", "512MiB"]) as cluster:
-        assert cluster.request("PUT", PATH, {"properties": {"url": "string"}})[0] == 200
-        for index in range(batch_count):
-            rows = (f"u{user},{1790000000 + index},click,{os.urandom(200).hex()}\n" for user in range(user_count))
-            body = "user_id,timestamp,event_type,url\n" + "".join(rows)
-            status, reply = cluster.request("POST", f"{PATH}/events", body, {"Content-Type": "text/csv"})
-            assert status == 200, reply
-        assert cluster.query("ads", {"type": "count", "min_snapshot": reply["sequence"]})[0] == 200
-        version = "1.0"
-        with socket.create_connection(("127.0.0.1", cluster.first_port), timeout=60) as connection:
-            connection.sendall(f"GET {PATH}/export?format=csv HTTP/{version}\r\nHost: localhost\r\n\r\n".encode())
-            response = http.client.HTTPResponse(connection)
-            response.begin()
-            content = response.read()
-        assert response.status == 200, f"the export over HTTP/{version} got {response.status} {content[:200]!r}"
-        row_count, event_count = len(content.splitlines()) - 1, batch_count * user_count
-        assert row_count == event_count, f"expected {event_count} rows, got {row_count}"
-
-
-@pytest.mark.extended
-def test_slow_http_1_0_download_completes():
-    """A slow HTTP/1.0 download completes.
-
-    Steps: one idle node has events whose CSV export takes 13 MB. Request that export over HTTP/1.0, read 2 KB every 0.1
+    Steps: one idle node has events whose CSV export takes 13 MB. Request that export, read 2 KB every 0.1
     s for 40 s, as a program that handles row after row does, and then read the rest at once.
     """
     batch_count = 3
@@ -66,8 +38,7 @@ def test_slow_http_1_0_download_completes():
             sequence = cluster.request("POST", f"{PATH}/events", body, {"Content-Type": "text/csv"})[1]["sequence"]
         assert cluster.query("ads", {"type": "count", "min_snapshot": sequence})[0] == 200
         with socket.create_connection(("127.0.0.1", urlsplit(cluster.urls[0]).port), timeout=60) as connection:
-            version = "1.0"
-            connection.sendall(f"GET {PATH}/export?format=csv HTTP/{version}\r\nHost: localhost\r\n\r\n".encode())
+            connection.sendall(f"GET {PATH}/export?format=csv HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
             response = http.client.HTTPResponse(connection)
             response.begin()
             assert response.status == 200
@@ -132,40 +103,6 @@ def test_stalled_download_releases_its_query_memory():
         )
 
 
-def request_export(cluster):
-    connection = socket.create_connection(("127.0.0.1", urlsplit(cluster.urls[0]).port), timeout=60)
-    connection.sendall(f"GET {PATH}/export?format=csv HTTP/1.0\r\nHost: localhost\r\n\r\n".encode())
-    return connection
-
-
-def read_response(connection):
-    with connection, connection.makefile("rb") as stream:
-        return stream.read()
-
-
-@pytest.mark.extended
-def test_stalled_http_1_0_download_does_not_block_others():
-    """A stalled HTTP/1.0 download does not block others.
-
-    Steps: one node with `--memory-limit 512MiB` has events whose CSV export takes 26 MB. Request that export over
-    HTTP/1.0 and read nothing. Repeat the export on other connections for 90 s.
-    """
-    retry_seconds = 90
-    with Cluster(1, node_options=["--memory-limit", "512MiB"]) as cluster:
-        assert cluster.request("PUT", PATH, {"properties": {"url": "string"}})[0] == 200
-        for index in range(6):
-            rows = "".join(f"u{user},{1790000000 + index},click,{os.urandom(200).hex()}\n" for user in range(10000))
-            body = "user_id,timestamp,event_type,url\n" + rows
-            sequence = cluster.request("POST", f"{PATH}/events", body, {"Content-Type": "text/csv"})[1]["sequence"]
-        assert cluster.query("ads", {"type": "count", "min_snapshot": sequence})[0] == 200
-        first_connection = request_export(cluster)
-        assert first_connection.recv(12) == b"HTTP/1.0 200"
-        deadline = time.monotonic() + retry_seconds
-        while not (response := read_response(request_export(cluster))).startswith(b"HTTP/1.0 200"):
-            assert time.monotonic() < deadline, f"after {retry_seconds} s the export still gets {response[-160:]}"
-            time.sleep(5)
-
-
 BYTES_PER_SECOND = 100_000
 THROTTLED_SECONDS = 45
 
@@ -218,10 +155,27 @@ class Http10Connection(http.client.HTTPConnection):
     _http_vsn, _http_vsn_str = 10, "HTTP/1.0"
 
 
-def test_failed_http_1_0_export_does_not_look_complete():
-    """A failed HTTP/1.0 export does not look complete.
+def test_only_streamed_responses_are_refused_over_http_1_0(cluster):
+    """HTTP/1.0 cannot mark the end of a body of unknown length."""
+    cluster.run_checked_command("dataset", "put", "ads")
+    query = json.dumps({"type": "count"})
+    for method, path, body, expected_status in [
+        ("GET", "/export?format=csv", None, 400),
+        ("POST", "/query?format=csv", query, 400),
+        ("POST", "/query", query, 200),
+        ("GET", "", None, 200),
+    ]:
+        connection = Http10Connection(cluster.urls[0].removeprefix("http://"), timeout=60)
+        connection.request(method, PATH + path, body, {"Host": "localhost"})
+        response = connection.getresponse()
+        assert response.status == expected_status and response.length is not None
+        assert (b"proxy_http_version 1.1" in response.read()) == (expected_status == 400)
 
-    Steps: request a CSV export over HTTP/1.0, read its first bytes, drop the dataset (any failure of the export will
+
+def test_failed_export_does_not_look_complete():
+    """A failed export does not look complete.
+
+    Steps: request a CSV export, read its first bytes, drop the dataset (any failure of the export will
     do), and read the rest.
     """
     event_count = 400_000
@@ -230,8 +184,7 @@ def test_failed_http_1_0_export_does_not_look_complete():
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type,page\n" + rows)
         result = cluster.run_command("load", "ads", path)
         assert result.returncode == 0, result.stderr
-        connection_class = Http10Connection
-        connection = connection_class(cluster.urls[0].removeprefix("http://"), timeout=90)
+        connection = http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=90)
         connection.request(
             "GET", "/v1/datasets/ads/export?format=csv", headers={"Host": f"127.0.0.1:{connection.port}"}
         )

@@ -84,6 +84,18 @@ impl BodyBudget {
         Ok(infer_schema_with_notes(&[input], schema)?.0)
     }
 
+    /// Returns [`Input::collect_type_evidence`] and [`Input::encode_survey`] of a request body.
+    pub fn collect_statistics(
+        &self,
+        bytes: Bytes,
+        format: Format,
+        options: &ReadOptions,
+    ) -> Result<(String, serde_json::Value)> {
+        let mut reservation = self.create_reservation();
+        let input = open_body(bytes, Some(format), options, &mut reservation)?;
+        Ok((input.collect_type_evidence()?, input.encode_survey()?))
+    }
+
     /// Like [`Self::read_body`], for the rows of a table whose key column is `key`. Returns them with `schema`, or else
     /// with the inferred one. Without a `format`, the content decides. For `key_type`, see
     /// [`ReadOptions::table_key_type`].

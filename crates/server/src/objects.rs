@@ -55,7 +55,7 @@ pub(crate) struct Requester<'a> {
 /// The allowed locations, each with a client of its bucket.
 pub(crate) struct ObjectReader {
     locations: Vec<(AllowedLocation, Bucket)>,
-    pub download_directory: PathBuf,
+    download_directory: PathBuf,
     disk_budget: DiskBudget,
 }
 

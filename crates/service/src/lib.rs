@@ -24,7 +24,9 @@ use userseq_cluster::{Node, NodeConfig};
 pub use userseq_model::{Principal, Role};
 use userseq_runtime::Environment;
 use userseq_storage::Disk;
-pub use write::{BatchRequest, RequestKey, TableRequest, WriteService};
+pub use write::{
+    BatchRequest, ColumnStatistics, InferenceOptions, InferredSchema, RequestKey, TableRequest, WriteService,
+};
 
 /// The tracing target of the audit log.
 pub const AUDIT_TARGET: &str = "userseq::audit";

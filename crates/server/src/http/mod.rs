@@ -15,6 +15,7 @@ mod export;
 mod extract;
 mod flat_results;
 mod identity;
+mod inference;
 mod loads;
 mod metrics;
 mod objects;
@@ -23,14 +24,13 @@ mod openapi;
 mod parse_settings;
 mod queries;
 mod reports;
-mod response_file;
 mod response_length;
 mod revocations;
 mod tables;
 
 use std::sync::Arc;
 
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
 use axum::{Json, Router};
 use tokio::sync::Semaphore;
@@ -41,11 +41,8 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::metrics::Metrics;
-use self::response_length::ResponseBudget;
 use crate::objects::ObjectReader;
 
-/// The memory for request bodies on a node without a memory limit.
-const DEFAULT_UPLOAD_BYTES: u64 = 2 << 30;
 /// One object per GiB of the memory limit is read at a time. Each takes about 300 MB.
 const MEMORY_BYTES_PER_OBJECT: u64 = 1 << 30;
 
@@ -57,7 +54,6 @@ pub(crate) struct Api {
     queries: Arc<QueryService>,
     writes: Arc<WriteService>,
     advertised_host: String,
-    buffered_responses: ResponseBudget,
     objects: ObjectReader,
     /// Bounds the objects that are downloaded or parsed at one time.
     object_slots: Semaphore,
@@ -78,7 +74,6 @@ impl Api {
     ) -> Arc<Self> {
         let max_object_count =
             config.memory_limit.map_or(usize::MAX, |limit| (limit / MEMORY_BYTES_PER_OBJECT) as usize);
-        let body_budget_bytes = config.memory_limit.map_or(DEFAULT_UPLOAD_BYTES, |limit| limit / 16) as usize;
         Arc::new(Self {
             environment,
             node,
@@ -86,7 +81,6 @@ impl Api {
             queries,
             writes,
             advertised_host: advertised_host.to_owned(),
-            buffered_responses: ResponseBudget::new(body_budget_bytes, objects.download_directory.clone()),
             objects,
             object_slots: Semaphore::new(config.thread_count.min(max_object_count).max(1)),
             metrics: Metrics::new(),
@@ -110,7 +104,7 @@ pub(crate) fn create_router(api: Arc<Api>, rpc: Rpc) -> Router {
         .route("/v1/openapi.json", get(|| async { document }))
         .method_not_allowed_fallback(error::reject_method)
         .fallback(error::reject_route)
-        .layer(from_fn_with_state(api.clone(), response_length::add_content_length))
+        .layer(from_fn(response_length::check_response_length))
         .layer(from_fn_with_state(api.clone(), audit::audit_request))
         .merge(
             health_routes.merge(userseq_workbench::create_router()).method_not_allowed_fallback(error::reject_method),
@@ -149,6 +143,8 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(events::commit_events))
         .routes(routes!(offsets::list_offsets))
         .routes(routes!(offsets::get_offsets))
+        .routes(routes!(inference::collect_statistics))
+        .routes(routes!(inference::infer_schema))
         .routes(routes!(loads::list_loads))
         .routes(routes!(loads::begin_load))
         .routes(routes!(loads::add_slice))

@@ -133,6 +133,8 @@ async fn each_route_requires_its_role_and_dataset() {
         ),
         (Role::Write, Method::PUT, "/v1/datasets/ads", ""),
         (Role::Write, Method::POST, "/v1/datasets/ads/events", ""),
+        (Role::Write, Method::POST, "/v1/datasets/ads/inference/statistics", ""),
+        (Role::Write, Method::POST, "/v1/datasets/ads/inference/schema", "[]"),
         (Role::Write, Method::POST, "/v1/datasets/ads/loads", ""),
         (Role::Write, Method::PUT, "/v1/datasets/ads/loads/99/parts/0/attempts/1/slices/0", ""),
         (Role::Write, Method::PUT, "/v1/datasets/ads/loads/99/parts/0", finished_part),

@@ -4,6 +4,7 @@ mod batches;
 mod definitions;
 mod deletions;
 mod identity;
+mod inference;
 mod load_columns;
 mod loads;
 mod new_columns;
@@ -22,6 +23,7 @@ use userseq_formats::BodyBudget;
 use userseq_runtime::Environment;
 
 pub use self::batches::BatchRequest;
+pub use self::inference::{ColumnStatistics, InferenceOptions, InferredSchema};
 pub use self::tables::TableRequest;
 use crate::upload::UploadBudget;
 
