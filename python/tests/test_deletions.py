@@ -41,7 +41,7 @@ def test_a_load_replaces_its_range_and_an_erasure_takes_a_matcher(client: Client
         return [row["group"][0] for row in client.query(dataset, Count(breakdown=["hour"])).rows]
 
     day = (date(2024, 3, 1), date(2024, 3, 2))
-    client.load(dataset, create_frame(-1, 0, 5, 24))
+    client.load(dataset, create_frame(-1, 0, 5, 24), append=True)
     with pytest.raises(RequestError, match="2024-03-02T00:00:00Z, but the load replaces"):
         client.load(dataset, create_frame(7, 24), replace_range=day)
     client.load(dataset, create_frame(7, 8), replace_range=day)

@@ -90,22 +90,3 @@ def test_the_final_error_names_every_node(proxy: Proxy) -> None:
     dead_url = f"http://127.0.0.1:{find_free_port()}"
     with pytest.raises(UnavailableError, match=f"{dead_url}.*{proxy.url}.*503"):
         Client([dead_url, proxy.url], retry_timeout=0).ingest("ads", FRAME)
-
-
-@pytest.mark.parametrize(("timeout_seconds", "expected_attempt_count"), [(0.0, 3), (3600.0, 1)])
-def test_only_a_commit_that_times_out_during_the_range_scan_is_repeated(
-    monkeypatch: pytest.MonkeyPatch, client: Client, timeout_seconds: float, expected_attempt_count: int
-) -> None:
-    attempts: list[str] = []
-
-    def send_request(method: str, path: str, **_: object) -> dict[str, object]:
-        if method == "GET":
-            return {"has_rounded_identities": True, **({"rounded_ranges": {}} if len(attempts) == 2 else {})}
-        attempts.append(path)
-        raise UnavailableError("no response")
-
-    monkeypatch.setattr("userseq.client.LOAD_COMMIT_TIMEOUT_SECONDS", timeout_seconds)
-    monkeypatch.setattr(client, "_request", send_request)
-    with pytest.raises(UnavailableError):
-        client._commit_load("ads", "commit")
-    assert len(attempts) == expected_attempt_count

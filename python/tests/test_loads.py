@@ -1,6 +1,5 @@
 """Loads that are empty, interrupted, repeated or cut into slices, against a real node."""
 
-import zlib
 from typing import Any
 
 import pandas as pd
@@ -8,8 +7,6 @@ import pyarrow as pa
 import pytest
 
 from userseq import Client, Count, RequestError, UnavailableError, _frames
-from userseq import client as client_module
-from userseq._fingerprints import fingerprint_table
 
 CLICKS = pd.DataFrame({"user_id": ["ana", "ben"], "timestamp": "2024-03-01T10:00:00Z", "event_type": "click"})
 DAY = ("2024-03-01", "2024-03-02")
@@ -81,31 +78,6 @@ def test_a_key_accepts_an_equal_frame(client: Client, dataset: str) -> None:
     assert client.load(dataset, equal_frame, idempotency_key="monday") == commit
 
 
-@pytest.mark.parametrize("replace_range", [None, DAY])
-def test_a_key_of_an_earlier_release_accepts_only_its_frame(
-    client: Client, dataset: str, monkeypatch: pytest.MonkeyPatch, replace_range: Any
-) -> None:
-    frame, options = CLICKS.assign(revenue=[1.5, None]), {"idempotency_key": "monday", "replace_range": replace_range}
-    with monkeypatch.context() as patch:
-        patch.setattr(client_module, "fingerprint_values", lambda table: fingerprint_table(table) % 2**32)
-        commit = client.load(dataset, frame, **options)
-    assert client.load(dataset, frame, **options) == commit
-    with pytest.raises(RequestError, match="use a new key"):
-        client.load(dataset, frame[:1], **options)
-
-
-@pytest.mark.parametrize("extra_columns", [{}, {"__index_level_0__": [7] * 600}])
-def test_a_key_of_an_earlier_release_covers_the_index_and_its_own_slices(
-    client: Client, dataset: str, monkeypatch: pytest.MonkeyPatch, extra_columns: dict[str, list[int]]
-) -> None:
-    monkeypatch.setattr(_frames, "MAX_SLICE_ROW_COUNT", 300)
-    table = pa.table({"user_id": range(600), "timestamp": [10**9] * 600, "event_type": ["buy"] * 600, **extra_columns})
-    with monkeypatch.context() as patch:
-        patch.setattr(client_module, "fingerprint_values", lambda _: zlib.crc32(_frames.encode_table(table)))
-        commit = client.load(dataset, table, idempotency_key="monday")
-    assert client.load(dataset, table, idempotency_key="monday") == commit
-
-
 def create_purchases(first_revenue: str, last_revenue: str) -> pa.Table:
     """Return a table whose halves each have one revenue."""
     revenues = [first_revenue, *[None] * 598, last_revenue]
@@ -114,29 +86,24 @@ def create_purchases(first_revenue: str, last_revenue: str) -> pa.Table:
 
 def test_all_slices_of_a_frame_settle_a_number(client: Client, dataset: str, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(_frames, "MAX_SLICE_ROW_COUNT", 300)
-    client.put_dataset(dataset, {"cost": "decimal"})
     cases = [
         (("1.250", "2.500,00"), 3750),
         (("2.500,00", "1.250"), 3750),
         (("1,250", "2.00"), 1252),
         (("1.250", "2.75"), 4),
     ]
-    for revenues, expected_sum in cases:
-        client.load(dataset, create_purchases(*revenues), replace_range=("2001-01-01", "2002-01-01"))
-        assert client.query(dataset, Count(sum="cost")).rows[0]["sum"] == expected_sum
-    with pytest.raises(RequestError, match="ambiguous"):
-        client.load(dataset, create_purchases("1.250", "2,500"))
+    for index, (revenues, expected_sum) in enumerate([*cases, (("1,25", "2.500,75"), 2502)]):
+        client.put_dataset(name := f"{dataset}_{index}", {"cost": "decimal"})
+        client.load(name, create_purchases(*revenues))
+        assert client.query(name, Count(sum="cost")).rows[0]["sum"] == expected_sum
 
 
 def test_slices_do_not_read_a_number_in_two_ways(client: Client, dataset: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    # The client of release 0.3.0 sends no survey.
-    monkeypatch.setattr(Client, "_survey_slices", lambda *_: None)
     monkeypatch.setattr(_frames, "MAX_SLICE_ROW_COUNT", 300)
     client.put_dataset(dataset, {"cost": "decimal"})
-    for revenues in [("1.250", "2.500,75"), ("2.500,75", "1.250")]:
-        with pytest.raises(RequestError, match=r'decimal point in column "cost".*convert'):
+    for revenues in [("1.25", "2.500,75"), ("2.500,75", "1.25")]:
+        with pytest.raises(RequestError, match="separator"):
             client.load(dataset, create_purchases(*revenues))
     assert count_events(client, dataset) == 0
-    for revenues, expected_sum in [(("1.250", "2.75"), 4), (("1,25", "2.500,75"), 2502)]:
-        client.load(dataset, create_purchases(*revenues), replace_range=("2001-01-01", "2002-01-01"))
-        assert client.query(dataset, Count(sum="cost")).rows[0]["sum"] == expected_sum
+    client.load(dataset, create_purchases("1.250", "2,500"))
+    assert client.query(dataset, Count(sum="cost")).rows[0]["sum"] == 2501.25

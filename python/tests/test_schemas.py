@@ -11,7 +11,7 @@ EVENT = {"user_id": "ana", "timestamp": datetime(2026, 11, 1, tzinfo=UTC), "even
 
 
 def test_new_columns_are_added_only_on_request_and_with_valid_rows(client: Client, dataset: str) -> None:
-    client.load(dataset, pd.DataFrame([EVENT]), event_order=["open", "click"])
+    client.load(dataset, pd.DataFrame([EVENT]), event_order=["open", "click"], append=True)
     with pytest.raises(RequestError, match="unknown column"):
         client.ingest(dataset, pd.DataFrame([EVENT | {"cost": 1.5}]))
     with pytest.raises(RequestError, match="never"):
@@ -31,5 +31,5 @@ def test_the_node_names_the_columns_of_a_load(client: Client, dataset: str) -> N
     client.load(dataset, pd.DataFrame([row]))
     client.load(dataset, pd.DataFrame([row]), add_columns=True)
     assert client.query(dataset, Count()).rows[0]["events"] == 1
-    client.load(dataset, pd.DataFrame([row | {"$os": "iPadOS", "os": "ios"}]), add_columns=True)
+    client.load(dataset, pd.DataFrame([row | {"User ID": "ben", "$os": "iPadOS", "os": "ios"}]), add_columns=True)
     assert list(client.get_dataset(dataset).properties) == ["ad_group", "cost", "$os", "os"]

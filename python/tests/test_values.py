@@ -21,7 +21,7 @@ def count_events(client: Client, dataset: str, events: Event | None = None, min_
 
 @pytest.mark.parametrize("event_id", [float("nan"), np.float32("nan"), pd.NA, None, ""])
 @pytest.mark.parametrize("name", ["event_id", "eventId"])
-def test_a_null_event_id_becomes_a_random_one(client: Client, dataset: str, name: str, event_id: Any) -> None:
+def test_a_null_event_id_is_no_id(client: Client, dataset: str, name: str, event_id: Any) -> None:
     client.put_dataset(dataset, {})
     with client.create_producer(dataset, batch_size=1) as producer:
         for value in [event_id, event_id, "e1", "e1"]:
@@ -33,7 +33,7 @@ def test_a_producer_spells_values_as_a_load_does(client: Client, dataset: str) -
     times = pd.to_datetime([None, "2024-02-01 10:00:00", "2024-02-01 10:00:00.250"], format="ISO8601")
     columns = {"zoned": times.tz_localize("Europe/Berlin"), "naive": times, "numpy": times.as_unit("ns").to_numpy()}
     prices = np.array([19.99, 0.1, np.nan], np.float32)
-    client.load(dataset, CLICKS.assign(**columns, price=prices))
+    client.load(dataset, CLICKS.assign(**columns, price=prices), append=True)
     query = Count(breakdown=["zoned", "naive"]), Count(breakdown=["numpy", "price"])
     expected = [[row | {"events": 2} for row in client.query(dataset, count).rows] for count in query]
     with client.create_producer(dataset) as producer:
@@ -46,7 +46,7 @@ def test_a_producer_spells_values_as_a_load_does(client: Client, dataset: str) -
 
 def test_a_midnight_without_a_zone_is_a_date_in_a_load_and_in_a_producer(client: Client, dataset: str) -> None:
     hours = pd.to_datetime(["2024-02-01 00:00", "2024-02-01 00:00", "2024-02-01 01:00"])
-    client.load(dataset, CLICKS.assign(hour=hours))
+    client.load(dataset, CLICKS.assign(hour=hours), append=True)
     with client.create_producer(dataset) as producer:
         producer.send(CLICK | {"hour": hours[0]})
         sequence = producer.flush()
@@ -80,8 +80,11 @@ def test_an_index_does_not_change_the_identity_of_events(client: Client, dataset
         client.load(dataset, CLICKS.set_axis(pd.RangeIndex(1, 4, name="event_id")))
     concatenated = pd.concat([CLICKS[2:], CLICKS[:2]], keys=["web", "app"])
     client.load(dataset, concatenated)
-    client.ingest(dataset, concatenated)
-    client.load(dataset, CLICKS)
+    client.load(dataset, concatenated.reset_index(drop=True))
+    client.put_dataset(live_dataset := f"{dataset}_live", {})
+    for frame in [concatenated, CLICKS]:
+        client.ingest(live_dataset, frame)
+    assert count_events(client, live_dataset) == 3
     assert (client.get_dataset(dataset).properties, count_events(client, dataset)) == ({}, 3)
     client.load(dataset, CLICKS.drop(columns="user_id").set_axis(pd.RangeIndex(1, 4, name="user_id")))
     assert {row["user_id"] for row in client.query(dataset, Users()).rows} == {"1", "2", "3", "ana", "ben", "cho"}
@@ -234,7 +237,11 @@ def test_a_copy_of_exported_events_has_their_ids_and_types(
 def test_a_producer_spells_durations_as_a_load_does(client: Client, dataset: str) -> None:
     durations = pd.to_timedelta(["90s", "0s", "-1.5s", "40 days 1us", "1ns", "-1us", None]).as_unit("ns")
     events = [CLICK | {"user_id": index} for index in range(len(durations))]
-    client.load(dataset, pd.DataFrame(events).assign(pandas=durations, numpy=durations, builtin=durations.floor("us")))
+    client.load(
+        dataset,
+        pd.DataFrame(events).assign(pandas=durations, numpy=durations, builtin=durations.floor("us")),
+        append=True,
+    )
     query = Count(breakdown=["pandas", "numpy", "builtin"])
     expected = [row | {"events": 2} for row in client.query(dataset, query).rows]
     with client.create_producer(dataset) as producer:
@@ -253,7 +260,7 @@ def test_a_duration_is_not_compared_as_text(duration: Any) -> None:
 
 def test_a_float16_has_one_value_in_loads_producers_and_conditions(client: Client, dataset: str) -> None:
     frame = CLICKS.assign(price=np.array([0.1, 2, 3], np.float16))
-    client.load(dataset, frame)
+    client.load(dataset, frame, append=True)
     prices, price = frame["price"][:1], Property("price")
     with client.create_producer(dataset) as producer:
         producer.send(CLICK | {"price": prices[0]})
@@ -277,8 +284,8 @@ def test_an_export_does_not_duplicate_a_copy_that_lost_its_ids(client: Client, d
         count_events(client, dataset, min_snapshot=producer.flush())
     events = client.read_events(dataset)
     assert client.load(dataset, events).replaced_count == 1
-    # Release 0.3.0 sent this table.
+    # Without the metadata of an export, `NA` is no id.
     client.load(f"{dataset}_copy", events.replace_schema_metadata())
     for write in [client.load, client.ingest]:
-        with pytest.raises(RequestError, match="would duplicate it"):
+        with pytest.raises(RequestError, match="ambiguous_identity"):
             write(f"{dataset}_copy", events)

@@ -33,7 +33,7 @@ def count_events(client: Client, dataset: str, min_snapshot: int | None = None) 
 
 
 def test_every_kind_of_frame_loads_the_same_events(client: Client, dataset: str) -> None:
-    client.load(dataset, pd.DataFrame(COLUMNS, index=[5, 3]).astype({"campaign": "category"}))
+    client.load(dataset, pd.DataFrame(COLUMNS, index=[5, 3]).astype({"campaign": "category"}), key="quantity")
     expected = {"revenue": "decimal", "quantity": "integer", "is_new": "boolean", "campaign": "string"}
     assert client.get_dataset(dataset).properties == expected
     assert client.get_dataset(dataset) in client.list_datasets()
@@ -51,6 +51,7 @@ def test_structs_flatten_and_an_empty_column_gets_its_type_later(client: Client,
 
 
 def test_a_repeated_key_returns_the_first_commit(client: Client, dataset: str) -> None:
+    client.put_dataset(dataset, {}, append=True)
     frame = pa.Table.from_pylist([CLICK])
     assert client.load(dataset, frame, idempotency_key="a") == client.load(dataset, frame, idempotency_key="a")
     assert client.ingest(dataset, frame, idempotency_key="b") == client.ingest(dataset, frame, idempotency_key="b")

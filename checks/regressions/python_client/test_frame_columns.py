@@ -38,7 +38,7 @@ def test_pandas_index_does_not_change_event_identity():
     concatenated = pd.concat([events[2:], events[:2]], keys=["web", "app"])
     frame_pairs = {
         "named_index": (events.set_axis(index), events.assign(event_id=list(index))),
-        "multi_index": (concatenated, events),
+        "multi_index": (concatenated, concatenated.reset_index(drop=True)),
     }
     with Cluster() as cluster, userseq.Client(cluster.urls) as client:
         event_counts = {}
@@ -88,7 +88,7 @@ def test_add_columns_does_not_duplicate_punctuated_column():
     )
     with Cluster(1) as cluster, userseq.Client(cluster.urls) as client:
         load_file(cluster, frame)
-        client.load("ads", frame, add_columns=True)
+        client.load("ads", frame, add_columns=True, key="cost")
         load_file(cluster, frame.assign(Timestamp="2026-11-02"))
         row = client.query("ads", userseq.Count(sum="cost")).rows[0]
         actual, expected = (list(client.get_dataset("ads").properties), row["events"], row["sum"]), (["cost"], 4, 24)
@@ -106,7 +106,7 @@ def test_add_columns_does_not_duplicate_matching_property():
         }
     )
     with Cluster() as cluster, userseq.Client(cluster.urls) as client:
-        client.load("ads", events)
+        client.load("ads", events, key="ad_group")
         client.load("ads", events.rename(columns={"ad_group": "Ad Group"}), add_columns=True)
         property_names = list(client.get_dataset("ads").properties)
         event_count = client.query("ads", userseq.Count()).rows[0]["events"]

@@ -77,7 +77,7 @@ def test_load_does_not_repeat_text_of_struct():
     )
     frame = frame.with_columns(properties=pl.struct("url")).drop("url")
     with Cluster(1) as cluster, Client(cluster.urls) as client:
-        client.put_dataset("ads", {"properties.url": "string"})
+        client.put_dataset("ads", {"properties.url": "string"}, append=True)
         problems = []
         for write, rows in [(client.load, frame), (client.ingest, frame.head(batch_row_count))]:
             try:

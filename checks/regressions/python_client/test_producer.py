@@ -227,7 +227,7 @@ def test_producer_spells_durations_like_load():
     event = {"timestamp": "2026-11-01T10:00:00Z", "event_type": "video", "watch_time": watch_time}
     with Cluster(1) as cluster, Client(cluster.urls) as client:
         try:
-            client.load("ads", pa.Table.from_pylist([{**event, "user_id": "ana"}]))
+            client.load("ads", pa.Table.from_pylist([{**event, "user_id": "ana"}]), append=True)
             with client.create_producer("ads") as producer:
                 producer.send({**event, "user_id": "ben"})
                 sequence = producer.flush()

@@ -1,6 +1,7 @@
 """Client for userseq: exact funnels, retention, paths and attribution over per-user event sequences."""
 
-from userseq.client import Client, Commit, Dataset, Report, Table
+from userseq.client import Client
+from userseq.datasets import Commit, Dataset, ParseOptions, Report, Table
 from userseq.errors import DeliveryError, RequestError, TruncatedResultError, UnavailableError, UserseqError
 from userseq.matchers import Buckets, Condition, Event, Exclusion, Extract, Property, Step, Touch, UserFilter
 from userseq.producer import Producer
@@ -34,6 +35,7 @@ __all__ = [
     "Frequency",
     "Funnel",
     "HoldConstant",
+    "ParseOptions",
     "Paths",
     "PositionWeights",
     "Producer",

@@ -1,27 +1,18 @@
 """Encodes the single events of a producer, with the values that a load of the same rows would store."""
 
-import uuid
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from datetime import UTC, datetime, time, timedelta
 from typing import Any
 
-from userseq._frames import _fold_name
 from userseq._json import convert_to_builtin, encode_json
 
-
-def is_event_id_name(name: object) -> bool:
-    return _fold_name(str(name)) == "eventid"
+GENERATED_ID_COLUMN = "_generated_id"
 
 
-def encode_event(event: Mapping[str, Any], has_event_id_property: Callable[[], bool]) -> str:
-    """Return `event` as a line of NDJSON. It gets a random `event_id` if its own is absent, null or empty.
-
-    A name such as `eventId` is the id, unless `has_event_id_property` returns true.
-    """
+def encode_event(event: Mapping[str, Any], generated_id: str) -> str:
+    """Return `event` as a line of NDJSON, with `generated_id` unless it has one. A node ignores that beside an id."""
     fields = _convert_timestamps({**event})
-    similar_names = (name for name in fields if is_event_id_name(name) and not has_event_id_property())
-    event_id = fields.pop("event_id" if "event_id" in fields else next(similar_names, None), None)
-    return encode_json({**fields, "event_id": uuid.uuid4() if event_id in (None, "") else event_id})
+    return encode_json({**fields, GENERATED_ID_COLUMN: fields.get(GENERATED_ID_COLUMN) or generated_id})
 
 
 def _convert_timestamps(value: Any) -> Any:

@@ -1,18 +1,14 @@
 """Hashes the values of a frame, so that equal frames have one fingerprint however Arrow lays them out."""
 
 import hashlib
-import zlib
 from collections.abc import Iterator
 
 import pyarrow as pa
 
-from userseq._frames import _get_storage, _is_extension, _trim_dictionary, encode_table
+from userseq._frames import _get_storage, _is_extension, _trim_dictionary
 
 # Bounds the memory of the copies that are hashed.
 BLOCK_ROW_COUNT = 1 << 16
-# The limits by which release 0.3.0 sliced a table. Its fingerprint depends on them.
-LEGACY_SLICE_BYTES = 32 << 20
-LEGACY_SLICE_CELL_COUNT = 8 << 20
 
 
 def fingerprint_values(table: pa.Table) -> int:
@@ -24,28 +20,6 @@ def fingerprint_values(table: pa.Table) -> int:
                 hasher.update(len(content).to_bytes(8, "little"))
                 hasher.update(content)
     return int.from_bytes(hasher.digest()[:8], "big")
-
-
-def fingerprint_table(table: pa.Table) -> int:
-    """Return a 64-bit hash of the buffers of a result of `read_frame`. Releases up to 0.3.0 sent its low 32 bits."""
-    fields = [
-        field.with_type(pa.large_string()) if pa.types.is_string_view(field.type) else field for field in table.schema
-    ]
-    checksum, hasher = 0, hashlib.sha256()
-    for rows in _split_legacy_table(table.cast(pa.schema(fields)).replace_schema_metadata()):
-        body = encode_table(rows.combine_chunks())
-        checksum = zlib.crc32(body, checksum)
-        hasher.update(body)
-    return int.from_bytes(hasher.digest()[:4], "big") << 32 | checksum
-
-
-def _split_legacy_table(table: pa.Table) -> Iterator[pa.Table]:
-    is_small = table.nbytes <= LEGACY_SLICE_BYTES and table.num_rows * table.num_columns <= LEGACY_SLICE_CELL_COUNT
-    if is_small or table.num_rows <= 256:
-        yield table
-    else:
-        yield from _split_legacy_table(table.slice(0, table.num_rows // 2))
-        yield from _split_legacy_table(table.slice(table.num_rows // 2))
 
 
 def _encode_values(column: pa.ChunkedArray) -> Iterator[bytes | pa.Buffer]:

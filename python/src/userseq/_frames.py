@@ -1,16 +1,12 @@
-"""Encodes data frames as Arrow streams. The server validates and converts their values."""
+"""Encodes data frames as Arrow streams. A node infers their types, and validates and converts their values."""
 
 import contextlib
-import json
 import re
 import weakref
 from collections.abc import Container, Iterator, Sequence
-from typing import Literal, Protocol, TypeAlias
+from typing import Protocol
 
 import pyarrow as pa
-import pyarrow.compute as pc
-
-PropertyType: TypeAlias = Literal["string", "integer", "decimal", "boolean", "unknown"]
 
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 # Well below the server's limits on one request body.
@@ -20,16 +16,10 @@ MAX_SLICE_CELL_COUNT = 8 << 20
 MAX_SLICE_ROW_COUNT = 1_000_000
 # Each chunk is written with a header and padding, which `Table.nbytes` omits.
 MAX_CHUNK_COUNT = 64
-KEY_COLUMNS = ("user_id", "timestamp", "event_type", "event_id")
-IGNORED_COLUMNS = ("_occurrence",)
-EVENT_ORDER_KEY = b"userseq.event_order"
-ROUNDED_RANGES_KEY = b"userseq.rounded_ranges"
-# What an export records while the ranges of its dataset are unknown.
-UNBOUNDED_RANGE = [-(1 << 63), (1 << 63) - 1]
+EXPORT_METADATA_PREFIX = b"userseq."
 
 # A second read of one of these would return only the rows that the first one left, usually none.
 _used_readers: weakref.WeakSet[object] = weakref.WeakSet()
-SURVEY_KEY = b"userseq.survey"
 
 
 class DataFrame(Protocol):
@@ -39,11 +29,7 @@ class DataFrame(Protocol):
 
 
 def convert_to_table(frame: DataFrame) -> pa.Table:
-    return remove_views(read_frame(frame))
-
-
-def read_frame(frame: DataFrame) -> pa.Table:
-    """Return the columns that `frame` exports, unchanged. A stream can be read only once."""
+    """Return the columns that `frame` exports. A stream can be read only once."""
     if isinstance(frame, pa.RecordBatchReader | Iterator):
         if frame in _used_readers:
             raise ValueError("an earlier call has read this stream; pass a new one, or a table")
@@ -55,11 +41,7 @@ def read_frame(frame: DataFrame) -> pa.Table:
     if not hasattr(frame, "index"):
         # Only in a pandas frame itself does this describe the rows: an Arrow table keeps it when it is sorted.
         metadata.pop(b"pandas", None)
-    return table.replace_schema_metadata(metadata)
-
-
-def remove_views(table: pa.Table) -> pa.Table:
-    return table.cast(pa.schema(map(_replace_view_types, table.schema), table.schema.metadata))
+    return table.cast(pa.schema(map(_replace_view_types, table.schema))).replace_schema_metadata(metadata)
 
 
 def _replace_view_types(field: pa.Field) -> pa.Field:
@@ -98,59 +80,21 @@ def convert_index(table: pa.Table, required_columns: Sequence[str], properties: 
     """Return `table` without pandas metadata, and without unnamed index levels that are not among `properties`.
 
     A named `RangeIndex` becomes a column if it is one of `required_columns`. Any other may be data or only row numbers,
-    which changes the identity of the events, so it raises `ValueError`.
+    so it raises `ValueError`.
     """
     for name, values in list_named_ranges(table).items():
         if _fold_name(name) not in map(_fold_name, required_columns):
             raise ValueError(
                 f"the frame has the RangeIndex {name!r}; call reset_index() to write it as a column, or "
-                "reset_index(drop=True) to omit it, as release 0.3.0 did"
+                "reset_index(drop=True) to omit it"
             )
         table = table.append_column(name, pa.array(values, pa.int64()))
     unused_columns = [name for name in list_unnamed_index_columns(table) if name not in properties]
-    # By this key a node recognizes an export, in which an id such as `NA` is text.
-    metadata = {key: value for key, value in (table.schema.metadata or {}).items() if key == EVENT_ORDER_KEY}
-    return table.drop_columns(unused_columns).replace_schema_metadata(metadata or None)
-
-
-def read_event_order(table: pa.Table) -> list[str] | None:
-    """Return the `event_order` that an export records in `table`."""
-    text = (table.schema.metadata or {}).get(EVENT_ORDER_KEY)
-    return None if text is None else list(json.loads(text))
-
-
-def read_rounded_ranges(table: pa.Table) -> bytes | None:
-    """Return the JSON of the rounded ranges that an export records in `table`, if it knew them.
-
-    A table keeps its metadata when rows are appended. The result is therefore `None` if any number has over six places,
-    since the ranges could merge distinct events.
-    """
-    text: bytes = (table.schema.metadata or {}).get(ROUNDED_RANGES_KEY, b"{}")
-    ranges_by_type = json.loads(text)
-    if not ranges_by_type or [UNBOUNDED_RANGE] in ranges_by_type.values():
-        return None
-    for column in flatten_table(table).columns:
-        values = column.cast(column.type.value_type) if pa.types.is_dictionary(column.type) else column
-        has_fractions = pa.types.is_floating(values.type) or pa.types.is_decimal(values.type)
-        try:
-            if has_fractions and not pc.round(values, 6).equals(values):
-                return None
-        except pa.ArrowException:
-            return None
-    return text
-
-
-def infer_properties(table: pa.Table, key_columns: Sequence[str] = KEY_COLUMNS) -> dict[str, PropertyType]:
-    # An export declares the types of its dataset. Other writers give an empty column an arbitrary type.
-    is_export = read_event_order(table) is not None
-    table = flatten_table(table)
-    # The server also reads `User ID` as `user_id`, unless the frame has both.
-    absent_keys = {_fold_name(name) for name in key_columns if name not in table.schema.names}
-    return {
-        field.name: "unknown" if column.null_count == len(column) and not is_export else _infer_column_type(column)
-        for field, column in zip(table.schema, table.columns, strict=True)
-        if field.name not in (*key_columns, *IGNORED_COLUMNS) and _fold_name(field.name) not in absent_keys
+    # An export records the event order and the parse settings of its dataset.
+    metadata = {
+        key: value for key, value in (table.schema.metadata or {}).items() if key.startswith(EXPORT_METADATA_PREFIX)
     }
+    return table.drop_columns(unused_columns).replace_schema_metadata(metadata or None)
 
 
 def flatten_table(table: pa.Table) -> pa.Table:
@@ -175,34 +119,8 @@ def _fold_name(name: str) -> str:
     return re.sub(r"[\s_-]", "", name.lower())
 
 
-def _infer_column_type(column: pa.ChunkedArray) -> PropertyType:
-    """Integers beyond the signed 64-bit range, such as hashes, are text, as in a file."""
-    property_type = _infer_property_type(column.type)
-    value_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
-    if property_type == "integer" and (value_type == pa.uint64() or value_type.bit_width > 64):
-        try:
-            column.cast(pa.int64())
-        except pa.ArrowInvalid:
-            return "string"
-    return property_type
-
-
-def _infer_property_type(column_type: pa.DataType) -> PropertyType:
-    if pa.types.is_dictionary(column_type):
-        return _infer_property_type(column_type.value_type)
-    if pa.types.is_null(column_type):
-        return "unknown"
-    if pa.types.is_boolean(column_type):
-        return "boolean"
-    if pa.types.is_integer(column_type) or (pa.types.is_decimal(column_type) and column_type.scale == 0):
-        return "integer"
-    return "decimal" if pa.types.is_floating(column_type) or pa.types.is_decimal(column_type) else "string"
-
-
-def encode_table(table: pa.Table, survey: str | None = None) -> bytes:
-    """Return `table` as an Arrow stream. A node settles its ambiguous text by `survey` too."""
-    if survey is not None:
-        table = table.replace_schema_metadata({**(table.schema.metadata or {}), SURVEY_KEY: survey})
+def encode_table(table: pa.Table) -> bytes:
+    """Return `table` as an Arrow stream."""
     if any(column.num_chunks > MAX_CHUNK_COUNT for column in table.columns):
         # Arrow cannot join dictionaries that have nulls, or together more entries than their index type holds.
         with contextlib.suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
@@ -213,15 +131,19 @@ def encode_table(table: pa.Table, survey: str | None = None) -> bytes:
     return bytes(sink.getvalue())
 
 
-def split_table(table: pa.Table, first_row: int = 0, divisor: int = 1) -> Iterator[tuple[int, pa.Table]]:
-    """Yield slices that each fit one request, with the index of their first row. `divisor` shortens them."""
+def fits_one_slice(table: pa.Table) -> bool:
     is_small = table.nbytes <= MAX_SLICE_BYTES and table.num_rows * table.num_columns <= MAX_SLICE_CELL_COUNT
+    return bool((is_small and table.num_rows <= MAX_SLICE_ROW_COUNT) or table.num_rows <= 256)
+
+
+def split_table(table: pa.Table, first_row: int = 0) -> Iterator[tuple[int, pa.Table]]:
+    """Yield slices that each fit one request, with the index of their first row."""
     middle = table.num_rows // 2
-    if (is_small and table.num_rows * divisor <= MAX_SLICE_ROW_COUNT) or table.num_rows <= 256:
+    if fits_one_slice(table):
         yield first_row, table
     else:
-        yield from split_table(_trim_dictionaries(table.slice(0, middle)), first_row, divisor)
-        yield from split_table(_trim_dictionaries(table.slice(middle)), first_row + middle, divisor)
+        yield from split_table(_trim_dictionaries(table.slice(0, middle)), first_row)
+        yield from split_table(_trim_dictionaries(table.slice(middle)), first_row + middle)
 
 
 def _trim_dictionaries(table: pa.Table) -> pa.Table:

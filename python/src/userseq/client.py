@@ -1,85 +1,42 @@
 """The client of a cluster."""
 
 import contextlib
-import functools
+import json
+import logging
 import os
 import re
 import secrets
-import time
 import uuid
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, fields
+from dataclasses import fields
 from datetime import timedelta
 from http import HTTPStatus
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, Unpack
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 
 from userseq import _frames
-from userseq._events import is_event_id_name
-from userseq._fingerprints import fingerprint_table, fingerprint_values
-from userseq._frames import DataFrame, PropertyType
+from userseq._fingerprints import fingerprint_values
+from userseq._frames import DataFrame
 from userseq._json import convert_to_fields, encode_json, list_items
 from userseq._transport import Transport
+from userseq.datasets import Commit, Dataset, ParseOptions, PropertyType, Report, Table
 from userseq.errors import RequestError, UnavailableError, UserseqError
 from userseq.matchers import Event, Instant
 from userseq.producer import Producer
 from userseq.queries import Count, Query
 from userseq.result import Result
 
-_SLICE_DIVISORS = (1, 8, 64)
+# Marks a key that only covers the retries of one call, and so is no part of the identity of events.
+RETRY_KEY_PREFIX = "retry-"
 # A commit returns only when the replicas have sorted the whole load.
 LOAD_COMMIT_TIMEOUT_SECONDS = 3600.0
 # The replicas get this long to find the events of a deletion before it commits.
 DELETION_TIMEOUT_SECONDS = 120.0
 DEFAULT_QUERY_TIMEOUT_SECONDS = 60.0
 UNIT_SECONDS = {"us": 1e-6, "ms": 1e-3, "s": 1, "m": 60, "h": 3600, "d": 86400}
-
-
-@dataclass(frozen=True)
-class Commit:
-    """The acknowledgement of a write. `event_count` counts all its rows, and the other counts say what became of them.
-
-    A live batch has only `conflict_count`. `conflict` names two rows of a load that conflict.
-    """
-
-    sequence: int
-    event_count: int
-    conflict_count: int = 0
-    inserted_count: int | None = None
-    replaced_count: int | None = None
-    duplicate_count: int | None = None
-    conflict: str | None = None
-
-
-@dataclass(frozen=True)
-class Dataset:
-    name: str
-    properties: dict[str, PropertyType]
-    event_order: list[str]
-    time_to_live: timedelta | None = None
-
-
-@dataclass(frozen=True)
-class Table:
-    """A lookup table, or with the key `user_id` a user table or an audience."""
-
-    name: str
-    key: str
-    columns: dict[str, PropertyType]
-    row_count: int
-
-
-@dataclass(frozen=True)
-class Report:
-    """A saved query."""
-
-    name: str
-    owner: str
-    query: dict[str, Any]
-    has_link: bool
 
 
 class Client:
@@ -109,6 +66,7 @@ class Client:
         self._request_timeout = request_timeout
         # The sequence of this client's last `load`, `ingest` or `erase_users`, per dataset.
         self._written_sequences: dict[str, int] = {}
+        self._warned_datasets: set[str] = set()
 
     def __enter__(self) -> Self:
         return self
@@ -129,12 +87,32 @@ class Client:
         return _parse_dataset(self._request("GET", _get_path(dataset)))
 
     def put_dataset(
-        self, dataset: str, properties: Mapping[str, PropertyType], *, event_order: Sequence[str] | None = None
+        self,
+        dataset: str,
+        properties: Mapping[str, PropertyType],
+        *,
+        event_order: Sequence[str] | None = None,
+        key: str | Sequence[str] | None = None,
+        append: bool | None = None,
     ) -> Dataset:
-        """Create the dataset, or add properties to it."""
-        body = {"properties": properties} | ({} if event_order is None else {"event_order": event_order})
-        headers = _build_key_header(None)
-        return _parse_dataset(self._request("PUT", _get_path(dataset), encode_json(body).encode(), headers=headers))
+        """Create the dataset, or add properties to it. `key` and `append` are as for `declare_identity`."""
+        body = encode_json({"properties": properties, **_build_definition(event_order, key, append)}).encode()
+        return _parse_dataset(self._request("PUT", _get_path(dataset), body, headers=_build_key_header(None)))
+
+    def declare_identity(
+        self, dataset: str, *, key: str | Sequence[str] | None = None, append: bool | None = None
+    ) -> Dataset:
+        """Declare how rows without `event_id` are identified, so that a feed and its files may overlap.
+
+        The properties in `key` take the place of `event_id`. With `append`, every row without an id or a key counts.
+        """
+        self._request("PUT", _get_path(dataset, "identity"), encode_json(_build_identity(key, append)).encode())
+        return self.get_dataset(dataset)
+
+    def update_parse_settings(self, dataset: str, changes: Mapping[str, Any]) -> Dataset:
+        """Merge `changes` into `Dataset.parse_settings`; `None` removes a setting. Stored events do not change."""
+        self._request("PATCH", _get_path(dataset, "parsing"), json.dumps(changes).encode())
+        return self.get_dataset(dataset)
 
     def query(self, dataset: str, query: Query | Mapping[str, Any]) -> Result:
         """Run `query`. Unless it names a snapshot, it sees every commit that this client has waited for."""
@@ -146,16 +124,22 @@ class Client:
         return Result(fields, response)
 
     def ingest(
-        self, dataset: str, frame: DataFrame, *, idempotency_key: str | None = None, add_columns: bool = False
+        self,
+        dataset: str,
+        frame: DataFrame,
+        *,
+        idempotency_key: str | None = None,
+        add_columns: bool = False,
+        **parse_options: Unpack[ParseOptions],
     ) -> Commit:
         """Commit `frame` as one live batch, which never replaces an event that the dataset has.
 
         With `add_columns`, the columns that the dataset lacks become properties.
         """
         body = _frames.encode_table(self._convert_index(dataset, _frames.convert_to_table(frame)))
-        return self._record_commit(
-            dataset, self._send_batch(dataset, body, _frames.ARROW_CONTENT_TYPE, add_columns, idempotency_key)
-        )
+        parameters = {"add_columns": add_columns, **_check_options(parse_options)}
+        commit = self._send_batch(dataset, body, _frames.ARROW_CONTENT_TYPE, parameters, idempotency_key)
+        return self._record_commit(dataset, commit)
 
     def load(
         self,
@@ -167,6 +151,9 @@ class Client:
         replace_range: tuple[Instant, Instant] | None = None,
         add_columns: bool = False,
         event_order: Sequence[str] | None = None,
+        key: str | Sequence[str] | None = None,
+        append: bool | None = None,
+        **parse_options: Unpack[ParseOptions],
     ) -> Commit:
         """Commit `frame` as one atomic bulk load, which replaces earlier copies of its events.
 
@@ -174,31 +161,24 @@ class Client:
         if over 1% of an event type's rows have the identity of an earlier row but other values, unless `on_conflict`
         is `"keep-first"`.
 
-        With `add_columns`, the columns that an existing dataset lacks become properties. `event_order` is as for
-        `put_dataset`.
+        With `add_columns`, the columns that an existing dataset lacks become properties. `event_order`, `key` and
+        `append` are as for `put_dataset`.
 
         With `replace_range`, a start and an excluded end, the commit also deletes the events that the dataset has in
         that range, and every row must lie in it. Dates and times without a zone are in UTC.
         """
         with self._retain_replaced_events(dataset, replace_range) as replacement:
-            source_table = _frames.read_frame(frame)
-            table = _frames.remove_views(source_table)
-            recorded_order, table = _frames.read_event_order(table), self._convert_index(dataset, table)
+            table = self._convert_index(dataset, _frames.convert_to_table(frame))
             if replace_range is not None and not _frames.flatten_table(table).num_columns:
                 raise ValueError(
                     "the frame has no columns; with replace_range it needs user_id, timestamp and event_type"
                 )
             fingerprint = fingerprint_values(table) if idempotency_key else None
-            definition = self._define_additions(dataset, table, add_columns)
-            if event_order is None and recorded_order and self._find_dataset(dataset) is None:
-                event_order = recorded_order
-            if event_order is not None:
-                definition["event_order"] = event_order
+            definition, options = _build_definition(event_order, key, append), _check_options(parse_options)
+            if add_columns or self._find_dataset(dataset) is None:
+                definition = self._infer_schema(dataset, table, options)["definition"] | definition
             request = {"dataset": definition or None, "fingerprint": fingerprint, **replacement}
-            if definition.get("properties"):
-                # The node names the properties, by the rules that it reads the slices with.
-                request["header"] = table.column_names
-            return self._run_load(dataset, request, table, idempotency_key, on_conflict, source_table)
+            return self._run_load(dataset, request, table, idempotency_key, on_conflict, options)
 
     def put_table(
         self,
@@ -216,8 +196,9 @@ class Client:
         table = _frames.convert_index(_frames.convert_to_table(frame), [key])
         if not _frames.flatten_table(table).num_columns:
             raise ValueError(f"the frame has no columns; a table needs at least its key {key!r}")
-        request = {"table": {"name": name, "key": key, "columns": _frames.infer_properties(table, [key])}}
-        return self._run_load(dataset, request, table, None, on_conflict).inserted_count or 0
+        columns = self._infer_schema(dataset, table, {"table_key": key})["definition"]["properties"]
+        request = {"table": {"name": name, "key": key, "columns": columns}}
+        return self._run_load(dataset, request, table, None, on_conflict, {}).inserted_count or 0
 
     def save_audience(self, dataset: str, name: str, query: Query | Mapping[str, Any]) -> int:
         """Create or replace an audience with all users of `Users` or of a query's `sample`. Return their number."""
@@ -284,8 +265,12 @@ class Client:
         start: Instant | None = None,
         end: Instant | None = None,
         columns: Sequence[str] | None = None,
+        generated_ids: bool = False,
     ) -> pa.Table:
-        """Return the matches of `events` from `start` to just before `end`, with the properties `columns` or all."""
+        """Return the matches of `events` from `start` to just before `end`, with the properties `columns` or all.
+
+        `generated_ids` adds the column `_generated_id`, by which `load` replaces events that have no `event_id`.
+        """
         parameters = {
             "format": "arrow",
             # This waits for the client's own commits.
@@ -294,20 +279,26 @@ class Client:
             "from": start and str(start),
             "to": end and str(end),
             "columns": None if columns is None else ",".join(columns),
+            "generated_ids": generated_ids,
         }
-        query_string = urlencode({name: value for name, value in parameters.items() if value is not None})
-        return self._download_table(f"{_get_path(dataset, 'export')}?{query_string}")
+        return self._download_table(_get_path(dataset, "export") + _format_query_string(parameters))
 
     def create_producer(
-        self, dataset: str, *, batch_size: int = 1000, linger_seconds: float = 0.2, add_columns: bool = False
+        self,
+        dataset: str,
+        *,
+        batch_size: int = 1000,
+        linger_seconds: float = 0.2,
+        add_columns: bool = False,
+        **parse_options: Unpack[ParseOptions],
     ) -> Producer:
         """Return a producer that commits a batch at `batch_size` events, or `linger_seconds` after its first."""
         self.get_dataset(dataset)
+        parameters = {"add_columns": add_columns, **_check_options(parse_options)}
         return Producer(
-            lambda body: self._send_batch(dataset, body, "application/x-ndjson", add_columns)["sequence"],
+            lambda body: self._send_batch(dataset, body, "application/x-ndjson", parameters)["sequence"],
             batch_size,
             linger_seconds,
-            functools.cache(lambda: any(map(is_event_id_name, self._read_current_dataset(dataset).properties))),
         )
 
     def erase_users(self, dataset: str, user_ids: Iterable[str | int]) -> int:
@@ -371,26 +362,29 @@ class Client:
         table: pa.Table,
         idempotency_key: str | None,
         on_conflict: str,
-        source_table: pa.Table | None = None,
+        options: Mapping[str, Any],
     ) -> Commit:
-        headers = _build_key_header(idempotency_key)
+        path, body, headers = (
+            _get_path(dataset, "loads"),
+            encode_json(request).encode(),
+            _build_key_header(idempotency_key),
+        )
         try:
-            load = self._begin_load(dataset, request, source_table, headers)
+            load = self._request("POST", path, body, headers=headers)
         except KeyboardInterrupt:
             # The load may have begun. Repeating the request returns its id.
             with contextlib.suppress(UserseqError):
-                load = self._begin_load(dataset, request, source_table, headers)
-                self._request("DELETE", f"{_get_path(dataset)}/loads/{load['load_id']}")
+                load = self._request("POST", path, body, headers=headers)
+                self._request("DELETE", f"{path}/{load['load_id']}")
             raise
         if load["committed"]:
             return self._record_commit(dataset, load["committed"])
-        load_path = f"{_get_path(dataset)}/loads/{load['load_id']}"
+        load_path = f"{path}/{load['load_id']}"
         try:
             if not load["finished_parts"]:
-                self._stage_table(load_path, table)
-            if source_table is not None:
-                self._offer_rounded_ranges(dataset, source_table)
-            commit = self._commit_load(dataset, f"{load_path}/commit?on_conflict={quote(on_conflict)}")
+                self._stage_table(dataset, load_path, table, options)
+            commit_path = f"{load_path}/commit?on_conflict={quote(on_conflict)}"
+            commit = self._request("POST", commit_path, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
         except BaseException as error:
             # After an outage, the caller's key resumes the load. The cluster also discards a load that stays idle.
             if not (idempotency_key and isinstance(error, UnavailableError)):
@@ -398,44 +392,6 @@ class Client:
                     self._request("DELETE", load_path)
             raise
         return self._record_commit(dataset, commit)
-
-    def _offer_rounded_ranges(self, dataset: str, table: pa.Table) -> None:
-        """Give the ranges that `table` records to a dataset that has none, unless it has had a write."""
-        ranges = _frames.read_rounded_ranges(table)
-        if not ranges or self._request("GET", f"{_get_path(dataset)}?require_quorum=true").get(
-            "has_rounded_identities"
-        ):
-            return
-        try:
-            self._request("POST", _get_path(dataset, "round-identities"), ranges)
-        except RequestError as error:
-            if error.code != "invalid_request":
-                raise
-
-    def _commit_load(self, dataset: str, commit_path: str) -> dict[str, Any]:
-        """Commit a load. A timeout does not count while the commit waits for the scan for rounded ranges."""
-        while True:
-            description = self._request("GET", _get_path(dataset))
-            is_scanning = description.get("has_rounded_identities") and "rounded_ranges" not in description
-            deadline = time.monotonic() + LOAD_COMMIT_TIMEOUT_SECONDS
-            try:
-                return self._request("POST", commit_path, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
-            except UnavailableError:
-                if not is_scanning or time.monotonic() < deadline:
-                    raise
-
-    def _begin_load(
-        self, dataset: str, request: Mapping[str, Any], source_table: pa.Table | None, headers: Mapping[str, str]
-    ) -> dict[str, Any]:
-        path = _get_path(dataset, "loads")
-        try:
-            return self._request("POST", path, encode_json(request).encode(), headers=headers)
-        except RequestError as error:
-            if error.code != "conflict" or request.get("fingerprint") is None or source_table is None:
-                raise
-        # A release up to 0.3.0 may have recorded the key with its own fingerprint of this frame.
-        body = encode_json({**request, "fingerprint": fingerprint_table(source_table)}).encode()
-        return self._request("POST", path, body, headers=headers)
 
     def _delete_events(self, dataset: str, request: Mapping[str, Any]) -> int:
         path, body = f"{_get_path(dataset)}/deletions", encode_json(request).encode()
@@ -457,46 +413,61 @@ class Client:
             return None
 
     def _convert_index(self, dataset: str, table: pa.Table) -> pa.Table:
-        # An index level that is a property of the dataset is part of the identity of its events.
+        # An index level that is a property of the dataset is data, even without a name.
         existing = self._find_dataset(dataset) if _frames.list_unnamed_index_columns(table) else None
         return _frames.convert_index(table, ["user_id", "timestamp"], existing.properties if existing else ())
 
-    def _define_additions(self, dataset: str, table: pa.Table, add_columns: bool) -> dict[str, Any]:
-        if (existing := self._find_dataset(dataset)) is None:
-            return {"properties": _frames.infer_properties(table)}
-        if not add_columns:
-            return {}
-        properties = _frames.infer_properties(table).items()
-        return {"properties": {name: type_name for name, type_name in properties if name not in existing.properties}}
+    def _infer_schema(self, dataset: str, table: pa.Table, parameters: Mapping[str, Any]) -> dict[str, Any]:
+        """Return the `definition` and the `parse_options` that a node infers from all slices of `table`."""
+        path, query_string = _get_path(dataset, "inference"), _format_query_string(parameters)
+        statistics = [
+            self._send_slice("POST", f"{path}/statistics{query_string}", rows, first_row)
+            for first_row, rows in _frames.split_table(table)
+        ]
+        return self._request("POST", f"{path}/schema{query_string}", json.dumps(statistics).encode())
 
-    def _stage_table(self, load_path: str, table: pa.Table) -> None:
-        # Only a node knows which values have a second reading, which counts against its memory for one slice.
-        for divisor in _SLICE_DIVISORS:
+    def _send_slice(self, method: str, path: str, rows: pa.Table, first_row: int) -> dict[str, Any]:
+        try:
+            headers = {"Content-Type": _frames.ARROW_CONTENT_TYPE}
+            return self._request(method, path, _frames.encode_table(rows), headers=headers)
+        except RequestError as error:
+            raise _renumber_row(error, first_row) from None
+
+    def _stage_table(self, dataset: str, load_path: str, table: pa.Table, options: Mapping[str, Any]) -> None:
+        try:
+            self._stage_attempt(load_path, table, options)
+        except RequestError as error:
+            if error.code not in ("invalid_request", "conflict") or _frames.fits_one_slice(table):
+                raise
+            # A later slice may decide a parse setting that an earlier one needed.
             try:
-                return self._stage_attempt(load_path, table, divisor)
-            except RequestError as error:
-                if error.code != "too_large" or divisor == _SLICE_DIVISORS[-1]:
-                    raise
+                inferred_options = self._infer_schema(dataset, table, options)["parse_options"]
+            except RequestError:
+                raise error from None
+            if all(value == options.get(name) for name, value in inferred_options.items()):
+                raise
+            self._stage_attempt(load_path, table, inferred_options)
 
-    def _stage_attempt(self, load_path: str, table: pa.Table, divisor: int) -> None:
+    def _stage_attempt(self, load_path: str, table: pa.Table, options: Mapping[str, Any]) -> None:
         part_path, attempt = f"{load_path}/parts/0", secrets.randbits(63)
-        slices = list(_frames.split_table(table, divisor=divisor))
+        slices = list(_frames.split_table(table))
         for index, (first_row, rows) in enumerate(slices):
-            path = f"{part_path}/attempts/{attempt}/slices/{index}"
-            try:
-                headers = {"Content-Type": _frames.ARROW_CONTENT_TYPE}
-                self._request("PUT", path, _frames.encode_table(rows), headers=headers)
-            except RequestError as error:
-                raise _renumber_row(error, first_row) from None
+            path = f"{part_path}/attempts/{attempt}/slices/{index}{_format_query_string(options)}"
+            self._send_slice("PUT", path, rows, first_row)
         part = {"attempt": attempt, "slice_count": len(slices), "event_count": table.num_rows}
         self._request("PUT", part_path, encode_json(part).encode())
 
     def _send_batch(
-        self, dataset: str, body: bytes, content_type: str, add_columns: bool, key: str | None = None
+        self, dataset: str, body: bytes, content_type: str, parameters: Mapping[str, Any], key: str | None = None
     ) -> dict[str, Any]:
         headers = {"Content-Type": content_type, **_build_key_header(key)}
-        path = _get_path(dataset, "events") + ("?add_columns=true" if add_columns else "")
-        return self._request("POST", path, body, headers=headers)
+        commit = self._request(
+            "POST", _get_path(dataset, "events") + _format_query_string(parameters), body, headers=headers
+        )
+        if "identity_warning" in commit and dataset not in self._warned_datasets:
+            self._warned_datasets.add(dataset)
+            logging.getLogger("userseq").warning("%s", commit["identity_warning"])
+        return commit
 
     def _record_commit(self, dataset: str, body: Mapping[str, Any]) -> Commit:
         self._written_sequences[dataset] = max(body["sequence"], self._written_sequences.get(dataset, 0))
@@ -519,14 +490,42 @@ def _get_path(dataset: str, *segments: str) -> str:
     return "/v1/datasets/" + "/".join(quote(segment, safe="") for segment in (dataset, *segments))
 
 
+def _format_query_string(parameters: Mapping[str, Any]) -> str:
+    """Return the parameters that are neither `None` nor `False`, after a `?` if there are any."""
+    items = [(name, value) for name, value in parameters.items() if value is not None and value is not False]
+    return "?" + urlencode([(name, "true" if value is True else value) for name, value in items]) if items else ""
+
+
+def _check_options(options: ParseOptions) -> ParseOptions:
+    if unknown_names := options.keys() - ParseOptions.__annotations__.keys():
+        raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
+    return options
+
+
+def _build_identity(key: str | Sequence[str] | None, append: bool | None) -> dict[str, Any]:
+    identity: dict[str, Any] = {} if append is None else {"append": append}
+    return identity if key is None else identity | {"key": [key] if isinstance(key, str) else list(key)}
+
+
+def _build_definition(
+    event_order: Sequence[str] | None, key: str | Sequence[str] | None, append: bool | None
+) -> dict[str, Any]:
+    definition = {"event_order": event_order, "identity": _build_identity(key, append) or None}
+    return {name: value for name, value in definition.items() if value is not None}
+
+
 def _build_key_header(idempotency_key: str | None) -> dict[str, str]:
-    return {"Idempotency-Key": idempotency_key or uuid.uuid4().hex}
+    return {"Idempotency-Key": idempotency_key or RETRY_KEY_PREFIX + uuid.uuid4().hex}
 
 
 def _parse_dataset(body: Mapping[str, Any]) -> Dataset:
     seconds = body.get("time_to_live_seconds")
     time_to_live = None if seconds is None else timedelta(seconds=seconds)
-    return Dataset(body["name"], body["properties"], body["event_order"], time_to_live)
+    identity = body.get("identity", {})
+    key, append = identity.get("key", []), identity.get("append", False)
+    return Dataset(
+        body["name"], body["properties"], body["event_order"], time_to_live, key, append, body.get("parsing", {})
+    )
 
 
 def _renumber_row(error: RequestError, first_row: int) -> RequestError:

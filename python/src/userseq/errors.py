@@ -26,7 +26,7 @@ class TruncatedResultError(UserseqError):
 
 
 class DeliveryError(UserseqError):
-    """A producer could not commit `events`. They carry their ids, so sending them again adds no duplicates."""
+    """A producer could not commit `events`. They carry `_generated_id`, so sending them again adds no duplicates."""
 
     def __init__(self, events: list[dict[str, Any]], cause: BaseException) -> None:
         super().__init__(f"{len(events)} events were not acknowledged: {cause}")

@@ -4,9 +4,11 @@ Invariant: an event that `send` accepted is either acknowledged or listed in a `
 thread raises that error. So do the next call of the thread that sent the event, and each `flush` that waited for it.
 """
 
+import itertools
 import json
 import multiprocessing.util
 import os
+import secrets
 import sys
 import threading
 import time
@@ -44,19 +46,14 @@ class Producer:
     process exits, and a failure is only printed. Only the process that created it can use it.
     """
 
-    def __init__(
-        self,
-        commit_batch: Callable[[bytes], int],
-        batch_size: int,
-        linger_seconds: float,
-        has_event_id_property: Callable[[], bool] = lambda: False,
-    ) -> None:
+    def __init__(self, commit_batch: Callable[[bytes], int], batch_size: int, linger_seconds: float) -> None:
         if batch_size < 1:
             raise ValueError(f"batch_size must be at least 1, not {batch_size}")
         self._commit_batch = commit_batch
         self._batch_size = batch_size
         self._linger_seconds = float(linger_seconds)
-        self._has_event_id_property = has_event_id_property
+        # Sources without the highest bit are reserved.
+        self._source_id, self._event_numbers = 1 << 63 | secrets.randbits(63), itertools.count()
         self._process_id = os.getpid()
         # Guards every attribute below.
         self._condition = threading.Condition()
@@ -82,11 +79,12 @@ class Producer:
     def send(self, event: Mapping[str, Any]) -> None:
         """Buffer `event`, waiting while a full batch is queued.
 
-        An event without `event_id` gets a random one, so that two identical events both count whichever batches they
-        fall in. If an earlier batch failed, this raises `DeliveryError`, whose `events` end with `event`.
+        Each event is numbered in the field `_generated_id`, so identical events without `event_id` all count, and one
+        that is resent from a `DeliveryError` counts once. If an earlier batch failed, this raises that error, whose
+        `events` end with `event`.
         """
         self._check_process()
-        line = encode_event(event, self._has_event_id_property)
+        line = encode_event(event, f"{self._source_id:x}-{next(self._event_numbers)}")
         with self._condition:
             self._condition.wait_for(lambda: len(self._lines) < self._batch_size or self._is_closed)
             if self._is_closed:

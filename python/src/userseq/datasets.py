@@ -1,0 +1,65 @@
+"""The descriptions of datasets and their parts, and the options and acknowledgements of writes."""
+
+from dataclasses import dataclass, field
+from datetime import timedelta
+from typing import Any, Literal, TypeAlias, TypedDict
+
+PropertyType: TypeAlias = Literal["string", "integer", "decimal", "boolean", "unknown"]
+
+
+class ParseOptions(TypedDict, total=False):
+    """Overrides of a dataset's parse settings, for one write."""
+
+    decimal_separator: Literal["point", "comma"]
+    date_order: Literal["dmy", "mdy"]
+    timestamp_rounding: Literal["round", "truncate"]
+    float_labels: Literal["integer", "text", "verbatim"]
+    date_labels: Literal["date", "text"]
+    zero_padding: Literal["allow", "refuse"]
+
+
+@dataclass(frozen=True)
+class Commit:
+    """The acknowledgement of a write. `event_count` counts all its rows, and the other counts say what became of them.
+
+    A live batch has only `conflict_count`. `conflict` names two rows of a load that conflict.
+    """
+
+    sequence: int
+    event_count: int
+    conflict_count: int = 0
+    inserted_count: int | None = None
+    replaced_count: int | None = None
+    duplicate_count: int | None = None
+    conflict: str | None = None
+
+
+@dataclass(frozen=True)
+class Dataset:
+    name: str
+    properties: dict[str, PropertyType]
+    event_order: list[str]
+    time_to_live: timedelta | None = None
+    key: list[str] = field(default_factory=list)
+    append: bool = False
+    parse_settings: dict[str, Any] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Table:
+    """A lookup table, or with the key `user_id` a user table or an audience."""
+
+    name: str
+    key: str
+    columns: dict[str, PropertyType]
+    row_count: int
+
+
+@dataclass(frozen=True)
+class Report:
+    """A saved query."""
+
+    name: str
+    owner: str
+    query: dict[str, Any]
+    has_link: bool
