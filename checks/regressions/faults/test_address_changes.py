@@ -238,7 +238,8 @@ def test_every_node_reaches_leader_at_its_new_address():
        cluster is healthy. If the third voter leads, restart it in place until another one does.
     3. For 30 s, try to begin a bulk load on the fourth node, and send live batches to every node.
     """
-    attempt_count = 4
+    # Only a set-up that ends with other voters is repeated. The first complete scenario decides.
+    attempt_count = 16
     assert any(try_scenario() for _ in range(attempt_count)), f"no moved voter was elected in {attempt_count} attempts"
 
 

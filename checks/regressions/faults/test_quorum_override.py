@@ -61,6 +61,7 @@ def test_override_from_older_log_deletes_no_store():
         path = cluster.write_file("events.csv", create_csv(loaded_event_count, 1790000000))
         result = cluster.run_command("load", "ads", path, "--url", cluster.urls[survivor])
         assert result.returncode == 0, result.stderr
+        cluster.declare_append("ads", survivor)
         copy_disk(cluster, survivor)
         cluster.restart_nodes(survivor)
         cluster.restart_nodes(non_voters[0])

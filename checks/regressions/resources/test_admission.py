@@ -68,12 +68,12 @@ def test_erasures_with_many_audiences_do_not_stall_visibility():
         )
         for dataset_name in ("ads", "other"):
             cluster.run_checked_command("load", dataset_name, events_path)
+        cluster.declare_append("other")
         for index in range(audience_count):
             sequence = send_checked(
                 cluster, "PUT", f"/v1/datasets/ads/tables/audience{index}?key=user_id", "user_id\nu1\nu2\n"
             )["sequence"]
-        if audience_count:
-            send_checked(cluster, "POST", "/v1/datasets/other/query", {"type": "count", "min_snapshot": sequence})
+        send_checked(cluster, "POST", "/v1/datasets/other/query", {"type": "count", "min_snapshot": sequence})
         for index in range(erasure_count):
             while (
                 status := cluster.request("POST", "/v1/datasets/ads/deletions", {"user_ids": [f"u{index}"]})[0]

@@ -379,10 +379,6 @@ def test_slice_with_three_decimal_places_stays_within_memory_limit():
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A node with `--memory-limit 1GiB` refuses a CSV slice of 55 MiB if its numbers have three decimal places",
-)
 def test_large_slice_with_three_decimal_places_is_accepted():
     """A large slice with three decimal places is accepted.
 
@@ -390,8 +386,7 @@ def test_large_slice_with_three_decimal_places_is_accepted():
     """
     with Cluster(1, node_options=["--memory-limit", "1GiB"]) as cluster:
         status, reply = stage_decimal_slice(cluster, scale=3)
-        if status != 200:
-            pytest.fail(f"expected 200, got {status} {reply}")
+        assert status == 200, reply
 
 
 def measure_ingest_bytes(cluster, row_count):

@@ -99,6 +99,7 @@ def test_small_load_beside_bot_has_bounded_memory():
     max_megabytes = 600
     with Cluster(1) as cluster:
         load_frame(cluster, "server=a", build_frame("a", 80))
+        cluster.declare_append("ads")
         peak_megabytes = load_frame(cluster, "server=b", build_frame("b", 1))
         assert peak_megabytes < max_megabytes, f"a load of {SECOND_COUNT} events took {peak_megabytes} MB"
 
@@ -129,5 +130,6 @@ def test_small_load_commits_in_hours_of_bot():
 
     with Cluster(1) as cluster:
         load_frame(cluster, "server=a", build_frame("a", 200)).check_returncode()
+        cluster.declare_append("ads")
         result = load_frame(cluster, "server=b", build_frame("b", 1))
         assert result.returncode == 0, f"{second_count} new events are refused: {result.stderr}"

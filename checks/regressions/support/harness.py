@@ -200,5 +200,10 @@ class Cluster:
     def request(self, method, path, body=None, headers=None, index=0, timeout=30):
         return send_request(method, self.urls[index] + path, body, headers, timeout)
 
+    def declare_append(self, dataset_name, index=0):
+        """Let every row without an id count, so that loads and feeds may overlap."""
+        status, reply = self.request("PUT", f"/v1/datasets/{dataset_name}/identity", {"append": True}, index=index)
+        assert status == 200, reply
+
     def query(self, dataset_name, query, index=0, timeout=30):
         return self.request("POST", f"/v1/datasets/{dataset_name}/query", query, index=index, timeout=timeout)

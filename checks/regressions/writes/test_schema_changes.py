@@ -290,7 +290,7 @@ def test_overlapping_commits_of_one_load_all_get_its_sequence():
 
     def commit_beside_feed(cluster, path):
         """Create the dataset at `path`, and return the replies to the commit of one load."""
-        assert cluster.request("PUT", path, {})[0] == 200
+        assert cluster.request("PUT", path, {"identity": {"append": True}})[0] == 200
         load_id = cluster.request("POST", f"{path}/loads", {"dataset": {"properties": {"loaded": "string"}}})[1][
             "load_id"
         ]
