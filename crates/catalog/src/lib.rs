@@ -6,11 +6,11 @@
 //! | module | runs on | job |
 //! |---|---|---|
 //! | `state` | every node | the state and the commands that change it |
+//! | `state::migration` | every node | read the files, and replay the commands, of earlier releases |
 //! | `join`, `invitation`, `client`, `commit_rounds` | every node | find the cluster, register, route commands to the leader |
 //! | `tree` | every node | carry changes down, and health and progress up |
 //! | `raft` | 1 to 5 voters | order the commands |
 //! | `leader` | the Raft leader | close epochs, publish snapshots, detect failures, choose voters and placement |
-//! | `migration` | every node | read the files, and replay the commands, of earlier releases |
 
 mod branch_file;
 mod client;
@@ -24,7 +24,6 @@ mod identity;
 mod invitation;
 mod join;
 mod leader;
-mod migration;
 mod progress;
 mod raft;
 mod state;

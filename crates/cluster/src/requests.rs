@@ -39,11 +39,7 @@ impl Node {
     pub fn find_request_receipt(&self, key: Option<IdempotencyKey>) -> Option<LoadReceipt> {
         let state = self.catalog().get_state();
         let sequence = state.find_request_sequence(key?)?;
-        state
-            .loads
-            .values()
-            .filter_map(|load| LoadReceipt::find(&state, load))
-            .find(|receipt| receipt.sequence == sequence)
+        state.loads.values().filter_map(|load| LoadReceipt::find(load)).find(|receipt| receipt.sequence == sequence)
     }
 
     /// Proposes `command`, unless a request had `key` within the last hour. Returns the dataset of its name.

@@ -76,7 +76,6 @@ impl Content {
         let decoded = match bytes.first() {
             Some(..VERSION) => migration::decode_checkpoint(bytes).map(|(mut content, sealing_times): (Self, _)| {
                 content.state.initialize_purges();
-                content.state.convert_source_columns();
                 (content, sealing_times)
             }),
             _ => Encoding::Tagged.decode(VERSION, bytes),

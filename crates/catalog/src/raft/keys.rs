@@ -1,5 +1,4 @@
 //! The idempotency keys of the last hour. Only voters store them: 24 bytes each, 130 MB at 1,500 batches a second.
-//! A [`CommitKey::BoundToBody`] takes up to three times as much.
 //!
 //! Invariant: a key is kept for at least [`RETENTION`] of the catalog's clock, which no wall clock can advance.
 

@@ -197,9 +197,9 @@ mod tests {
             while machine.content.state.position < expected.state.position {
                 machine.apply_entry(entries.next().unwrap());
             }
-            let [actual_text, expected_text] =
-                [&machine.content, &expected].map(|it| format!("{:#?}", (&it.state, &it.keys)));
-            let lines = Vec::from_iter(actual_text.lines().zip(expected_text.lines()));
+            let [actual_text, expected_text] = [&machine.content, &expected]
+                .map(|content| rmpv::decode::read_value(&mut &content.encode()[1..]).unwrap().to_string());
+            let lines = Vec::from_iter(actual_text.split(", ").zip(expected_text.split(", ")));
             if let Some(index) = lines.iter().position(|(actual, expected)| actual != expected) {
                 panic!(
                     "(actual, expected) at {:?}: {:#?}",

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use userseq_model::{ParseSettings, Property};
 
-use super::{CatalogState, CommitSegments, DatasetId, ExtendDataset, Proposal, PutDataset, RecordSourceColumns};
+use super::{CatalogState, CommitSegments, DatasetId, ExtendDataset, Proposal, PutDataset};
 use crate::Rejection;
 
 /// What one batch changes in the schema of its dataset.
@@ -15,7 +15,7 @@ pub struct SchemaChange {
     pub properties: Vec<Property>,
     /// See [`ExtendDataset::known_names`].
     pub known_names: Option<Vec<String>>,
-    /// See [`RecordSourceColumns::columns`]. The change is stale if one of these properties has another column.
+    /// Empty, except in a Raft log of release 0.4.0.
     pub source_columns: Vec<(String, String)>,
     /// The parse settings on which the batch depends.
     #[serde(default)]
@@ -28,13 +28,7 @@ impl SchemaChange {
         let definition =
             PutDataset { name: state.get_dataset_by_id(dataset_id)?.name.clone(), properties, event_order: None };
         ExtendDataset { definition, is_provisional: false, known_names, settings }.apply(state)?;
-        RecordSourceColumns { dataset_id, columns, load_id: None }.apply(state)?;
-        for (property, column) in &self.source_columns {
-            if state.find_source_column(dataset_id, property).is_some_and(|source| source.name != *column) {
-                return Err(Rejection::Stale(format!("property {property:?} has another source column")));
-            }
-        }
-        Ok(())
+        state.replay_batch_columns(dataset_id, columns)
     }
 }
 

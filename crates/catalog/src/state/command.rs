@@ -5,6 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use userseq_runtime::frame;
 
+use super::migration::*;
 use super::*;
 use crate::Rejection;
 
@@ -39,7 +40,7 @@ macro_rules! define_commands {
         /// Any command, as stored in the Raft log.
         #[derive(Debug, Clone, Serialize, Deserialize)]
         pub enum Command {
-            $(#[doc = concat!("See [`", stringify!($name), "`].")] $name($name),)*
+            $(#[doc = concat!("See `", stringify!($name), "`.")] $name($name),)*
         }
 
         $(impl From<$name> for Command {
@@ -77,7 +78,7 @@ impl Command {
     }
 }
 
-// Raft logs store the name of a command, so it can neither be renamed nor removed. See `crate::migration`.
+// Raft logs store the name of a command, so it can neither be renamed nor removed. See `migration`.
 define_commands![
     RegisterMember,
     MarkDown,
@@ -86,13 +87,11 @@ define_commands![
     PutDataset,
     OpenLease,
     CloseLease,
-    CommitSegmentsV2,
     SetSegmentHolders,
     BeginLoad,
     FinishPart,
     TouchLoad,
     SealLoad,
-    CommitLoadV2,
     AbortLoad,
     ExpireLoads,
     CloseEpoch,
@@ -104,7 +103,6 @@ define_commands![
     DropDataset,
     SetTimeToLive,
     ExpireEvents,
-    PutProvisionalDataset,
     RevokeToken,
     AbandonNodes,
     RecordLosses,
@@ -130,27 +128,31 @@ define_commands![
     DisableEventTypeLimit,
     InheritLoss,
     RecordBranch,
-    RecordLoadReadings,
-    RoundIdentities,
     RedactLoadReports,
     RecordPin,
     AcquirePin,
-    WidenLoad,
     ExtendAttempt,
     ChangeParseSettings,
     RecordSlice,
     RecordFingerprint,
-    RecordSourceColumns,
     ExtendLoad,
     CreateDataset,
-    BeginRangeScan,
     CommitWithSchema,
     AdmitLegacyMember,
-    FreezePrecision,
     CommitIncompleteLoad,
     AbortIdleLoads,
     DeclareKey,
     DeclareAppend,
     RecordLiveRows,
     RecordPartHistory,
+    // Only the Raft logs of earlier releases have these.
+    CommitSegmentsV2,
+    CommitLoadV2,
+    PutProvisionalDataset,
+    RecordLoadReadings,
+    RecordSourceColumns,
+    WidenLoad,
+    BeginRangeScan,
+    RoundIdentities,
+    FreezePrecision,
 ];

@@ -3,7 +3,6 @@
 //! A commit carries its *latest timestamp*: the greatest among its events that is not later than the commit itself.
 //! Commits of formats 1 and 2 carry none, so a query finds theirs in the stored events.
 
-use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{MICROS_PER_SECOND, Timestamp};
 
@@ -13,18 +12,9 @@ use crate::Rejection;
 /// How far a node's clock may be ahead of the newest watermark. It outlasts an election and a lagging copy of the state.
 const MAX_CLOCK_LEAD: i64 = 60 * MICROS_PER_SECOND;
 
-/// The latest timestamps of all datasets.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct LatestTimestamps {
-    /// Each entry is the greatest of the commits up to an epoch, and its key is the sequence of the previous epoch.
-    by_dataset: OrdMap<DatasetId, OrdMap<Sequence, Timestamp>>,
-    /// `None` until [`RecordUpgrade`] is applied.
-    upgrade: Option<Upgrade>,
-}
-
 /// The point after which every commit carries its latest timestamp.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Upgrade {
+pub(super) struct Upgrade {
     last_sequence: Sequence,
     wall_time: Timestamp,
 }
@@ -41,10 +31,11 @@ pub struct Completeness {
 impl CatalogState {
     /// Returns the completeness of the readable `snapshot` of a dataset.
     pub fn get_completeness(&self, dataset_id: DatasetId, snapshot: PublishedSnapshot) -> Completeness {
-        let LatestTimestamps { by_dataset, upgrade } = &self.latest_timestamps;
-        let entry = by_dataset.get(&dataset_id).and_then(|history| history.range(..snapshot.sequence).next_back());
+        let records = self.dataset_records.get(&dataset_id);
+        let entry = records.and_then(|records| records.latest_timestamps.range(..snapshot.sequence).next_back());
         let latest_timestamp = entry.map(|(_, timestamp)| *timestamp);
-        let upgrade = upgrade.unwrap_or(Upgrade { last_sequence: snapshot.sequence, wall_time: snapshot.watermark });
+        let upgrade =
+            self.upgrade.unwrap_or(Upgrade { last_sequence: snapshot.sequence, wall_time: snapshot.watermark });
         let has_older_commits =
             self.get_dataset_by_id(dataset_id).is_ok_and(|dataset| dataset.created_sequence < upgrade.last_sequence);
         let unrecorded_until =
@@ -55,7 +46,7 @@ impl CatalogState {
     /// Returns the time before which `dataset` may have got commits from release 0.2.0 or earlier, if it is that old.
     pub fn find_upgrade_time(&self, dataset: &Dataset) -> Option<Timestamp> {
         let unrecorded = Upgrade { last_sequence: self.last_sequence, wall_time: Timestamp::MAX };
-        let upgrade = self.latest_timestamps.upgrade.unwrap_or(unrecorded);
+        let upgrade = self.upgrade.unwrap_or(unrecorded);
         (dataset.created_sequence < upgrade.last_sequence).then_some(upgrade.wall_time)
     }
 
@@ -69,17 +60,17 @@ impl CatalogState {
 
     /// Returns whether [`RecordUpgrade`] has yet to be applied to a state that has commits.
     pub(crate) fn is_upgrade_unrecorded(&self) -> bool {
-        self.latest_timestamps.upgrade.is_none() && self.last_sequence > Sequence::ZERO
+        self.upgrade.is_none() && self.last_sequence > Sequence::ZERO
     }
 
     /// Records the latest timestamp of the commit that is about to get the next sequence.
     pub(super) fn record_latest_timestamp(&mut self, dataset_id: DatasetId, timestamp: Option<Timestamp>) {
         let Some(timestamp) = timestamp else { return };
         if self.last_sequence == Sequence::ZERO {
-            self.latest_timestamps.upgrade = Some(Upgrade { last_sequence: Sequence::ZERO, wall_time: timestamp });
+            self.upgrade = Some(Upgrade { last_sequence: Sequence::ZERO, wall_time: timestamp });
         }
         let snapshot_floor = self.get_snapshot_floor();
-        let history = self.latest_timestamps.by_dataset.entry(dataset_id).or_default();
+        let history = &mut self.dataset_records[&dataset_id].latest_timestamps;
         if history.get_max().is_none_or(|(_, latest)| *latest < timestamp) {
             history.insert(self.closed_sequence, timestamp);
         }
@@ -88,10 +79,6 @@ impl CatalogState {
         if let Some(sequence) = last_obsolete_entry.map(|(sequence, _)| *sequence) {
             remove_through(history, sequence);
         }
-    }
-
-    pub(super) fn remove_latest_timestamps(&mut self, dataset_id: DatasetId) {
-        self.latest_timestamps.by_dataset.remove(&dataset_id);
     }
 }
 
@@ -106,7 +93,7 @@ impl Proposal for RecordUpgrade {
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         let upgrade = Upgrade { last_sequence: state.last_sequence, wall_time: self.wall_time };
-        state.latest_timestamps.upgrade.get_or_insert(upgrade);
+        state.upgrade.get_or_insert(upgrade);
         Ok(())
     }
 }

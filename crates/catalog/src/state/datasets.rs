@@ -6,10 +6,11 @@
 
 use std::sync::Arc;
 
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, IdentityDeclaration, Property, Schema};
+use userseq_model::{Error, ErrorCode, IdentityDeclaration, Property, Schema, Timestamp};
 
-use super::{CatalogState, ExpiryPolicy, Proposal, Sequence, define_id};
+use super::{CatalogState, ExpiryPolicy, Loss, Proposal, Report, Sequence, define_id};
 use crate::Rejection;
 
 const MAX_NAME_LENGTH: usize = 128;
@@ -45,6 +46,22 @@ pub struct Dataset {
     pub key_sequence: Sequence,
 }
 
+/// The facts of a dataset that are large or change with every batch. They are not in [`Dataset`], which is copied with its
+/// schema at each change, and sent in replies.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct DatasetRecords {
+    /// The events that it has lost, oldest first.
+    pub losses: Arc<Vec<Loss>>,
+    /// The greatest timestamp of the commits up to an epoch, by the sequence of the previous epoch.
+    pub latest_timestamps: OrdMap<Sequence, Timestamp>,
+    /// Its saved queries, by name.
+    pub reports: OrdMap<String, Arc<Report>>,
+    /// The event types that [`super::AddEventTypes`] has recorded.
+    pub event_type_hashes: OrdSet<u64>,
+    pub writes: super::write_histories::DatasetWrites,
+}
+
 impl Dataset {
     /// Fails with `snapshot_expired` if `snapshot` precedes the dataset. Its name may have meant another dataset then.
     pub fn check_snapshot(&self, snapshot: Sequence) -> Result<(), Error> {
@@ -70,6 +87,34 @@ impl CatalogState {
     pub fn get_dataset_by_id(&self, id: DatasetId) -> Result<&Arc<Dataset>, Error> {
         let dataset = self.datasets.values().find(|dataset| dataset.id == id);
         dataset.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("dataset id {id} does not exist")))
+    }
+
+    /// Returns the records of the dataset with `id`, or a `not_found` error.
+    pub(super) fn get_records_mut(&mut self, id: DatasetId) -> Result<&mut DatasetRecords, Error> {
+        self.get_dataset_by_id(id)?;
+        Ok(&mut self.dataset_records[&id])
+    }
+
+    /// Returns a provisional dataset with a new id, which the caller adds to `datasets`.
+    pub(super) fn allocate_dataset(
+        &mut self,
+        format_name: impl FnOnce(DatasetId) -> String,
+        schema: Schema,
+    ) -> Dataset {
+        let id = DatasetId(self.allocate_id());
+        self.dataset_records.insert(id, DatasetRecords::default());
+        self.legacy.add_dataset(id);
+        Dataset {
+            id,
+            name: format_name(id),
+            schema,
+            created_sequence: self.last_sequence,
+            deleted_sequence: Sequence::ZERO,
+            expiry: ExpiryPolicy::default(),
+            is_provisional: true,
+            identity: IdentityDeclaration::default(),
+            key_sequence: Sequence::ZERO,
+        }
     }
 
     /// Makes the dataset with `id` permanent. Every commit to a dataset calls this.
@@ -103,18 +148,6 @@ impl Proposal for PutDataset {
     }
 }
 
-/// A [`PutDataset`] on behalf of a bulk load. A dataset that it creates is [provisional](Dataset::is_provisional).
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct PutProvisionalDataset(pub PutDataset);
-
-impl Proposal for PutProvisionalDataset {
-    type Reply = Arc<Dataset>;
-
-    fn apply(&self, state: &mut CatalogState) -> Result<Arc<Dataset>, Rejection> {
-        self.0.apply_command(state, true)
-    }
-}
-
 /// Widens properties of a dataset for events that are about to be written.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct WidenDataset {
@@ -138,7 +171,11 @@ impl Proposal for WidenDataset {
 
 impl PutDataset {
     /// Uncommitted tables reserve their prefixes, since an old Raft log must replay with the same rejections.
-    fn apply_command(&self, state: &mut CatalogState, is_provisional: bool) -> Result<Arc<Dataset>, Rejection> {
+    pub(super) fn apply_command(
+        &self,
+        state: &mut CatalogState,
+        is_provisional: bool,
+    ) -> Result<Arc<Dataset>, Rejection> {
         let dataset = self.update_dataset(state, is_provisional)?;
         state.check_table_prefixes(&dataset, |_| true)?;
         Ok(dataset)
@@ -192,18 +229,6 @@ impl PutDataset {
             }
             schema.event_order = event_order.clone();
         }
-        let id = DatasetId(state.allocate_id());
-        let (created_sequence, expiry) = (state.last_sequence, ExpiryPolicy::default());
-        Ok(Dataset {
-            id,
-            name: name.clone(),
-            schema,
-            created_sequence,
-            deleted_sequence: Sequence::ZERO,
-            expiry,
-            is_provisional: true,
-            identity: IdentityDeclaration::default(),
-            key_sequence: Sequence::ZERO,
-        })
+        Ok(state.allocate_dataset(|_| name.clone(), schema))
     }
 }

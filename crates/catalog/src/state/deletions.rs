@@ -149,8 +149,8 @@ impl CatalogState {
             Some(DeletionFilter::Events(events)) => DeletionKind::Selection(events.range().start, events.range().end),
             None => DeletionKind::Drop,
         };
-        if matches!(kind, DeletionKind::Selection(..) | DeletionKind::Drop) {
-            self.event_type_hashes.remove(&dataset.id);
+        if matches!(kind, DeletionKind::Selection(..)) {
+            self.dataset_records[&dataset.id].event_type_hashes.clear();
         }
         filter.iter().for_each(|filter| self.remove_deleted_times(dataset.id, filter));
         let deletion = Deletion { dataset_id: dataset.id, kind, filter, committed_at: self.clock, key };
@@ -181,23 +181,15 @@ impl CatalogState {
         for storage in self.list_storages(dataset.id, |_| true) {
             self.drop_dataset(storage, None);
         }
-        self.reports.remove(&dataset.id);
         remove_where(&mut self.loads, |load| {
             load.dataset_id == dataset.id && !matches!(load.status, LoadStatus::Committed(_))
         });
         self.offsets.remove(&dataset.id);
-        self.losses.remove(&dataset.id);
-        self.dataset_writes.remove(&dataset.id);
-        self.record_predecessor(&dataset);
-        self.exact_datasets.remove(&dataset.id);
-        self.rounded_ranges.remove(&dataset.id);
-        self.range_scans.remove(&dataset.id);
-        self.last_provisional_sequences.remove(&dataset.id);
-        self.source_columns.remove(&dataset.id);
-        self.remove_latest_timestamps(dataset.id);
+        self.legacy.datasets.remove(&dataset.id);
         let (id, name) = (dataset.id, dataset.name.clone());
         let sequence = self.commit_deletion(dataset, None, key);
         self.tables.remove(&id);
+        self.dataset_records.remove(&id);
         self.datasets.remove(&name);
         sequence
     }

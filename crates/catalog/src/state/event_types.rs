@@ -60,11 +60,11 @@ impl From<ExcessEventTypes> for Rejection {
 
 impl CatalogState {
     fn count_event_types(&self, dataset_id: DatasetId) -> usize {
-        self.event_type_hashes.get(&dataset_id).map_or(0, OrdSet::len)
+        self.dataset_records.get(&dataset_id).map_or(0, |records| records.event_type_hashes.len())
     }
 
     fn select_unrecorded_types(&self, dataset_id: DatasetId, hashes: impl Iterator<Item = u64>) -> BTreeSet<u64> {
-        let known_hashes = self.event_type_hashes.get(&dataset_id);
+        let known_hashes = self.dataset_records.get(&dataset_id).map(|records| &records.event_type_hashes);
         hashes.filter(|hash| known_hashes.is_none_or(|known_hashes| !known_hashes.contains(hash))).collect()
     }
 
@@ -74,7 +74,7 @@ impl CatalogState {
             let part = self.loads.get(&load_id).and_then(|load| load.parts.get(&key.part_number));
             part.is_some_and(|part| part.attempt == key.attempt)
         };
-        let attempts = self.staged_event_types.get(&load_id).into_iter().flat_map(|staged| &staged.name_hashes);
+        let attempts = self.loads.get(&load_id).into_iter().flat_map(|load| &load.event_types.name_hashes);
         let attempts = attempts.filter(move |(key, _)| Some(**key) == open_attempt || is_finished(key));
         attempts.flat_map(|(_, hashes)| hashes.iter().copied())
     }
@@ -100,30 +100,24 @@ impl CatalogState {
 
     /// Returns the hashes of the types that the commit of `load_id` would record, unless they exceed the limit.
     pub fn check_load_event_types(&self, load_id: LoadId) -> Result<BTreeSet<u64>, ExcessEventTypes> {
-        let Some((load, staged)) = self.loads.get(&load_id).zip(self.staged_event_types.get(&load_id)) else {
+        let Some(load) = self.loads.get(&load_id) else {
             return Ok(BTreeSet::new());
         };
-        self.check_event_types(load.dataset_id, self.iter_staged_types(load_id, None), staged.max_count)
+        self.check_event_types(load.dataset_id, self.iter_staged_types(load_id, None), load.event_types.max_count)
     }
 
     /// Moves the types of the finished parts of `load_id` to its dataset.
     pub(super) fn commit_event_types(&mut self, load_id: LoadId) -> Result<(), Rejection> {
         let name_hashes = self.check_load_event_types(load_id)?;
         self.record_event_types(self.get_load(load_id)?.dataset_id, name_hashes);
-        self.staged_event_types.remove(&load_id);
+        self.get_load_mut(load_id)?.event_types = StagedEventTypes::default();
         Ok(())
     }
 
     fn record_event_types(&mut self, dataset_id: DatasetId, name_hashes: BTreeSet<u64>) {
-        if !name_hashes.is_empty() {
-            self.event_type_hashes.entry(dataset_id).or_default().extend(name_hashes);
+        if let Ok(records) = self.get_records_mut(dataset_id) {
+            records.event_type_hashes.extend(name_hashes);
         }
-    }
-
-    /// Removes the staged types of the loads that no longer exist.
-    pub(super) fn prune_staged_event_types(&mut self) {
-        let entries = std::mem::take(&mut self.staged_event_types).into_iter();
-        self.staged_event_types = entries.filter(|(load_id, _)| self.loads.contains_key(load_id)).collect();
     }
 }
 
@@ -146,8 +140,8 @@ impl AddEventTypes {
         names: impl Iterator<Item = &'a str>,
         max_count: usize,
     ) -> Result<Option<Self>, ExcessEventTypes> {
-        let staged = part_attempt.and_then(|key| state.staged_event_types.get(&key.load_id));
-        let is_restore = staged.is_some_and(|staged| staged.max_count == NO_LIMIT);
+        let load = part_attempt.and_then(|key| state.loads.get(&key.load_id));
+        let is_restore = load.is_some_and(|load| load.event_types.max_count == NO_LIMIT);
         let hashes =
             names.map(hash_event_type).filter(|hash| !is_restore || hash.is_multiple_of(RESTORE_SAMPLE_INTERVAL));
         let name_hashes = state.select_unrecorded_types(dataset_id, hashes);
@@ -206,7 +200,7 @@ impl Proposal for AddEventTypes {
             state.record_event_types(self.dataset_id, self.name_hashes.clone());
             return Ok(());
         };
-        let staged = state.staged_event_types.entry(key.load_id).or_default();
+        let staged = &mut state.get_load_mut(key.load_id)?.event_types;
         staged.max_count = staged.max_count.max(self.max_count);
         staged.name_hashes.entry(key).or_default().extend(self.name_hashes.iter().copied());
         match state.get_load(key.load_id)?.status {
@@ -228,8 +222,8 @@ impl Proposal for RemoveEventTypes {
     type Reply = ();
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        if let Some(hashes) = state.event_type_hashes.get_mut(&self.dataset_id) {
-            self.name_hashes.iter().for_each(|hash| _ = hashes.remove(hash));
+        if let Ok(records) = state.get_records_mut(self.dataset_id) {
+            self.name_hashes.iter().for_each(|hash| _ = records.event_type_hashes.remove(hash));
         }
         Ok(())
     }
@@ -247,7 +241,7 @@ impl Proposal for DisableEventTypeLimit {
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         if !matches!(state.get_load(self.load_id)?.status, LoadStatus::Committed(_)) {
-            state.staged_event_types.entry(self.load_id).or_default().max_count = NO_LIMIT;
+            state.get_load_mut(self.load_id)?.event_types.max_count = NO_LIMIT;
         }
         Ok(())
     }
@@ -282,7 +276,7 @@ mod tests {
 
         let key = IdempotencyKey::new(id, "drop");
         state.apply(&DropDataset { name: "ads".into(), dataset_id: Some(id), key }).unwrap();
-        assert!(state.event_type_hashes.is_empty());
+        assert!(state.dataset_records.values().all(|records| records.event_type_hashes.is_empty()));
     }
 
     #[test]
@@ -319,6 +313,9 @@ mod tests {
         assert_eq!(state.check_load_event_types(load_id).unwrap(), ["a", "b"].map(hash_event_type).into());
 
         state.apply(&AbortLoad { load_id }).unwrap();
-        assert!(state.event_type_hashes.is_empty() && state.staged_event_types.is_empty());
+        assert!(
+            state.dataset_records.values().all(|records| records.event_type_hashes.is_empty())
+                && state.loads.values().all(|load| load.event_types.name_hashes.is_empty())
+        );
     }
 }

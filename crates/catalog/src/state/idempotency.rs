@@ -13,7 +13,7 @@ use super::{BootId, CatalogState, Dataset, DatasetId, Sequence};
 pub const KEY_CONFLICT: Sequence = Sequence::MAX;
 
 const NAME_SIZE: usize = 10;
-/// The size of the name in a [`CommitKey::Bound`]. The other seven bytes are the fingerprint.
+/// The size of the name in a [`CommitKey::Client`]. The other seven bytes are the fingerprint.
 const BATCH_NAME_SIZE: usize = 9;
 /// The random bytes at the start of the name of a node's own key. The others are of its boot id.
 const RANDOM_SIZE: usize = 6;
@@ -104,8 +104,7 @@ impl IdempotencyKey {
     }
 }
 
-/// The key of a live batch. The index of a variant is its tag on disk: append only. The first two variants have the
-/// encoding of an `Option<IdempotencyKey>`, which the Raft logs of earlier releases hold.
+/// The key of a live batch.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CommitKey {
     /// The batch is never a repeat.
@@ -113,24 +112,24 @@ pub enum CommitKey {
     None,
     /// A random key, or any key of an earlier release.
     Plain(IdempotencyKey),
-    /// A client's key, bound to the dataset and the events. See [`Self::bind`].
-    Bound {
+    /// A client's key, bound to the dataset and the body. See [`Self::bind`].
+    Client {
         /// The key that is recorded.
         key: IdempotencyKey,
-        /// The key that an earlier release would have recorded. It is only looked up.
+        /// The key that a release up to 0.3.0 would have recorded. Its use is a conflict, since it has no hash of the body.
         legacy_key: IdempotencyKey,
         /// The [`Dataset::created_sequence`]. A use of `legacy_key` up to it was in another dataset.
         created_sequence: Sequence,
     },
-    /// Like [`Self::Bound`], for a body that has other events under a later schema. See [`Self::with_body_keys`].
+    /// [`Self::Client`] in a Raft log of release 0.4.0, which compared the fingerprint of `legacy_key`.
+    #[allow(missing_docs)]
+    Bound { key: IdempotencyKey, legacy_key: IdempotencyKey, created_sequence: Sequence },
+    /// Like [`Self::Bound`], and also records `body_keys`.
+    #[allow(missing_docs)]
     BoundToBody {
-        /// As in [`Self::Bound`].
         key: IdempotencyKey,
-        /// As in [`Self::Bound`].
         legacy_key: IdempotencyKey,
-        /// As in [`Self::Bound`].
         created_sequence: Sequence,
-        /// They are recorded with the reply to the first use of `key`, and may be equal.
         body_keys: [IdempotencyKey; 2],
     },
 }
@@ -142,27 +141,17 @@ impl CommitKey {
         let mut key = IdempotencyKey::hash_request(&(&dataset.name, text));
         let content = IdempotencyKey::hash_request(&(dataset.id, text, fingerprint));
         key.0[BATCH_NAME_SIZE..].copy_from_slice(&content.0[BATCH_NAME_SIZE..]);
-        let legacy_key = IdempotencyKey::hash_legacy(dataset.id, text).with_fingerprint(fingerprint as u32);
-        Self::Bound { key, legacy_key, created_sequence: dataset.created_sequence }
-    }
-
-    /// Makes a [`Self::Bound`] key also record `body_keys`, which [`Self::Plain`] then finds.
-    pub fn with_body_keys(self, body_keys: [IdempotencyKey; 2]) -> Self {
-        let Self::Bound { key, legacy_key, created_sequence } = self else { return self };
-        Self::BoundToBody { key, legacy_key, created_sequence, body_keys }
-    }
-
-    /// Returns the key that finds only a use of `text` by a release up to 0.3.0. Without a `fingerprint`, any events match.
-    pub fn for_legacy_lookup(dataset_id: DatasetId, text: &str, fingerprint: Option<u128>) -> Self {
-        let name = *IdempotencyKey::hash_legacy(dataset_id, text).get_name_range().start();
-        Self::Plain(fingerprint.map_or(name, |fingerprint| name.with_fingerprint(fingerprint as u32)))
+        let legacy_key = IdempotencyKey::hash_legacy(dataset.id, text);
+        Self::Client { key, legacy_key, created_sequence: dataset.created_sequence }
     }
 
     /// Returns the key under which the first use is recorded.
     pub(crate) fn get_recorded_key(self) -> Option<IdempotencyKey> {
         match self {
             Self::None => None,
-            Self::Plain(key) | Self::Bound { key, .. } | Self::BoundToBody { key, .. } => Some(key),
+            Self::Plain(key) | Self::Client { key, .. } | Self::Bound { key, .. } | Self::BoundToBody { key, .. } => {
+                Some(key)
+            }
         }
     }
 
@@ -172,19 +161,25 @@ impl CommitKey {
         self,
         find_first_use: impl Fn(RangeInclusive<IdempotencyKey>) -> Option<(IdempotencyKey, Sequence)>,
     ) -> Option<Sequence> {
-        let find_plain_reply = |key: IdempotencyKey, created_sequence: Option<Sequence>| {
-            let first_use = find_first_use(key.get_name_range());
-            let (first_key, sequence) = first_use.filter(|(_, sequence)| Some(*sequence) > created_sequence)?;
-            Some(if key.conflicts_with(first_key) { KEY_CONFLICT } else { sequence })
+        let compare_keys = |key: IdempotencyKey, (first_key, sequence)| {
+            if key.conflicts_with(first_key) { KEY_CONFLICT } else { sequence }
         };
         match self {
             Self::None => None,
-            Self::Plain(key) => find_plain_reply(key, None),
-            Self::Bound { key, legacy_key, created_sequence }
+            Self::Plain(key) => Some(compare_keys(key, find_first_use(key.get_name_range())?)),
+            Self::Client { key, legacy_key, created_sequence }
+            | Self::Bound { key, legacy_key, created_sequence }
             | Self::BoundToBody { key, legacy_key, created_sequence, .. } => {
-                find_first_use(key.get_prefix_range(BATCH_NAME_SIZE))
-                    .map(|(first_key, sequence)| if first_key == key { sequence } else { KEY_CONFLICT })
-                    .or_else(|| find_plain_reply(legacy_key, Some(created_sequence)))
+                if let Some((first_key, sequence)) = find_first_use(key.get_prefix_range(BATCH_NAME_SIZE)) {
+                    return Some(if first_key == key { sequence } else { KEY_CONFLICT });
+                }
+                let first_use =
+                    find_first_use(legacy_key.get_name_range()).filter(|(_, sequence)| *sequence > created_sequence)?;
+                Some(if matches!(self, Self::Client { .. }) {
+                    KEY_CONFLICT
+                } else {
+                    compare_keys(legacy_key, first_use)
+                })
             }
         }
     }
@@ -261,15 +256,14 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_key_of_an_earlier_release_returns_its_first_commit() {
+    fn a_batch_key_of_an_earlier_release_conflicts() {
         let [dataset, ..] = create_datasets(&mut CatalogState::default());
         let legacy_key = IdempotencyKey::hash_legacy(dataset.id, "monday").with_fingerprint(7);
-        for stored_key in [None, Some(legacy_key)] {
-            assert_eq!(frame::decode::<CommitKey>(&frame::encode(&stored_key)).unwrap(), stored_key.into());
-        }
+        let plain_replies = record_key(CommitKey::Plain(IdempotencyKey::hash_legacy(dataset.id, "monday")));
         let replies = record_key(CommitKey::Plain(legacy_key));
-        assert_eq!(CommitKey::bind(&dataset, "monday", 7 | 1 << 40).find_reply_in(&replies), Some(Sequence(5)));
-        assert_eq!(CommitKey::bind(&dataset, "monday", 8).find_reply_in(&replies), Some(KEY_CONFLICT));
+        for (replies, fingerprint) in [(&plain_replies, 7), (&replies, 7), (&replies, 8)] {
+            assert_eq!(CommitKey::bind(&dataset, "monday", fingerprint).find_reply_in(replies), Some(KEY_CONFLICT));
+        }
         let later_dataset = Dataset { created_sequence: Sequence(5), ..dataset };
         assert_eq!(CommitKey::bind(&later_dataset, "monday", 7).find_reply_in(&replies), None);
     }

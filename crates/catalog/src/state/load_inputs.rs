@@ -30,7 +30,7 @@ impl PartAttempt {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct LoadInputs {
     /// The slices of the unfinished parts, by part number, and then by attempt and slice index.
-    slices: OrdMap<u32, OrdMap<(u64, u32), SliceRecord>>,
+    pub slices: OrdMap<u32, OrdMap<(u64, u32), SliceRecord>>,
     /// The fingerprints of the load and its parts, by part number and their low 32 bits.
     fingerprints: OrdMap<(Option<u32>, u32), u64>,
     /// The part number, attempt and index of each slice that is replicated under an alias. `None` if the load uses none.
@@ -52,7 +52,7 @@ pub struct SliceRecord {
 
 impl CatalogState {
     fn find_slice_record(&self, part: PartAttempt, slice_index: u32) -> Option<&SliceRecord> {
-        self.load_inputs.get(&part.load_id)?.slices.get(&part.part_number)?.get(&(part.attempt, slice_index))
+        self.loads.get(&part.load_id)?.inputs.as_ref()?.slices.get(&part.part_number)?.get(&(part.attempt, slice_index))
     }
 
     /// Fails with `conflict` if the slice is recorded with another `content_hash`.
@@ -85,45 +85,30 @@ impl CatalogState {
     /// Returns the attempt under which the nodes store a slice of the finished `part`. It never changes.
     pub fn get_stored_attempt(&self, part: PartAttempt, slice_index: u32) -> u64 {
         let PartAttempt { load_id, part_number, attempt } = part;
-        let slices = self.load_inputs.get(&load_id).and_then(|inputs| inputs.aliased_slices.as_ref());
+        let slices = self.loads.get(&load_id).and_then(|load| load.inputs.as_ref()?.aliased_slices.as_ref());
         let is_aliased = slices.is_some_and(|slices| slices.contains(&(part_number, attempt, slice_index)));
         if is_aliased { PartAttempt::compute_alias(attempt) } else { attempt }
     }
 
     /// Makes the open loads without a record use aliases. Call it before any node of this release stages a slice.
     pub(super) fn enable_slice_aliases(&mut self) {
-        for load in self.loads.values().filter(|load| load.status == LoadStatus::Open) {
+        for load in self.loads.clone().values().filter(|load| load.status == LoadStatus::Open) {
             let inputs = LoadInputs { aliased_slices: Some(OrdSet::new()), ..LoadInputs::default() };
-            self.load_inputs.entry(load.id).or_insert(inputs);
+            Arc::make_mut(&mut self.loads[&load.id]).inputs.get_or_insert(inputs);
         }
     }
 
     /// Returns the dataset that `load` writes to, or that has or had its table.
     pub fn get_load_owner_id(&self, load: &Load) -> DatasetId {
-        let recorded_id = self.load_inputs.get(&load.id).and_then(|inputs| inputs.owner_id);
+        let recorded_id = self.loads.get(&load.id).and_then(|load| load.inputs.as_ref()?.owner_id);
         recorded_id.unwrap_or_else(|| self.get_owner_id(load.dataset_id))
     }
 
     /// Records the owner of the load of `storage_id`, which is about to be dropped.
     pub(super) fn record_load_owner(&mut self, storage_id: DatasetId) {
         let owner_id = self.get_owner_id(storage_id);
-        if let Some(load) = self.loads.values().find(|load| load.dataset_id == storage_id) {
-            self.load_inputs.entry(load.id).or_default().owner_id = Some(owner_id);
-        }
-    }
-
-    /// Removes the records of the slices of a finished part.
-    pub(super) fn remove_slice_records(&mut self, load_id: LoadId, part_number: u32) {
-        if let Some(inputs) = self.load_inputs.get_mut(&load_id) {
-            inputs.slices.remove(&part_number);
-        }
-    }
-
-    /// Removes the records of the loads that no longer exist.
-    pub(super) fn prune_load_inputs(&mut self) {
-        let load_ids = self.load_inputs.keys().filter(|load_id| !self.loads.contains_key(*load_id));
-        for load_id in Vec::from_iter(load_ids.copied()) {
-            self.load_inputs.remove(&load_id);
+        if let Some(load_id) = self.loads.values().find(|load| load.dataset_id == storage_id).map(|load| load.id) {
+            Arc::make_mut(&mut self.loads[&load_id]).inputs.get_or_insert_default().owner_id = Some(owner_id);
         }
     }
 }
@@ -162,7 +147,7 @@ impl Proposal for RecordSlice {
             return Ok(None);
         }
         state.check_slice_content(self.part, slice_index, record.content_hash)?;
-        let inputs = state.load_inputs.entry(load_id).or_default();
+        let inputs = state.get_load_mut(load_id)?.inputs.get_or_insert_default();
         let slices = inputs.slices.entry(part_number).or_default();
         slices.entry((attempt, slice_index)).or_insert_with(|| record.clone());
         let Some(aliased_slices) = &mut inputs.aliased_slices else { return Ok(Some(attempt)) };
@@ -191,8 +176,7 @@ impl Proposal for RecordFingerprint {
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         let &Self { load_id, part_number, fingerprint } = self;
-        state.get_load(load_id)?;
-        let fingerprints = &mut state.load_inputs.entry(load_id).or_default().fingerprints;
+        let fingerprints = &mut state.get_load_mut(load_id)?.inputs.get_or_insert_default().fingerprints;
         if *fingerprints.entry((part_number, fingerprint as u32)).or_insert(fingerprint) == fingerprint {
             return Ok(());
         }
@@ -254,8 +238,8 @@ mod tests {
         let part = LoadPart { attempt: 1, slice_count: 1, event_count: 1 };
         state.apply(&FinishPart { load_id, part_number: 0, part }).unwrap();
         assert_eq!(state.apply(&create_command(1, 8)).unwrap(), None);
-        assert!(state.load_inputs[&load_id].slices.is_empty());
+        assert!(state.loads[&load_id].inputs.as_ref().unwrap().slices.is_empty());
         state.apply(&AbortLoad { load_id }).unwrap();
-        assert!(state.load_inputs.is_empty());
+        assert!(state.loads.is_empty());
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, ParseSettings, Property, Schema};
 
 use super::parse_settings::add_inferred_settings;
-use super::{CatalogState, Dataset, DatasetId, ExtendDataset, Load, LoadId, LoadStatus, PartAttempt, Proposal};
+use super::{CatalogState, Dataset, ExtendDataset, Load, LoadId, LoadStatus, PartAttempt, Proposal};
 use crate::Rejection;
 
 /// What one load changes in the schema of its dataset.
@@ -23,31 +23,35 @@ pub(super) struct LoadTypes {
     /// The number of the dataset's properties with whose names those of `properties` were compared.
     compared_count: usize,
     /// The wider types that the attempts of unfinished parts need, by part number and attempt.
-    attempts: OrdMap<u32, OrdMap<u64, Vec<Property>>>,
+    pub attempts: OrdMap<u32, OrdMap<u64, Vec<Property>>>,
     /// The parse settings of the load's beginning and its finished parts.
     #[serde(default)]
-    settings: ParseSettings,
+    pub settings: ParseSettings,
     /// The parse settings of the attempts of unfinished parts, by part number and attempt.
     #[serde(default)]
     attempt_settings: OrdMap<u32, OrdMap<u64, ParseSettings>>,
 }
 
 impl CatalogState {
+    pub(super) fn find_load_types(&self, load_id: LoadId) -> Option<&LoadTypes> {
+        self.loads.get(&load_id)?.types.as_ref()
+    }
+
     /// Returns the properties that the commit of the load `load_id` adds or widens.
     pub fn list_load_properties(&self, load_id: LoadId) -> &[Property] {
-        self.load_types.get(&load_id).map_or(&[], |types| &types.properties)
+        self.find_load_types(load_id).map_or(&[], |types| &types.properties)
     }
 
     /// Returns the parse settings that the commit of the load `load_id` stores.
     pub fn get_load_settings(&self, load_id: LoadId) -> ParseSettings {
-        self.load_types.get(&load_id).map(|types| types.settings.clone()).unwrap_or_default()
+        self.find_load_types(load_id).map(|types| types.settings.clone()).unwrap_or_default()
     }
 
     /// Returns the dataset of `load`, with the schema that a commit now would give it. Fails with `conflict` if another
     /// write has made that impossible.
     pub fn get_load_dataset(&self, load: &Load) -> Result<Arc<Dataset>, Error> {
         let mut dataset = self.get_dataset_by_id(load.dataset_id)?.clone();
-        let Some(LoadTypes { properties, settings, .. }) = self.load_types.get(&load.id) else { return Ok(dataset) };
+        let Some(LoadTypes { properties, settings, .. }) = self.find_load_types(load.id) else { return Ok(dataset) };
         let schema = &mut Arc::make_mut(&mut dataset).schema;
         let existing_count = schema.properties.len();
         for property in properties {
@@ -63,7 +67,7 @@ impl CatalogState {
     pub fn get_attempt_dataset(&self, part: PartAttempt) -> Result<Arc<Dataset>, Error> {
         let PartAttempt { load_id, part_number, attempt } = part;
         let mut dataset = self.get_load_dataset(self.get_load(load_id)?)?;
-        let Some(types) = self.load_types.get(&load_id) else { return Ok(dataset) };
+        let Some(types) = self.find_load_types(load_id) else { return Ok(dataset) };
         let schema = &mut Arc::make_mut(&mut dataset).schema;
         for property in types.attempts.get(&part_number).and_then(|types| types.get(&attempt)).into_iter().flatten() {
             add_load_property(schema, load_id, property)?;
@@ -76,7 +80,7 @@ impl CatalogState {
 
     /// Gives a load the types and settings of the attempt that has finished `part`, and discards those of its other attempts.
     pub(super) fn finish_attempt_types(&mut self, part: PartAttempt) -> Result<(), Error> {
-        let Some(types) = self.load_types.get_mut(&part.load_id) else { return Ok(()) };
+        let Some(types) = &mut self.get_load_mut(part.load_id)?.types else { return Ok(()) };
         let properties =
             types.attempts.remove(&part.part_number).and_then(|mut attempts| attempts.remove(&part.attempt));
         let settings = types.attempt_settings.remove(&part.part_number).and_then(|mut it| it.remove(&part.attempt));
@@ -91,24 +95,16 @@ impl CatalogState {
     fn add_load_settings(&mut self, load: &Load, settings: &ParseSettings) -> Result<(), Error> {
         if !settings.is_empty() && self.get_load_dataset(load)?.schema.parsing.clone().merge(settings)? {
             check_open(load)?;
-            self.load_types.entry(load.id).or_default().settings.merge(settings)?;
+            self.get_load_mut(load.id)?.types.get_or_insert_default().settings.merge(settings)?;
             self.get_load_dataset(load)?;
         }
         Ok(())
     }
 
-    /// Returns whether the dataset `dataset_id`, or one of its uncommitted loads, has the property `name`.
-    pub fn is_property_defined(&self, dataset_id: DatasetId, name: &str) -> bool {
-        let is_of_dataset = |load_id: &LoadId| self.loads.get(load_id).is_some_and(|it| it.dataset_id == dataset_id);
-        let loads = self.load_types.iter().filter(|(load_id, _)| is_of_dataset(load_id));
-        self.get_dataset_by_id(dataset_id).is_ok_and(|dataset| dataset.schema.find_property(name).is_some())
-            || loads.flat_map(|(_, types)| &types.properties).any(|property| property.name == name)
-    }
-
     /// Returns whether the load `load_id` adds properties, and its dataset has gained others since its last [`ExtendLoad`].
     pub fn has_uncompared_properties(&self, load_id: LoadId) -> bool {
         let dataset = self.get_load(load_id).and_then(|load| self.get_dataset_by_id(load.dataset_id));
-        let (Some(types), Ok(dataset)) = (self.load_types.get(&load_id), dataset) else { return false };
+        let (Some(types), Ok(dataset)) = (self.find_load_types(load_id), dataset) else { return false };
         types.compared_count < dataset.schema.properties.len()
             && types.properties.iter().any(|property| dataset.schema.find_property(&property.name).is_none())
     }
@@ -117,7 +113,7 @@ impl CatalogState {
     pub(super) fn commit_load_types(&mut self, load_id: LoadId) -> Result<(), Error> {
         self.commit_source_columns(load_id)?;
         if self.list_load_properties(load_id).is_empty() && self.get_load_settings(load_id).is_empty() {
-            self.load_types.remove(&load_id);
+            self.get_load_mut(load_id)?.types = None;
             return Ok(());
         }
         if self.has_uncompared_properties(load_id) {
@@ -127,15 +123,8 @@ impl CatalogState {
         self.check_table_prefixes(&dataset, |_| false)
             .map_err(|error| create_schema_conflict(load_id, &error.message))?;
         self.datasets.insert(dataset.name.clone(), dataset);
-        self.load_types.remove(&load_id);
+        self.get_load_mut(load_id)?.types = None;
         Ok(())
-    }
-
-    /// Removes the properties of the loads that no longer exist.
-    pub(super) fn prune_load_types(&mut self) {
-        let entries = std::mem::take(&mut self.load_types).into_iter();
-        self.load_types = entries.filter(|(load_id, _)| self.loads.contains_key(load_id)).collect();
-        self.prune_source_columns();
     }
 
     /// Makes the schema of `load` hold `properties`. Only an open load can change.
@@ -147,7 +136,7 @@ impl CatalogState {
             }
             let index = schema.add_property(name, *property_type)?;
             check_open(load)?;
-            let recorded = &mut self.load_types.entry(load.id).or_default().properties;
+            let recorded = &mut self.get_load_mut(load.id)?.types.get_or_insert_default().properties;
             match recorded.iter_mut().find(|property| property.name == *name) {
                 Some(property) => property.property_type = schema.properties[index].property_type,
                 None => recorded.push(schema.properties[index].clone()),
@@ -176,31 +165,6 @@ pub fn create_schema_conflict(load_id: LoadId, reason: &str) -> Error {
     Error::new(ErrorCode::Conflict, message)
 }
 
-/// An [`ExtendAttempt`] of a Raft log of format 4, whose types also had to suit the attempts of other unfinished parts.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct WidenLoad {
-    part: PartAttempt,
-    properties: Vec<Property>,
-}
-
-impl Proposal for WidenLoad {
-    type Reply = ();
-
-    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        let Self { part, properties } = self.clone();
-        if !state.get_load(part.load_id)?.parts.contains_key(&part.part_number) {
-            let mut schema = state.get_attempt_dataset(part)?.schema.clone();
-            let parts = state.load_types.get(&part.load_id).into_iter().flat_map(|types| &types.attempts);
-            let other_parts = parts.filter(|(number, _)| **number != part.part_number);
-            for property in other_parts.flat_map(|(_, types)| types.values().flatten()) {
-                let _ = add_load_property(&mut schema, part.load_id, property);
-            }
-            schema.widen(properties.clone())?;
-        }
-        ExtendAttempt { part, properties, settings: Box::default() }.apply(state)
-    }
-}
-
 /// Records types and parse settings that a slice needs, unless its part is finished.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ExtendAttempt {
@@ -226,11 +190,17 @@ impl Proposal for ExtendAttempt {
         schema.widen(self.properties.clone())?;
         if !self.settings.is_empty() {
             schema.add_parse_settings(&self.settings)?;
-            let attempts =
-                state.load_types.entry(load_id).or_default().attempt_settings.entry(part_number).or_default();
+            let attempts = state
+                .get_load_mut(load_id)?
+                .types
+                .get_or_insert_default()
+                .attempt_settings
+                .entry(part_number)
+                .or_default();
             attempts.entry(attempt).or_default().merge(&self.settings)?;
         }
-        let attempts = state.load_types.entry(load_id).or_default().attempts.entry(part_number).or_default();
+        let attempts =
+            state.get_load_mut(load_id)?.types.get_or_insert_default().attempts.entry(part_number).or_default();
         let recorded = attempts.entry(attempt).or_default();
         for property in &self.properties {
             if !recorded.contains(property) {
@@ -275,7 +245,7 @@ impl Proposal for ExtendLoad {
         state.add_load_properties(&load, &self.properties)?;
         state.add_load_settings(&load, &self.settings)?;
         let compared_count = state.get_dataset_by_id(load.dataset_id)?.schema.properties.len();
-        if let Some(types) = state.load_types.get_mut(&load.id) {
+        if let Some(types) = &mut state.get_load_mut(load.id)?.types {
             types.compared_count = compared_count;
         }
         Ok(())

@@ -11,9 +11,12 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Coverage, Error, ErrorCode, LoadReport, Timestamp, WriteHistory};
 
+use super::event_types::StagedEventTypes;
+use super::load_inputs::LoadInputs;
+use super::load_types::LoadTypes;
 use super::{
     CatalogState, Dataset, DatasetId, IdempotencyKey, InheritLoss, LogRecord, OverlapCheck, PartAttempt, Proposal,
-    Sequence, define_id,
+    Replacement, Sequence, define_id,
 };
 use crate::Rejection;
 
@@ -26,7 +29,7 @@ define_id! {
 }
 
 /// A bulk load.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Load {
     /// Its id.
     pub id: LoadId,
@@ -39,6 +42,21 @@ pub struct Load {
     /// The key that began it.
     pub key: IdempotencyKey,
     last_activity: Duration,
+    /// What becomes of its rows, once it is about to commit. Releases up to 0.2.0 recorded none.
+    #[serde(default)]
+    pub report: Option<Arc<LoadReport>>,
+    /// What it deletes, if it replaces a time range.
+    #[serde(default)]
+    pub(super) replacement: Option<Replacement>,
+    /// The event types that its commit adds to the dataset.
+    #[serde(default)]
+    pub(super) event_types: StagedEventTypes,
+    /// What its commit changes in the schema, if anything.
+    #[serde(default)]
+    pub(super) types: Option<LoadTypes>,
+    /// What it has received, if anything is recorded.
+    #[serde(default)]
+    pub(super) inputs: Option<LoadInputs>,
     /// What [`super::RecordPartHistory`] has recorded, by part number and attempt. The commit clears it.
     #[serde(default)]
     pub(super) part_histories: OrdMap<(u32, u64), Arc<WriteHistory>>,
@@ -75,6 +93,11 @@ impl Load {
         self.parts.values().map(|part| part.event_count).fold(0, u64::saturating_add)
     }
 
+    /// Returns whether its report quotes a row.
+    pub(super) fn has_quote(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.conflict.is_some())
+    }
+
     fn is_below(&self, log_floor: Sequence) -> bool {
         matches!(self.status, LoadStatus::Committed(sequence) if sequence <= log_floor)
     }
@@ -101,8 +124,8 @@ impl CatalogState {
     pub(crate) fn is_load_expired(&self, load: &Load, timeout: Duration) -> bool {
         let idle_time = self.get_load_idle_time(load);
         match load.status {
-            // Its commit waits for the scan.
-            LoadStatus::Open if self.range_scans.contains_key(&load.dataset_id) => false,
+            // In release 0.4.0, its commit waited for the scan.
+            LoadStatus::Open if self.has_range_scan(load.dataset_id) => false,
             LoadStatus::Open | LoadStatus::Sealed => idle_time > timeout,
             LoadStatus::Committed(_) => idle_time > COMMITTED_LOAD_RETENTION && load.is_below(self.log_floor),
         }
@@ -113,10 +136,16 @@ impl CatalogState {
     pub(super) fn redact_load_reports(&mut self, dataset_id: DatasetId, sequence: Sequence) {
         // An uncommitted load loses its report if it is aborted, and its rows are new data if it commits.
         let is_earlier = |load: &Load| matches!(load.status, LoadStatus::Committed(commit) if commit < sequence);
-        for (load_id, report) in self.load_reports.clone().iter().filter(|(_, report)| report.conflict.is_some()) {
-            if self.loads.get(load_id).is_none_or(|load| load.dataset_id == dataset_id && is_earlier(load)) {
-                self.load_reports
-                    .insert(*load_id, Arc::new(LoadReport { conflict: None, ..LoadReport::clone(report) }));
+        let loads =
+            self.loads.values().filter(|load| load.dataset_id == dataset_id && is_earlier(load) && load.has_quote());
+        self.remove_quotes(loads.map(|load| load.id).collect());
+    }
+
+    /// Removes the quoted rows from the reports of `load_ids`.
+    pub(super) fn remove_quotes(&mut self, load_ids: Vec<LoadId>) {
+        for load_id in load_ids {
+            if let Some(report) = &mut Arc::make_mut(&mut self.loads[&load_id]).report {
+                Arc::make_mut(report).conflict = None;
             }
         }
     }
@@ -134,10 +163,14 @@ impl CatalogState {
         }
     }
 
-    fn touch_load(&mut self, id: LoadId) -> Result<&mut Load, Error> {
+    pub(super) fn get_load_mut(&mut self, id: LoadId) -> Result<&mut Load, Error> {
         self.get_load(id)?;
-        let load = Arc::make_mut(&mut self.loads[&id]);
-        load.last_activity = self.clock;
+        Ok(Arc::make_mut(&mut self.loads[&id]))
+    }
+
+    fn touch_load(&mut self, id: LoadId) -> Result<&mut Load, Error> {
+        let (clock, load) = (self.clock, self.get_load_mut(id)?);
+        load.last_activity = clock;
         Ok(load)
     }
 }
@@ -177,14 +210,16 @@ impl Proposal for BeginLoad {
             parts: OrdMap::new(),
             key,
             last_activity,
+            report: None,
+            replacement: None,
+            event_types: StagedEventTypes::default(),
+            types: None,
+            inputs: None,
             part_histories: OrdMap::new(),
             coverage: Arc::default(),
         });
         state.loads.insert(id, load.clone());
-        state.prune_staged_event_types();
-        state.prune_load_readings();
-        state.prune_load_types();
-        state.prune_load_inputs();
+        state.prune_source_columns();
         Ok(load)
     }
 }
@@ -213,8 +248,10 @@ impl Proposal for FinishPart {
             return Err(Error::invalid_request(message).into());
         }
         let first_part = *load.parts.entry(part_number).or_insert(part);
+        if let Some(inputs) = &mut load.inputs {
+            inputs.slices.remove(&part_number);
+        }
         state.finish_attempt_types(PartAttempt { load_id, part_number, attempt: first_part.attempt })?;
-        state.remove_slice_records(load_id, part_number);
         Ok(first_part)
     }
 }
@@ -268,10 +305,9 @@ impl Proposal for RecordLoadReport {
     type Reply = ();
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        let reports = std::mem::take(&mut state.load_reports).into_iter();
-        state.load_reports = reports.filter(|(load_id, _)| state.loads.contains_key(load_id)).collect();
-        if state.get_load(self.load_id)?.status == LoadStatus::Sealed {
-            state.load_reports.insert(self.load_id, self.report.clone());
+        let load = state.get_load_mut(self.load_id)?;
+        if load.status == LoadStatus::Sealed {
+            load.report = Some(self.report.clone());
         }
         Ok(())
     }
@@ -353,11 +389,8 @@ impl Proposal for AbortLoad {
             let message = format!("load {} cannot be aborted: it is committed with sequence {sequence}", self.load_id);
             return Err(Error::invalid_request(message).into());
         }
-        state.prune_staged_event_types();
-        state.prune_load_readings();
-        state.prune_load_types();
-        state.prune_load_inputs();
-        state.remove_load_report(&load);
+        state.prune_source_columns();
+        state.redact_removed_load(&load);
         state.remove_unused_ranges(load.dataset_id);
         let dataset = state.get_dataset_by_id(load.dataset_id)?;
         if dataset.is_provisional && state.loads.values().all(|other| other.dataset_id != dataset.id) {
@@ -380,13 +413,10 @@ impl Proposal for ExpireLoads {
         let loads = state.loads.values().filter(|load| state.is_load_expired(load, self.timeout));
         for load in Vec::from_iter(loads.cloned()) {
             state.loads.remove(&load.id);
-            state.remove_load_report(&load);
+            state.redact_removed_load(&load);
             state.remove_unused_ranges(load.dataset_id);
         }
-        state.prune_staged_event_types();
-        state.prune_load_readings();
-        state.prune_load_types();
-        state.prune_load_inputs();
+        state.prune_source_columns();
         Ok(())
     }
 }

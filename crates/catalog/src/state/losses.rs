@@ -63,7 +63,7 @@ pub struct LostInterval {
 impl CatalogState {
     /// Returns the losses of a dataset, oldest first.
     pub fn get_losses(&self, dataset_id: DatasetId) -> &[Loss] {
-        self.losses.get(&dataset_id).map_or(&[], |losses| losses)
+        self.dataset_records.get(&dataset_id).map_or(&[], |records| &records.losses)
     }
 
     /// Returns the losses that may have cost a dataset events. An interval after a table's last commit costs it none.
@@ -143,8 +143,7 @@ impl Proposal for InheritLoss {
     type Reply = ();
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        state.get_dataset_by_id(self.dataset_id)?;
-        let losses = Arc::make_mut(state.losses.entry(self.dataset_id).or_default());
+        let losses = Arc::make_mut(&mut state.get_records_mut(self.dataset_id)?.losses);
         // No snapshot precedes sequence 0, so replicas and queries omit nothing for this loss.
         let loss = Loss { sequence: Sequence::ZERO, range: HashRange::FULL, commits: LostCommits::Only(Vec::new()) };
         if !losses.contains(&loss) {
@@ -279,8 +278,8 @@ impl Proposal for RecordLosses {
         // A snapshot without the lost events needs a sequence of its own.
         let sequence = state.commit_gap();
         for (dataset_id, range, commits) in self.losses.iter().cloned() {
-            if state.get_dataset_by_id(dataset_id).is_ok() {
-                Arc::make_mut(state.losses.entry(dataset_id).or_default()).push(Loss { sequence, range, commits });
+            if let Ok(records) = state.get_records_mut(dataset_id) {
+                Arc::make_mut(&mut records.losses).push(Loss { sequence, range, commits });
             }
         }
         Ok(())

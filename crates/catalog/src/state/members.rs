@@ -221,6 +221,9 @@ pub struct RegisterMember {
     pub(crate) previous_boot_id: Option<BootId>,
     /// Set by the founder.
     pub(crate) initial_node_count: Option<usize>,
+    /// Set from release 0.5.0 on. A node takes no request before it has registered, so no write of such a release is earlier.
+    #[serde(default)]
+    pub(crate) ends_migration: bool,
 }
 
 impl Proposal for RegisterMember {
@@ -259,6 +262,9 @@ impl Proposal for RegisterMember {
         state.members.insert(node_id, member);
         state.update_member(node_id, |_| {});
         state.initial_node_count = self.initial_node_count.unwrap_or(state.initial_node_count);
+        if self.ends_migration {
+            state.end_migration();
+        }
         Ok(())
     }
 }
@@ -334,7 +340,6 @@ impl AdmitMember {
         self.0.apply(state)?;
         // A node takes no request before it is admitted, and releases up to 0.3.0 lack this command.
         state.enable_slice_aliases();
-        state.record_legacy_schemas();
         if let Some(member) = state.displaced_members.remove(&peer.id).filter(Member::is_present) {
             state.members[&peer.id].lifecycle = member.lifecycle;
         }
@@ -453,6 +458,7 @@ mod tests {
             boot_id: BootId(1),
             previous_boot_id: None,
             initial_node_count: None,
+            ends_migration: true,
         };
         AdmitMember(registration)
     }

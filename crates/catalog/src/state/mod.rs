@@ -20,29 +20,25 @@ mod epochs;
 mod event_types;
 mod idempotency;
 mod invariants;
-mod legacy;
 mod load_inputs;
 mod load_types;
 mod loads;
 mod log;
 mod losses;
 mod members;
+pub(crate) mod migration;
 mod offsets;
 mod overrides;
 mod parse_settings;
 mod pins;
 mod placement;
-mod precision;
-mod predecessors;
 mod properties;
 mod purges;
-mod readings;
 mod replacements;
 mod reports;
 mod requests;
 mod revocations;
 mod shared_filters;
-mod source_columns;
 mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -59,7 +55,6 @@ pub use batch_types::{CommitWithSchema, SchemaChange};
 use branches::Branches;
 pub use branches::RecordBranch;
 pub use command::{Command, Proposal};
-use completeness::LatestTimestamps;
 pub use completeness::{Completeness, RecordUpgrade};
 pub use datasets::*;
 pub use declarations::{DeclareAppend, DeclareKey};
@@ -68,10 +63,8 @@ pub use earlier_events::RecordLatestTimestamp;
 pub use epochs::*;
 pub use event_types::*;
 pub use idempotency::*;
-pub use legacy::*;
-use load_inputs::LoadInputs;
 pub use load_inputs::{RecordFingerprint, RecordSlice, SliceRecord};
-pub use load_types::{CreateDataset, ExtendAttempt, ExtendLoad, WidenLoad, create_schema_conflict};
+pub use load_types::{CreateDataset, ExtendAttempt, ExtendLoad, create_schema_conflict};
 pub use loads::*;
 pub use log::*;
 pub use losses::*;
@@ -82,16 +75,12 @@ pub use parse_settings::ChangeParseSettings;
 pub use pins::*;
 pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
-pub use precision::*;
-use predecessors::Predecessor;
 pub use properties::*;
 pub use purges::*;
-pub use readings::RecordLoadReadings;
 pub use replacements::*;
 pub use reports::*;
 pub use requests::*;
 pub use revocations::*;
-pub use source_columns::RecordSourceColumns;
 pub use tables::*;
 pub use userseq_model::{Sequence, hash_event_type};
 pub use write_histories::{OverlapCheck, RecordLiveRows, RecordPartHistory};
@@ -125,6 +114,8 @@ pub struct CatalogState {
     pub member_version: u64,
     /// The datasets by name.
     pub datasets: OrdMap<String, Arc<Dataset>>,
+    /// The rest of what is known of each of `datasets`.
+    dataset_records: OrdMap<DatasetId, DatasetRecords>,
     /// Which nodes store which users, for all datasets.
     pub placement: Arc<Placement>,
     /// The open writer leases.
@@ -162,59 +153,27 @@ pub struct CatalogState {
     earlier_offsets: OrdMap<Sequence, OrdMap<DatasetId, SourceOffsets>>,
     /// The names of the tokens that nodes refuse. It only grows.
     pub revoked_token_names: OrdSet<String>,
-    /// The events that each dataset has lost. Read them with [`Self::get_losses`].
-    losses: OrdMap<DatasetId, Arc<Vec<Loss>>>,
-    /// How far the events of each dataset reach. Read it with [`Self::get_completeness`].
-    latest_timestamps: LatestTimestamps,
-    /// What becomes of the rows of the loads that are committed or about to be. Earlier releases recorded nothing.
-    pub load_reports: OrdMap<LoadId, Arc<userseq_model::LoadReport>>,
-    /// What the loads that replace a time range delete. Read it with [`Self::find_replacement`].
-    replacements: OrdMap<LoadId, Replacement>,
     /// The contents of all tables, by their storage dataset. Read them with [`Self::list_tables`].
     tables: OrdMap<DatasetId, StoredTable>,
-    /// The saved queries of each dataset, by name.
-    reports: OrdMap<DatasetId, OrdMap<String, Arc<Report>>>,
     /// The recent requests of [`ApplyOnce`].
     requests: OrdMap<IdempotencyKey, RequestRecord>,
-    /// The event types that [`AddEventTypes`] has recorded for each dataset.
-    event_type_hashes: OrdMap<DatasetId, OrdSet<u64>>,
     /// The quorum overrides, oldest first. Read them with [`Self::get_history_id`].
     overrides: Arc<Vec<QuorumOverride>>,
     /// What the purge of each deletion covers. Read it with [`Self::get_purge_scope`].
     purges: Option<Purges>,
-    /// The event types that each uncommitted load would add to `event_type_hashes`.
-    staged_event_types: OrdMap<LoadId, StagedEventTypes>,
     /// Read them with [`Self::get_branch_ids`].
     branches: Branches,
-    /// What [`RecordLoadReadings`] has recorded for each open load.
-    load_readings: OrdMap<LoadId, OrdMap<String, String>>,
     /// The datasets that were created with exact identities, each with whether it has a commit of events. Read it with
-    /// [`Self::get_identity_precision`].
-    exact_datasets: OrdMap<DatasetId, bool>,
-    /// A dataset of an earlier release is provisional until it has an entry, which may be empty.
-    rounded_ranges: OrdMap<DatasetId, Arc<userseq_model::RoundedRanges>>,
     /// The members that may return although another has taken their address, with the lifecycle that they then have.
     displaced_members: OrdMap<NodeId, Member>,
     /// The pins of exports and backups, by dataset and pin id. Read them with [`Self::iter_pins`].
     pins: OrdMap<(DatasetId, u64), Pin>,
-    /// What [`WidenLoad`] and [`ExtendLoad`] have recorded for each uncommitted load. Read it with [`Self::get_load_dataset`].
-    load_types: OrdMap<LoadId, load_types::LoadTypes>,
-    /// What [`RecordSlice`] and [`RecordFingerprint`] have recorded for each load.
-    load_inputs: OrdMap<LoadId, LoadInputs>,
-    /// Read them with [`Self::list_predecessor_ids`].
-    predecessors: OrdMap<DatasetId, Predecessor>,
-    /// What [`RecordSourceColumns`] has recorded for each dataset, by property. Read it with [`Self::find_source_column`].
-    source_columns: OrdMap<DatasetId, OrdMap<String, source_columns::SourceColumn>>,
-    /// What [`BeginRangeScan`] has recorded for each dataset whose precision is still provisional.
-    pub range_scans: OrdMap<DatasetId, RangeScan>,
-    /// The last sequence when each scanned dataset got its final precision. Read it with [`Self::get_commit_precision`].
-    last_provisional_sequences: OrdMap<DatasetId, Sequence>,
-    /// The contents of tables that only pinned snapshots have, each with the `clock` at which it is dropped regardless.
-    pinned_table_deadlines: OrdMap<DatasetId, Duration>,
     /// The replaced entries of `displaced_members` whose disks may still exist. Read them with [`Self::iter_unpurged_peers`].
     unpurged_member_ids: OrdSet<NodeId>,
-    /// Read them with [`Self::get_write_history`].
-    dataset_writes: OrdMap<DatasetId, write_histories::DatasetWrites>,
+    /// `None` until [`RecordUpgrade`] is applied.
+    upgrade: Option<completeness::Upgrade>,
+    /// What only the commits of earlier releases depend on.
+    legacy: migration::LegacyState,
 }
 
 impl CatalogState {

@@ -55,7 +55,7 @@ impl Proposal for ExtendDataset {
             state.datasets.insert(dataset.name.clone(), dataset.clone());
         }
         if is_new {
-            state.exact_datasets.insert(dataset.id, false);
+            state.record_exact_dataset(dataset.id);
         }
         state.track_source_columns(dataset.id, &new_properties);
         Ok(dataset)

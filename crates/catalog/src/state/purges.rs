@@ -214,22 +214,15 @@ impl CatalogState {
             let mut deletions = self.deletions.range(commit_sequence.next()..);
             deletions.any(|(sequence, it)| *sequence <= self.log_floor && it.dataset_id == load.dataset_id)
         };
-        let load_ids = self.load_reports.iter().filter(|(_, report)| report.conflict.is_some()).map(|(id, _)| *id);
-        load_ids.filter(move |load_id| self.loads.get(load_id).is_none_or(precedes_deletion))
+        self.loads.values().filter(move |load| load.has_quote() && precedes_deletion(load)).map(|load| load.id)
     }
 
-    /// Removes the report of `load`, which is being aborted or forgotten, as part of any purge that it has blocked.
-    pub(super) fn remove_load_report(&mut self, load: &Load) {
-        let has_quote = self.load_reports.remove(&load.id).is_some_and(|report| report.conflict.is_some());
+    /// Makes the report of `load`, which is being aborted or forgotten, part of any purge that it has blocked.
+    pub(super) fn redact_removed_load(&mut self, load: &Load) {
         let sequence = self.iter_later_deletions(load).next().map(|(sequence, _)| sequence);
-        if let Some(sequence) = sequence.filter(|_| has_quote) {
+        if let Some(sequence) = sequence.filter(|_| load.has_quote()) {
             self.redact_entries(sequence);
         }
-    }
-
-    /// Returns the deletions that were read from a checkpoint of a release up to 0.3.0, and never applied by this one.
-    pub(super) fn iter_legacy_deletions(&self) -> impl Iterator<Item = (&Sequence, &Deletion)> {
-        self.deletions.iter().take_while(|(sequence, _)| self.find_purge_record(**sequence).is_none())
     }
 
     fn find_purge_record(&self, sequence: Sequence) -> Option<&PurgeRecord> {
@@ -311,9 +304,7 @@ impl Proposal for RedactLoadReports {
     const IS_RELAYED: bool = true;
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        for load_id in Vec::from_iter(state.iter_unredacted_reports()) {
-            Arc::make_mut(&mut state.load_reports[&load_id]).conflict = None;
-        }
+        state.remove_quotes(state.iter_unredacted_reports().collect());
         state.redact_entries(Sequence::ZERO);
         Ok(())
     }
@@ -424,7 +415,7 @@ mod tests {
         create_dataset(state, "existing");
         let [_, _, shared_id] = ["created", "existing", "shared"].map(|name| {
             let definition = PutDataset { name: name.into(), properties: Vec::new(), event_order: None };
-            let dataset_id = state.apply(&PutProvisionalDataset(definition)).unwrap().id;
+            let dataset_id = state.apply(&crate::migration::PutProvisionalDataset(definition)).unwrap().id;
             begin_load(state, dataset_id);
             begin_load(state, dataset_id);
             dataset_id
@@ -517,7 +508,7 @@ mod tests {
         record_quote(state, load_id);
         truncate_log(state, Duration::ZERO);
         state.apply(&CommitLoad::new(load_id, 0)).unwrap();
-        assert!(state.load_reports[&load_id].conflict.is_some());
+        assert!(state.loads[&load_id].has_quote());
     }
 
     #[test]
@@ -530,17 +521,16 @@ mod tests {
             if is_of_earlier_release {
                 state.apply(&CommitLoad::new(load_id, 0)).unwrap();
             }
-            let (reports, sequence) =
-                (state.load_reports.clone(), delete_events(state, dataset_id, DeletionFilter::Before(5)));
+            let (loads, sequence) = (state.loads.clone(), delete_events(state, dataset_id, DeletionFilter::Before(5)));
             truncate_log(state, Duration::ZERO);
-            (state.load_reports, state.position.index) = (reports, 100);
+            (state.loads, state.position.index) = (loads, 100);
             assert!(state.find_purge_blocker(sequence).is_some());
             if is_of_earlier_release {
                 state.apply(&RedactLoadReports).unwrap();
             } else {
                 state.apply(&AbortLoad { load_id }).unwrap();
             }
-            assert!(state.load_reports.values().all(|report| report.conflict.is_none()));
+            assert!(!state.loads.values().any(|load| load.has_quote()));
             assert_eq!(
                 (state.find_purge_blocker(sequence), state.get_purge_scope(sequence).redacted_index),
                 (None, 100)

@@ -25,16 +25,14 @@ pub struct Replacement {
 impl CatalogState {
     /// Returns what the load `load_id` deletes, if anything.
     pub fn find_replacement(&self, load_id: LoadId) -> Option<&Replacement> {
-        self.replacements.get(&load_id)
+        self.loads.get(&load_id)?.replacement.as_ref()
     }
 
     /// Returns the snapshots of a dataset that are the base of a load which some store may have yet to apply.
     pub fn iter_replacement_bases(&self, dataset_id: DatasetId) -> impl Iterator<Item = Sequence> {
-        let is_pending = move |load_id: &LoadId| {
-            self.loads.get(load_id).is_some_and(|load| load.dataset_id == dataset_id) && !self.is_load_garbage(*load_id)
-        };
-        let pending = self.replacements.iter().filter(move |(load_id, _)| is_pending(load_id));
-        pending.map(|(_, replacement)| replacement.base_sequence)
+        let loads =
+            self.loads.values().filter(move |load| load.dataset_id == dataset_id && !self.is_load_garbage(load.id));
+        loads.filter_map(|load| Some(load.replacement.as_ref()?.base_sequence))
     }
 }
 
@@ -54,11 +52,9 @@ impl Proposal for BeginReplacement {
         let last_id = state.last_id;
         let load = self.load.apply(state)?;
         if load.id.0 > last_id {
-            let replacements = std::mem::take(&mut state.replacements).into_iter();
-            state.replacements = replacements.filter(|(load_id, _)| state.loads.contains_key(load_id)).collect();
             let replacement =
                 Replacement { range: self.range.clone(), base_sequence: state.create_snapshot_boundary() };
-            state.replacements.insert(load.id, replacement);
+            state.get_load_mut(load.id)?.replacement = Some(replacement);
         } else if state.find_replacement(load.id).is_none_or(|replacement| replacement.range != self.range) {
             let (load_id, range) = (load.id, describe_range(&self.range));
             let message = format!(
@@ -66,7 +62,7 @@ impl Proposal for BeginReplacement {
             );
             return Err(Error::new(ErrorCode::Conflict, message).into());
         }
-        Ok(load)
+        Ok(state.loads[&load.id].clone())
     }
 }
 
@@ -93,12 +89,14 @@ impl Proposal for InheritReplacement {
         let (base, is_new) = (base.cloned(), load.id.0 > last_id);
         if let Some(base) = base {
             state.loads.remove(&base_load_id);
-            state.replacements.extend(is_new.then_some((load.id, base)));
+            if is_new {
+                state.get_load_mut(load.id)?.replacement = Some(base);
+            }
         } else if is_new {
             let range = describe_range(&self.replacement.range);
             let message = format!("base_load_id {base_load_id} is no open load that replaces the events {range}");
             return Err(Error::new(ErrorCode::NotFound, message).into());
         }
-        Ok(load)
+        Ok(state.loads[&load.id].clone())
     }
 }

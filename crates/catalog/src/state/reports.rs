@@ -54,12 +54,12 @@ impl Report {
 impl CatalogState {
     /// Iterates over the reports of a dataset, by name.
     pub fn iter_reports(&self, dataset_id: DatasetId) -> impl Iterator<Item = (&String, &Arc<Report>)> {
-        self.reports.get(&dataset_id).into_iter().flatten()
+        self.dataset_records.get(&dataset_id).into_iter().flat_map(|records| &records.reports)
     }
 
     /// Returns the report `name` of a dataset, or a `not_found` error.
     pub fn get_report(&self, dataset_id: DatasetId, name: &str) -> Result<&Arc<Report>, Error> {
-        let report = self.reports.get(&dataset_id).and_then(|reports| reports.get(name));
+        let report = self.dataset_records.get(&dataset_id).and_then(|records| records.reports.get(name));
         report.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("report {name:?} does not exist")))
     }
 }
@@ -83,7 +83,7 @@ impl Proposal for ChangeReport {
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         let (dataset_id, name) = (self.dataset_id, &self.name);
         state.confirm_dataset(dataset_id)?;
-        let reports = state.reports.entry(dataset_id).or_default();
+        let reports = &mut state.get_records_mut(dataset_id)?.reports;
         if reports.get(name) == self.report.as_ref() {
             return Ok(());
         }

@@ -10,6 +10,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{
@@ -17,8 +18,8 @@ use userseq_model::{
 };
 
 use super::{
-    BeginLoad, CatalogState, Dataset, DatasetId, DeletionKind, ExpiryPolicy, Load, LoadStatus, MAX_PURGE_BLOCKING_TIME,
-    Proposal, Sequence,
+    BeginLoad, CatalogState, Dataset, DatasetId, DeletionKind, Load, LoadStatus, MAX_PURGE_BLOCKING_TIME, Proposal,
+    Sequence,
 };
 use crate::Rejection;
 
@@ -40,6 +41,9 @@ pub struct StoredTable {
     pub sequences: Option<Range<Sequence>>,
     /// For an audience that is saved from a query: the snapshot that the query reads.
     source_sequence: Option<Sequence>,
+    /// If only pinned snapshots have it: the catalog's clock at which it is dropped regardless.
+    #[serde(default)]
+    pin_deadline: Option<Duration>,
 }
 
 impl StoredTable {
@@ -139,16 +143,15 @@ impl CatalogState {
     /// Drops the contents that no readable snapshot has, and those whose load has expired. Pins delay that by at most
     /// [`MAX_PURGE_BLOCKING_TIME`].
     pub(super) fn drop_unused_tables(&mut self) {
-        let deadlines = std::mem::take(&mut self.pinned_table_deadlines);
         for (&storage_id, table) in &self.tables.clone() {
             let is_unused = match &table.sequences {
                 Some(sequences) if sequences.end > self.get_snapshot_floor() => false,
                 Some(sequences) => {
-                    let deadline = deadlines.get(&storage_id).copied().unwrap_or(self.clock + MAX_PURGE_BLOCKING_TIME);
+                    let deadline = table.pin_deadline.unwrap_or(self.clock + MAX_PURGE_BLOCKING_TIME);
                     let is_pinned = self.clock <= deadline
                         && self.iter_pins(table.owner_id).any(|(_, sequence)| sequences.contains(&sequence));
                     if is_pinned {
-                        self.pinned_table_deadlines.insert(storage_id, deadline);
+                        self.tables[&storage_id].pin_deadline = Some(deadline);
                     }
                     !is_pinned
                 }
@@ -197,23 +200,14 @@ impl Proposal for BeginTableLoad {
         }
         state.confirm_dataset(owner_id)?;
         let owner = state.get_dataset_by_id(owner_id)?.clone();
-        let (schema, id) = (self.build_schema(state, &owner)?, DatasetId(state.allocate_id()));
-        let storage = Dataset {
-            id,
-            name: format_storage_name(id),
-            schema,
-            created_sequence: state.last_sequence,
-            deleted_sequence: Sequence::ZERO,
-            expiry: ExpiryPolicy::default(),
-            is_provisional: true,
-            identity: Default::default(),
-            key_sequence: Sequence::ZERO,
-        };
+        let storage = state.allocate_dataset(format_storage_name, self.build_schema(state, &owner)?);
+        let id = storage.id;
         state.datasets.insert(storage.name.clone(), Arc::new(storage));
         let source_sequence = self.source_sequence;
-        state
-            .tables
-            .insert(id, StoredTable { owner_id, name, key: self.key.clone(), sequences: None, source_sequence });
+        state.tables.insert(
+            id,
+            StoredTable { owner_id, name, key: self.key.clone(), sequences: None, source_sequence, pin_deadline: None },
+        );
         state.check_table_prefixes(&owner, |storage_id| storage_id == id)?;
         BeginLoad { dataset_id: id, key }.apply(state)
     }
@@ -222,7 +216,7 @@ impl Proposal for BeginTableLoad {
 impl BeginTableLoad {
     fn build_schema(&self, state: &CatalogState, owner: &Dataset) -> Result<Schema, Error> {
         validate_table_name(&self.name)?;
-        let tables = state.iter_tables(owner.id).filter(|(id, _)| !state.pinned_table_deadlines.contains_key(id));
+        let tables = state.iter_tables(owner.id).filter(|(_, table)| table.pin_deadline.is_none());
         if tables.count() >= MAX_TABLES_PER_DATASET {
             let message = format!("dataset {:?} has the limit of {MAX_TABLES_PER_DATASET} tables", owner.name);
             return Err(Error::new(ErrorCode::TooLarge, message));

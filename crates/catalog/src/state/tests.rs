@@ -1,6 +1,7 @@
 use userseq_model::{DeletionFilter, ErrorCode, OffsetRange, OffsetUpdate, Property, PropertyType};
 use userseq_runtime::Peer;
 
+use super::migration::PutProvisionalDataset;
 use super::*;
 use crate::Rejection;
 
@@ -12,6 +13,7 @@ pub(crate) fn create_registration(number: u64, zone: usize, machine: usize) -> R
         boot_id: BootId(1),
         previous_boot_id: None,
         initial_node_count: None,
+        ends_migration: true,
     }
 }
 

@@ -16,7 +16,9 @@ use userseq_model::{
     describe_ambiguity, describe_range,
 };
 
-use super::{CatalogState, Dataset, DatasetId, Load, LoadId, LoadStatus, PartAttempt, Proposal, Sequence};
+use super::{
+    CatalogState, Dataset, DatasetId, DatasetRecords, Load, LoadId, LoadStatus, PartAttempt, Proposal, Sequence,
+};
 use crate::Rejection;
 
 /// A feed's events may be this late, so a file within this distance of its times may have the same events.
@@ -54,9 +56,13 @@ impl Load {
 }
 
 impl CatalogState {
+    fn find_writes(&self, dataset_id: DatasetId) -> Option<&DatasetWrites> {
+        self.dataset_records.get(&dataset_id).map(|records| &records.writes)
+    }
+
     /// Returns the history of a dataset.
     pub fn get_write_history(&self, dataset_id: DatasetId) -> Arc<WriteHistory> {
-        self.dataset_writes.get(&dataset_id).map(|writes| writes.history.clone()).unwrap_or_default()
+        self.find_writes(dataset_id).map(|writes| writes.history.clone()).unwrap_or_default()
     }
 
     /// Fails if a live batch with `coverage` would start a feed that may repeat loaded rows. `type_names` serve the message.
@@ -67,7 +73,7 @@ impl CatalogState {
         type_names: impl IntoIterator<Item = &'a str>,
     ) -> Result<(), Error> {
         let dataset = self.get_dataset_by_id(dataset_id)?;
-        let Some(writes) = self.dataset_writes.get(&dataset_id) else { return Ok(()) };
+        let Some(writes) = self.find_writes(dataset_id) else { return Ok(()) };
         if dataset.identity.append || writes.feed_extended_at.is_some_and(|time| self.clock <= time + FEED_IDLE_TIMEOUT)
         {
             return Ok(());
@@ -83,7 +89,7 @@ impl CatalogState {
 
     /// Returns the warning of a dataset whose running feed has reached the times of loaded rows.
     pub fn describe_feed_overlap(&self, dataset: &Dataset) -> Option<String> {
-        let history = &self.dataset_writes.get(&dataset.id).filter(|_| !dataset.identity.append)?.history;
+        let history = &self.find_writes(dataset.id).filter(|_| !dataset.identity.append)?.history;
         let problem = format!(
             "some {} may count twice: they came both from a feed and from files, and one side has rows without an event_id",
             history.loaded.find_ambiguous_rows(&history.live, 0)?.describe([])
@@ -147,7 +153,7 @@ impl CatalogState {
 
     fn extend_history(&mut self, dataset_id: DatasetId, history: &WriteHistory) {
         if *history != WriteHistory::default() {
-            let writes = self.dataset_writes.entry(dataset_id).or_default();
+            let writes = &mut self.dataset_records[&dataset_id].writes;
             Arc::make_mut(&mut writes.history).merge(history);
             if !history.live.is_empty() {
                 writes.feed_extended_at = Some(self.clock);
@@ -159,7 +165,7 @@ impl CatalogState {
     pub(super) fn remove_deleted_times(&mut self, dataset_id: DatasetId, filter: &DeletionFilter) {
         match filter {
             // The matcher of an earlier release need not be parsed.
-            _ if !self.dataset_writes.contains_key(&dataset_id) => {}
+            _ if self.find_writes(dataset_id) == Some(&DatasetWrites::default()) => {}
             DeletionFilter::Before(cutoff) => {
                 self.remove_written_range(dataset_id, &(UNBOUNDED_RANGE.start..*cutoff), None)
             }
@@ -174,7 +180,7 @@ impl CatalogState {
     }
 
     fn remove_written_range(&mut self, dataset_id: DatasetId, range: &Range<Timestamp>, type_names: Option<&[String]>) {
-        if let Some(writes) = self.dataset_writes.get_mut(&dataset_id) {
+        if let Some(DatasetRecords { writes, .. }) = self.dataset_records.get_mut(&dataset_id) {
             Arc::make_mut(&mut writes.history).remove_range(range, type_names);
         }
     }
@@ -182,7 +188,7 @@ impl CatalogState {
     /// Counts the rows that were written before a dataset had its key as rows with a key. The replicas still find a load's
     /// overlap with those whose key is null.
     pub(super) fn assume_ids(&mut self, dataset_id: DatasetId) {
-        if let Some(writes) = self.dataset_writes.get_mut(&dataset_id) {
+        if let Some(DatasetRecords { writes, .. }) = self.dataset_records.get_mut(&dataset_id) {
             Arc::make_mut(&mut writes.history).assume_ids();
         }
         for load in self.loads.clone().values().filter(|load| load.dataset_id == dataset_id) {

@@ -1,7 +1,7 @@
 //! Wrote `all-commands-0.4.0.zst`: a Raft log of random commands of every kind, and checkpoints of it.
 //!
 //! To run it, make it a test module of `raft/machine.rs` in release 0.4.0, with `serde_json` and `rand` as dependencies,
-//! and set `LAYOUTS_PATH` to `src/migration/layouts.json`. Then compress `OUTPUT_PATH` with zstd.
+//! and set `LAYOUTS_PATH` to `src/state/migration/layouts.json`. Then compress `OUTPUT_PATH` with zstd.
 
 use std::collections::BTreeMap;
 

@@ -53,7 +53,7 @@ pub(crate) async fn commit_load<F: Future<Output = Result<()>>>(
         let poll_time = Instant::now();
         let state = context.catalog.get_state();
         let load = state.get_load(load_id)?;
-        if let Some(receipt) = LoadReceipt::find(&state, load) {
+        if let Some(receipt) = LoadReceipt::find(load) {
             // The request that committed the load may have lacked the option.
             if options.is_incomplete && state.get_dataset_by_id(load.dataset_id).is_ok() {
                 context.catalog.propose(InheritLoss { dataset_id: load.dataset_id }).await?;
@@ -99,7 +99,7 @@ async fn collect_receipt(context: &Context, load_id: LoadId, sequence: Sequence)
     if load.is_none_or(|load| load.id != load_id) {
         context.catalog.propose(AbortLoad { load_id }).await?;
     }
-    load.and_then(|load| LoadReceipt::find(&state, load))
+    load.and_then(|load| LoadReceipt::find(load))
         .ok_or_else(|| Error::new(ErrorCode::Conflict, format!("the request was committed with sequence {sequence}")))
 }
 

@@ -81,9 +81,9 @@ pub struct LoadReceipt {
 }
 
 impl LoadReceipt {
-    pub(crate) fn find(state: &CatalogState, load: &Load) -> Option<Self> {
+    pub(crate) fn find(load: &Load) -> Option<Self> {
         let LoadStatus::Committed(sequence) = load.status else { return None };
-        Some(Self { sequence, event_count: load.count_events(), report: state.load_reports.get(&load.id).cloned() })
+        Some(Self { sequence, event_count: load.count_events(), report: load.report.clone() })
     }
 }
 
@@ -123,7 +123,7 @@ impl CommitOptions {
 
 impl LoadHandle {
     pub(crate) fn new(state: &CatalogState, load: &Load) -> Self {
-        let committed = LoadReceipt::find(state, load);
+        let committed = LoadReceipt::find(load);
         let (finished_parts, finished_attempts) =
             load.parts.iter().map(|(number, part)| (*number, part.attempt)).unzip();
         let (replaced_snapshot, replaced_range) =

@@ -74,10 +74,14 @@ fn a_data_directory_of_a_newer_release_is_refused_and_kept() {
     cluster.kill_node(0).unwrap();
     let (command, path) = (cluster.nodes[0].argv[1..].join(" "), cluster.nodes[0].data_dir.join("catalog/identity"));
     let original_frame = fs::read(&path).unwrap();
-    let mut newer_frame = [&[3], &original_frame[1..original_frame.len() - size_of::<u32>()]].concat();
+    let mut newer_frame =
+        [&[original_frame[0] + 1], &original_frame[1..original_frame.len() - size_of::<u32>()]].concat();
     newer_frame.extend(crc32c::crc32c(&newer_frame).to_le_bytes());
     fs::write(&path, &newer_frame).unwrap();
-    assert_contains(&shell.run_failing(&command), &["catalog/identity", "format version 3 is not supported"]);
+    assert_contains(
+        &shell.run_failing(&command),
+        &["catalog/identity", &format!("format version {} is not supported", newer_frame[0])],
+    );
     assert_eq!(fs::read(&path).unwrap(), newer_frame);
 
     fs::write(&path, original_frame).unwrap();

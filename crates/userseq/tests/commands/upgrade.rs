@@ -102,7 +102,7 @@ fn a_catalog_without_tables_opens_and_takes_tables_reports_and_replacements() {
 /// 2. The erasure of a user without events, and a checkpoint of the catalog, which has version 5.
 /// 3. Another keyed batch, with the sequence 3. The catalog's clock stands still in the archive, so both keys are valid.
 #[test]
-fn a_batch_of_an_earlier_release_is_recognised() {
+fn the_key_of_a_batch_of_an_earlier_release_is_a_conflict() {
     let mut shell = Shell::create_offline();
     let _nodes = start_sample(&mut shell, "0.3.0");
     let send_request = |path: &str, options: &str| -> Value {
@@ -113,22 +113,15 @@ fn a_batch_of_an_earlier_release_is_recognised() {
         shell.write_file("batch.csv", format!("user_id,timestamp,event_type,price,revenue\n{row}"));
         send_request(path, &format!("-H content-type:text/csv -H idempotency-key:{key} --data-binary @batch.csv"))
     };
-    let batches = [
-        ("batch-in-checkpoint", "ana,2026-11-01,purchase,NA,1", 1),
-        ("batch-in-log", "bob,2026-11-02,purchase,NA,2", 3),
-    ];
-    for (key, row, sequence) in batches {
+    for key in ["batch-in-checkpoint", "batch-in-log"] {
         for path in ["/events", "/events?add_columns=true"] {
-            assert_eq!(send_batch(path, key, row)["sequence"], sequence, "{key} {path}");
+            assert_eq!(
+                send_batch(path, key, "ana,2026-11-01,purchase,,1")["error"]["code"],
+                "conflict",
+                "{key} {path}"
+            );
         }
-        assert_eq!(send_batch("/events", "unused-key", row)["error"]["code"], "invalid_request");
     }
-    assert_eq!(summarize_dataset(&shell, "ads", 3), json!([2, 2, 3]));
-
-    send_request("", "-X DELETE");
-    send_request("", r#"-X PUT -d '{"properties": {"price": "decimal", "revenue": "decimal"}}'"#);
-    for (key, row, _) in batches {
-        assert_eq!(send_batch("/events", key, row)["error"]["code"], "conflict", "{key}");
-    }
-    assert_eq!(send_batch("/events", "unused-key", batches[0].1)["event_count"], 1);
+    let sequence = send_batch("/events", "unused-key", "eve,2026-11-03,purchase,,4")["sequence"].take();
+    assert_eq!(summarize_dataset(&shell, "ads", sequence), json!([3, 3, 7]));
 }

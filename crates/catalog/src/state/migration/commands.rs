@@ -1,11 +1,13 @@
-//! The commands that Raft logs of formats 1 and 2 hold in another encoding. They are only ever decoded.
+//! The released commands that others have replaced.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{OffsetRange, OffsetUpdate};
+use userseq_model::{OffsetRange, OffsetUpdate, Property};
 use userseq_runtime::NodeId;
 
-use super::*;
 use crate::Rejection;
+use crate::state::*;
 
 /// [`CommitSegments`] in formats 1 and 2.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -82,5 +84,56 @@ impl Proposal for CommitLoadV2 {
 
     fn apply(&self, state: &mut CatalogState) -> Result<Sequence, Rejection> {
         CommitLoad::new(self.load_id, self.placement_version).apply(state)
+    }
+}
+
+/// A [`PutDataset`] on behalf of a bulk load. A dataset that it creates is [provisional](Dataset::is_provisional).
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PutProvisionalDataset(pub PutDataset);
+
+impl Proposal for PutProvisionalDataset {
+    type Reply = Arc<Dataset>;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Arc<Dataset>, Rejection> {
+        self.0.apply_command(state, true)
+    }
+}
+
+/// An [`ExtendAttempt`] of a Raft log of format 4, whose types also had to suit the attempts of other unfinished parts.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct WidenLoad {
+    part: PartAttempt,
+    properties: Vec<Property>,
+}
+
+impl Proposal for WidenLoad {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let Self { part, properties } = self.clone();
+        if !state.get_load(part.load_id)?.parts.contains_key(&part.part_number) {
+            let mut schema = state.get_attempt_dataset(part)?.schema.clone();
+            let parts = state.find_load_types(part.load_id).into_iter().flat_map(|types| &types.attempts);
+            let other_parts = parts.filter(|(number, _)| **number != part.part_number);
+            for property in other_parts.flat_map(|(_, types)| types.values().flatten()) {
+                let _ = schema.add_property(&property.name, property.property_type);
+            }
+            schema.widen(properties.clone())?;
+        }
+        ExtendAttempt { part, properties, settings: Box::default() }.apply(state)
+    }
+}
+
+/// Compared how the parts of a load read ambiguous values. No other command depended on it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RecordLoadReadings {
+    load_id: LoadId,
+}
+
+impl Proposal for RecordLoadReadings {
+    type Reply = ();
+
+    fn apply(&self, _: &mut CatalogState) -> Result<(), Rejection> {
+        Ok(())
     }
 }

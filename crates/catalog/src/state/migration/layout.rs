@@ -106,18 +106,19 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
-    use crate::migration::convert_value;
+    use crate::migration::files::{convert_state, convert_value};
     use crate::{CatalogState, Command};
 
     /// The released fields that today's types omit on purpose.
-    const DISCARDED_FIELDS: &[&str] = &[];
+    const DISCARDED_FIELDS: &[&str] = &["readings", "load_readings", "predecessors"];
 
-    /// Returns a random postcard value of `layout`. A collection has one element.
+    /// Returns a random postcard value of `layout`. A collection has one element, and all ids are equal.
     fn generate_payload(layout: &Layout, seed: &mut u64) -> Vec<u8> {
         *seed = xxh3_64(&seed.to_le_bytes());
         let number = (*seed % 128) as u8;
         let (prefix, contents): (_, Vec<&Layout>) = match layout {
             Layout::Named(name) if name == "bool" => (vec![number % 2], vec![]),
+            Layout::Named(name) if name == "u64" => (vec![1], vec![]),
             Layout::Named(name) if name == "string" => (vec![1, number], vec![]),
             Layout::Named(name) => LAYOUTS.get(name).map_or((vec![number], vec![]), |it| (vec![], vec![it])),
             Layout::Bytes(count) => (vec![number + 128; *count], vec![]),
@@ -152,11 +153,11 @@ mod tests {
         }
     }
 
-    fn check_type<T: Serialize + DeserializeOwned>(type_name: &str) {
+    fn check_type<T: Serialize + DeserializeOwned>(type_name: &str, convert: fn(Value) -> Value) {
         for mut seed in 0..3000 {
             let payload = generate_payload(&LAYOUTS[type_name], &mut seed);
             let mut reader = Reader(&payload);
-            let released = reader.read_value(type_name).unwrap();
+            let released = convert(reader.read_value(type_name).unwrap());
             let value: T = convert_value(reader, &released).unwrap_or_else(|error| panic!("{released}: {error}"));
             let frame = Encoding::Tagged.encode(frame::VERSION, &value);
             assert_contains(&rmpv::decode::read_value(&mut frame::verify(&frame).unwrap()).unwrap(), &released);
@@ -165,7 +166,7 @@ mod tests {
 
     #[test]
     fn every_field_of_the_released_commands_and_state_is_decoded() {
-        check_type::<Command>("Command");
-        check_type::<CatalogState>("CatalogState");
+        check_type::<Command>("Command", |command| command);
+        check_type::<CatalogState>("CatalogState", |state| convert_state(state.try_into().unwrap()));
     }
 }
