@@ -236,7 +236,7 @@ def test_backup_with_many_event_types_can_be_restored():
             "the restore of 0.3.0's backup": cluster.run_command(
                 "restore", "old-copy", cluster.directory / "old-backup"
             ),
-            "the repeated load": cluster.run_command("load", "old", path),
+            "the repeated load": cluster.run_command("load", "old", path, "--append"),
         }
         cluster.run_checked_command("load", "new", write_events(cluster, "even.csv", range(0, type_count, 2)))
         cluster.run_checked_command("erase", "new", "--from", "2020-01-01", "--to", "2020-01-02", "--yes")
@@ -626,13 +626,13 @@ def run_scenario(node_count, flush_interval):
             answers = get_answers(cluster, index=index)
             assert answers == expected_answers, f"node {index} answers {answers}, expected {expected_answers}"
         definitions = get_definitions(cluster)
-        for dataset in expected_definitions[1]["datasets"]:
-            dataset["has_rounded_identities"] = True
         assert definitions == expected_definitions, f"the catalog has {definitions}, expected {expected_definitions}"
         send_checked(cluster, "GET", link_path)
-        for (path, body, key), expected_reply in zip(keyed_requests, replies):
+        for (path, body, key), expected_reply in zip(keyed_requests[:-1], replies):
             reply = send_checked(cluster, "POST", DATASET_PATH + path, body, key)
             assert reply == expected_reply, f"the repeated request {key!r} returned {reply}, expected {expected_reply}"
+        headers = {"Content-Type": "text/csv", "Idempotency-Key": "live"}
+        assert cluster.request("POST", DATASET_PATH + "/events", format_rows(batches["live"]), headers)[0] == 409
         commit = json.loads(cluster.run_checked_command(*load_arguments).stdout)
         assert commit == load_commit, f"the repeated load returned {commit}, expected {load_commit}"
         check_events(cluster, rows, "after the repeated requests")
