@@ -11,7 +11,7 @@ use userseq_model::{
 use super::{Matches, Side};
 use crate::format::{Cell, CodeSet, Layout, PropertyDescriptor};
 use crate::identity::RowReader;
-use crate::{IdBuffer, Result, Section, TextBuffer};
+use crate::{IdBuffer, PackedColumn, Result, Section, TextBuffer};
 
 /// The slots of rows are searched one by one if they are further apart than this on average.
 const MAX_SCANNED_GAP: usize = 64;
@@ -90,7 +90,18 @@ impl<'a> RowCombiner<'a> {
         Ok(())
     }
 
-    /// Returns the loaded rows of `matches` with the stored values that they keep.
+    /// Sorts `matches`, and divides them into those of each set of columns.
+    pub fn group_by_columns(self, matches: &mut Matches) -> Result<impl Iterator<Item = &[(usize, usize)]>> {
+        let origins = self.read_set_indexes()?;
+        matches.sort_by_key(|&(row, _)| origins.get(row));
+        Ok(matches.chunk_by(move |left, right| origins.get(left.0) == origins.get(right.0)))
+    }
+
+    fn read_set_indexes(self) -> Result<PackedColumn<'a>> {
+        self.loaded.section.run.container.read_column(&self.loaded.section.descriptor.rows.origins)
+    }
+
+    /// Returns the loaded rows of `matches` with the stored values that they keep. Their files must have the same columns.
     pub fn create_batch(self, matches: &[(usize, usize)]) -> Result<EventBatch> {
         let Side { block, section, .. } = self.loaded;
         let (user_ids, user_indexes, offsets) = (block.user_ids()?, section.user_indexes()?, section.user_offsets()?);
@@ -137,8 +148,7 @@ impl<'a> RowCombiner<'a> {
         matches: &[(usize, usize)],
         mut visit: impl FnMut(&PropertyDescriptor, IndexedCells) -> Result<bool>,
     ) -> Result<()> {
-        let (loaded, stored) = (self.loaded.section, self.stored.section);
-        let origins = loaded.run.container.read_column(&loaded.descriptor.rows.origins)?;
+        let (stored, origins) = (self.stored.section, self.read_set_indexes()?);
         let rows = index_rows(matches.iter().map(|&(_, row)| row));
         for descriptor in self.iter_kept_columns() {
             let mut cells = read_cells(stored, descriptor, &rows)?;

@@ -211,6 +211,7 @@ impl KeptColumns {
                     combiner.retain_changed_rows(matches)?;
                     let is_ambiguous = |pair: &mut (usize, usize)| ambiguous_rows.contains_key(&get_address(pair.0));
                     for pair in Vec::from_iter(matches.extract_if(.., is_ambiguous)) {
+                        combined_rows.hide_rows(block_index, loaded.section, [pair.0].into_iter());
                         choose_event(combiner, pair, ambiguous_rows.entry(get_address(pair.0)).or_default())?;
                     }
                     let bitmap = combined_rows.find_bitmap(&own_view.run, block_index, type_code);
@@ -221,8 +222,9 @@ impl KeptColumns {
                     }
                     combined_rows.hide_rows(block_index, loaded.section, matches.iter().map(|&(row, _)| row));
                     let batch_len = (writer.get_max_bytes() / row_bytes).clamp(1, SLICE_ROWS);
-                    matches
-                        .chunks(batch_len)
+                    combiner
+                        .group_by_columns(matches)?
+                        .flat_map(|group| group.chunks(batch_len))
                         .try_for_each(|pairs| writer.add_batch(combiner.create_batch(pairs)?, row_bytes))
                 };
                 visit_copies(&own_view, view, key, is_relevant, combine_matches)?;

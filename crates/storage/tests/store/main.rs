@@ -9,6 +9,7 @@ mod deletions;
 mod event_types;
 mod generated_ids;
 mod histories;
+mod kept_columns;
 mod large_users;
 mod late_events;
 mod maintenance;

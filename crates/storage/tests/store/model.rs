@@ -1,6 +1,7 @@
 //! A map that says what a store must contain, and random commits with many ties and duplicates.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::ensure;
@@ -18,6 +19,8 @@ use userseq_storage::{
 use crate::scan::scan_snapshot;
 
 pub const DIRECTORY: &str = "stores/first";
+/// The only matcher of a deletion that the model evaluates.
+pub const MATCHER_JSON: &str = r#"{"where": [{"property": "is_new", "op": "eq", "value": true}]}"#;
 
 const PROPERTIES: [(&str, PropertyType); 5] = [
     ("page", PropertyType::String),
@@ -121,8 +124,12 @@ fn get_identity<'a>(event: &'a Event, key: &DeclaredKey) -> impl Ord + use<'a> {
     (get_tie_group(event), values.filter(|values| !values.is_empty()).ok_or(&event.event_id))
 }
 
+fn has_copy(event: &Event, others: &[Event], key: &DeclaredKey) -> bool {
+    others.iter().any(|other| get_identity(other, key) == get_identity(event, key))
+}
+
 /// One bulk load, one deletion, or the live commits of one epoch.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Commit {
     pub sequence: u64,
     pub is_bulk: bool,
@@ -130,6 +137,10 @@ pub struct Commit {
     pub key: DeclaredKey,
     pub batches: Vec<Vec<Event>>,
     pub deletion: Option<Arc<DeletionFilter>>,
+    /// For each slice of a load, the columns of its file. Without any, the load has every column.
+    pub file_columns: Vec<BTreeSet<String>>,
+    /// The snapshot and the times of the events that a load deletes.
+    pub replaced_range: Option<(u64, Range<i64>)>,
 }
 
 impl Commit {
@@ -157,7 +168,11 @@ impl Commit {
     }
 
     fn create_inputs(&self) -> Vec<MergeInput> {
-        self.encode_slices().into_iter().map(|slice| MergeInput::new(slice, Origins::Fixed(0))).collect()
+        self.encode_slices()
+            .into_iter()
+            .zip(0..)
+            .map(|(slice, origin)| MergeInput::new(slice, Origins::Fixed(origin)))
+            .collect()
     }
 
     /// Returns the rows, with each position replaced by its rank.
@@ -172,8 +187,29 @@ impl Commit {
         self.batches.iter().flatten().map(rank_row).collect()
     }
 
+    /// Returns the rows of [`Self::list_ranked_rows`] with the values that they keep of `stored_events`.
+    fn list_combined_rows(&self, stored_events: &[Event]) -> Vec<Event> {
+        let mut rows = self.list_ranked_rows();
+        let slices = self.batches.chunks(2).zip(&self.file_columns);
+        let row_columns = slices.flat_map(|(batches, columns)| batches.iter().flatten().map(move |_| columns));
+        for (row, columns) in rows.iter_mut().zip(row_columns) {
+            let copy =
+                stored_events.iter().find(|event| get_identity(event, &self.key) == get_identity(row, &self.key));
+            let mut values = copy.map(|event| event.properties.clone()).unwrap_or_default();
+            values.retain(|name, _| !columns.contains(name) && !self.key.get_names().contains(name));
+            row.properties.extend(values);
+        }
+        rows
+    }
+
     pub fn prepare_load(&self, store: &Store) -> Result<PreparedLoad> {
-        store.prepare_load_in_jobs(&self.schema, self.key.clone(), Default::default(), 1, |_| Ok(self.create_inputs()))
+        let columns = self.file_columns.iter().map(Some).collect();
+        let mut load =
+            store.prepare_load_in_jobs(&self.schema, self.key.clone(), columns, 1, |_| Ok(self.create_inputs()))?;
+        if let Some((base_sequence, times)) = &self.replaced_range {
+            store.add_replaced_range(&mut load, Sequence(*base_sequence), times)?;
+        }
+        Ok(load)
     }
 
     pub fn apply(&self, store: &Store) -> Result<()> {
@@ -220,12 +256,39 @@ impl Model {
                 batches[index].push(repeated.unwrap_or_else(|| generate_event(rng, &schema)));
             }
         }
-        Commit { sequence: 0, is_bulk, schema, key: self.key.clone(), batches, deletion: None }
+        Commit { sequence: 0, is_bulk, schema, key: self.key.clone(), batches, ..Commit::default() }
+    }
+
+    /// Returns the events of the newest snapshot, without those that the range replacement `commit` deletes.
+    fn list_undeleted_events(&self, commit: &Commit) -> Vec<Event> {
+        let mut events = self.snapshots[&self.last_sequence()].clone();
+        if let Some((base_sequence, times)) = &commit.replaced_range {
+            let is_in_base = |event: &Event| has_copy(event, &self.snapshots[base_sequence], &commit.key);
+            events.retain(|event| !(times.contains(&event.timestamp) && is_in_base(event)));
+        }
+        events
+    }
+
+    /// Returns the number of rows of the load `commit` that overlap the newest snapshot.
+    pub fn count_overlaps(&self, commit: &Commit) -> u64 {
+        let (rows, key) = (commit.list_ranked_rows(), &commit.key);
+        let mut remaining_events = self.list_undeleted_events(commit);
+        remaining_events.retain(|event| !has_copy(event, &rows, key));
+        let has_key =
+            |event: &Event| !key.is_empty() && key.get_names().iter().all(|name| event.properties.contains_key(name));
+        let has_only_id = |event: &Event| !has_key(event) && !event.event_id.as_id().is_generated();
+        let is_overlap = |row: &&Event| {
+            let mut ties = remaining_events.iter().filter(|event| get_tie_group(event) == get_tie_group(row));
+            ties.any(|event| ![row, event].into_iter().all(has_key) && ![row, event].into_iter().all(has_only_id))
+                && !has_copy(row, &self.snapshots[&self.last_sequence()], key)
+        };
+        BTreeSet::from_iter(rows.iter().filter(is_overlap).map(|row| get_identity(row, key))).len() as u64
     }
 
     /// Appends `commit` to the log under the next even sequence.
     pub fn commit(&mut self, mut commit: Commit) -> &Commit {
-        let (stored, rows, key) = (&self.snapshots[&self.last_sequence()], commit.list_ranked_rows(), &commit.key);
+        let stored = self.list_undeleted_events(&commit);
+        let (rows, key) = (commit.list_combined_rows(&stored), &commit.key);
         let mut identities =
             BTreeSet::from_iter(stored.iter().filter(|_| !commit.is_bulk).map(|event| get_identity(event, key)));
         let mut events = Vec::from_iter(rows.iter().filter(|row| identities.insert(get_identity(row, key))).cloned());
@@ -237,7 +300,11 @@ impl Model {
         events.retain(|event| match commit.deletion.as_deref() {
             Some(DeletionFilter::Users(user_ids)) => !user_ids.contains(&event.user_id.as_id().to_string()),
             Some(DeletionFilter::Before(cutoff)) => event.timestamp >= *cutoff,
-            Some(DeletionFilter::Events(_)) => unreachable!("the model draws no selection"),
+            Some(DeletionFilter::Events(events)) => {
+                assert_eq!(events.matcher_json(), MATCHER_JSON);
+                !events.range().contains(&event.timestamp)
+                    || event.properties.get("is_new") != Some(&Value::Boolean(true))
+            }
             None => true,
         });
         commit.sequence = self.last_sequence() + 2;
@@ -273,6 +340,7 @@ impl Model {
             key: self.key.clone(),
             batches: vec![Vec::new()],
             deletion,
+            ..Commit::default()
         })
     }
 
