@@ -109,3 +109,26 @@ fn hash_rows(batch: &EventBatch) -> Vec<u128> {
     const NULL_WORDS: [&str; 5] = ["null", "nan", "<na>", "n/a", "#n/a"];
     hash_row_values(batch, |text| (!NULL_WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))).then_some(text))
 }
+
+#[cfg(test)]
+mod tests {
+    use userseq_model::PropertyType;
+
+    use super::*;
+    use crate::{Format, ReadOptions, read_body};
+
+    /// If one of these changed, the same file or batch would be another event after an upgrade.
+    #[test]
+    fn generated_ids_are_stable() {
+        let schema = Schema::with_properties([("page", PropertyType::String), ("cost", PropertyType::Decimal)]).unwrap();
+        let csv = "user_id,timestamp,event_type,event_id,page,cost\nana,2026-11-01,view,,/a,0.5\n7,2026-11-01,view,8,,\n";
+        let input = Input::from_bytes("a.csv", csv.into(), None, &ReadOptions::default()).unwrap();
+        let [mut slice, mut batch, mut stream] = [(); 3].map(|()| read_body(csv.into(), Format::Csv, &schema).unwrap());
+        slice.assign_slice_ids(1, 2);
+        batch.assign_live_ids(Some("monday"));
+        assign_stream_ids(&mut stream.batches[0], |_| 0, |_| Ok::<_, ()>(3)).unwrap();
+        let file = input.read_load_batches(&schema).unwrap().next().unwrap().unwrap();
+        let batches = [&file, &slice.batches[0], &batch.batches[0], &stream.batches[0]];
+        assert_eq!(batches.map(|batch| batch.event_ids.generated_ids[0].source.0), [0, 0, 0, 0]);
+    }
+}

@@ -5,13 +5,14 @@
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::fmt;
+use std::hash::BuildHasher;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Error, ErrorCode, Event, EventBatch, Id, OwnedId, Result, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Timestamp, Value,
+DeclaredKey, IdKind,     Error, ErrorCode, Event, EventBatch, Id, OwnedId, Result, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Timestamp, Value,
     format_timestamp,
 };
 
@@ -234,13 +235,24 @@ fn has_same_value(left: &Event, right: &Event, name: &str) -> bool {
 }
 
 /// Returns the number of conflicts in the live batch that consists of `batches`.
-pub fn count_conflicts(batches: &[EventBatch]) -> u64 {
+pub fn count_conflicts(batches: &[EventBatch], key: &DeclaredKey) -> u64 {
     let mut first_rows = foldhash::HashMap::default();
     let mut conflict_count = 0;
     for batch in batches {
         first_rows.reserve(batch.len());
-        for row in (0..batch.len()).filter(|&row| !matches!(batch.event_ids.get(row), Id::Generated(_))) {
-            match first_rows.entry(hash_identity(batch, row)) {
+        let (get_kind, key_columns) = (batch.classify_ids(key), key.get_names().iter().filter_map(|name| batch.find_property(name)));
+        let key_columns = Vec::from_iter(key_columns);
+        for row in 0..batch.len() {
+            let identity_hash = match get_kind(row) {
+                IdKind::Generated | IdKind::Assumed => continue,
+                IdKind::EventId => hash_identity(batch, row),
+                IdKind::Key => {
+                    let hasher = foldhash::quality::FixedState::default();
+                    let position = hasher.hash_one((batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row)));
+                    key_columns.iter().fold(position, |hash, column| hasher.hash_one((hash, column.get(row))))
+                }
+            };
+            match first_rows.entry(identity_hash) {
                 Entry::Vacant(entry) => _ = entry.insert((batch, row)),
                 Entry::Occupied(entry) => {
                     let (first, later) = (entry.get().0.get_event(entry.get().1), batch.get_event(row));
@@ -257,5 +269,5 @@ pub fn count_conflicts(batches: &[EventBatch]) -> u64 {
 pub fn hash_identity(batch: &EventBatch, row: usize) -> u64 {
     let identity =
         (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), batch.event_ids.get(row));
-    std::hash::BuildHasher::hash_one(&foldhash::quality::FixedState::default(), identity)
+    foldhash::quality::FixedState::default().hash_one(identity)
 }

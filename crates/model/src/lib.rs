@@ -18,7 +18,6 @@ mod id;
 mod identity;
 mod identity_declaration;
 mod measure;
-mod occurrence;
 mod offsets;
 mod panic_guard;
 mod parse_settings;
@@ -27,6 +26,7 @@ mod precision;
 mod principal;
 pub mod query;
 mod result;
+mod row_hashes;
 mod schema;
 mod selection;
 mod sequence;
@@ -56,7 +56,6 @@ pub use id::{Id, IdColumn, OwnedId};
 pub use identity::{DeclaredKey, IdentityRules, KeyCollision};
 pub use identity_declaration::{IdentityDeclaration, create_ambiguity_error, describe_ambiguity};
 pub use measure::Measure;
-pub use occurrence::{OccurrenceCounter, assign_occurrences, fingerprint_events, fingerprint_rows, hash_row_values};
 pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use parse_settings::{
@@ -71,6 +70,7 @@ pub use result::{
     AttributionRow, CountRow, Credit, DurationBucket, FlowLink, FlowNode, FlowNodeKind, Flows, FrequencyRow, FunnelRow,
     PathRow, QueryResponse, QueryResult, QueryStats, RetentionRow, TimeToConvert, TimelineRow, UserRow,
 };
+pub use row_hashes::{fingerprint_rows, hash_row_values};
 pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType, RESERVED_COLUMNS, Schema};
 pub use selection::{EventSelection, build_range, describe_range, format_bounds};
 pub use sequence::{AtomicSequence, Sequence};

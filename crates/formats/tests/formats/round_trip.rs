@@ -7,7 +7,7 @@ use proptest::test_runner::RngSeed;
 use userseq_formats::{Format, ReadOptions, WriteOptions, encode_batches, read_body, read_stream};
 use userseq_model::{
     Event, EventBatch, MAX_TIMESTAMP, MIN_TIMESTAMP, OwnedId, PropertyColumn, PropertyType, Schema, Value,
-    fingerprint_events,
+    fingerprint_rows,
 };
 
 use crate::support::*;
@@ -96,7 +96,7 @@ proptest! {
             let mut columns = batches.iter().flat_map(|batch| &batch.properties);
             prop_assert!(columns.all(|(_, column)| matches!(column, PropertyColumn::Sparse(_))), "{:?}", format);
             prop_assert_eq!(&Vec::from_iter(batches.iter().flat_map(EventBatch::iter_events)), &events, "{:?}", format);
-            prop_assert_eq!(fingerprint_events(&batches), fingerprint_events(&dense_batches));
+            prop_assert!(batches.iter().flat_map(fingerprint_rows).eq(dense_batches.iter().flat_map(fingerprint_rows)));
             let batches = read_body(encode(&batches).into(), format, &build_schema()).unwrap().batches;
             prop_assert_eq!(&Vec::from_iter(batches.iter().flat_map(EventBatch::iter_events)), &events, "{:?}", format);
         }

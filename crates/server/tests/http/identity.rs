@@ -87,4 +87,6 @@ async fn the_first_batch_after_a_load_is_refused_until_a_key_is_declared() {
         cluster.send(Method::PUT, &format!("/v1/datasets/{DATASET}/identity"), r#"{"key": ["campaign"]}"#).await;
     assert_eq!(reply.expect_json()["identity"], json!({"key": ["campaign"], "append": false}));
     assert_eq!(commit_and_count(&cluster, "text/csv", create_csv([1, 2]), None).await, 2);
+    let rows = "user_id,timestamp,event_type,campaign,revenue\n3,2026-11-01,buy,a,1\n3,2026-11-01,buy,a,2\n3,2026-11-01,buy,b,3\n";
+    assert_eq!(cluster.commit_csv(rows.to_owned()).await.conflict_count, 1);
 }
