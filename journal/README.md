@@ -25,6 +25,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Replacing a time range](replacing-a-range.md)
 - [The log of live batches](live-log.md)
 - [The identity of rows without an id](event-identity.md)
+- [Services below HTTP](service-layer.md)
 - [Keys that are reused for other events](idempotency-keys.md)
 - [Exactly-once consumption, and loads from object storage](source-offsets.md)
 - [Where S3 requests are retried](s3-retries.md)

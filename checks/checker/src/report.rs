@@ -115,7 +115,8 @@ fn is_explained(record: &Record, failure: &Failure, has_outside_faults: bool) ->
             failure.is_transient()
                 && windows.any(|window| !window.is_survivable || window.targets.contains(&failure.node))
         }
-        _ => failure.is_transient(),
+        // Outside an upgrade, such a refusal fails its writer.
+        _ => failure.is_transient() || failure.code == Some(ErrorCode::AmbiguousIdentity),
     }
 }
 

@@ -181,11 +181,15 @@ impl Session {
         send: impl Fn(Client) -> F,
     ) -> Result<T> {
         loop {
-            let node = self.pick_node();
+            let (node, was_earlier_release) = (self.pick_node(), self.is_earlier_release());
             match self.attempt_request(operation, &node, send(node.client.clone())).await {
                 Ok(reply) => return Ok(reply),
                 // An internal error is a violation, but the outcome of the request must still be found.
                 Err(failure) if failure.is_transient() || failure.code == Some(ErrorCode::Internal) => {
+                    sleep(RETRY_DELAY).await;
+                }
+                // After an upgrade, a write may precede the declaration of `append`.
+                Err(failure) if failure.code == Some(ErrorCode::AmbiguousIdentity) && was_earlier_release => {
                     sleep(RETRY_DELAY).await;
                 }
                 Err(failure) => anyhow::bail!("{} rejected a request: {}", failure.node, failure.message),

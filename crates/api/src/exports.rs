@@ -10,7 +10,8 @@ pub struct ExportFilter {
     from: Option<String>,
     to: Option<String>,
     events: Option<String>,
-    columns: Option<String>,
+    /// The names of the properties, separated by commas.
+    pub columns: Option<String>,
     /// Whether to add the column `_generated_id`.
     pub generated_ids: Option<bool>,
 }

@@ -20,12 +20,12 @@ const FILTER_DIGIT_COUNT: usize = 12;
 const BACKUP_PIN_DURATION: Duration = Duration::from_secs(3600);
 
 /// Writes what `filter` selects of a snapshot of `dataset` to `location`, and returns its plan and the name and
-/// size of each file.
+/// size of each file. Unless `filter` selects the columns, they include any generated ids.
 pub async fn export_snapshot(
     client: &Client,
     dataset: &str,
     location: &Location,
-    filter: ExportFilter,
+    mut filter: ExportFilter,
     options: SnapshotOptions,
     report_progress: ReportProgress<'_>,
 ) -> Result<(SnapshotPlan, BTreeMap<String, u64>)> {
@@ -38,6 +38,10 @@ pub async fn export_snapshot(
         let sha256 = compute_sha256(&serde_json::to_vec(&filter).expect("a filter has only strings"));
         format!("-filter-{}", &sha256[..FILTER_DIGIT_COUNT])
     };
+    if filter.generated_ids.is_none() && filter.columns.is_none() {
+        let history = client.get_write_history(dataset).await?;
+        filter.generated_ids = Some(history.loaded.has_generated_ids() || history.live.has_generated_ids());
+    }
     let plan = SnapshotPlan::create(client, dataset, PlanScope::Export(filter), options, pin_duration).await?;
     let SnapshotPlan { snapshot, part_count, .. } = plan;
     let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };

@@ -120,8 +120,10 @@ mod tests {
     /// If one of these changed, the same file or batch would be another event after an upgrade.
     #[test]
     fn generated_ids_are_stable() {
-        let schema = Schema::with_properties([("page", PropertyType::String), ("cost", PropertyType::Decimal)]).unwrap();
-        let csv = "user_id,timestamp,event_type,event_id,page,cost\nana,2026-11-01,view,,/a,0.5\n7,2026-11-01,view,8,,\n";
+        let schema =
+            Schema::with_properties([("page", PropertyType::String), ("cost", PropertyType::Decimal)]).unwrap();
+        let csv =
+            "user_id,timestamp,event_type,event_id,page,cost\nana,2026-11-01,view,,/a,0.5\n7,2026-11-01,view,8,,\n";
         let input = Input::from_bytes("a.csv", csv.into(), None, &ReadOptions::default()).unwrap();
         let [mut slice, mut batch, mut stream] = [(); 3].map(|()| read_body(csv.into(), Format::Csv, &schema).unwrap());
         slice.assign_slice_ids(1, 2);

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-DeclaredKey, IdKind,     Error, ErrorCode, Event, EventBatch, Id, OwnedId, Result, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Timestamp, Value,
-    format_timestamp,
+    DeclaredKey, Error, ErrorCode, Event, EventBatch, Id, IdKind, OwnedId, Result, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE,
+    Timestamp, Value, format_timestamp,
 };
 
 /// A load is refused if more than this percentage of an event type's rows conflict. Its event ids then most likely
@@ -240,7 +240,8 @@ pub fn count_conflicts(batches: &[EventBatch], key: &DeclaredKey) -> u64 {
     let mut conflict_count = 0;
     for batch in batches {
         first_rows.reserve(batch.len());
-        let (get_kind, key_columns) = (batch.classify_ids(key), key.get_names().iter().filter_map(|name| batch.find_property(name)));
+        let (get_kind, key_columns) =
+            (batch.classify_ids(key), key.get_names().iter().filter_map(|name| batch.find_property(name)));
         let key_columns = Vec::from_iter(key_columns);
         for row in 0..batch.len() {
             let identity_hash = match get_kind(row) {
@@ -248,7 +249,8 @@ pub fn count_conflicts(batches: &[EventBatch], key: &DeclaredKey) -> u64 {
                 IdKind::EventId => hash_identity(batch, row),
                 IdKind::Key => {
                     let hasher = foldhash::quality::FixedState::default();
-                    let position = hasher.hash_one((batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row)));
+                    let position =
+                        hasher.hash_one((batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row)));
                     key_columns.iter().fold(position, |hash, column| hasher.hash_one((hash, column.get(row))))
                 }
             };

@@ -26,7 +26,8 @@ pub fn hash_row_values(batch: &EventBatch, normalize: impl Fn(&str) -> Option<&s
         let rows = first_row..first_row + encodings.len();
         for (encoding, row) in encodings.iter_mut().zip(rows.clone()) {
             encoding.0.clear();
-            (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), batch.event_ids.get(row)).hash(encoding);
+            (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), batch.event_ids.get(row))
+                .hash(encoding);
         }
         for (name, column) in &properties {
             if let PropertyColumn::Sparse(column) = column {
@@ -113,8 +114,7 @@ mod tests {
         };
         let hash_event = |index: i64| {
             let (mut encoding, cost) = (RowEncoding::default(), StoredDecimal::from_integer(index).to_amount().0);
-            (Id::Text("user"), index, Some("view"), Id::Integer(7), "cost", cost, "page", "/a")
-                .hash(&mut encoding);
+            (Id::Text("user"), index, Some("view"), Id::Integer(7), "cost", cost, "page", "/a").hash(&mut encoding);
             encoding.finish() as u32
         };
         let batch = EventBatch::from_events(&schema, &Vec::from_iter((0..600).map(create_event)));

@@ -21,6 +21,12 @@ pub fn upgrade_cluster(binary: &Path, cluster: &mut LocalCluster, workload: &Wor
     let injection =
         Injection::new(define_fault("upgrade", Action::Restart, FaultTargets::AllNodes), cluster, workload)?;
     injection.run(|_| Ok(()))?;
+    let (client, mut definition) =
+        (workload.session.connect_retrying_client()?, userseq_client::wire::DatasetDefinition::default());
+    definition.identity.append = Some(true);
+    for dataset in &workload.session.datasets {
+        workload.wait_for("append is declared", async { Ok(client.put_dataset(&dataset.name, &definition).await?) })?;
+    }
     workload.session.record_upgrade();
     Ok(())
 }

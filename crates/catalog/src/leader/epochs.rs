@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep_until};
 use userseq_model::Timestamp;
 
 use super::{Leader, progress};
-use crate::{CatalogState, CloseEpoch, PublishSnapshot, REPLICA_COUNT, RecordUpgrade, Sequence};
+use crate::{CatalogState, CloseEpoch, LoadStatus, PublishSnapshot, REPLICA_COUNT, RecordUpgrade, Sequence};
 
 /// A node that is cut off from the leader goes on returning the last snapshot that it knows. While one is down, and for
 /// one retention after its return or an election, snapshots are therefore kept this many times longer.
@@ -15,8 +15,17 @@ const OUTAGE_RETENTION_FACTOR: u32 = 5;
 /// A monotonic clock gains at most one part in this many.
 const CLOCK_DRIFT_DIVISOR: u32 = 10_000;
 
+/// Returns whether the open epoch has a load of a dataset that has a sealed load too.
+fn has_awaited_load(state: &CatalogState) -> bool {
+    state.iter_commits(state.closed_sequence, state.last_sequence).any(|(_, commit)| {
+        let crate::Commit::Load(load) = commit else { return false };
+        state.loads.values().any(|other| other.dataset_id == load.dataset_id && other.status == LoadStatus::Sealed)
+    })
+}
+
 impl Leader<'_> {
-    /// Closes an epoch every interval. The first commit after an idle interval is closed at once.
+    /// Closes an epoch every interval. The first commit after an idle interval is closed at once, and so is a load
+    /// with which the replicas may have to compare another before that can commit.
     pub(super) async fn close_epochs(&self) {
         let (config, feed) = (&self.context.config, &self.context.feed);
         let has_open_commits = |state: &CatalogState| state.last_sequence > state.closed_sequence;
@@ -46,6 +55,7 @@ impl Leader<'_> {
                 biased;
                 () = sleep_until(time + config.epoch_interval) => {}
                 _ = feed.wait_until(has_open_commits), if was_idle => {}
+                _ = feed.wait_until(has_awaited_load), if !was_idle => {}
             }
         }
     }

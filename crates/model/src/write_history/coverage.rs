@@ -105,6 +105,13 @@ impl Coverage {
         self.0.is_empty()
     }
 
+    /// Returns whether a row may have neither an `event_id` nor a key.
+    pub fn has_generated_ids(&self) -> bool {
+        self.0
+            .values()
+            .any(|entry| [IdKind::Generated, IdKind::Assumed].iter().any(|kind| !entry.0[*kind as usize].is_empty()))
+    }
+
     /// Adds the rows of `other`.
     pub fn merge(&mut self, other: &Self) {
         other.0.iter().for_each(|(type_hash, entry)| self.merge_type(*type_hash, entry));

@@ -44,9 +44,10 @@ pub struct ExportArguments {
     /// Only these properties, after the four reserved columns
     #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
     columns: Option<Vec<String>>,
-    /// Add the column _generated_id, so that a load of the files recognises the events that have no event_id
-    #[arg(long)]
-    generated_ids: bool,
+    /// Add the column _generated_id, by which a load recognises the events without an event_id [default: if there
+    /// are any, unless --columns is given]
+    #[arg(long, value_name = "BOOLEAN", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    generated_ids: Option<bool>,
 }
 
 impl ExportArguments {
@@ -54,7 +55,7 @@ impl ExportArguments {
         let schema = arguments.create_reader()?.get_dataset(&self.snapshot.dataset).await?.to_schema();
         let selection = self.selection.is_present().then(|| self.selection.parse(&schema)).transpose()?;
         let mut filter = ExportFilter::new(selection.as_ref(), self.columns.as_deref());
-        filter.generated_ids = self.generated_ids.then_some(true);
+        filter.generated_ids = self.generated_ids;
         self.snapshot.run_export(filter, arguments).await
     }
 }

@@ -37,6 +37,17 @@ fn every_mode_matches_the_reference_on_what_earlier_runs_left() {
 }
 
 #[test]
+fn a_feed_and_a_nightly_load_match_the_reference_with_a_declared_key() {
+    let shell = Shell::start_cluster(3);
+    for id_style in ["integer", "uuid"] {
+        let data_options = format!("--dataset {id_style} --ids {id_style} --declared-key");
+        run_bench(&shell, &format!("mix --queries 20 --rate 20 {data_options}"));
+        let nightly = run_bench(&shell, &format!("nightly --nightly-events 30000 --rate 5 {data_options}"));
+        assert_eq!(nightly["event_count"], shell.count_events(id_style));
+    }
+}
+
+#[test]
 fn the_other_mixes_match_the_reference_on_both_shapes() {
     let shell = Shell::start_cluster(3);
     for (shape, mix, answer_count) in [("wide", "advertiser", 21), ("wide", "random", 15), ("narrow", "random", 15)] {

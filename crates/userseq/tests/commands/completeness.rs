@@ -8,8 +8,8 @@ use crate::shell::{Shell, assert_contains};
 
 /// Commits clicks at `timestamps` with `command`, and returns the sequence.
 fn commit_clicks(shell: &Shell, command: &str, timestamps: &[&str]) -> Value {
-    let rows: String = timestamps.iter().map(|timestamp| format!("ann,{timestamp},click\n")).collect();
-    shell.write_file("clicks.csv", format!("user_id,timestamp,event_type\n{rows}"));
+    let rows: String = timestamps.iter().map(|timestamp| format!("ann,{timestamp},click,1\n")).collect();
+    shell.write_file("clicks.csv", format!("user_id,timestamp,event_type,event_id\n{rows}"));
     shell.run_json(&format!("{command} ads clicks.csv"))["sequence"].take()
 }
 

@@ -262,8 +262,8 @@ fn deleted_rows_can_be_loaded_again() {
 fn an_export_adds_nothing_to_its_dataset_with_generated_ids_and_is_refused_without() {
     let shell = start_shell(1, "");
     shell.run("load ads clicks.csv");
-    shell.run("export ads plain");
-    shell.run("export ads marked --generated-ids");
+    shell.run("export ads plain --generated-ids=false");
+    shell.run("export ads marked");
     assert_contains(&shell.run_failing("load ads plain"), &CHOICES);
     assert_eq!(shell.run_json("load ads marked")["inserted_count"], 0);
     assert_eq!(

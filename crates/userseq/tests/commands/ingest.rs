@@ -22,8 +22,10 @@ fn rows_of_an_open_stream_become_visible_and_identical_ones_stay_distinct() {
     assert_contains(&wait_for_success(process), &[r#""event_count":3"#, r#""batch_count":3"#]);
 
     shell.write_file("same.ndjson", ROW_WITHOUT_ID.repeat(3));
-    shell.run("ingest ads same.ndjson");
-    shell.run("load ads same.ndjson");
+    wait_for_success(shell.spawn_script("userseq ingest ads < same.ndjson"));
+    for command in ["ingest", "load"] {
+        assert_contains(&shell.run_failing(&format!("{command} ads same.ndjson")), &["--append"]);
+    }
     assert_eq!(shell.count_events("ads"), 3);
 }
 
@@ -37,7 +39,11 @@ fn a_file_of_many_batches_is_numbered_as_a_whole_and_sent_only_if_all_of_it_is_v
     assert_contains(&shell.run_failing("ingest ads bad.ndjson"), &["bad.ndjson", "250001", "timestamp", "soon"]);
 
     shell.write_file("good.ndjson", rows);
-    assert!(shell.run_json("ingest ads good.ndjson")["batch_count"].as_u64() > Some(1));
+    assert_eq!(shell.run_json("ingest ads good.ndjson")["batch_count"], 1);
+    shell.run("dataset put stream");
+    let summary = wait_for_success(shell.spawn_script("userseq ingest stream < good.ndjson"));
+    assert!(serde_json::from_str::<serde_json::Value>(&summary).unwrap()["batch_count"].as_u64() > Some(1));
+    assert_eq!(shell.count_events("stream"), ROW_COUNT);
     assert_eq!(shell.count_events("ads"), ROW_COUNT);
 }
 

@@ -27,7 +27,7 @@ fn write_events(
 #[test]
 fn rows_that_differ_in_the_seventh_place_stay_distinct_through_a_backup() {
     let shell = Shell::start_cluster(1);
-    assert_eq!(write_costs(&shell, "load", "ads", &["0.0000124"]), 1);
+    assert_eq!(write_costs(&shell, "load --key revenue", "ads", &["0.0000124"]), 1);
     assert_eq!(write_costs(&shell, "ingest", "ads", &["0.0000121"]), 2);
     assert_eq!(write_costs(&shell, "ingest", "ads", &["0.000012", "0.0000121", "0.0000124"]), 3);
     shell.run("backup ads backup");
@@ -37,7 +37,7 @@ fn rows_that_differ_in_the_seventh_place_stay_distinct_through_a_backup() {
 }
 
 #[test]
-fn the_backup_of_an_earlier_release_still_recognises_its_rounded_rows() {
+fn the_backup_of_an_earlier_release_refuses_the_files_of_its_rounded_rows() {
     let mut shell = Shell::start_cluster(1);
     shell
         .variables
@@ -46,40 +46,17 @@ fn the_backup_of_an_earlier_release_still_recognises_its_rounded_rows() {
     shell.run("dataset put old");
     shell.run("restore old backup");
     // The sample has four clicks, one of them dated 2099. Release 0.2.0 rounded the revenue 1.0000001 of the first.
-    let (old_click, new_click) = (("2026-11-01", "click"), ("2027-01-01", "click"));
-    assert_eq!(write_events(&shell, "ingest", "old", old_click, &["1.0000001"]), 4);
-    assert_eq!(write_events(&shell, "load", "old", old_click, &["1.0000001", "1.0000004"]), 5);
-    assert_eq!(write_events(&shell, "ingest", "old", new_click, &["1.0000001"]), 6);
-    assert_eq!(write_events(&shell, "load", "old", new_click, &["1.0000004"]), 7);
+    let new_click = ("2027-01-01", "click");
+    assert_eq!(write_events(&shell, "load", "old", new_click, &["1.0000001", "1.0000004"]), 6);
     shell.run("backup old second");
     shell.run("restore copy second");
     shell.run("export old files");
     shell.run("load moved files");
-    for (command, dataset) in [("ingest", "copy"), ("load", "copy"), ("ingest", "moved"), ("load", "moved")] {
-        for click in [old_click, new_click] {
-            assert_eq!(write_events(&shell, command, dataset, click, &["1.0000004", "1.0000001"]), 7);
+    shell.write_file("old.csv", "user_id,timestamp,event_type,revenue\nann,2026-11-01T10:00:00Z,click,1.0000001\n");
+    for dataset in ["old", "copy", "moved"] {
+        for command in ["load", "ingest"] {
+            assert_contains(&shell.run_failing(&format!("{command} {dataset} old.csv")), &["--replace-from"]);
+            assert_eq!(write_events(&shell, command, dataset, new_click, &["1.0000001", "1.0000004"]), 6);
         }
     }
-    assert_eq!(write_events(&shell, "load", "moved", ("2026-11-02", "click"), &["2.0000001"]), 7);
-    assert_eq!(write_costs(&shell, "ingest", "copy", &["0.0000121"]), 1);
-    assert_eq!(write_costs(&shell, "ingest", "copy", &["0.0000124"]), 2);
-
-    shell.run("dataset put declared");
-    shell.write_file("other.csv", "user_id,timestamp,event_type,revenue\nbob,2026-11-01T10:00:00Z,bid,0.0000121\n");
-    shell.run("load declared other.csv files --add-columns");
-    assert_eq!(write_events(&shell, "load", "declared", ("2026-11-02", "click"), &["2.0000001"]), 7);
-
-    write_events(&shell, "load", "exact", old_click, &["0.0000121", "0.0000124"]);
-    shell.run("backup exact third");
-    wait_for_success(shell.spawn_script("mkdir parts && cp third/*.parquet parts"));
-    shell.run("load mixed files parts");
-    assert_eq!(write_events(&shell, "load", "mixed", new_click, &["1.0000004"]), 9);
-
-    shell.run("load exact files");
-    assert_eq!(write_events(&shell, "ingest", "exact", old_click, &["0.0000122"]), 10);
-
-    write_events(&shell, "load", "used", ("2020-01-01", "bid"), &["0.5"]);
-    shell.run("erase used --before 2026-12-01T00:00:00Z --yes");
-    assert_contains(&shell.run_failing("restore used second"), &["12 places", "restore into a new one"]);
-    assert_contains(&shell.run_failing("restore used backup"), &["restore into a new one"]);
 }

@@ -43,7 +43,7 @@ fn user_id_is_the_first_column_with_a_value() {
 fn new_columns_are_added_only_on_request_and_with_valid_rows() {
     let shell = Shell::start_cluster(1);
     shell.write_file("first.csv", "user_id,timestamp,event_type,ad_group\nana,2026-11-01,click,a\n");
-    shell.run("load ads first.csv");
+    shell.run("load ads first.csv --append");
     for (command, column) in [("load", "cost"), ("ingest", "bid")] {
         let header = format!("user_id,timestamp,event_type,Ad Group,{column}");
         shell.write_file("invalid.csv", format!("{header},other\nana,never,click,b,1.5,x\n"));
@@ -76,7 +76,7 @@ fn a_part_is_read_with_the_type_that_an_earlier_part_gave_its_load() {
     for (name, code) in [("empty.csv", ""), ("0.csv", "free"), ("1.csv", "7")] {
         shell.write_file(name, format!("user_id,timestamp,event_type,code\nana,2026-11-01,click,{code}\n"));
     }
-    shell.run("load ads empty.csv");
+    shell.run("load ads empty.csv --append");
     shell.run("load-begin ads --idempotency-key monday");
     shell.run("load-add ads --load monday --part 0 0.csv");
     shell.run("load-add ads --load monday --part 1 1.csv");

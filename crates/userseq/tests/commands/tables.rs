@@ -222,7 +222,7 @@ fn put_table_and_load(shell: &Shell, dataset: &str, table: &str, files: &[&[&str
     let load = |values: &[&str], event_type: &str| {
         let rows = values.iter().map(|value| format!("ana,2026-11-01,{event_type},{value}\n"));
         shell.write_file("events.csv", "user_id,timestamp,event_type,code\n".to_owned() + &String::from_iter(rows));
-        shell.run(&format!("load {dataset} events.csv"));
+        shell.run(&format!("load {dataset} events.csv --append"));
     };
     load(&[""], "view");
     shell.write_file("codes", table);
