@@ -131,6 +131,9 @@ mod tests {
         assign_stream_ids(&mut stream.batches[0], |_| 0, |_| Ok::<_, ()>(3)).unwrap();
         let file = input.read_load_batches(&schema).unwrap().next().unwrap().unwrap();
         let batches = [&file, &slice.batches[0], &batch.batches[0], &stream.batches[0]];
-        assert_eq!(batches.map(|batch| batch.event_ids.generated_ids[0].source.0), [0, 0, 0, 0]);
+        assert_eq!(
+            batches.map(|batch| batch.event_ids.generated_ids[0].source.0),
+            [0xa2b30e038b33e11e, 0xdd8e1c891a291c82, 0x90299f876e74352e, 0x8bbc200c3d022d5d]
+        );
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    DeclaredKey, Error, ErrorCode, Event, EventBatch, Id, IdKind, OwnedId, Result, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE,
+    DeclaredKey, Error, ErrorCode, Event, EventBatch, IdKind, OwnedId, Result, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE,
     Timestamp, Value, format_timestamp,
 };
 

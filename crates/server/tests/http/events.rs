@@ -172,7 +172,7 @@ async fn a_body_is_read_with_the_schema_that_was_acknowledged_before_it_arrived(
         for (first_name, first_type, name, value) in cases {
             let (first_name, name) = (format!("{first_name}{suffix}"), format!("{name}{suffix}"));
             put_property(&cluster, &first_name, first_type).await;
-            let body = format!("user_id,timestamp,event_type,{name}\n{name},1790000000,click,{value}\n");
+            let body = format!("user_id,timestamp,event_type,{name}\n{name},1790000000,click{suffix},{value}\n");
             let change = put_property(&cluster, &name, "string");
             let commit = if is_load {
                 let load = cluster.send(Method::POST, &format!("{path}/loads"), "").await.expect_json();

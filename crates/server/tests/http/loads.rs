@@ -27,7 +27,10 @@ async fn a_load_is_invisible_until_its_commit_and_safe_to_repeat() {
     let load_id = client.begin_load(DATASET, Some("nightly")).await.unwrap().load_id;
     add_part(&cluster, load_id, 0, &[create_csv(0..40), create_csv(40..60)]).await;
     add_part(&cluster, load_id, 1, &[create_csv(59..100)]).await;
-    assert_eq!(cluster.count_events(cluster.commit_csv(create_csv([500])).await.sequence).await, 1);
+    assert_eq!(
+        cluster.count_events(cluster.commit_csv(create_csv([500]).replace("click", "view")).await.sequence).await,
+        1
+    );
     assert_eq!(client.begin_load(DATASET, Some("nightly")).await.unwrap().finished_parts, [0, 1]);
 
     let commit = client.commit_load(DATASET, load_id, ConflictPolicy::KeepFirst.into()).await.unwrap();
