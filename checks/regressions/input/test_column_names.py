@@ -11,7 +11,7 @@ def check_dataset(cluster, dataset_name):
     path = f"/v1/datasets/{dataset_name}"
 
     def send_batch(index, user_id, column_name):
-        body = f"user_id,timestamp,event_type,{column_name}\n{user_id},2026-11-02T10:00:00Z,click,shoes\n"
+        body = f"user_id,timestamp,event_type,event_id,{column_name}\n{user_id},2026-11-02T10:00:00Z,click,1,shoes\n"
         status, reply = cluster.request(
             "POST", f"{path}/events?add_columns=true", body, {"Content-Type": "text/csv"}, index
         )
@@ -28,9 +28,9 @@ def check_dataset(cluster, dataset_name):
         sequence = max(executor.map(send_batch, [0, 1], ["ana", "ben"], ["ad_group", "adGroup"]))
     names = sorted(cluster.request("GET", path)[1]["properties"])
     match_count = count_events({"where": [{"property": names[-1], "op": "eq", "value": "shoes"}]}, sequence)
-    rows = "".join(f"{user_id},2026-11-02T10:00:00Z,click,shoes\n" for user_id in ["ana", "ben"])
+    rows = "".join(f"{user_id},2026-11-02T10:00:00Z,click,1,shoes\n" for user_id in ["ana", "ben"])
     result = cluster.run_command(
-        "load", dataset_name, cluster.write_file("day.csv", "user_id,timestamp,event_type,ad_group\n" + rows)
+        "load", dataset_name, cluster.write_file("day.csv", "user_id,timestamp,event_type,event_id,ad_group\n" + rows)
     )
     assert result.returncode == 0, result.stderr
     event_count = count_events({}, json.loads(result.stdout)["sequence"])

@@ -202,7 +202,7 @@ def test_padded_decimal_key_of_untyped_property_matches_or_is_refused(cluster):
         return
     assert result.returncode == 0, result.stderr
     for size in ("10.5", "03.5"):
-        path = cluster.write_file("day.csv", f"user_id,timestamp,event_type,size\nana,2026-11-01,buy,{size}\n")
+        path = cluster.write_file("day.csv", f"user_id,timestamp,event_type,size\nuser{size},2026-11-01,buy,{size}\n")
         result = cluster.run_command("load", "ads", path)
         assert result.returncode == 0, result.stderr
     rows = cluster.query("ads", {"type": "count", "breakdown": ["sizes.label"]})[1]["rows"]

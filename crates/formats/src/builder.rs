@@ -109,7 +109,7 @@ impl<'a> BatchBuilder<'a> {
         self.attempt_count += 1;
         self.pending_values.clear();
         self.reader.discard_claims();
-        let mut reserved_cells = ReservedCells::default();
+        let (mut reserved_cells, mut first_problem) = (ReservedCells::default(), None);
         for (column_index, cell) in cells {
             let column = header[column_index].as_str();
             let result = match self.targets[column_index] {
@@ -120,9 +120,14 @@ impl<'a> BatchBuilder<'a> {
                 Err(_) if matches!(cell, Cell::Null) => Ok(()),
                 Err(ref problem) => Err(problem.clone()),
             };
-            result.map_err(|problem| describe_cell(column, cell, problem))?;
+            match result {
+                // The reserved columns may be within the list.
+                Err(problem) if matches!(cell, Cell::Nested(_)) => return Err(describe_cell(column, cell, problem)),
+                Err(problem) => _ = first_problem.get_or_insert_with(|| describe_cell(column, cell, problem)),
+                Ok(()) => {}
+            }
         }
-        self.append_reserved_columns(header, &reserved_cells)?;
+        self.append_reserved_columns(header, &reserved_cells, first_problem)?;
         self.append_properties();
         Ok(())
     }
@@ -181,8 +186,14 @@ impl<'a> BatchBuilder<'a> {
         Ok(())
     }
 
+    /// Fails with the problem of a reserved column, or else with `other_problem`.
     #[inline]
-    fn append_reserved_columns(&mut self, header: &[String], cells: &ReservedCells<'_>) -> Result<(), Box<RowProblem>> {
+    fn append_reserved_columns(
+        &mut self,
+        header: &[String],
+        cells: &ReservedCells<'_>,
+        other_problem: Option<Box<RowProblem>>,
+    ) -> Result<(), Box<RowProblem>> {
         let options = &self.binding.conventions.options;
         let describe = |(reserved, problem): (Reserved, Problem)| match cells.get(reserved) {
             Some((column, cell)) => describe_cell(column, cell, problem),
@@ -206,6 +217,7 @@ impl<'a> BatchBuilder<'a> {
             None => cells,
         };
         let values = cells.convert(&self.binding.names, &mut self.reader).map_err(describe)?;
+        other_problem.map_or(Ok(()), Err)?;
         // This is the last check, so that an invalid row decides no setting.
         self.reader.accept_claims()?;
         values.user_id.append_to(&mut self.batch.user_ids);

@@ -19,9 +19,10 @@ pub enum Error {
     /// One row is invalid.
     #[error(transparent)]
     Row(Box<RowError>),
-    /// A row contradicts a setting. It is never skipped, since other rows may have been misread under that setting.
+    /// A row contradicts a setting, or needs one that nothing decides. It is never skipped, since it may be valid and
+    /// other rows may have been misread.
     #[error(transparent)]
-    ContradictedSetting(Box<RowError>),
+    Setting(Box<RowError>),
     /// A row needs the result of [`Input::infer_load_settings`](crate::Input::infer_load_settings).
     #[error(transparent)]
     NeedsSurvey(Box<RowError>),
@@ -70,7 +71,7 @@ impl Error {
 impl From<Error> for userseq_model::Error {
     fn from(error: Error) -> Self {
         let code = match error {
-            Error::Row(_) | Error::ContradictedSetting(_) | Error::Input { .. } => ErrorCode::InvalidRequest,
+            Error::Row(_) | Error::Setting(_) | Error::Input { .. } => ErrorCode::InvalidRequest,
             Error::NeedsSurvey(_) => ErrorCode::Conflict,
             Error::TooLarge { .. } => ErrorCode::TooLarge,
             Error::Overloaded => ErrorCode::Overloaded,
@@ -129,7 +130,13 @@ impl RowProblem {
         let Self { column, value, problem } = self;
         let error = Box::new(RowError { file: input.to_owned(), row, column, value, message: problem.to_string() });
         match problem {
-            Problem::ContradictedSetting(_) | Problem::MixedIds => Error::ContradictedSetting(error),
+            Problem::ContradictedSetting(_)
+            | Problem::MixedIds
+            | Problem::AmbiguousNumber
+            | Problem::AmbiguousDate
+            | Problem::AmbiguousFloatLabel
+            | Problem::AmbiguousDateLabel
+            | Problem::NumericCode => Error::Setting(error),
             Problem::NeedsSurvey => Error::NeedsSurvey(error),
             _ => Error::Row(error),
         }

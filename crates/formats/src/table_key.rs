@@ -96,7 +96,10 @@ pub(crate) fn format_table_key<'a>(
         Ok(Some(_)) if cell.format_value().is_some_and(|key| is_padded_integer(&key)) => cell.to_text(),
         Ok(Some(number)) if number.is_decimal => Cell::Decimal(number.stored).to_text(),
         Ok(Some(number)) => Cell::Integer(number.stored.value).to_text(),
-        Ok(None) | Err(Problem::WrongType(_) | Problem::DecimalOutOfRange | Problem::NumericCode) => cell.to_text(),
+        Ok(None)
+        | Err(Problem::WrongType(_) | Problem::DecimalOutOfRange | Problem::NumericCode | Problem::RefusedCode) => {
+            cell.to_text()
+        }
         Err(problem) => Err(problem),
     }
 }

@@ -188,7 +188,7 @@ impl<'a> Cell<'a> {
             }
             Self::Number(_) | Self::InexactNumber(_) | Self::Float(_) | Self::Decimal(_) => Some(text.into()),
             _ if is_code(text) && reader.choose_zero_padding(column, text)? == ZeroPadding::Refuse => {
-                return Err(Problem::NumericCode);
+                return Err(Problem::RefusedCode);
             }
             _ => reader.normalize_number(column, text)?,
         };
@@ -247,7 +247,7 @@ fn is_code(text: &str) -> bool {
 impl CellReader<'_> {
     fn choose_zero_padding(&mut self, column: &str, text: &str) -> Result<ZeroPadding, Problem> {
         let option = self.conventions.options.parsing.zero_padding;
-        self.choose_setting((column, text), option, None, |_| Ok(ZeroPadding::Refuse))
+        self.choose_setting((column, text), option, None, |_| Err(Problem::NumericCode))
     }
 
     /// Returns the plain spelling of `text`, or `None` if it is no number.

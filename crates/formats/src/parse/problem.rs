@@ -57,6 +57,8 @@ pub(crate) enum Problem {
         "this looks like a code, which would lose its leading zero or + in a numeric property; load it into a string property with --rename, or, if it is a number, pass --zero-padding allow"
     )]
     NumericCode,
+    #[error("a number cannot have a leading zero or +, since zero_padding is refuse")]
+    RefusedCode,
     #[error("this is a date and hour, or an epoch number after 2032; write it like 2026-03-02T10:00:00Z")]
     CompactDate,
     #[error("a time in exponent notation has lost digits; format the column as a whole number or a date before saving")]

@@ -19,9 +19,14 @@ const CASES: &[Case] = &[
     ("", "skip", &[("0", "H,day\nK,13/03/2026\nH,day")], "day", "2026-03-13"),
     ("code=unknown", "skip", &[("0", "H,code\nK,3.0\n,1800000000,click,x")], "code", "3"),
     ("", "skip", &[("0", "H,price\nK,1.125\n3,buy,web,192.168.100.200")], "price", "1.125"),
-    ("", "skip", &[("0", "H,price,ip\nK,\"1,250\",\n,1800000000,view,,192.168.100.200")], "price", ""),
-    ("", "skip", &[("0", "H\nu,01/03/2026,buy\n,13/03/2026,buy")], "timestamp", ""),
+    ("", "skip", &[("0", "H,price,ip\nK,\"1,250\",\n,1800000000,view,,192.168.100.200")], "price", "is ambiguous"),
+    ("", "skip", &[("0", "H\nu,01/03/2026,buy\n,13/03/2026,buy")], "timestamp", "is ambiguous"),
     ("", "", &[("0", "user_id;timestamp;event_type;price;latitude\n1;2026-11-01;buy;1.250;52.52")], "price", "is ambiguous"),
+    ("code=integer", "", &[("0", "code,H\nx,,1800000000,buy")], "code", "column \"user_id\""),
+    // A row that needs a setting is not skipped.
+    ("day=string", "skip", &[("0", "H,day\nK,11/02/2026\nH,day")], "day", "--date-order"),
+    ("code=integer", "skip", &[("0", "H,code\nK,1\nK,0800")], "code", "--zero-padding"),
+    ("code=integer", "skip zero_padding=refuse", &[("0", "H,code\nK,1\nK,0800")], "code", "1"),
     // Two spellings of the id.
     ("", "", &[("0", "H,event_id,eventId\nK,x1,4624")], "event_id", "--rename"),
     ("", "skip", &[("0", "{J,\"eventId\":1}\n{J,\"eventId\":2,\"event_id\":null}")], "event_id", "--rename"),

@@ -130,7 +130,7 @@ fn a_contradiction_is_never_skipped_and_a_skipped_row_contradicts_nothing() {
         let text = format!("{HEADER},value\n{KEYS},1.250\n{KEYS},0.5\n{last_row}\n");
         commit_bytes(text.as_bytes(), &options, &mut create_schema(Decimal)).map(|it| format_column(&it, "value"))
     };
-    assert!(matches!(read(&format!("{KEYS},\"3,5\"")), Err(Error::ContradictedSetting(_))));
+    assert!(matches!(read(&format!("{KEYS},\"3,5\"")), Err(Error::Setting(_))));
     for row in ["u,soon,click,\"3,5\"", ",1800000000,click,\"3,5\"", "u,1800000000,click,192.168.100.200"] {
         assert_eq!(read(row).unwrap(), "1.25|0.5");
     }

@@ -188,7 +188,7 @@ fn files_of_other_writers_give_the_clean_result_and_reload_as_the_same_events() 
                 let (last_file, _) = files.iter().rfind(|(file, _)| *file != "_SUCCESS").unwrap();
                 shell.run(&format!("load {name} {name}/{last_file} {options}"));
                 shell.run(&format!("ingest {name} {name} {options}"));
-                shell.run(&format!("export {name} {name}-export"));
+                shell.run(&format!("export {name} {name}-export --generated-ids"));
                 shell.run(&format!("load {name} {name}-export"));
                 assert_eq!(summarize_groups(shell, &name), *expected, "{name}, loaded again");
             });
@@ -286,14 +286,14 @@ fn types_widen_and_decimals_stay_exact() {
 }
 
 #[test]
-fn words_for_null_give_no_type_and_are_not_loaded_again_as_text() {
+fn words_for_null_give_no_type_and_add_no_event_when_loaded_again_as_text() {
     let shell = Shell::start_cluster(1);
     shell.write_file("1.csv", expand_text("H,v,w\nR,N/A,NULL"));
     shell.write_file("2.csv", expand_text("H,v,w\nu,2026-03-02,buy,19.99,brand"));
     for file in ["1.csv", "1.csv", "2.csv"] {
         shell.run(&format!("load ads {file}"));
     }
-    assert_contains(&shell.run_failing("load ads 1.csv"), &["w null", "\"NULL\"", "duplicate"]);
+    assert_eq!(shell.run_json("load ads 1.csv")["replaced_count"], 1);
     assert_eq!(summarize_groups(&shell, "ads"), "null:1/1 19.99:1/1");
 }
 
@@ -328,20 +328,15 @@ fn reloading_what_the_previous_release_loaded_adds_nothing() {
         .unwrap();
     for dataset in ["ids", "nulls", "labels", "quotes", "dates", "partitions", "ties"] {
         let event_count = shell.count_events(dataset);
-        assert_contains(
-            &shell.run_failing(&format!("load {dataset} files/{dataset}")),
-            &["release 0.2.0", "duplicate"],
-        );
+        assert_contains(&shell.run_failing(&format!("load {dataset} files/{dataset}")), &["duplicate", "--append"]);
         assert_eq!(shell.count_events(dataset), event_count);
     }
-    assert_contains(&shell.run_failing("ingest ids files/ids"), &["release 0.2.0"]);
-    let post = "curl --silent -H 'Content-Type: text/csv' --data-binary @files/ids $USERSEQ_URL/v1/datasets/ids/events";
-    assert_contains(&wait_for_success(shell.spawn_script(post)), &["release 0.2.0"]);
+    assert_contains(&shell.run_failing("ingest ids files/ids"), &["--append"]);
 
     shell.write_file("next.csv", expand_text("H,v\n101.0,2026-03-09,buy,0.5"));
     shell.run("load ids next.csv");
-    shell.run("ingest costs files/costs");
+    assert_contains(&shell.run_failing("ingest costs files/costs"), &["--append"]);
+    shell.run("load costs files/costs --replace-from 2026-01-01 --replace-to 2027-01-01 --yes");
     assert_eq!(shell.count_events("costs"), 3);
-    shell.run("load costs files/costs");
     assert_eq!(query_number(&shell, "costs", json!({"type": "count", "sum": "v"}), "sum"), "0.0000251");
 }

@@ -108,9 +108,9 @@ fn rows_that_are_cut_at_random_and_sent_by_every_path_are_the_events_of_one_load
     let export = |dataset: &str, format: &str| {
         run_script(format!("curl --silent --fail $USERSEQ_URL/v1/datasets/{dataset}/export?format={format}"))
     };
-    for dataset in ["expected", "actual"] {
-        shell.run(&format!("dataset put {dataset} due=string bid=decimal label=string"));
-    }
+    shell.run("dataset put expected due=string bid=decimal label=string");
+    // With this key, a row that one path reads differently is one more event.
+    shell.run("dataset put actual due=string bid=decimal label=string --key due,bid,label");
     shell.write_file("all", encode_rows(&rows, Format::Parquet));
     shell.run("load expected all");
     let paths = ["http", "stream", "ingest", "load-add", "load"];
