@@ -36,10 +36,20 @@ The files of idempotency keys stay on postcard too. Their type is fixed, they ho
 |---|---|
 | Today's types, with `#[serde(skip)]` on new fields | The fields would be missing in the new files too. |
 | A frozen Rust copy of each released type | Chosen for manifests and staged files, which have seven types. The catalog's 140 would take about 900 lines. |
-| A table of the released layouts, and an interpreter | Chosen for the catalog: 260 lines of JSON and 100 of code turn postcard into a value with names. |
+| A table of the released layouts, and an interpreter | Chosen for the catalog: 315 lines of JSON and 100 of code turn postcard into a value with names. |
 
 The table was generated from the source of 0.4.0. Random values of it were converted into that release's types and encoded with
 postcard again, and gave the same bytes.
+
+## The side maps
+
+Five maps became fields of `Load`, which ended the code that pruned them. Those of datasets became one `DatasetRecords`, and not
+fields of `Dataset`: its latest timestamp changes with every batch, which would copy a schema of up to 1,000 properties on every node, and
+its reports, up to 16 MiB, would travel in replies. Offsets and pins keep their maps, since they also serve older snapshots.
+
+Precision and source columns could not simply be deleted. `BeginRangeScan` may take a sequence, and a batch with another source column
+was rejected, so a replay needs both. A log of 12,000 random commands of all 67 kinds, with 60 checkpoints that 0.4.0 computed from it, checks that
+a replay gives exactly the converted checkpoint.
 
 ## Wrong guesses
 
@@ -47,3 +57,5 @@ postcard again, and gave the same bytes.
   have, which only the sample of a real checkpoint showed.
 - Epoch hashes seemed independent of the files' encoding. They covered the postcard bytes of whole structs, including the `Schema`
   of a deletion, so one new field would have made every store count as diverged. They now list their fields.
+- Source columns first became aliases both during a replay and when a checkpoint was converted. The random log showed that the two
+  orders can give different aliases, so voters would have diverged. They are now converted once, by the first registration of an upgraded node.
