@@ -109,3 +109,15 @@ def test_s3_load_makes_one_property_of_two_spellings():
         assert len(names) == 1 and event_counts == {"c1": 200}, (
             f"the properties are {names}, and a breakdown by {names[0]!r} gives {event_counts}; expected {{'c1': 200}}"
         )
+
+
+def test_s3_load_refuses_option_whose_column_no_object_has():
+    """Only the second object has `spend`, and none has `spent`."""
+    with S3Server() as server, Cluster(1, node_options=["--allow-location", BUCKET_URL]) as cluster:
+        for column in ["cost", "spend"]:
+            content = f"user_id,timestamp,event_type,{column}\n{column},2026-11-01,buy,5\n"
+            server.objects[f"ads/{column}.csv"] = content.encode()
+        result = cluster.run_command("load", "ads", f"{BUCKET_URL}/ads/", "--rename", "spent=cost")
+        assert result.returncode == 1 and 'no column "spent"' in result.stderr, result.stderr
+        cluster.run_checked_command("load", "ads", f"{BUCKET_URL}/ads/", "--rename", "spend=cost")
+        assert cluster.query("ads", {"type": "count", "sum": "cost"})[1]["rows"][0]["sum"] == 10
