@@ -135,7 +135,8 @@ class Workload:
         return output.getvalue(), {"Content-Type": "text/csv"}
 
     def send_batch(self, rng, dataset, rows, key, kind="batch"):
-        body, headers = self.encode_rows(rng, rows)
+        # A key names one body, so its repeats have the same format.
+        body, headers = self.encode_rows(random.Random(key), rows)
         return self.send_with_retries(
             rng,
             kind,
@@ -217,7 +218,9 @@ class Workload:
         if rng.random() < 0.1:
             return self.send_with_retries(rng, "abort", dataset, "DELETE", f"/loads/{load_id}")
         rows = [row for slices in parts for rows in slices for row in rows]
-        sources = [hash(body) for body, _ in itertools.chain(*bodies)]
+        sources = [
+            hash((part, index, body)) for part, slices in enumerate(bodies) for index, (body, _) in enumerate(slices)
+        ]
         for _ in range(rng.choice([1, 1, 2])):
             self.send_with_retries(
                 rng,
