@@ -77,6 +77,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [The promise check](promise-check.md)
 - [The production test](production-test.md)
 - [Reviews of changed checks](check-reviews.md)
+- [A test suite that runs](test-suite.md)
 - [Generating billions of events without state](generator.md)
 - [The baseline commit](baseline.md)
 - [Checking a benchmark's answers](benchmark-checks.md)

@@ -51,7 +51,7 @@ def test_batch_with_date_does_not_wait_for_paused_node():
             time.sleep(2)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_two_spellings_count_once_during_leader_change():
     """Two spellings count once during a leader change.
 
@@ -318,7 +318,7 @@ def stage_load(cluster, pair_index, spelling):
     return path
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_dozens_of_simultaneous_loads_count_once():
     """Dozens of simultaneous loads count once.
 

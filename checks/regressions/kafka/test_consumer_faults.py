@@ -33,6 +33,7 @@ def get_memory_kb(pid):
     return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
+@pytest.mark.extended
 def test_consumer_has_constant_memory():
     """A consumer has constant memory.
 
@@ -113,7 +114,6 @@ def wait_for_offset(node, offset):
     wait_until(is_stored, 90, f"offset {offset}")
 
 
-@pytest.mark.slow
 @pytest.mark.usefixtures("private_namespaces")
 def test_isolated_node_causes_no_dead_letters():
     """An isolated node causes no dead letters.
@@ -191,7 +191,6 @@ def test_damaged_record_batch_is_detected():
                 pytest.fail(f"for a damaged batch of codec {codec}, consume printed {error_output!r}")
 
 
-@pytest.mark.slow
 def test_paused_consumer_resumes_at_stored_offsets():
     """A paused consumer resumes at the stored offsets.
 
@@ -350,7 +349,7 @@ def test_batch_of_wide_messages_stays_within_body_limit():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_worker_does_not_return_to_unresponsive_node():
     """A worker does not return to an unresponsive node.
 

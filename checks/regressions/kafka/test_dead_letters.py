@@ -103,7 +103,7 @@ def test_dead_letters_fit_small_max_message_bytes():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_new_message_of_bot_is_stored():
     """A new message of a bot is stored.
 
@@ -143,7 +143,6 @@ def test_two_naming_styles_cause_no_dead_letters():
         assert (count_events(cluster), broker.list_messages("invalid")) == (EVENT_COUNT, [])
 
 
-@pytest.mark.slow
 def test_new_message_beside_many_similar_events_is_stored():
     """A new message beside many similar events is stored.
 
@@ -164,7 +163,6 @@ def test_new_message_beside_many_similar_events_is_stored():
         assert json.loads(result.stdout)["event_count"] == 1, f"the event is not stored: {result.stderr}"
 
 
-@pytest.mark.slow
 def test_refused_column_does_not_stall_consumer():
     """A refused column does not stall a consumer.
 
@@ -206,7 +204,7 @@ def test_two_types_for_untyped_property_do_not_stop_consumer():
     """
     with Cluster() as cluster, KafkaBroker({"events": 1, "invalid": 1}) as broker:
         first_file = cluster.write_file(
-            "first.csv", f"user_id,timestamp,event_type,coupon\nana,2026-11-01T09:00:00Z,view,{''}\n"
+            "first.csv", "user_id,timestamp,event_type,coupon\nana,2026-11-01T09:00:00Z,view,\n"
         )
         assert cluster.run_command("load", "ads", first_file, "--append").returncode == 0
         events = [

@@ -276,7 +276,7 @@ def test_loss_of_messages_in_unread_partition_is_reported():
         )
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_until_end_fails_if_its_partition_is_removed():
     """`--until-end` fails if its partition is removed.
 

@@ -87,7 +87,6 @@ def test_load_does_not_repeat_text_of_struct():
         assert not problems, "; ".join(problems)
 
 
-@pytest.mark.slow
 def test_narrow_frame_fits_budget_for_decoded_bodies():
     """A narrow frame fits the budget for decoded bodies.
 

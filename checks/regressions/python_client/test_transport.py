@@ -106,7 +106,7 @@ def hold_upload(port, first_byte_count, stack):
     stop_event.wait(1)
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_429_fails_over_to_next_node():
     """A 429 fails over to the next node.
 
@@ -116,7 +116,7 @@ def test_429_fails_over_to_next_node():
     """
     frame = pa.table({"user_id": ["ana"], "timestamp": ["2026-11-01T10:00:00Z"], "event_type": ["click"]})
     with Cluster(node_options=["--memory-limit", "1GB"]) as cluster, contextlib.ExitStack() as stack:
-        assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {}})[0] == 200
+        assert cluster.request("PUT", "/v1/datasets/ads", {"identity": {"append": True}})[0] == 200
         for first_byte_count in [MAX_BODY_BYTES - 100, 1 << 20]:
             hold_upload(cluster.first_port, first_byte_count, stack)
         problems = []
@@ -161,7 +161,7 @@ def test_slow_upload_does_not_time_out():
         assert commit.event_count == row_count
 
 
-@pytest.mark.slow
+@pytest.mark.extended
 def test_upload_fails_over_from_paused_node():
     """An upload fails over from a paused node.
 

@@ -219,7 +219,8 @@ class Workload:
             return self.send_with_retries(rng, "abort", dataset, "DELETE", f"/loads/{load_id}")
         rows = [row for slices in parts for rows in slices for row in rows]
         sources = [
-            hash((part, index, body)) for part, slices in enumerate(bodies) for index, (body, _) in enumerate(slices)
+            [(hash((part, index, bodies[part][index][0])), rows) for index, rows in enumerate(slices)]
+            for part, slices in enumerate(parts)
         ]
         for _ in range(rng.choice([1, 1, 2])):
             self.send_with_retries(
@@ -230,7 +231,7 @@ class Workload:
                 f"/loads/{load_id}/commit?on_conflict=keep-first",
                 key=key,
                 rows=rows,
-                slices=list(zip(sources, itertools.chain(*parts))),
+                parts=sources,
                 replaced_range=replaced_range,
                 replaced_snapshot=begin["reply"].get("replaced_snapshot"),
             )

@@ -156,13 +156,16 @@ def flatten_answer(name, reply):
 
 
 def identify_rows(commit):
-    """Yield (user, identity, properties, the columns of its source). A row without an id is numbered in its source."""
-    for source, rows in commit.get("slices") or [(commit["key"], commit["rows"])]:
-        occurrences, columns = collections.Counter(), {name for row in rows for name, _ in row[4]}
-        for row in rows:
-            user, timestamp, event_type, event_id, properties = row
-            occurrences[row] += 1
-            yield user, (timestamp, event_type, event_id or (source, properties, occurrences[row])), properties, columns
+    """Yield (user, identity, properties, the columns of its part). A row without an id is numbered in its source."""
+    for slices in commit.get("parts") or [[(commit["key"], commit["rows"])]]:
+        columns = {name for _, rows in slices for row in rows for name, _ in row[4]}
+        for source, rows in slices:
+            occurrences = collections.Counter()
+            for row in rows:
+                user, timestamp, event_type, event_id, properties = row
+                occurrences[row] += 1
+                identity = (timestamp, event_type, event_id or (source, properties, occurrences[row]))
+                yield user, identity, properties, columns
 
 
 class DatasetModel:
