@@ -51,7 +51,16 @@ compares the result instead: a sum of hashes of each row's user, timestamp and t
 it logs the batch, and only if its own copy of the catalog lacks them: about one proposal an hour for each node. A batch that then fails leaves
 its hours behind, which can only refuse more.
 
+## Concurrent loads
+
+A load commits only once the replicas have compared it with each committed load whose hours and types it shares, if either lacks ids. Each such
+commit first waited for the next epoch. The leader now closes the epoch at once for a waiting load. `test_dozens_of_simultaneous_loads_count_once`
+(64 loads, of which 32 commit) went from 41 s to 24 s, in one run each of a debug build on a busy machine.
+
 ## Limits
 
 "A running feed is never refused" and "nothing doubles" conflict when a feed reaches the times of a file, with nothing declared. The batch is
 accepted, and the reply and the dataset get a warning.
+
+Equal batches under two idempotency keys must both count, so the key is part of the source. A batch that is sent with a key and then without one
+therefore counts twice. Matching both would take a lookup on the live path, or an identity that is not transitive.

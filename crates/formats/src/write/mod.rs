@@ -103,7 +103,8 @@ fn format_generated_ids(batch: &EventBatch) -> TextColumn {
             continue;
         };
         if last_id.replace(id) != Some(id) {
-            last_text = id.to_string();
+            let is_occurrence = id.source == userseq_model::GeneratedId::MISSING.source;
+            last_text = if is_occurrence { id.number.to_string() } else { id.to_string() };
         }
         texts.push(&last_text);
     }

@@ -39,7 +39,11 @@ pub fn generate_events(max_count: usize) -> impl Strategy<Value = Vec<Event>> {
         (prop::option::of(prop_oneof![text(), Just(String::new())]), number(), number(), any::<Option<bool>>());
     let event_id = prop_oneof![
         id(),
-        any::<u32>().prop_map(userseq_model::GeneratedId::from_occurrence).prop_map(OwnedId::Generated)
+        any::<u32>().prop_map(userseq_model::GeneratedId::from_occurrence).prop_map(OwnedId::Generated),
+        (any::<[u8; 2]>(), 0..1_u64 << 62).prop_map(|(name, number)| {
+            let source = userseq_model::SourceId::from_parts(&[&name]);
+            OwnedId::Generated(userseq_model::GeneratedId { source, number })
+        })
     ];
     let event = (id(), MIN_TIMESTAMP..=MAX_TIMESTAMP, text(), event_id, values).prop_map(
         |(user_id, timestamp, event_type, event_id, values)| {
