@@ -132,7 +132,7 @@ def test_rolling_restart_fails_no_query():
 
     Steps, on three nodes in three zones with default settings, under a live feed: For each zone in turn: stop its node,
     start it again, and wait until /v1/ready succeeds and under_replicated_partitions is 0, as docs/installation.md
-    prescribes. The first zone stays down for DOWNTIME_SECONDS, like a machine that reboots. A client sends queries
+    prescribes. The first zone stays down for 60 s, like a machine that reboots. A client sends queries
     throughout, and tries every node before it counts a failure.
     """
     downtime_seconds = 60

@@ -40,6 +40,8 @@ def test_backlog_of_one_dataset_fails_no_write_of_another():
         cluster.binary_path = get_binary_path()
         cluster.start()
         os.sched_setaffinity(0, cores)
+        for dataset_name in ("feed", "bids"):
+            cluster.declare_append(dataset_name)
 
         rows = (f"{random.randrange(300_000)},PREFIX{random.randrange(10_000):04},click,1.5\n" for _ in range(100_000))
         template, stop_event = header + "".join(rows), threading.Event()

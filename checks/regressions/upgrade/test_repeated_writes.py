@@ -36,8 +36,8 @@ def load_as_released_client(cluster, dataset_name, frame):
 
 
 @pytest.mark.releases
-def test_keyed_python_load_can_be_repeated():
-    """A keyed Python load can be repeated.
+def test_repeated_python_load_is_refused_and_adds_nothing():
+    """A key with the fingerprint of 0.3.0 cannot be compared, so its repeat gets 409 and adds nothing.
 
     Steps: on the released build, load two pandas frames with keys, by the requests of its Python client. One is
     filtered, so its index is no range; the other has 1,100,000 rows. Upgrade, and repeat both loads.
@@ -48,14 +48,12 @@ def test_keyed_python_load_can_be_repeated():
         cluster.stop()
         cluster.binary_path = get_binary_path()
         cluster.start()
-        outcomes = {}
         with Client(cluster.urls) as client:
             for name, frame in frames.items():
-                try:
-                    outcomes[name] = client.load(name, frame, idempotency_key="night").sequence
-                except RequestError as error:
-                    outcomes[name] = str(error)
-        assert outcomes == sequences, f"the repeated loads gave {outcomes}, expected the sequences {sequences}"
+                with pytest.raises(RequestError, match="conflict: the idempotency key was used"):
+                    client.load(name, frame, idempotency_key="night")
+                answer = cluster.query(name, {"type": "count", "min_snapshot": sequences[name]})[1]
+                assert answer["rows"][0]["events"] == len(frame)
 
 
 def send_requests(cluster, path, key, user_id="ana"):
