@@ -138,19 +138,25 @@ impl Session {
         }
         if can_reuse_key && random.random_bool(0.05) {
             tokio::time::sleep(Duration::from_millis(random.random_range(0..3_000))).await;
-            self.check_key_reuse(dataset, key, rows, commit.sequence).await?;
+            self.check_key_reuse(dataset, key, rows, body, commit.sequence).await?;
         }
         Ok(commit.sequence)
     }
 
-    /// Reuses the `key` with which `rows` were committed at `sequence`. Other events must get 409, and the same events
-    /// in another order and format that sequence. If either were stored, later answers would differ from the reference.
-    async fn check_key_reuse(&self, dataset: &Dataset, key: &str, rows: &[Event], sequence: u64) -> Result<()> {
+    /// Reuses the `key` with which `rows` were committed at `sequence`. Other events must get 409, and `first_body`
+    /// that sequence. If either were stored, later answers would differ from the reference.
+    async fn check_key_reuse(
+        &self,
+        dataset: &Dataset,
+        key: &str,
+        rows: &[Event],
+        first_body: &Body,
+        sequence: u64,
+    ) -> Result<()> {
         let random = &mut self.fork_random();
         let other_rows = dataset.domain.generate_conflicting_rows(random, rows);
-        let reversed_rows = Vec::from_iter(rows.iter().rev().cloned());
-        for (new_rows, expected) in [(other_rows, None), (reversed_rows, Some(sequence))] {
-            let body = &encode_body(dataset, &new_rows, random)?;
+        let other_body = encode_body(dataset, &other_rows, random)?;
+        for (new_rows, body, expected) in [(&other_rows[..], &other_body, None), (rows, first_body, Some(sequence))] {
             let send = |client: Client| async move {
                 match client.send_events(&dataset.name, body.content_type, body.bytes.clone(), Some(key)).await {
                     Err(error) if error.code() == Some(ErrorCode::Conflict) => Ok(None),

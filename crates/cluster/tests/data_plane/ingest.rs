@@ -50,7 +50,7 @@ async fn concurrent_batches_share_a_segment_and_a_repeated_key_adds_nothing() {
         (vec![create_batch(40..60, 3)], "b"),
         (vec![create_batch(90..99, 4), create_batch(99..120, 4)], "a"),
         (vec![create_batch(120..130, 5), create_batch(125..140, 6)], "c"),
-        (vec![create_batch(10..30, 1), create_batch(30..50, 1)], "a"),
+        (vec![create_batch(10..50, 1)], "a"),
         (cluster.commits[0].batches.clone(), "commit 0"),
     ];
     let calls = requests.iter().map(|(batches, key)| cluster.node(0).ingest(DATASET, batches.clone(), Some(key)));

@@ -255,19 +255,19 @@ fn invalid_messages_stop_the_consumer_or_go_to_the_dead_letter_topic() {
 }
 
 #[test]
-fn the_decimal_separator_of_a_message_invalidates_no_other() {
+fn the_decimal_separator_of_the_dataset_invalidates_only_messages_with_another() {
     let (shell, broker) = (start_cluster(1), Broker::start());
     shell.write_file("first.csv", "user_id,timestamp,event_type,price\nben,2026-11-01,buy,0.5\n");
-    shell.run("load ads first.csv --add-columns");
+    shell.run("load ads first.csv --add-columns --append");
     let format_row =
         |price| json!({"user_id": "ana", "timestamp": "2026-11-01", "event_type": "buy", "price": price}).to_string();
     broker.produce(["1.250", "3,5", "2.125"].map(|price| (0, format_row(price))));
     let summary = shell.run_json(&broker.format_command("--until-end --dead-letter-topic invalid"));
-    assert_eq!((&summary["event_count"], &summary["dead_letter_count"]), (&json!(3), &json!(0)));
+    assert_eq!((&summary["event_count"], &summary["dead_letter_count"]), (&json!(2), &json!(1)));
 }
 
 #[test]
-fn a_message_that_is_stored_under_another_reading_is_invalid() {
+fn a_message_that_is_stored_with_another_spelling_stops_the_consumer() {
     let (shell, broker) = (start_cluster(1), Broker::start());
     let format_row = |event_type: &str, due: &str| {
         format!(r#"{{"user_id": "ana", "timestamp": "2026-11-01", "event_type": {event_type}, "due": "{due}"}}"#)
@@ -277,9 +277,10 @@ fn a_message_that_is_stored_under_another_reading_is_invalid() {
     shell.run("load ads stored.ndjson --add-columns");
     let rows = [format_row("101.0", "soon"), format_row("7", "2026-03-01 10:00:00"), format_row("8", "2026-03-01")];
     broker.produce(rows.map(|row| (0, row)));
-    assert_contains(&shell.run_failing(&broker.format_command("--until-end")), &["offset 0", "would duplicate"]);
-    let summary = shell.run_json(&broker.format_command("--until-end --dead-letter-topic invalid"));
-    assert_eq!((&summary["dead_letter_count"], &summary["event_count"]), (&json!(2), &json!(1)));
+    for options in ["--until-end", "--until-end --dead-letter-topic invalid"] {
+        assert_contains(&shell.run_failing(&broker.format_command(options)), &["--key", "--append"]);
+    }
+    assert_eq!(shell.count_events("ads"), 2);
 }
 
 #[test]

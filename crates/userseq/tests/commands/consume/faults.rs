@@ -146,7 +146,7 @@ fn a_message_that_the_nodes_refuse_is_a_dead_letter() {
     let _cluster = shell.start_cluster_with(1, "-- --memory-limit 1GiB");
     let rows: String = (1..MAX_EVENT_TYPE_COUNT).map(|index| format!("ana,2026-11-01,type{index}\n")).collect();
     shell.write_file("types.csv", format!("user_id,timestamp,event_type\nana,2026-11-01,click\n{rows}"));
-    shell.run("load ads types.csv");
+    shell.run("load ads types.csv --append");
     let messages = [format_event(0), format_event_with(1, "event_type", json!("excess")), format_event(2)];
     broker.produce(messages.map(|message| (0, message)));
     let summary = shell.run_json(&broker.format_command("--until-end --dead-letter-topic invalid"));
@@ -206,6 +206,7 @@ fn the_first_value_decides_the_type_of_an_untyped_property() {
 fn a_declared_property_is_never_the_event_id() {
     let (shell, broker) = (Shell::start_cluster(1), Broker::start());
     shell.write_file("first.ndjson", format_event_with(0, "EventID", json!("concert")));
+    shell.run("dataset put ads EventID=string");
     shell.run("load ads first.ndjson");
     broker.produce([(0, format_event(1).replace(r#""event_id":1"#, r#""EventID":"concert""#))]);
     shell.run(&broker.format_command("--until-end"));
