@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use userseq_model::{MICROS_PER_SECOND, Timestamp};
 
-use super::{CatalogState, Dataset, DatasetId, Proposal, PublishedSnapshot, Sequence, remove_through};
+use super::{CatalogState, DatasetId, Proposal, PublishedSnapshot, Sequence, remove_through};
 use crate::Rejection;
 
 /// How far a node's clock may be ahead of the newest watermark. It outlasts an election and a lagging copy of the state.
@@ -41,13 +41,6 @@ impl CatalogState {
         let unrecorded_until =
             Some(upgrade.wall_time).filter(|time| has_older_commits && Some(*time) > latest_timestamp);
         Completeness { latest_timestamp, unrecorded_until }
-    }
-
-    /// Returns the time before which `dataset` may have got commits from release 0.2.0 or earlier, if it is that old.
-    pub fn find_upgrade_time(&self, dataset: &Dataset) -> Option<Timestamp> {
-        let unrecorded = Upgrade { last_sequence: self.last_sequence, wall_time: Timestamp::MAX };
-        let upgrade = self.upgrade.unwrap_or(unrecorded);
-        (dataset.created_sequence < upgrade.last_sequence).then_some(upgrade.wall_time)
     }
 
     /// Returns the time after which an event is in the future: a node's `wall_time`, unless the voters' clocks refute it.

@@ -147,7 +147,7 @@ async fn a_first_commit_without_a_timestamp_does_not_make_a_new_cluster_an_upgra
     cluster.commit(0, "a").await.unwrap();
     sleep(from_seconds(5)).await;
     let state = cluster.get_state();
-    assert_eq!(state.find_upgrade_time(&state.datasets["events"]), None);
+    assert_eq!(state.get_completeness(state.datasets["events"].id, state.published).unrecorded_until, None);
 }
 
 #[tokio::test(start_paused = true)]
