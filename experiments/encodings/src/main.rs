@@ -85,7 +85,8 @@ fn create_state(node_ids: &[NodeId]) -> CatalogState {
     let partitions = HashRange::FULL.split(1200).enumerate().map(create_partition).collect();
     state.placement = Arc::new(Placement { version: 1, partitions, groups: (0..100).map(list_nodes).collect() });
     for index in 0..20 {
-        let create_property = |index| Property { name: format!("property_{index}"), property_type: PropertyType::String };
+        let create_property =
+            |index| Property { name: format!("property_{index}"), property_type: PropertyType::String };
         let properties = (0..100).map(create_property).collect();
         state.apply(&PutDataset { name: format!("dataset_{index}"), properties, event_order: None }).unwrap();
     }
