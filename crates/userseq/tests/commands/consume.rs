@@ -8,7 +8,8 @@ use std::process::{Child, Command, Stdio};
 
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::bindings::{
-    rd_kafka_handle_mock_cluster, rd_kafka_mock_partition_delete_records, rd_kafka_mock_topic_delete,
+    rd_kafka_handle_mock_cluster, rd_kafka_mock_broker_set_host_port, rd_kafka_mock_partition_delete_records,
+    rd_kafka_mock_topic_delete,
 };
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::message::Headers;
@@ -22,6 +23,7 @@ use userseq_testkit::cluster::{WAIT_TIMEOUT, reserve_ports, wait_until};
 
 use crate::shell::{Background, Shell, assert_contains, format_purchases, wait_for_success};
 
+mod checksum_proxy;
 mod faults;
 
 const PARTITION_COUNT: i32 = 3;
@@ -51,6 +53,19 @@ impl Broker {
         let address = cluster.bootstrap_servers();
         drop(cluster);
         Self::connect(address, owner)
+    }
+
+    /// Starts a broker whose transaction markers have valid checksums.
+    fn start_transactional() -> Self {
+        let broker = Self::start();
+        let port = checksum_proxy::start_checksum_proxy(broker.address.clone());
+        // SAFETY: as in `delete_partition_messages_before`.
+        unsafe {
+            let cluster = rd_kafka_handle_mock_cluster(broker.get_owner().native_ptr());
+            rd_kafka_mock_broker_set_host_port(cluster, 1, c"127.0.0.1".as_ptr(), port.into());
+        }
+        let address = format!("127.0.0.1:{port}");
+        Self { producer: create_config(&address).create().unwrap(), address, server: broker.server }
     }
 
     fn get_owner(&self) -> &rdkafka::client::Client<DefaultProducerContext> {
@@ -150,12 +165,6 @@ impl Broker {
 
     fn format_command(&self, options: &str) -> String {
         format!("consume ads --brokers {} --topic events {options}", self.address)
-    }
-
-    /// Returns a command that reads to the end without verifying checksums, which the built-in broker's markers lack.
-    fn prepare_transaction_command(&self, shell: &Shell) -> String {
-        shell.write_file("kafka.properties", "check.crcs=false");
-        self.format_command("--until-end --kafka-config kafka.properties")
     }
 }
 
@@ -275,12 +284,13 @@ fn a_message_that_is_stored_with_another_spelling_stops_the_consumer() {
     let stored_rows = [format_row("\"101.0\"", "soon"), format_row("7", "2026-03-01T10:00:00Z")];
     shell.write_file("stored.ndjson", stored_rows.join("\n"));
     shell.run("load ads stored.ndjson --add-columns");
+    assert_eq!(shell.count_events("ads"), 3);
     let rows = [format_row("101.0", "soon"), format_row("7", "2026-03-01 10:00:00"), format_row("8", "2026-03-01")];
     broker.produce(rows.map(|row| (0, row)));
     for options in ["--until-end", "--until-end --dead-letter-topic invalid"] {
         assert_contains(&shell.run_failing(&broker.format_command(options)), &["--key", "--append"]);
     }
-    assert_eq!(shell.count_events("ads"), 2);
+    assert_eq!(shell.count_events("ads"), 3);
 }
 
 #[test]
@@ -355,8 +365,8 @@ fn a_consumer_outlasts_an_outage_of_the_broker() {
 
 #[test]
 fn retention_is_a_loss_only_if_it_deleted_unread_messages() {
-    let (shell, broker) = (start_cluster(1), Broker::start());
-    let command = broker.prepare_transaction_command(&shell);
+    let (shell, broker) = (start_cluster(1), Broker::start_transactional());
+    let command = broker.format_command("--until-end");
     broker.produce_transaction(1..2);
     assert_eq!(shell.run_json(&command)["event_count"], 1);
     broker.delete_messages_before(2);
@@ -366,8 +376,8 @@ fn retention_is_a_loss_only_if_it_deleted_unread_messages() {
     broker.produce([(0, format_event(3))]);
     broker.delete_messages_before(3);
     assert_contains(&shell.run_failing(&command), &["deleted offsets 2 to 2 of partition 0", "auto.offset.reset"]);
-    shell.write_file("kafka.properties", "check.crcs=false\nauto.offset.reset=earliest");
-    assert_eq!(shell.run_json(&command)["event_count"], 1);
+    shell.write_file("kafka.properties", "auto.offset.reset=earliest");
+    assert_eq!(shell.run_json(&format!("{command} --kafka-config kafka.properties"))["event_count"], 1);
 }
 
 #[test]

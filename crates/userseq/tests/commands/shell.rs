@@ -150,12 +150,14 @@ impl Shell {
         self.spawn(arguments).wait_with_output().unwrap()
     }
 
-    /// Runs a command that must fail, and returns its error, which must be one line after the warning of a restore.
+    /// Runs a command that must fail, and returns its error, which must be one line after the warning of a restore or an override.
     pub fn run_failing(&self, arguments: &str) -> String {
         let Output { status, stderr, .. } = self.run_to_exit(arguments);
         let stderr = String::from_utf8(stderr).unwrap();
-        let error: String =
-            stderr.split_inclusive('\n').skip_while(|line| line.starts_with("warning: this restores")).collect();
+        let is_erasure_warning = |line: &&str| {
+            ["warning: this restores", "warning: an override"].iter().any(|start| line.starts_with(start))
+        };
+        let error: String = stderr.split_inclusive('\n').skip_while(is_erasure_warning).collect();
         assert_eq!(status.code(), Some(1), "{arguments}: {error}");
         assert!(error.starts_with("error: ") && error.lines().count() == 1, "{error}");
         error

@@ -46,29 +46,30 @@ fn retention_is_a_loss_after_an_invalid_first_message() {
 
 #[test]
 fn a_marker_in_place_of_the_last_message_is_an_error() {
-    let (shell, broker, recreated_broker) = (start_cluster(1), Broker::start(), Broker::start());
+    let (shell, broker, recreated_broker) = (start_cluster(1), Broker::start(), Broker::start_transactional());
     broker.produce((0..3).map(|id| (0, format_event(id))));
     shell.run(&broker.format_command("--until-end"));
     // The marker at offset 2 is first the end of the partition, and then followed by messages.
     for ids in [10..12, 12..20] {
         recreated_broker.produce_transaction(ids);
-        let error = shell.run_failing(&recreated_broker.prepare_transaction_command(&shell));
+        let error = shell.run_failing(&recreated_broker.format_command("--until-end"));
         assert_contains(&error, &["recreated or truncated", "offset 2 holds a transaction marker"]);
     }
 }
 
 #[test]
 fn a_marker_of_another_topic_is_an_error() {
-    let (shell, broker, recreated_broker) = (start_cluster(1), Broker::start(), Broker::start());
+    let (shell, broker, recreated_broker) =
+        (start_cluster(1), Broker::start_transactional(), Broker::start_transactional());
     for ids in [0..2, 2..4] {
         broker.produce_transaction(ids);
-        assert_eq!(shell.run_json(&broker.prepare_transaction_command(&shell))["event_count"], 2);
+        assert_eq!(shell.run_json(&broker.format_command("--until-end"))["event_count"], 2);
     }
     [10..15, 15..20].into_iter().for_each(|ids| recreated_broker.produce_transaction(ids));
-    let error = shell.run_failing(&recreated_broker.prepare_transaction_command(&shell));
+    let error = shell.run_failing(&recreated_broker.format_command("--until-end"));
     // Both the topic's id and the message before the marker differ, and either may be compared first.
     assert_contains(&error, &["\"events\" was recreated", "--source"]);
-    assert_eq!(shell.run_json(&broker.prepare_transaction_command(&shell))["event_count"], 0);
+    assert_eq!(shell.run_json(&broker.format_command("--until-end"))["event_count"], 0);
     assert_eq!(shell.count_events("ads"), 5);
 }
 
@@ -206,7 +207,7 @@ fn the_first_value_decides_the_type_of_an_untyped_property() {
 fn a_declared_property_is_never_the_event_id() {
     let (shell, broker) = (Shell::start_cluster(1), Broker::start());
     shell.write_file("first.ndjson", format_event_with(0, "EventID", json!("concert")));
-    shell.run("dataset put ads EventID=string");
+    shell.run("dataset put ads EventID=string --append");
     shell.run("load ads first.ndjson");
     broker.produce([(0, format_event(1).replace(r#""event_id":1"#, r#""EventID":"concert""#))]);
     shell.run(&broker.format_command("--until-end"));
