@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use userseq_disk::Disk;
 use userseq_runtime::{Environment, NodeId, Peer, Request, Rpc};
 
@@ -63,6 +63,8 @@ pub(crate) struct Context {
     /// `Ok` once the node may answer; until then, the reason that it may not.
     pub readiness: watch::Sender<Result<(), String>>,
     pub out_of_service_reason: OnceLock<String>,
+    /// Is set once no process with this node id answers at the registered address; see `original`.
+    pub original_absence: SetOnce<()>,
 }
 
 impl Context {

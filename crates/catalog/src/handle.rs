@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use userseq_disk::Disk;
 use userseq_runtime::{ClusterId, NodeId, Rpc};
 
@@ -10,7 +10,7 @@ use crate::context::{AddressBook, Context};
 use crate::identity::IdentityFile;
 use crate::{
     BootId, CatalogConfig, CatalogError, CatalogState, CommitKey, Progress, Proposal, Sequence, branch_file, client,
-    join, leader, raft, tree,
+    join, leader, original, raft, tree,
 };
 
 /// The catalog as seen from one node. Cheap to clone. It runs until the node's environment shuts down.
@@ -38,6 +38,7 @@ impl Catalog {
             voter: raft::VoterSlot::default(),
             readiness: watch::Sender::new(Err(join::describe_missing_cluster(&[]))),
             out_of_service_reason: OnceLock::new(),
+            original_absence: SetOnce::new(),
         });
         context.addresses.insert(context.get_peer());
         if context.identity.get().cluster_id.is_none() {
@@ -45,6 +46,7 @@ impl Catalog {
         }
         branch_file::start(&context).await?;
         raft::start(&context).await?;
+        original::start(&context);
         leader::register_services(&context);
         client::start(&context);
         tree::start(&context);

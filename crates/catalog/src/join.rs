@@ -63,6 +63,7 @@ pub(crate) fn start(context: &Arc<Context>) {
             error = search_cluster(&context) => return context.take_out_of_service(&error.to_string()),
         };
         context.rpc.set_identity(cluster_id, context.node_id);
+        context.original_absence.wait().await;
         register_boot(&context).await;
         if let Err(error) = context.save_address().await {
             context.take_out_of_service(&format!("catalog storage failed: {error}"));

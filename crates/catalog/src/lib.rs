@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | `state` | every node | the state and the commands that change it |
 //! | `state::migration` | every node | read the files, and replay the commands, of earlier releases |
-//! | `join`, `invitation`, `client`, `commit_rounds` | every node | find the cluster, register, route commands to the leader |
+//! | `join`, `original`, `invitation`, `client`, `commit_rounds` | every node | find the cluster, register, route commands to the leader |
 //! | `tree` | every node | carry changes down, and health and progress up |
 //! | `raft` | 1 to 5 voters | order the commands |
 //! | `leader` | the Raft leader | close epochs, publish snapshots, detect failures, choose voters and placement |
@@ -24,6 +24,7 @@ mod identity;
 mod invitation;
 mod join;
 mod leader;
+mod original;
 mod progress;
 mod raft;
 mod state;

@@ -285,6 +285,7 @@ async fn run_voter(
     (log, machine): (LogStore, StateMachine),
     origin: Origin,
 ) -> io::Result<Infallible> {
+    context.original_absence.wait().await;
     if origin != Origin::ThisBoot && log.is_sole_voter() {
         sole_voter::load_removed_addresses(context, log.clone(), machine.clone()).await?;
     }

@@ -61,6 +61,8 @@ trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
 #[derive(Serialize, Deserialize)]
 struct Envelope<M> {
     sender: VoterId,
+    /// Corrects the recipient's address of the sender, if the membership has that of a copy of its disk.
+    sender_peer: Peer,
     sender_generation: Option<Generation>,
     recipient: VoterId,
     /// The newest committed membership that the sender knows.
@@ -174,6 +176,7 @@ async fn receive<M: Message>(context: Arc<Context>, envelope: Envelope<M>) -> Re
         false => Ok(()),
     };
     check_sender()?;
+    context.addresses.insert(envelope.sender_peer);
     let reply = envelope.message.deliver(&voter).await.map_err(Refusal::Unavailable)?;
     // A later generation may have read this voter's status before the message took effect.
     check_sender()?;
@@ -208,6 +211,7 @@ impl Connection {
         let context = &self.network.context;
         let envelope = Envelope {
             sender: self.network.voter_id,
+            sender_peer: context.get_peer(),
             sender_generation: self.network.generation,
             recipient: self.recipient,
             voters: context.get_known_voters(),

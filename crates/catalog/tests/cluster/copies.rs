@@ -1,6 +1,7 @@
 //! A paused voter, and a copy of its disk that runs beside it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::sleep;
 use userseq_catalog::*;
@@ -49,8 +50,8 @@ async fn paused_voter_forms_no_quorum_after_its_copy_has_started() {
         cut_links(&cluster, &[partner], &[follower]);
         let disk = cluster.nodes[original].disk.fork();
         let copy = start_copy(&mut cluster, disk).await;
-        // The copy has every status by then, and is not elected yet.
-        sleep(from_seconds(1) / 10).await;
+        // By then the copy's call to its original has timed out. It has every status, and is not elected yet.
+        sleep(cluster.config.failure_timeout + from_seconds(1) / 10).await;
         cut_links(&cluster, &[partner, copy], &[follower, original]);
         assert_eq!(cluster.commit(partner, "left").await, Ok(2));
 
@@ -83,7 +84,7 @@ async fn paused_leader_of_five_voters_forms_no_quorum_after_its_copy_has_started
     cut_links(&cluster, &Vec::from_iter((0..15).filter(|index| !right_indexes.contains(index))), &right_indexes);
     let disk = cluster.nodes[original].disk.fork();
     let copy = start_copy(&mut cluster, disk).await;
-    sleep(from_seconds(1) / 10).await;
+    sleep(cluster.config.failure_timeout + from_seconds(1) / 10).await;
     cut_links(&cluster, &[copy], &right_indexes);
     cluster.nodes[original].host.resume();
     assert!(cluster.commit(followers[0], "right").await.is_err());
@@ -125,6 +126,43 @@ async fn copy_that_awaits_a_dead_voter_leaves_the_original_in_service() {
     sleep(from_seconds(10)).await;
     assert!(!is_superseded(&cluster, original));
     assert_eq!(cluster.commit(leader, "second").await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_waits_for_its_running_original_whenever_another_voter_dies() {
+    for delay_millis in [0, 1, 2, 3, 5, 8, 13, 50, 3000] {
+        let mut cluster = start_cluster(3, 65).await;
+        let [leader, original, dead] = [0, 1, 2].map(|offset| (cluster.find_leader() + offset) % 3);
+        let disk = cluster.nodes[original].disk.fork();
+        let copy = start_copy(&mut cluster, disk).await;
+        sleep(Duration::from_millis(delay_millis)).await;
+        cluster.kill(dead);
+        sleep(from_seconds(10)).await;
+        let error = cluster.nodes[copy].catalog.check_ready().unwrap_err().to_string();
+        assert!(error.contains(&get_address(original)) && !is_superseded(&cluster, original), "{error}");
+        assert_eq!(cluster.commit(leader, "second").await, Ok(2));
+
+        cluster.kill(original);
+        cluster.restart(dead).await;
+        cluster.wait_until_settled().await;
+        assert_eq!(cluster.commit(copy, "third").await, Ok(3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn original_votes_again_after_a_waiting_copy_has_registered_its_address() {
+    for seed in 66..78 {
+        let mut cluster = start_cluster(3, seed).await;
+        let [leader, original, dead] = [0, 1, 2].map(|offset| (cluster.find_leader() + offset) % 3);
+        cluster.kill(dead);
+        cut_links(&cluster, &[original], &[3]);
+        let disk = cluster.nodes[original].disk.fork();
+        let copy = start_copy(&mut cluster, disk).await;
+        sleep(from_seconds(10)).await;
+        cluster.kill(copy);
+        sleep(from_seconds(10)).await;
+        assert_eq!(cluster.commit(leader, "second").await, Ok(2), "seed {seed}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
