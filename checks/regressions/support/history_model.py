@@ -408,18 +408,29 @@ class HistoryChecker:
                 is_recent = any(
                     entry["end"] - 60 < time < entry["start"] for time in return_times[entry["options"]["snapshot"]]
                 )
-                is_dropped = entry["dataset"] == "cycle" and any(
-                    commit["kind"] == "drop"
-                    and commit["first_start"] <= entry["end"]
-                    and commit["reply"]["sequence"] > entry["options"]["snapshot"]
-                    for commit in self.commits.values()
-                )
+                is_dropped = entry["status"] == 410 and self.may_predate_creation(entry)
                 self.expect(
                     "a snapshot lasts a minute",
                     not (is_recent and entry["status"] == 410) or is_dropped,
                     entry,
                     lambda: entry["reply"],
                 )
+
+    def may_predate_creation(self, entry):
+        """Return whether the dataset of `entry` was dropped, and not written again up to the requested snapshot.
+
+        A creation reports no sequence, so the first write after it is the bound.
+        """
+        commits = [commit for commit in self.commits.values() if commit["dataset"] == entry["dataset"]]
+        write_sequences = [commit["reply"]["sequence"] for commit in commits if commit["kind"] != "drop"]
+        return any(
+            commit["kind"] == "drop"
+            and commit["first_start"] <= entry["end"]
+            and not any(
+                commit["reply"]["sequence"] < sequence <= entry["options"]["snapshot"] for sequence in write_sequences
+            )
+            for commit in commits
+        )
 
     def check_statuses(self):
         creation_times = [
