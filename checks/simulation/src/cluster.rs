@@ -7,8 +7,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use userseq_catalog::CatalogState;
 use userseq_cluster::{Node, NodeConfig};
-use userseq_model::{Error, ErrorCode, Result, Timestamp};
+use userseq_model::{Error, ErrorCode, Principal, Result, Timestamp};
 use userseq_runtime::NodeId;
+use userseq_service::{QueryService, Services, WriteService};
 use userseq_storage::MemoryDisk;
 
 use crate::host::{Clock, HostFaults, SimulatedHost};
@@ -20,10 +21,19 @@ pub(crate) const ZONE_COUNT: usize = 3;
 /// The time after which a client gives up on a node, such as a paused one.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// What a request can call on a running machine.
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    pub node: Node,
+    pub queries: Arc<QueryService>,
+    pub writes: Arc<WriteService>,
+    pub principal: Principal,
+}
+
 struct Machine {
     host: Arc<SimulatedHost>,
     /// The outcome of the current boot's [`Node::start`], once there is one.
-    node: Arc<Mutex<Option<Result<Node>>>>,
+    node: Arc<Mutex<Option<Result<Endpoint>>>>,
     faults: Arc<Mutex<HostFaults>>,
     /// Outlasts a killed process, but not a power loss.
     volatile_disk: MemoryDisk,
@@ -181,6 +191,10 @@ impl Cluster {
 
     /// Returns the machine's node, or the reason that none runs.
     pub fn get_node(&self, index: usize) -> Result<Node> {
+        self.get_endpoint(index).map(|endpoint| endpoint.node)
+    }
+
+    fn get_endpoint(&self, index: usize) -> Result<Endpoint> {
         let node = self.machines.lock()[index].node.lock().clone();
         node.filter(|_| !self.has_crashed(index)).unwrap_or_else(|| Err(create_connection_error(index)))
     }
@@ -188,7 +202,9 @@ impl Cluster {
     /// Returns whether the machine needs a restart because its node failed to start or took itself out of service.
     pub fn has_failed(&self, index: usize) -> bool {
         let node = self.machines.lock()[index].node.lock().clone();
-        node.is_some_and(|node| node.map_or(true, |node| node.catalog().get_out_of_service_reason().is_some()))
+        node.is_some_and(|node| {
+            node.map_or(true, |Endpoint { node, .. }| node.catalog().get_out_of_service_reason().is_some())
+        })
     }
 
     /// Returns the newest catalog state that a running node has.
@@ -197,13 +213,22 @@ impl Cluster {
         nodes.map(|node| node.catalog().get_state()).max_by_key(|state| state.position).unwrap_or_default()
     }
 
-    /// Runs `request` on a machine as its HTTP server would. It fails if the machine crashes or does not answer.
+    /// Runs `request` on a machine as an operator's command would. It fails if the machine crashes or does not answer.
     pub async fn call<T, F>(&self, index: usize, request: impl FnOnce(Node) -> F) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let task = self.get_host(index).environment.spawn(request(self.get_node(index)?)).abort_on_drop();
+        self.call_services(index, |endpoint| request(endpoint.node)).await
+    }
+
+    /// Like [`Self::call`], for the request of a client.
+    pub(crate) async fn call_services<T, F>(&self, index: usize, request: impl FnOnce(Endpoint) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let task = self.get_host(index).environment.spawn(request(self.get_endpoint(index)?)).abort_on_drop();
         match tokio::time::timeout(CLIENT_TIMEOUT, task).await {
             Ok(Ok(response)) => response,
             Ok(Err(_)) | Err(_) => Err(create_connection_error(index)),
@@ -247,10 +272,15 @@ impl Cluster {
         config.catalog.zone = format!("zone{}", index % ZONE_COUNT);
         config.catalog.volatile_disk = Some(Arc::new(YieldingDisk(volatile_disk.clone())));
         config.catalog.join = (0..machine_count).map(Self::format_address).collect();
-        let node = Arc::<Mutex<Option<Result<Node>>>>::default();
-        let node_slot = node.clone();
+        let node = Arc::<Mutex<Option<Result<Endpoint>>>>::default();
+        let (node_slot, environment, disk) = (node.clone(), host.environment.clone(), Arc::new(YieldingDisk(disk)));
+        let start = async move {
+            let node = Node::start(config.clone(), rpc, disk.clone()).await?;
+            let Services { queries, writes, .. } = Services::start(&environment, &node, &config, disk, None).await;
+            Ok::<_, Error>(Endpoint { node, queries, writes, principal: Principal::for_loopback() })
+        };
         host.environment.spawn(async move {
-            let outcome = Node::start(config, rpc, Arc::new(YieldingDisk(disk))).await;
+            let outcome = start.await;
             *node_slot.lock() = Some(outcome.inspect_err(|error| tracing::warn!("the node did not start: {error}")));
         });
         Machine {

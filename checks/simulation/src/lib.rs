@@ -1,5 +1,5 @@
-//! Runs real [`userseq_cluster::Node`]s in one thread on a simulated clock, network and disk, so that a seed
-//! determines a whole run.
+//! Runs real [`userseq_cluster::Node`]s and their [`userseq_service::Services`] in one thread on a simulated clock,
+//! network and disk, so that a seed determines a whole run.
 //!
 //! [`run_scenario`] gives a scenario a [`Simulation`], whose [`Client`] records every request and response. After the
 //! scenario it ends all faults, requires the cluster to recover, and checks the record against the reference engine.

@@ -1,18 +1,21 @@
 //! Checks the record of a dataset against the reference engine.
 
 use anyhow::{Result, bail, ensure};
-use userseq_cluster::Node;
+use userseq_service::{AdmittedExport, ExportRequest};
 use userseq_testkit::history::Export;
 
 use super::Client;
+use crate::cluster::Endpoint;
 
 impl Client {
     /// Records an export through machine `index`. A node exports from its own replicas where it has them, so doing
     /// this on every machine reads every replica.
     pub(crate) async fn export(&self, index: usize) -> userseq_model::Result<()> {
         let dataset = self.dataset;
-        let read_events = |node: Node| async move {
-            let (mut export, mut batches) = (node.export(dataset, None).await?, Vec::new());
+        let read_events = |Endpoint { queries, principal, .. }| async move {
+            let (AdmittedExport { mut export, permit: _permit }, _) =
+                queries.export_events(&principal, dataset, &ExportRequest::default()).await?;
+            let mut batches = Vec::new();
             while let Some(batch) = export.read_batch().await? {
                 batches.push(batch);
             }

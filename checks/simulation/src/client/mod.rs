@@ -1,22 +1,27 @@
 //! The clients of one dataset. They retry as real ones do, and record what they send and receive.
 
 mod audit;
+mod body;
 mod load;
 mod retention;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use userseq_cluster::{CommitReceipt, Node};
+use userseq_api::{Commit, DatasetDefinition, DeletionRequest};
+use userseq_formats::Format;
 use userseq_model::{Error, ErrorCode, Event, EventBatch, MICROS_PER_SECOND, QueryResponse, Result};
+use userseq_service::RequestKey;
 use userseq_testkit::CommitKind;
 use userseq_testkit::history::{Acknowledgement, History, Read, Write};
 use userseq_testkit::random::{Domain, DomainSize, move_row_to_present};
 
+use self::body::Body;
 pub use self::load::LoadPlan;
 use crate::Cluster;
+use crate::cluster::Endpoint;
 
 const DOMAIN_SIZE: DomainSize = DomainSize { user_count: 60, max_tick_count: 64, max_step_count: 3 };
 /// The share of successful writes whose reply the client treats as lost, so that it sends them again.
@@ -28,6 +33,8 @@ struct Record {
     history: History,
     /// Every row generated, from which later commits draw duplicates and corrections.
     generated_rows: Vec<Event>,
+    /// The body of each live batch, by the index of its write.
+    live_bodies: BTreeMap<usize, Body>,
     /// Errors that no fault explains.
     unexpected_errors: Vec<String>,
     pending_write_count: usize,
@@ -54,18 +61,26 @@ impl Client {
         let record = Record {
             history,
             generated_rows: Vec::new(),
+            live_bodies: BTreeMap::new(),
             unexpected_errors: Vec::new(),
             pending_write_count: 0,
             failing_machines: BTreeSet::new(),
         };
         let present_share = cluster.random.pick([0.0, 0.0, 0.2]);
         let client = Self { cluster, dataset, domain, present_share, record: Arc::new(Mutex::new(record)) };
-        let put_dataset = |node: Node| {
-            let schema = client.domain.schema.clone();
-            async move { node.put_dataset(dataset, schema.properties, Some(schema.event_order)).await }
+        let put_dataset = |Endpoint { writes, principal, .. }| {
+            let definition = client.create_definition();
+            async move { writes.put_dataset(&principal, dataset, definition, false, RequestKey::default()).await }
         };
         client.retry_until_success(put_dataset).await;
         client
+    }
+
+    fn create_definition(&self) -> DatasetDefinition {
+        let mut definition = DatasetDefinition::from_schema(&self.domain.schema);
+        // The feed and the loads have rows without ids at the same times.
+        definition.identity.append = Some(true);
+        definition
     }
 
     /// Returns a client of the same dataset whose every write has an event near the present.
@@ -79,8 +94,21 @@ impl Client {
     }
 
     /// Like [`Self::ingest`], with the first attempt on machine `index`.
-    pub async fn ingest_via(&self, mut index: usize, row_count: usize) -> u64 {
+    pub async fn ingest_via(&self, index: usize, row_count: usize) -> u64 {
         let batches = self.generate_batches(self.cluster.random.pick([1, 1, 1, 2]), row_count);
+        self.ingest_batches(index, batches).await
+    }
+
+    /// Like [`Self::ingest_via`], for new rows with the event types and timestamps of the first write. Their commit is
+    /// then the only catalog command that they need.
+    pub async fn ingest_similar_rows_via(&self, index: usize) -> u64 {
+        let first_batch = self.record.lock().history.writes[0].batches[0].clone();
+        let batch = self.generate_batches(1, first_batch.len()).remove(0);
+        let EventBatch { timestamps, event_types, .. } = first_batch;
+        self.ingest_batches(index, vec![EventBatch { timestamps, event_types, ..batch }]).await
+    }
+
+    async fn ingest_batches(&self, mut index: usize, batches: Vec<EventBatch>) -> u64 {
         let write_index = self.begin_write(CommitKind::Live, batches);
         let sequence = loop {
             match self.send_live_batch(index, write_index).await {
@@ -120,17 +148,18 @@ impl Client {
         let batches = self.record.lock().history.writes[write_index].batches.clone();
         let rows = Vec::from_iter(batches.iter().flat_map(EventBatch::iter_events));
         let rows = self.cluster.random.with_generator(|random| self.domain.generate_conflicting_rows(random, &rows));
-        let batch = EventBatch::from_events(&self.domain.schema, &rows);
-        let send = |node: Node| {
-            let (dataset, batches) = (self.dataset, vec![batch.clone()]);
+        let body =
+            self.encode_body(&Format::ALL, &self.domain.schema, &[EventBatch::from_events(&self.domain.schema, &rows)]);
+        let send = |endpoint| {
+            let commit = body.clone().commit(endpoint, self.dataset, Some(write_index.to_string()));
             async move {
-                match node.ingest(dataset, batches, Some(&write_index.to_string())).await {
+                match commit.await {
                     Err(error) if error.code == ErrorCode::Conflict => Ok(None),
                     outcome => outcome.map(Some),
                 }
             }
         };
-        if let Some(CommitReceipt { sequence, .. }) = self.retry_until_success(send).await {
+        if let Some(Commit { sequence, .. }) = self.retry_until_success(send).await {
             let message = format!("other events with the key of write {write_index} got sequence {sequence}");
             self.record.lock().unexpected_errors.push(message);
         }
@@ -152,38 +181,44 @@ impl Client {
     pub async fn delete_events(&self) -> u64 {
         let filter = self.cluster.random.with_generator(|random| self.domain.generate_deletion(random));
         let (dataset, write_index) = (self.dataset, self.begin_write(CommitKind::Deletion(filter.clone()), Vec::new()));
-        let delete_events = |node: Node| {
-            let filter = filter.clone();
-            async move { node.delete_events(dataset, filter, Some(&write_index.to_string())).await }
+        let delete_events = |Endpoint { writes, principal, .. }| {
+            let key = RequestKey::new(Some(write_index.to_string()), "delete".to_owned(), dataset.to_owned());
+            let request = DeletionRequest::from(&filter);
+            async move { writes.delete_events(&principal, dataset, request, key).await }
         };
         loop {
-            let sequence = self.retry_until_success(delete_events).await;
-            self.record_receipt(write_index, CommitReceipt { sequence, event_count: 0 });
+            let sequence = self.retry_until_success(delete_events).await.sequence;
+            self.record_receipt(write_index, sequence, 0);
             if !self.cluster.random.draw_bool(REPEAT_PROBABILITY) {
-                return sequence.0;
+                return sequence;
             }
         }
     }
 
     /// Creates a dataset, writes to it and drops it while another batch is in flight. This must not affect any other.
     pub async fn use_temporary_dataset(&self) -> Result<()> {
-        let (schema, batches) = (self.domain.schema.clone(), self.generate_batches(1, 5));
+        let (definition, body) = (
+            self.create_definition(),
+            self.encode_body(&Format::ALL, &self.domain.schema, &self.generate_batches(1, 5)),
+        );
         let name = format!("temporary{}", self.cluster.random.draw(0..2));
-        let run = |node: Node| async move {
-            node.put_dataset(&name, schema.properties, None).await?;
-            node.ingest(&name, batches.clone(), None).await?;
-            futures::future::try_join(node.ingest(&name, batches, None), node.drop_dataset(&name, None)).await
+        let run = |endpoint: Endpoint| async move {
+            let Endpoint { writes, principal, .. } = &endpoint;
+            let commit_batch = || body.clone().commit(endpoint.clone(), &name, None);
+            writes.put_dataset(principal, &name, definition, false, RequestKey::default()).await?;
+            commit_batch().await?;
+            futures::future::try_join(commit_batch(), writes.drop_dataset(principal, &name, None)).await
         };
-        self.cluster.call(self.choose_machine(), run).await.map(drop)
+        self.cluster.call_services(self.choose_machine(), run).await.map(drop)
     }
 
     /// Sends `query_json` to machine `index`, once.
     pub async fn query(&self, index: usize, query_json: String) -> Result<QueryResponse> {
         let (dataset, json, sent_at) = (self.dataset, query_json.clone(), self.cluster.clock.get_time());
         let cluster = self.cluster.clone();
-        let query = |node: Node| async move {
-            let mut response =
-                QueryResponse::clone(&*node.query(dataset, &json).await.map_err(|error| error.with_context(&json))?);
+        let query = |Endpoint { queries, principal, .. }| async move {
+            let answer = queries.run_query(&principal, dataset, &json).await;
+            let mut response = QueryResponse::clone(&*answer.map_err(|error| error.with_context(&json))?);
             if cluster.get_clock_offset(index) != 0 {
                 // The lag is read off the node's wrong clock. The watermark must be right regardless.
                 response.lag_seconds =
@@ -233,7 +268,7 @@ impl Client {
     /// Asks a random machine to fold the delta into the base, once.
     pub async fn compact(&self) -> Result<()> {
         let dataset = self.dataset;
-        self.call(self.choose_machine(), |node| async move { node.compact(dataset).await }).await
+        self.call(self.choose_machine(), |endpoint| async move { endpoint.node.compact(dataset).await }).await
     }
 
     /// Returns the highest acknowledged sequence.
@@ -247,10 +282,9 @@ impl Client {
     }
 
     async fn send_live_batch(&self, index: usize, write_index: usize) -> Result<u64> {
-        let batches = self.record.lock().history.writes[write_index].batches.clone();
-        let (dataset, key) = (self.dataset, write_index.to_string());
-        let receipt = self.call(index, |node| async move { node.ingest(dataset, batches, Some(&key)).await }).await?;
-        Ok(self.record_receipt(write_index, receipt))
+        let (body, key) = (self.record.lock().live_bodies[&write_index].clone(), Some(write_index.to_string()));
+        let commit = self.call(index, |endpoint| body.commit(endpoint, self.dataset, key)).await?;
+        Ok(self.record_receipt(write_index, commit.sequence, commit.event_count))
     }
 
     fn generate_batches(&self, batch_count: usize, row_count: usize) -> Vec<EventBatch> {
@@ -268,6 +302,10 @@ impl Client {
 
     fn begin_write(&self, kind: CommitKind, batches: Vec<EventBatch>) -> usize {
         let mut record = self.record.lock();
+        let write_index = record.history.writes.len();
+        if matches!(kind, CommitKind::Live) {
+            record.live_bodies.insert(write_index, self.encode_body(&Format::ALL, &self.domain.schema, &batches));
+        }
         record.pending_write_count += 1;
         record.history.writes.push(Write {
             kind,
@@ -275,29 +313,25 @@ impl Client {
             sent_at: self.cluster.clock.get_time(),
             acknowledgements: Vec::new(),
         });
-        record.history.writes.len() - 1
+        write_index
     }
 
-    fn record_receipt(&self, write_index: usize, CommitReceipt { sequence, event_count }: CommitReceipt) -> u64 {
+    fn record_receipt(&self, write_index: usize, sequence: u64, event_count: u64) -> u64 {
         tracing::debug!("write {write_index} to {} is acknowledged with sequence {sequence}", self.dataset);
         let record = &mut *self.record.lock();
         let acknowledgements = &mut record.history.writes[write_index].acknowledgements;
         record.pending_write_count -= usize::from(acknowledgements.is_empty());
-        acknowledgements.push(Acknowledgement {
-            sequence: sequence.0,
-            event_count,
-            received_at: self.cluster.clock.get_time(),
-        });
-        sequence.0
+        acknowledgements.push(Acknowledgement { sequence, event_count, received_at: self.cluster.clock.get_time() });
+        sequence
     }
 
     /// Calls a machine with a valid request. An error that blames the request is a violation.
-    async fn call<T, F>(&self, index: usize, request: impl FnOnce(Node) -> F) -> Result<T>
+    async fn call<T, F>(&self, index: usize, request: impl FnOnce(Endpoint) -> F) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let response = self.cluster.call(index, request).await;
+        let response = self.cluster.call_services(index, request).await;
         self.record.lock().failing_machines.remove(&index);
         response.inspect_err(|error| {
             self.record.lock().failing_machines.insert(index);
@@ -311,7 +345,7 @@ impl Client {
         })
     }
 
-    async fn retry_until_success<T, F>(&self, request: impl Fn(Node) -> F) -> T
+    async fn retry_until_success<T, F>(&self, request: impl Fn(Endpoint) -> F) -> T
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,

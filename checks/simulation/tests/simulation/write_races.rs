@@ -33,7 +33,7 @@ fn a_paused_writer_cannot_commit_a_segment_that_was_collected() {
             })
             .await
         };
-        join(client.ingest_via(writer, 5), release_stale_commit).await.1
+        join(client.ingest_similar_rows_via(writer), release_stale_commit).await.1
     });
 }
 
