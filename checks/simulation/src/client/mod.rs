@@ -96,7 +96,12 @@ impl Client {
     /// Like [`Self::ingest`], with the first attempt on machine `index`.
     pub async fn ingest_via(&self, index: usize, row_count: usize) -> u64 {
         let batches = self.generate_batches(self.cluster.random.pick([1, 1, 1, 2]), row_count);
-        self.ingest_batches(index, batches).await
+        self.ingest_batches(index, None, batches).await
+    }
+
+    /// Like [`Self::ingest`], with every attempt on machine `index`, so that none waits for a paused machine.
+    pub async fn ingest_only_via(&self, index: usize, row_count: usize) -> u64 {
+        self.ingest_batches(index, Some(index), self.generate_batches(1, row_count)).await
     }
 
     /// Like [`Self::ingest_via`], for new rows with the event types and timestamps of the first write. Their commit is
@@ -105,15 +110,15 @@ impl Client {
         let first_batch = self.record.lock().history.writes[0].batches[0].clone();
         let batch = self.generate_batches(1, first_batch.len()).remove(0);
         let EventBatch { timestamps, event_types, .. } = first_batch;
-        self.ingest_batches(index, vec![EventBatch { timestamps, event_types, ..batch }]).await
+        self.ingest_batches(index, None, vec![EventBatch { timestamps, event_types, ..batch }]).await
     }
 
-    async fn ingest_batches(&self, mut index: usize, batches: Vec<EventBatch>) -> u64 {
+    async fn ingest_batches(&self, mut index: usize, retry_index: Option<usize>, batches: Vec<EventBatch>) -> u64 {
         let write_index = self.begin_write(CommitKind::Live, batches);
         let sequence = loop {
             match self.send_live_batch(index, write_index).await {
                 Ok(sequence) => break sequence,
-                Err(_) => index = self.choose_retry_machine().await,
+                Err(_) => index = retry_index.unwrap_or(self.choose_retry_machine().await),
             }
         };
         // These run in the background, since back-pressure refuses them for as long as a scenario stalls the replicas.

@@ -170,7 +170,7 @@ fn a_query_that_outlives_its_snapshot_restarts_at_a_newer_one() {
             tokio::time::sleep(Duration::from_millis(100)).await;
             // A coordinator that runs renews the snapshot of its query.
             inject_fault(cluster, &[0], &Fault::Pause, async {
-                client.ingest_via(1, 50).await;
+                client.ingest_only_via(1, 50).await;
                 wait_for_state(cluster, "the expiry", |state| state.get_snapshot_floor() > Sequence(first_snapshot))
                     .await
             })
