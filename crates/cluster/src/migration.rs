@@ -8,7 +8,7 @@ use userseq_runtime::frame::{self, FrameError};
 use userseq_storage::{Slice, StorageError};
 
 use crate::SliceAddress;
-use crate::load::RowSet;
+use crate::load::{ColumnTable, RowSet};
 use crate::slices::decode_sections;
 
 /// The part, the attempt and the slice index.
@@ -38,12 +38,12 @@ pub(crate) fn decode_staged_index<Part>(
 ) -> Result<Vec<RowSet<Part>>, FrameError> {
     let convert_set = |(range, addresses, parts): (_, Vec<Address>, Vec<_>)| RowSet {
         range,
+        columns: ColumnTable::for_legacy_slices(addresses.len()),
         addresses: addresses.into_iter().map(convert_address).collect(),
         parts: parts
             .into_iter()
             .map(|(range, row_count, byte_count)| create_part(range, row_count, byte_count))
             .collect(),
-        column_groups: Vec::new(),
     };
     Ok(frame::decode::<Vec<_>>(index)?.into_iter().map(convert_set).collect())
 }
@@ -67,7 +67,7 @@ pub(crate) fn decode_staged_file(name: &str, content: &Bytes) -> Result<Vec<RowS
                 range,
                 addresses: vec![address],
                 parts: Vec::from_iter(slice),
-                column_groups: Vec::new(),
+                columns: ColumnTable::for_legacy_slices(1),
             });
         }
     }

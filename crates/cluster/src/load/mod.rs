@@ -22,7 +22,7 @@ use userseq_model::{
     ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, RESTORE_KEY_PREFIX, Result, Schema, Timestamp,
 };
 
-pub(crate) use self::staged::{FetchError, RowSet, Selection, StagedLoads};
+pub(crate) use self::staged::{ColumnTable, FetchError, RowSet, Selection, StagedLoads};
 use crate::Node;
 
 /// Every node holds the parts of all loads in memory.

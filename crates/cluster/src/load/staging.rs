@@ -132,8 +132,7 @@ fn plan_writes(
     // Nodes that store every partition need no cut.
     let is_whole = partitions.iter().all(|partition| first_nodes == partition.iter_nodes().collect());
     let writes = partitions.iter().take(if is_whole { 1 } else { partitions.len() }).map(|partition| {
-        let row_set =
-            RowSet::cut(address, slice, columns.clone(), if is_whole { HashRange::FULL } else { partition.range })?;
+        let row_set = RowSet::cut(address, slice, columns, if is_whole { HashRange::FULL } else { partition.range })?;
         let pending_nodes = partition.iter_nodes().filter(|node_id| state.is_up(*node_id)).collect();
         Ok(RangeWrite { row_set, pending_nodes, holders: Vec::new(), failure: None })
     });

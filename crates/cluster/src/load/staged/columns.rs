@@ -23,40 +23,50 @@ impl SliceColumns {
     }
 }
 
-/// Slices that have the same columns.
+/// The columns of each slice of a list, by the slice's index. It has no addresses, which a retry replaces with aliases.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ColumnGroup {
-    pub columns: SliceColumns,
-    pub addresses: Vec<SliceAddress>,
+pub(crate) struct ColumnTable {
+    /// Distinct. `None` stands for a slice that an earlier format has staged, which counts as having every column.
+    entries: Vec<Option<SliceColumns>>,
+    /// For each slice, an index into `entries`.
+    entry_indexes: Vec<usize>,
 }
 
-/// The columns of some slices. A slice that an earlier format has staged is absent, and counts as having every column.
-pub(super) struct ColumnIndex<'a>(BTreeMap<SliceAddress, &'a SliceColumns>);
-
-impl<'a> ColumnIndex<'a> {
-    /// Indexes the slices of `groups` that are among the ascending `addresses`.
-    pub fn new(groups: impl Iterator<Item = &'a ColumnGroup>, addresses: &[SliceAddress]) -> Self {
-        let entries = groups.flat_map(|group| group.addresses.iter().map(|address| (*address, &group.columns)));
-        Self(entries.filter(|(address, _)| addresses.binary_search(address).is_ok()).collect())
-    }
-
-    pub fn list_groups(&self) -> Vec<ColumnGroup> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        self.0.iter().for_each(|(&address, &columns)| groups.entry(columns).or_default().push(address));
-        groups.into_iter().map(|(columns, addresses)| ColumnGroup { columns: columns.clone(), addresses }).collect()
-    }
-
-    /// Returns the columns of the file of each of `addresses`. The index must have all slices of their parts.
-    pub fn list_file_columns(&self, addresses: &[SliceAddress]) -> FileColumns {
-        let mut names_by_part = BTreeMap::<u32, BTreeSet<String>>::new();
-        for (address, columns) in self.0.iter().filter(|(_, columns)| columns.is_partial) {
-            names_by_part.entry(address.part).or_default().extend(columns.names.iter().cloned());
-        }
-        let find_names = |address: &SliceAddress| {
-            self.0
-                .get(address)
-                .map(|columns| if columns.is_partial { &names_by_part[&address.part] } else { &columns.names })
+impl<'a> FromIterator<Option<&'a SliceColumns>> for ColumnTable {
+    fn from_iter<I: IntoIterator<Item = Option<&'a SliceColumns>>>(slices: I) -> Self {
+        let (mut entries, mut indexes) = (Vec::new(), BTreeMap::new());
+        let find_index = |columns: Option<&'a SliceColumns>| {
+            *indexes.entry(columns).or_insert_with(|| {
+                entries.push(columns.cloned());
+                entries.len() - 1
+            })
         };
-        addresses.iter().map(find_names).collect()
+        let entry_indexes = slices.into_iter().map(find_index).collect();
+        Self { entries, entry_indexes }
+    }
+}
+
+impl ColumnTable {
+    /// Returns the table of `slice_count` slices that an earlier format has staged.
+    pub fn for_legacy_slices(slice_count: usize) -> Self {
+        std::iter::repeat_n(None, slice_count).collect()
+    }
+
+    pub(super) fn get_columns(&self, slice_index: usize) -> Option<&SliceColumns> {
+        self.entries[self.entry_indexes[slice_index]].as_ref()
+    }
+
+    /// Returns the columns of the file of each slice. `addresses` are those of the slices, and must be of whole parts.
+    pub(super) fn list_file_columns(&self, addresses: &[SliceAddress]) -> FileColumns {
+        let slices = addresses.iter().enumerate().map(|(index, address)| (address.part, self.get_columns(index)));
+        let mut names_by_part = BTreeMap::<u32, BTreeSet<String>>::new();
+        for (part, columns) in slices.clone() {
+            if let Some(SliceColumns { names, is_partial: true }) = columns {
+                names_by_part.entry(part).or_default().extend(names.iter().cloned());
+            }
+        }
+        slices
+            .map(|(part, columns)| columns.map(|it| if it.is_partial { &names_by_part[&part] } else { &it.names }))
+            .collect()
     }
 }

@@ -183,7 +183,7 @@ impl StagedLoads {
                         range,
                         addresses: set.index.addresses.clone(),
                         parts,
-                        column_groups: set.index.column_groups.clone(),
+                        columns: set.index.columns.clone(),
                     }),
                     // Another set may have the same slices.
                     Err(_) if set.is_damaged() && row_sets.is_empty() => {

@@ -20,7 +20,7 @@ use userseq_model::HashRange;
 use userseq_runtime::Encoding;
 use userseq_storage::{Disk, DiskReader, Slice, StorageError, WithPath};
 
-use super::columns::{ColumnGroup, SliceColumns};
+use super::columns::{ColumnTable, SliceColumns};
 use crate::{SliceAddress, migration};
 
 pub(super) const DIRECTORY: &str = "slices";
@@ -38,7 +38,8 @@ pub(crate) struct RowSet<Part = Slice> {
     pub addresses: Vec<SliceAddress>,
     /// Over disjoint hash ranges. A range without rows has none.
     pub parts: Vec<Part>,
-    pub column_groups: Vec<ColumnGroup>,
+    /// In the order of `addresses`.
+    pub columns: ColumnTable,
 }
 
 impl RowSet {
@@ -46,11 +47,11 @@ impl RowSet {
     pub fn cut(
         address: SliceAddress,
         slice: &Slice,
-        columns: SliceColumns,
+        columns: &SliceColumns,
         range: HashRange,
     ) -> Result<Self, StorageError> {
-        let column_groups = vec![ColumnGroup { columns, addresses: vec![address] }];
-        Ok(Self { range, addresses: vec![address], parts: Vec::from_iter(cut_slice(slice, range)?), column_groups })
+        let columns = ColumnTable::from_iter([Some(columns)]);
+        Ok(Self { range, addresses: vec![address], parts: Vec::from_iter(cut_slice(slice, range)?), columns })
     }
 
     pub fn count_bytes(&self) -> usize {
@@ -154,11 +155,11 @@ impl StagedFile {
     ) -> Result<Arc<Self>, StorageError> {
         let describe_part =
             |slice: &Slice| StoredPart::new(slice.hash_range(), slice.row_count(), slice.as_bytes().len());
-        let describe_set = |RowSet { range, addresses, parts, column_groups }: &RowSet| RowSet {
+        let describe_set = |RowSet { range, addresses, parts, columns }: &RowSet| RowSet {
             range: *range,
             addresses: addresses.clone(),
             parts: parts.iter().map(describe_part).collect(),
-            column_groups: column_groups.clone(),
+            columns: columns.clone(),
         };
         let index = Encoding::Tagged.encode(INDEX_VERSION, &Vec::from_iter(row_sets.iter().map(describe_set)));
         let index_length = (index.len() as u32).to_le_bytes();

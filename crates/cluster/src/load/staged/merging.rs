@@ -120,6 +120,10 @@ impl MergePlan {
         let addresses = sets.iter().flat_map(|set| &set.index.addresses).copied().filter(is_needed);
         let addresses = Vec::from_iter(BTreeSet::from_iter(addresses));
         let selection = Selection::new(sets.iter().copied(), &addresses, range);
+        if !selection.missing_addresses.is_empty() {
+            let (name, reason) = (format!("load {}", self.load.id), "a concurrent read found damaged rows".to_owned());
+            return Err(StorageError::Corrupt { name, reason });
+        }
         let inputs = selection.read_inputs(range, |set, part| set.read_part(part).map(Some))?;
         let input_bytes: usize = self.inputs.iter().map(|file| file.byte_count).sum();
         let mut parts = Vec::new();
@@ -133,7 +137,7 @@ impl MergePlan {
                 }
             }
         }
-        Ok(RowSet { range, addresses, parts, column_groups: selection.index_columns().list_groups() })
+        Ok(RowSet { range, addresses, parts, columns: selection.collect_columns() })
     }
 }
 

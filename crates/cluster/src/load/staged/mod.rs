@@ -31,7 +31,7 @@ use userseq_model::Result;
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::WithPath;
 
-pub(crate) use self::columns::SliceColumns;
+pub(crate) use self::columns::{ColumnTable, SliceColumns};
 pub(crate) use self::copies::{CopyRows, copy_rows, list_copy_nodes};
 pub(crate) use self::fetch::FetchError;
 pub(crate) use self::file::RowSet;

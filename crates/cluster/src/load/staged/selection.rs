@@ -5,7 +5,7 @@ use std::sync::Arc;
 use userseq_model::HashRange;
 use userseq_storage::{FileColumns, MergeInput, Origins, Slice, StorageError};
 
-use super::columns::ColumnIndex;
+use super::columns::ColumnTable;
 use super::file::{StoredPart, StoredRowSet};
 use crate::SliceAddress;
 
@@ -43,13 +43,20 @@ impl Selection {
         }
     }
 
-    pub(super) fn index_columns(&self) -> ColumnIndex<'_> {
-        ColumnIndex::new(self.sources.iter().flat_map(|(set, _)| &set.index.column_groups), &self.addresses)
+    /// Returns the columns of the requested slices, none of which may be missing.
+    pub(super) fn collect_columns(&self) -> ColumnTable {
+        let mut slices = vec![None; self.addresses.len()];
+        for (set, positions) in &self.sources {
+            for (index, position) in positions.iter().enumerate() {
+                position.inspect(|&position| slices[position as usize] = Some(set.index.columns.get_columns(index)));
+            }
+        }
+        slices.into_iter().map(|columns| columns.expect("a row set has the slice")).collect()
     }
 
     /// Returns the columns for each origin of [`Self::read_inputs`]. The selection must be of whole parts.
     pub fn list_file_columns(&self) -> FileColumns {
-        self.index_columns().list_file_columns(&self.addresses)
+        self.collect_columns().list_file_columns(&self.addresses)
     }
 
     /// Returns whether a read has found damage, so that the load must be fetched again.
