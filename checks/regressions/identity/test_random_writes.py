@@ -294,3 +294,20 @@ def test_each_write_counts_right_or_is_refused_whole(mode, seed, round_count):
         cluster.run_checked_command("load", "expected", cluster.write_file("expected", encode_rows(rows, "ndjson")))
         for query in [query | {"breakdown": ["campaign"]} for query in QUERIES]:
             assert writer.run_query(query)["rows"] == writer.run_query(query, "expected")["rows"]
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("client", BULK_CLIENTS)
+def test_load_keeps_absent_columns_across_restart_of_all_nodes(client):
+    rows = [
+        {"user_id": f"u{index}", "timestamp": DAYS[0], "event_type": "click", "event_id": "e"} for index in range(50)
+    ]
+    with Cluster(3, ["--flush-interval", "2s"]) as cluster, ThreadPoolExecutor() as executor:
+        writer = Writer(cluster, None)
+        writer.send_request("PUT", "", {"properties": PROPERTIES})
+        writer.send_write(Write("feed", "http_batch", "csv", [row | {"campaign": "a"} for row in rows], None))
+        for revenue, delay_seconds in enumerate([0.01, 0.02, 0.03, 0.05, 0.07, 0.1, 0.15, 0.2, 0.3]):
+            injection = executor.submit(writer.inject_fault, "restart", 0, delay_seconds)
+            writer.send_write(Write("load", client, "csv", [row | {"revenue": revenue} for row in rows], None))
+            injection.result()
+            assert Counter(row[-2:] for row in writer.count_stored_rows().elements()) == {("a", revenue): len(rows)}
