@@ -13,6 +13,7 @@ use crate::Random;
 pub(crate) fn generate_config(random: &Random) -> NodeConfig {
     let memory_limit = random.pick([None, None, Some(64 << 20)]);
     NodeConfig {
+        program_loader: None,
         catalog: generate_catalog_config(random),
         thread_count: 0,
         memory_limit,

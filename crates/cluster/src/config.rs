@@ -43,6 +43,8 @@ pub struct NodeConfig {
     pub memory_limit: Option<u64>,
     /// Intervals and thresholds.
     pub settings: Settings,
+    /// Without it, the node refuses programs.
+    pub program_loader: Option<std::sync::Arc<dyn userseq_engine::ProgramLoader>>,
 }
 
 impl NodeConfig {
@@ -62,7 +64,7 @@ impl NodeConfig {
     }
 
     /// Returns the memory that all running scans together may use.
-    pub(crate) fn get_scan_byte_limit(&self) -> u64 {
+    pub fn get_scan_byte_limit(&self) -> u64 {
         self.memory_limit.map_or(DEFAULT_SCAN_BYTES, |limit| limit / 2)
     }
 

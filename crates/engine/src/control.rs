@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
-use userseq_model::{Error, HashRange};
+use userseq_model::{Error, ErrorCode, HashRange};
 use userseq_storage::{Snapshot, StorageError};
 
-use crate::memory::{Reservation, describe_exceeded_budget};
+use crate::memory::{MemoryPool, Reservation, describe_exceeded_budget};
 use crate::tail::{ScanProgress, Tail};
 
 /// Why a scan produced no partial aggregate.
@@ -24,6 +24,15 @@ pub enum ScanError {
     /// The query cannot be answered on any replica.
     #[error(transparent)]
     Query(#[from] Error),
+}
+
+impl From<ScanError> for Error {
+    fn from(error: ScanError) -> Self {
+        match error {
+            ScanError::Query(error) => error,
+            error => Self::new(ErrorCode::Internal, error.to_string()),
+        }
+    }
 }
 
 /// Limits and observes a scan from another thread. Clones share their state.
@@ -148,8 +157,9 @@ impl ScanControl {
         self.0.memory_bytes.load(Ordering::Relaxed)
     }
 
+    /// Returns whether [`Self::cancel`] was called.
     #[inline]
-    pub(crate) fn is_cancelled(&self) -> bool {
+    pub fn is_cancelled(&self) -> bool {
         self.0.is_cancelled.load(Ordering::Relaxed)
     }
 
@@ -157,8 +167,14 @@ impl ScanControl {
         if self.is_cancelled() { Err(ScanError::Cancelled) } else { Ok(()) }
     }
 
-    /// Counts `byte_count` more bytes against the budget.
-    pub(crate) fn charge_memory(&self, byte_count: usize) -> Result<(), ScanError> {
+    /// Makes later charges a part of `pool`.
+    pub fn use_pool(&self, pool: &MemoryPool) -> Result<(), Error> {
+        *self.lock_reservation() = pool.reserve(0)?;
+        Ok(())
+    }
+
+    /// Counts `byte_count` more bytes against the budget, even if it fails.
+    pub fn charge_memory(&self, byte_count: usize) -> Result<(), ScanError> {
         let total_bytes = self.0.memory_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
         let mut budget = self.0.memory_budget_bytes;
         if total_bytes > budget {
@@ -173,7 +189,7 @@ impl ScanControl {
     }
 
     /// Undoes charges of `byte_count` bytes.
-    pub(crate) fn release_memory(&self, byte_count: usize) {
+    pub fn release_memory(&self, byte_count: usize) {
         self.0.memory_bytes.fetch_sub(byte_count, Ordering::Relaxed);
         self.lock_reservation().split_off(byte_count);
     }

@@ -22,7 +22,8 @@ use crate::{Evictor, MemoryPool, Partial, Reservation, ScanControl, ScanError, S
 
 /// The scan threads and caches of one node.
 pub struct Engine {
-    pool: Pool,
+    pub(crate) pool: Pool,
+    pub(crate) program_loader: Option<Arc<dyn crate::ProgramLoader>>,
     dictionaries: DictionaryCache,
     outputs: Arc<RoundCache<KeptOutput>>,
     _output_evictor: Option<Arc<Evictor>>,
@@ -42,6 +43,7 @@ impl Engine {
     pub fn new(thread_count: usize) -> Self {
         Self {
             pool: Pool::new(thread_count),
+            program_loader: None,
             dictionaries: DictionaryCache::default(),
             outputs: Arc::new(RoundCache::new(usize::MAX)),
             _output_evictor: None,
@@ -84,7 +86,7 @@ impl Engine {
         inputs: &[(Snapshot, HashRange)],
         control: &ScanControl,
     ) -> Result<Partial, ScanError> {
-        *control.lock_reservation() = self.memory.reserve(0)?;
+        control.use_pool(&self.memory)?;
         let outcome = control.measure_cpu(|| catch_panic(|| self.answer_round(request, inputs, control))?);
         control.lock_reservation().shrink_to(0);
         self.trim_dictionaries();

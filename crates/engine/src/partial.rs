@@ -1,5 +1,6 @@
 //! The aggregate that a node returns for one round.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Result, Timestamp};
 
@@ -38,6 +39,8 @@ pub(crate) enum Aggregate {
     Paths(PathPartial),
     Users(UserRanking),
     Page(Page),
+    /// The outputs of a [`crate::Program`].
+    Outputs(Vec<Bytes>),
 }
 
 impl Partial {
@@ -57,6 +60,7 @@ impl Partial {
             Aggregate::Groups(groups) => groups.byte_count(),
             Aggregate::Paths(paths) => paths.byte_count(),
             Aggregate::Page(page) => page.byte_count(),
+            Aggregate::Outputs(outputs) => outputs.iter().map(Bytes::len).sum(),
             Aggregate::Empty | Aggregate::Users(_) => 0,
         }
     }
@@ -87,6 +91,7 @@ impl Partial {
             (Aggregate::Paths(paths), Aggregate::Paths(other)) => paths.merge(other),
             (Aggregate::Users(users), Aggregate::Users(other)) => users.merge(other),
             (Aggregate::Page(page), Aggregate::Page(other)) => page.merge(other),
+            (Aggregate::Outputs(outputs), Aggregate::Outputs(other)) => outputs.extend(other),
             (empty @ Aggregate::Empty, other) => *empty = other,
             _ => {}
         }
@@ -101,7 +106,7 @@ impl Aggregate {
         match self {
             Self::Groups(groups) => groups.is_incomplete(),
             Self::Paths(_) => true,
-            Self::Empty | Self::Users(_) | Self::Page(_) => false,
+            Self::Empty | Self::Users(_) | Self::Page(_) | Self::Outputs(_) => false,
         }
     }
 }

@@ -31,6 +31,15 @@ impl Tasks<'_> {
         if !is_parallel || self.pool.worker_count() == 1 {
             return indexes.map(|index| self.run_charged(|| task(index))).collect();
         }
+        self.map_on_pool(indexes, task)
+    }
+
+    /// Like [`Self::map_indexes`], but always on the scan threads, where other queries can overtake it.
+    pub fn map_on_pool<T: Send + 'static>(
+        self,
+        indexes: Range<usize>,
+        task: impl Fn(usize) -> T + Send + Sync + 'static,
+    ) -> Result<Vec<T>, ScanError> {
         let outputs = Arc::new(Mutex::new(Ok(Vec::new())));
         let (shared_outputs, control) = (outputs.clone(), self.control.clone());
         self.pool.run(self.control, indexes.len(), move |offset, _| {

@@ -4,17 +4,39 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use crate::query::{Analysis, Field, Interval};
-use crate::{Amount, Measure, Property, PropertyType, Query, QueryResponse, QueryResult, Schema, Value};
+use crate::{
+    Amount, Error, ErrorCode, Measure, Property, PropertyType, Query, QueryResponse, QueryResult, Result, Schema, Value,
+};
 
 const TEXT: PropertyType = PropertyType::String;
 const COUNT: PropertyType = PropertyType::Integer;
 const AMOUNT: PropertyType = PropertyType::Decimal;
 const FLAG: PropertyType = PropertyType::Boolean;
 
+/// The limits that a query sets itself.
+#[derive(serde::Deserialize)]
+struct Limits {
+    limit: Option<u64>,
+    sample: Option<Box<Limits>>,
+}
+
+/// Returns whether `query_json` sets its limit. Fails if it does not, and the default has removed rows of its `result`.
+pub fn check_flat_limit(query_json: &str, result: &QueryResult) -> Result<bool> {
+    let limits: Limits = serde_json::from_str(query_json).expect("the query was answered");
+    let has_own_limit = limits.sample.map_or(limits.limit, |sample| sample.limit).is_some();
+    if result.is_truncated() && !has_own_limit {
+        let message =
+            "the result has more rows than the default limit; set limit high enough, or to the rows that you want";
+        return Err(Error::new(ErrorCode::TooLarge, message));
+    }
+    Ok(has_own_limit)
+}
+
 /// Turns each row of a result into one *record* for each of its steps, periods or frequencies.
 ///
 /// The columns follow from the query and the schema alone, so that a scheduled job finds the same ones unless events
 /// are lost.
+#[derive(Debug)]
 pub struct FlatLayout {
     /// The groups, then the columns of the analysis, then those that are the same in every record.
     pub columns: Vec<Property>,

@@ -205,6 +205,7 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
         catalog,
         thread_count: config.thread_count.unwrap_or(core_count).max(1),
         memory_limit,
+        program_loader: None,
         settings,
     }
 }

@@ -116,6 +116,7 @@ define_commands![
     BeginTableLoad,
     DropTable,
     ChangeReport,
+    PutView,
     ApplyOnce,
     ExtendDataset,
     AddEventTypes,

@@ -42,6 +42,7 @@ mod shared_filters;
 mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
+mod views;
 mod write_histories;
 
 use std::sync::Arc;
@@ -83,6 +84,7 @@ pub use requests::*;
 pub use revocations::*;
 pub use tables::*;
 pub use userseq_model::{Sequence, hash_event_type};
+pub use views::*;
 pub use write_histories::{OverlapCheck, RecordLiveRows, RecordPartHistory};
 
 /// The position of an entry in the Raft log.
@@ -116,6 +118,9 @@ pub struct CatalogState {
     pub datasets: OrdMap<String, Arc<Dataset>>,
     /// The rest of what is known of each of `datasets`.
     dataset_records: OrdMap<DatasetId, DatasetRecords>,
+    /// The views by name.
+    #[serde(default)]
+    pub views: OrdMap<String, Arc<View>>,
     /// Which nodes store which users, for all datasets.
     pub placement: Arc<Placement>,
     /// The open writer leases.

@@ -16,7 +16,7 @@ use userseq_model::query::QueryType;
 use userseq_model::{Error, ErrorCode, HashRange, Principal, Query, QueryResult, Result, UserRow};
 
 use super::plan::Share;
-use super::protocol::Round;
+use super::protocol::{Round, Work};
 use super::scan_slots::Priority;
 use super::{Coordinator, describe_timeout};
 use crate::error::ClusterError;
@@ -138,7 +138,7 @@ impl UserListing {
             dataset_id: self.dataset_id,
             sequence: self.sequence,
             placement_version: state.placement.version,
-            request,
+            work: Work::Analysis(request.clone()),
             priority: Priority::FirstRound,
             arrival_time,
             dataset_size: None,
@@ -147,8 +147,7 @@ impl UserListing {
             depth: 0,
         };
         let shares = shares.collect::<Result<Vec<_>>>()?;
-        let (partial, request) =
-            (self.coordinator.executor.tree.gather_range(&round, &shares, range).await?, round.request);
+        let partial = self.coordinator.executor.tree.gather_range(&round, &shares, range).await?;
         match context.environment().run_blocking(move || request.finish(partial, 0)).await? {
             Outcome::Done { result: QueryResult::Users { rows, .. }, .. } => Ok(rows),
             _ => unreachable!("a query for users takes one round"),

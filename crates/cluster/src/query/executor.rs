@@ -21,7 +21,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::admission::{Admission, Grant, Permit};
 use super::answer::{Answer, EncodedAnswer};
 use super::health::FAILOVER_SILENCE;
-use super::protocol::{CALL_TIMEOUT, Cost, Round};
+use super::plan::Share;
+use super::protocol::{CALL_TIMEOUT, Cost, Round, Work};
 use super::reducers::gather_shards;
 use super::scan_slots::Priority;
 use super::sharing::{RecentAnswers, SharedExecutions};
@@ -180,33 +181,46 @@ impl Executor {
         counter
     }
 
-    async fn run_rounds(&self, pinned: &PinnedQuery, grant: Grant) -> Result<Answer> {
-        let PublishedSnapshot { sequence, watermark } = pinned.snapshot;
+    /// Returns the round, its shares, and the counter of rotations, which the execution must hold while it runs.
+    pub fn plan_first_round(
+        &self,
+        dataset_id: DatasetId,
+        sequence: Sequence,
+        work: Work,
+        grant: &Grant,
+    ) -> (Round, Vec<Share>, Arc<AtomicUsize>) {
         let (rotation_counter, state) = (self.get_rotation_counter(), self.context.catalog.get_state());
-        let mut round = Round {
-            dataset_id: pinned.dataset_id,
+        let round = Round {
+            dataset_id,
             sequence,
             placement_version: state.placement.version,
-            request: Arc::new(pinned.first_request.with_timestamp_bound(pinned.completeness.unrecorded_until)),
+            work,
             priority: Priority::FirstRound,
             arrival_time: grant.arrival_time,
-            dataset_size: self.tree.planner.get_dataset_size(pinned.dataset_id),
+            dataset_size: self.tree.planner.get_dataset_size(dataset_id),
             rotation: rotation_counter.fetch_add(1, Ordering::Relaxed),
             is_divided: grant.assignment.is_some(),
             depth: 0,
         };
-        let assignment = match grant.assignment {
+        let assignment = match grant.assignment.clone() {
             Some(assignment) if assignment.placement_version >= state.placement.version => assignment,
             Some(_) => self.admission.balancer.get_divided_shares(&state),
             None => self.admission.balancer.get_undivided_shares(&state, round.rotation),
         };
-        let mut shares = assignment.shares.clone();
+        (round, assignment.shares.clone(), rotation_counter)
+    }
+
+    async fn run_rounds(&self, pinned: &PinnedQuery, grant: Grant) -> Result<Answer> {
+        let PublishedSnapshot { sequence, watermark } = pinned.snapshot;
+        let mut request = Arc::new(pinned.first_request.with_timestamp_bound(pinned.completeness.unrecorded_until));
+        let (mut round, mut shares, _rotation_counter) =
+            self.plan_first_round(pinned.dataset_id, sequence, Work::Analysis(request.clone()), &grant);
         let (mut stats, start) = (QueryStats::default(), Instant::now());
         let mut latest_timestamp = pinned.completeness.latest_timestamp;
         loop {
-            let (partial, cost) = match round.request.list_shards() {
+            let (partial, cost) = match request.list_shards() {
                 shards if shards.is_empty() => self.tree.gather_all(&round, &shares).await?,
-                shards => gather_shards(&self.tree, &round, &shares, shards).await?,
+                shards => gather_shards(&self.tree, &round, &request, &shares, shards).await?,
             };
             if round.priority == Priority::FirstRound {
                 self.admission.report_scans(&cost);
@@ -214,7 +228,6 @@ impl Executor {
                 shares = cost.scans.iter().map(|scan| scan.share.clone()).collect();
             }
             add_round_cost(&mut stats, cost);
-            let request = Arc::clone(&round.request);
             latest_timestamp = latest_timestamp.max(partial.latest_timestamp());
             let complete_until = latest_timestamp.min(Some(watermark));
             let finish = move || request.finish(partial, complete_until.unwrap_or(MIN_TIMESTAMP));
@@ -236,8 +249,9 @@ impl Executor {
                     };
                     return Ok(Answer { response, memory });
                 }
-                Outcome::NextRound(request) => {
-                    round = Round { request: Arc::new(request), priority: Priority::LaterRound, ..round };
+                Outcome::NextRound(next_request) => {
+                    request = Arc::new(next_request);
+                    round = Round { work: Work::Analysis(request.clone()), priority: Priority::LaterRound, ..round };
                 }
             }
         }
@@ -248,7 +262,7 @@ pub(super) fn get_snapshot(response: &QueryResponse) -> PublishedSnapshot {
     PublishedSnapshot { sequence: Sequence(response.snapshot), watermark: response.watermark }
 }
 
-fn add_round_cost(stats: &mut QueryStats, cost: Cost) {
+pub(super) fn add_round_cost(stats: &mut QueryStats, cost: Cost) {
     stats.round_count += 1;
     stats.cpu_seconds += cost.cpu_seconds;
     let node_ids: BTreeSet<NodeId> = cost.scans.iter().map(|scan| scan.share.node_id).collect();

@@ -19,6 +19,7 @@ mod health;
 mod helping;
 mod plan;
 mod planner;
+mod programs;
 mod protocol;
 mod reducers;
 mod retention;

@@ -7,9 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{DatasetId, Sequence};
-use userseq_engine::{Partial, Reservation, ScanRequest};
+use userseq_engine::{Partial, ProgramRequest, Reservation, ScanRequest};
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{Encoding, NodeId, Peer, Request, frame};
+use userseq_storage::Snapshot;
 
 use super::helping::Offer;
 use super::plan::{Share, coalesce_ranges};
@@ -25,7 +26,7 @@ pub(super) struct Round {
     pub sequence: Sequence,
     /// The coordinator's version. A delegate with an older placement might ask only former replicas.
     pub placement_version: u64,
-    pub request: Arc<ScanRequest>,
+    pub work: Work,
     pub priority: Priority,
     /// When the query entered the admission queue, by the clock of that queue's node. It orders the scans on every node.
     pub arrival_time: Duration,
@@ -37,6 +38,24 @@ pub(super) struct Round {
     pub is_divided: bool,
     /// How many times the ranges have been delegated.
     pub depth: u8,
+}
+
+/// What the leaves of a round run.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Work {
+    Analysis(Arc<ScanRequest>),
+    Program {
+        request: Arc<ProgramRequest>,
+        /// Indexed like those of `request`. Each leaf adds its own.
+        #[serde(skip)]
+        sources: Arc<[Vec<(Snapshot, HashRange)>]>,
+    },
+}
+
+impl Work {
+    pub fn as_analysis(&self) -> Option<&ScanRequest> {
+        if let Self::Analysis(request) = self { Some(request) } else { None }
+    }
 }
 
 /// The size of a dataset as an earlier query found it. It only guides planning. A newer size compares greater.

@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use userseq_catalog::DatasetId;
-use userseq_engine::{Engine, MemoryPool, Partial, PoolUsage, ScanControl, ScanError};
-use userseq_model::{CriticalPath, Error, ErrorCode, HashRange};
+use userseq_engine::{Engine, MemoryPool, Partial, PoolUsage, ProgramRequest, ScanControl, ScanError, ScanRequest};
+use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Schema, Sequence};
 use userseq_storage::Snapshot;
 
 use super::helping::{FinishedScan, Offer, ScanHistory};
 use super::plan::{Share, coalesce_ranges, subtract_ranges};
-use super::protocol::{Aggregate, Cost, Failure, Round, ScanRecord, ShortenScan};
+use super::protocol::{Aggregate, Cost, Failure, Round, ScanRecord, ShortenScan, Work};
 use super::scan_slots::{MAX_RUNNING_SCANS, Priority, ScanSlots, Slot};
 use super::scan_table::{ListedScan, ScanTable};
 use super::tables::TableReader;
@@ -47,7 +47,8 @@ pub(super) struct Scanner {
 impl Scanner {
     pub fn new(context: &Arc<Context>, replicas: Arc<Replicas>) -> Self {
         let memory_bytes = context.config.get_scan_byte_limit() as usize;
-        let engine = Arc::new(Engine::new(context.config.thread_count).with_memory_limit(memory_bytes));
+        let engine = Engine::new(context.config.thread_count).with_memory_limit(memory_bytes);
+        let engine = Arc::new(engine.with_program_loader(context.config.program_loader.clone()));
         context.environment().spawn(evict_idle_outputs(Arc::clone(&engine)));
         Self {
             context: Arc::clone(context),
@@ -106,9 +107,8 @@ impl Scanner {
     pub async fn scan(&self, round: &Round, scan_id: u64, share: Share) -> Result<Aggregate, Failure> {
         let (start, ranges) = (Instant::now(), &share.ranges);
         let mut listed = self.scans.add_scan(scan_id, ranges);
-        let mut sources = self.pin_sources(round, ranges).await?;
-        let request = self.tables.add_rows(&round.request, round.sequence, &sources, CATCH_UP_TIMEOUT).await?;
-        let round = &Round { request, ..round.clone() };
+        let (work, mut sources) = self.pin_work(round, ranges).await?;
+        let round = &Round { work, ..round.clone() };
         let snapshot_time = start.elapsed();
         let slot = self.slots.acquire_slot(round.priority, round.arrival_time).await.map_err(Failure::Node)?;
         let slot_time = start.elapsed() - snapshot_time;
@@ -122,7 +122,12 @@ impl Scanner {
             ..CriticalPath::default()
         };
         critical_path.scan_seconds = critical_path.get_remaining_seconds(start.elapsed());
-        tracing::debug!(query = round.request.get_log_id(), ?critical_path, cpu_seconds, "scanned");
+        tracing::debug!(
+            query = round.work.as_analysis().map(ScanRequest::get_log_id),
+            ?critical_path,
+            cpu_seconds,
+            "scanned"
+        );
         let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
         if ranges.is_empty() {
             return Ok(Aggregate { partial, ranges, cost: Cost { critical_path, ..Cost::default() } });
@@ -130,7 +135,8 @@ impl Scanner {
         let has_missed_cache = !usage.disk_time.is_zero();
         // Moving a share away from a node that is merely cold would make its neighbours cold.
         let lasting_disk_seconds = if self.has_cache_pressure() { critical_path.disk_seconds } else { 0.0 };
-        let is_first_round = round.priority == Priority::FirstRound;
+        // The time of a program says nothing about that of an analysis.
+        let is_first_round = round.priority == Priority::FirstRound && round.work.as_analysis().is_some();
         let busy_seconds = if is_first_round { critical_path.scan_seconds + lasting_disk_seconds } else { 0.0 };
         if is_first_round && share.is_divisible {
             self.replicas.warm_up_requests.record_scan(round.dataset_id, &share.ranges, has_missed_cache);
@@ -178,7 +184,10 @@ impl Scanner {
         // Each thread has its own groups and its own buffers for a bot, so one thread may fit where several do not.
         let is_too_large = matches!(&outcome, Err(ScanError::Query(error)) if error.code == ErrorCode::TooLarge);
         // A sequential scan also holds the derived values of only the runs that it is reading.
-        let needs_less_memory = || self.context.config.thread_count > 1 || round.request.has_derived_fields();
+        let needs_less_memory = || {
+            self.context.config.thread_count > 1
+                || round.work.as_analysis().is_some_and(ScanRequest::has_derived_fields)
+        };
         if is_too_large && large_permit.get().is_some() && needs_less_memory() {
             let control = ScanControl::new(large_budget).with_sequential_tasks();
             outcome = self.run_engine(round, listed, sources, control, large_permit).await;
@@ -186,19 +195,50 @@ impl Scanner {
         outcome
     }
 
+    /// Returns the work of `round` with all that it reads besides the returned snapshots of the round's dataset.
+    async fn pin_work(&self, round: &Round, ranges: &[HashRange]) -> Result<(Work, Sources), Failure> {
+        match &round.work {
+            Work::Analysis(request) => {
+                let sources = self.pin_sources(round.dataset_id, request.schema(), round.sequence, ranges).await?;
+                let request = self.tables.add_rows(request, round.sequence, &sources, CATCH_UP_TIMEOUT).await?;
+                Ok((Work::Analysis(request), sources.into()))
+            }
+            Work::Program { request, .. } => {
+                let mut sources = Vec::new();
+                for (storage_id, schema) in &request.sources {
+                    self.tables.check_losses(DatasetId(*storage_id))?;
+                    sources.push(self.pin_sources(DatasetId(*storage_id), schema, round.sequence, ranges).await?);
+                }
+                let first_sources = sources[0].as_slice().into();
+                Ok((Work::Program { request: request.clone(), sources: sources.into() }, first_sources))
+            }
+        }
+    }
+
+    /// Combines the outputs in `partial`, the merged replies of this node's children.
+    pub async fn reduce_outputs(&self, request: Arc<ProgramRequest>, partial: Partial) -> Result<Partial, Error> {
+        let engine = Arc::clone(&self.engine);
+        Ok(self.context.environment().run_blocking(move || engine.reduce_outputs(&request, partial)).await?)
+    }
+
     /// Refuses runs that the types of the request cannot read. The coordinator then restarts with the wider types.
-    async fn pin_sources(&self, round: &Round, ranges: &[HashRange]) -> Result<Sources, Failure> {
+    async fn pin_sources(
+        &self,
+        dataset_id: DatasetId,
+        schema: &Schema,
+        sequence: Sequence,
+        ranges: &[HashRange],
+    ) -> Result<Vec<(Snapshot, HashRange)>, Failure> {
         let mut sources = Vec::new();
         for &range in ranges {
-            let snapshots = self.replicas.get_snapshots(round.dataset_id, range, round.sequence, CATCH_UP_TIMEOUT);
+            let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, CATCH_UP_TIMEOUT);
             sources.extend(snapshots.await.map_err(Failure::from_unavailable_node)?);
         }
-        let schema = round.request.schema();
         if let Some(property) = sources.iter().find_map(|(snapshot, _)| snapshot.find_widened_property(schema)) {
             let message = format!("property {:?} was widened after the query began", property.name);
             return Err(Failure::from_unavailable_node(message));
         }
-        Ok(sources.into())
+        Ok(sources)
     }
 
     /// Returns the partial result, its CPU seconds and its use of the scan threads. Leaves in `sources` those that the
@@ -223,12 +263,14 @@ impl Scanner {
             return Ok(Default::default());
         }
         let own_control = control.clone();
-        let (engine, request, inputs) = (Arc::clone(&self.engine), Arc::clone(&round.request), Arc::clone(sources));
+        let (engine, work, inputs) = (Arc::clone(&self.engine), round.work.clone(), Arc::clone(sources));
         let job = move || {
             let _slot = slot;
-            engine
-                .scan(&request, &inputs, &control)
-                .map(|partial| (partial, control.cpu_seconds(), control.get_pool_usage()))
+            let outcome = match work {
+                Work::Analysis(request) => engine.scan(&request, &inputs, &control),
+                Work::Program { request, sources } => engine.run_program(&request, &inputs, sources, &control),
+            };
+            outcome.map(|partial| (partial, control.cpu_seconds(), control.get_pool_usage()))
         };
         let outcome = self.context.environment().run_blocking(job).await;
         *sources = own_control.list_kept_inputs(sources).into();

@@ -70,11 +70,7 @@ impl TableReader {
         let mut table_rows = Vec::new();
         for table in request.tables() {
             let storage_id = DatasetId(table.version.storage_id);
-            if self.context.catalog.get_state().iter_effective_losses(storage_id).next().is_some() {
-                let message =
-                    format!("table {:?} has lost rows with the nodes that held them; put it again", table.name);
-                return Err(Failure::Final(Error::invalid_request(message)));
-            }
+            self.check_losses(storage_id)?;
             if !table.is_user_table() {
                 table_rows.push(TableRows::Lookup(self.get_lookup_table(table, sequence).await?));
                 continue;
@@ -88,6 +84,18 @@ impl TableReader {
             table_rows.push(TableRows::Users(snapshots));
         }
         Ok(Arc::new(request.with_table_rows(table_rows)))
+    }
+
+    /// Fails if `storage_id` stores a table that has lost rows.
+    pub fn check_losses(&self, storage_id: DatasetId) -> Result<(), Failure> {
+        let state = self.context.catalog.get_state();
+        if let Some(table) = state.find_stored_table(storage_id)
+            && state.iter_effective_losses(storage_id).next().is_some()
+        {
+            let message = format!("table {:?} has lost rows with the nodes that held them; put it again", table.name);
+            return Err(Failure::Final(Error::invalid_request(message)));
+        }
+        Ok(())
     }
 
     async fn get_lookup_table(&self, table: &Arc<Table>, sequence: Sequence) -> Result<Arc<LookupTable>, Failure> {

@@ -19,6 +19,7 @@ use super::plan::Share;
 use super::planner::{Call, Exclusions, Planner, list_ranges};
 use super::protocol::{
     Aggregate, CALL_TIMEOUT, Cost, CountRunningScans, DatasetSize, Failure, Gather, Round, ShortenScan, TakeOver, Task,
+    Work,
 };
 use super::scan_slots::Priority;
 use super::scanner::Scanner;
@@ -116,10 +117,14 @@ impl Tree {
     pub async fn gather_shares(&self, round: &Round, shares: &[Share], exclusions: Exclusions) -> Result<Aggregate> {
         let (calls, ranges) = (self.planner.plan_calls(round, shares, &exclusions)?, list_ranges(shares));
         let mut aggregate = self.gather_calls(round, calls, exclusions).await?.check_tiling(&ranges)?;
-        let (request, partial, has_all_users) =
-            (Arc::clone(&round.request), aggregate.partial, ranges == [HashRange::FULL]);
-        aggregate.partial =
-            self.run_sized_job(partial.byte_count(), move || request.reduce_partial(partial, has_all_users)).await?;
+        let (partial, has_all_users) = (aggregate.partial, ranges == [HashRange::FULL]);
+        aggregate.partial = match round.work.clone() {
+            Work::Analysis(request) => {
+                self.run_sized_job(partial.byte_count(), move || request.reduce_partial(partial, has_all_users)).await?
+            }
+            Work::Program { .. } if has_all_users || partial.get_outputs().len() < 2 => partial,
+            Work::Program { request, .. } => self.scanner.reduce_outputs(request, partial).await?,
+        };
         Ok(aggregate)
     }
 

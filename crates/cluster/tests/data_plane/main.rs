@@ -15,6 +15,7 @@ mod loads;
 mod membership;
 mod overrides;
 mod panics;
+mod programs;
 mod purges;
 mod queries;
 mod repair;

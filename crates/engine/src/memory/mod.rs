@@ -12,7 +12,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use userseq_model::{Error, ErrorCode, catch_panic};
+use userseq_model::{Error, catch_panic};
 
 pub(crate) use self::pool::describe_exceeded_budget;
 pub use self::pool::{Evictor, MemoryPool, Reservation};
@@ -60,10 +60,7 @@ pub(crate) fn run_reserved<T>(memory: &mut Reservation, work: impl FnOnce() -> T
     *control.lock_reservation() = std::mem::take(memory);
     let outcome = catch_panic(|| MemoryAccount::new(&control).run_charged(work));
     *memory = std::mem::take(&mut control.lock_reservation());
-    outcome?.map_err(|error| match error {
-        ScanError::Query(error) => error,
-        error => Error::new(ErrorCode::Internal, error.to_string()),
-    })
+    Ok(outcome??)
 }
 
 /// Charges `byte_count` bytes that are about to be allocated to the thread's account, if it has one.

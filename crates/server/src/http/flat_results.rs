@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use bytes::Bytes;
-use serde::Deserialize;
 use userseq_api::{LAG_HEADER, WARNING_HEADER, WATERMARK_HEADER};
 use userseq_cluster::{Answer, describe_losses};
 use userseq_formats::{Format, RowWriter};
 use userseq_model::query::Scope;
-use userseq_model::{Error, ErrorCode, FlatLayout, Query, Result, Sequence, Value, format_timestamp};
+use userseq_model::{FlatLayout, Query, Result, Sequence, Value, check_flat_limit, format_timestamp};
 
 use super::Api;
 use super::download::{PendingOutput, ResultBody, stream_file};
@@ -20,13 +19,6 @@ const CHUNK_TEXT_BYTES: usize = 8 << 20;
 /// Clients and proxies limit the size of a response's headers.
 const MAX_WARNING_HEADER_COUNT: usize = 10;
 const MAX_WARNING_LENGTH: usize = 300;
-
-/// The limits that a query sets itself.
-#[derive(Deserialize)]
-struct Limits {
-    limit: Option<u64>,
-    sample: Option<Box<Limits>>,
-}
 
 struct Encoder {
     answer: Arc<Answer>,
@@ -67,13 +59,7 @@ pub(super) fn send_flat_result(
     answer: Arc<Answer>,
     format: Format,
 ) -> Result<Response> {
-    let limits: Limits = serde_json::from_str(query_json).expect("the query was answered");
-    let has_own_limit = limits.sample.map_or(limits.limit, |sample| sample.limit).is_some();
-    if answer.result.is_truncated() && !has_own_limit {
-        let message =
-            "the result has more rows than the default limit; set limit high enough, or to the rows that you want";
-        return Err(Error::new(ErrorCode::TooLarge, message));
-    }
+    let has_own_limit = check_flat_limit(query_json, &answer.result)?;
     let (state, snapshot) = (api.node.catalog().get_state(), Sequence(answer.snapshot));
     let dataset = state.get_dataset(dataset)?;
     let (tables, now) = (state.list_tables(dataset.id, snapshot), Some(api.node.get_corrected_time()));

@@ -15,8 +15,12 @@ const MAX_LOGGED_QUERY_BYTES: usize = 4096;
 
 /// Writes the text of a query to the audit log. `id` is that by which it can be cancelled.
 fn audit_query(caller: &str, dataset: &str, id: Option<&str>, query_json: &str) {
-    let query = redact_user_id(query_json);
-    let query = &query[..query.floor_char_boundary(MAX_LOGGED_QUERY_BYTES)];
+    audit_statement(caller, dataset, id, &redact_user_id(query_json));
+}
+
+/// Like [`audit_query`], for a `text` that names no user.
+pub(super) fn audit_statement(caller: &str, dataset: &str, id: Option<&str>, text: &str) {
+    let query = &text[..text.floor_char_boundary(MAX_LOGGED_QUERY_BYTES)];
     tracing::info!(target: AUDIT_TARGET, caller, dataset, id, query);
 }
 

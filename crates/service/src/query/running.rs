@@ -19,9 +19,9 @@ pub(super) struct RunningQueries(Mutex<BTreeMap<String, Arc<QueryEntry>>>);
 
 struct QueryEntry {
     id: String,
-    dataset: String,
+    datasets: Vec<String>,
     caller: String,
-    query_json: String,
+    text: String,
     start: Instant,
     cancellation: CancellationToken,
 }
@@ -30,12 +30,12 @@ impl QueryEntry {
     /// Callers see their own queries, and an administrator of a dataset sees all of its queries.
     fn is_visible_to(&self, principal: &Principal) -> bool {
         let role = if principal.name == self.caller { Role::Read } else { Role::Admin };
-        principal.authorize_dataset(role, &self.dataset).is_ok()
+        principal.role >= role && self.datasets.iter().all(|dataset| principal.authorize_dataset(role, dataset).is_ok())
     }
 }
 
 /// Keeps a query listed until it is answered or its future is dropped.
-struct Registration<'a> {
+pub(super) struct Registration<'a> {
     queries: &'a RunningQueries,
     entry: Arc<QueryEntry>,
 }
@@ -46,11 +46,14 @@ impl Drop for Registration<'_> {
     }
 }
 
-impl RunningQueries {
-    fn register(&self, entry: QueryEntry) -> Registration<'_> {
-        let entry = Arc::new(entry);
-        self.0.lock().insert(entry.id.clone(), Arc::clone(&entry));
-        Registration { queries: self, entry }
+impl Registration<'_> {
+    pub fn id(&self) -> &str {
+        &self.entry.id
+    }
+
+    pub async fn run_until_cancelled<T>(&self, execution: impl Future<Output = Result<T>>) -> Result<T> {
+        let outcome = self.entry.cancellation.run_until_cancelled(execution).await;
+        outcome.ok_or_else(|| Error::new(ErrorCode::Cancelled, format!("query {} was cancelled", self.id())))?
     }
 }
 
@@ -58,20 +61,23 @@ impl QueryService {
     /// Answers a query. Dropping the future cancels it on every node.
     pub async fn run_query(&self, principal: &Principal, dataset: &str, query_json: &str) -> Result<Arc<Answer>> {
         authorize_dataset(principal, Role::Read, dataset)?;
-        let registration = self.running_queries.register(QueryEntry {
+        let registration = self.register_query(principal, vec![dataset.to_owned()], query_json);
+        let execution = registration.run_until_cancelled(self.node.query_as(principal, dataset, query_json));
+        let subject = (principal.name.as_str(), dataset, Some(registration.id()));
+        run_audited_query(&self.environment, &self.node, subject, query_json, execution).await
+    }
+
+    pub(super) fn register_query(&self, principal: &Principal, datasets: Vec<String>, text: &str) -> Registration<'_> {
+        let entry = Arc::new(QueryEntry {
             id: format!("{:016x}", self.environment.generate_random()),
-            dataset: dataset.to_owned(),
+            datasets,
             caller: principal.name.clone(),
-            query_json: query_json.to_owned(),
+            text: text.to_owned(),
             start: Instant::now(),
             cancellation: CancellationToken::new(),
         });
-        let QueryEntry { id, caller, cancellation, .. } = &*registration.entry;
-        let execution = async {
-            let outcome = cancellation.run_until_cancelled(self.node.query_as(principal, dataset, query_json)).await;
-            outcome.ok_or_else(|| Error::new(ErrorCode::Cancelled, format!("query {id} was cancelled")))?
-        };
-        run_audited_query(&self.environment, &self.node, (caller, dataset, Some(id)), query_json, execution).await
+        self.running_queries.0.lock().insert(entry.id.clone(), Arc::clone(&entry));
+        Registration { queries: &self.running_queries, entry }
     }
 
     /// Returns the number of queries that this node is coordinating, for its metrics.
@@ -85,10 +91,10 @@ impl QueryService {
         entries.sort_by_key(|entry| entry.start);
         let queries = entries.iter().filter(|entry| entry.is_visible_to(principal)).map(|entry| RunningQuery {
             id: entry.id.clone(),
-            dataset: entry.dataset.clone(),
+            dataset: entry.datasets.join(", "),
             caller: entry.caller.clone(),
             elapsed_seconds: entry.start.elapsed().as_secs_f64(),
-            query: entry.query_json.clone(),
+            query: entry.text.clone(),
         });
         queries.collect()
     }
