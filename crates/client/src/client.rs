@@ -8,7 +8,7 @@ use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
-use userseq_model::{RETRY_KEY_PREFIX, WriteHistory, format_timestamp};
+use userseq_model::{DatasetStatus, RETRY_KEY_PREFIX, WriteHistory, format_timestamp};
 
 use crate::ClientError;
 use crate::connection::{Connection, Json, Route};
@@ -182,6 +182,14 @@ impl Client {
     /// Cancels a query that the same node listed.
     pub async fn cancel_query(&self, query_id: &str) -> Result<()> {
         self.execute((Method::DELETE, &["queries", query_id]), identity).await
+    }
+
+    /// Returns the dropped live corrections of a dataset, and the repeated ids of `all_events` or of a sample.
+    pub async fn get_dataset_status(&self, dataset: &str, all_events: bool) -> Result<DatasetStatus> {
+        self.fetch((Method::GET, &["datasets", dataset, "status"]), |request| {
+            request.query(&[("all_events", all_events)])
+        })
+        .await
     }
 
     /// Folds the delta into the base on every replica and returns when that is done.

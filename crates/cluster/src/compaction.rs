@@ -52,7 +52,7 @@ impl Node {
         }
     }
 
-    async fn wait_until_published(&self, sequence: Sequence) -> Result<()> {
+    pub(crate) async fn wait_until_published(&self, sequence: Sequence) -> Result<()> {
         let find_outcome = |state: Arc<CatalogState>| match state.count_unavailable_partitions() {
             _ if state.published.sequence >= sequence => Some(Ok(())),
             0 => None,

@@ -2,23 +2,18 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogError, CatalogState, Dataset, DeclareAppend, DeclareKey, Rejection};
 use userseq_model::{DeclaredKey, Error, ErrorCode, HashRange, KeyCollision, Result, format_timestamp};
-use userseq_runtime::{JobPriority, NodeId, Request};
+use userseq_runtime::Request;
 
 use crate::Node;
 use crate::context::Context;
 use crate::error::ClusterError;
-use crate::replica::Replicas;
-
-/// The scans of all partitions of a node may take this many bulk RPC timeouts.
-const SCAN_TIMEOUT_FACTOR: u32 = 10;
+use crate::partition_scan::{PartitionScanner, call_partitions};
 
 #[derive(Serialize, Deserialize)]
-struct FindKeyCollision {
+pub(crate) struct FindKeyCollision {
     declaration: DeclareKey,
     range: HashRange,
 }
@@ -28,33 +23,13 @@ impl Request for FindKeyCollision {
     type Response = Result<Option<KeyCollision>>;
 }
 
-pub(crate) struct KeyCheckService {
-    context: Arc<Context>,
-    replicas: Arc<Replicas>,
-    permits: Semaphore,
-}
-
-impl KeyCheckService {
-    pub fn register(context: &Arc<Context>, replicas: Arc<Replicas>) {
-        let service =
-            Self { context: context.clone(), replicas, permits: Semaphore::new(context.config.get_job_limit()) };
-        context.register(&Arc::new(service), Self::find_collision);
-    }
-
-    async fn find_collision(self: Arc<Self>, request: FindKeyCollision) -> Result<Option<KeyCollision>> {
-        let (context, DeclareKey { dataset_id, key, checked_sequence }) = (&self.context, request.declaration);
-        let timeout = context.settings().rpc_timeout;
-        let snapshots = self.replicas.get_snapshots(dataset_id, request.range, checked_sequence, timeout).await;
-        let snapshots = snapshots.map_err(|refusal| {
-            let message = format!("{} cannot read snapshot {checked_sequence}: {refusal}", context.rpc.address());
-            Error::new(ErrorCode::PartitionUnavailable, message)
-        })?;
-        let _permit = self.permits.acquire().await;
-        let scan = move || {
-            let mut outcomes = snapshots.iter().map(|(snapshot, range)| snapshot.find_key_collision(*range, &key));
-            Ok(outcomes.find_map(|outcome| outcome.transpose()).transpose()?)
-        };
-        context.environment().run_blocking_at(JobPriority::Low, scan).await
+impl PartitionScanner {
+    pub async fn find_key_collision(self: Arc<Self>, request: FindKeyCollision) -> Result<Option<KeyCollision>> {
+        let DeclareKey { dataset_id, key, checked_sequence } = request.declaration;
+        let scans = self.scan_stores((dataset_id, request.range, checked_sequence), move |snapshot, range| {
+            snapshot.find_key_collision(range, &key)
+        });
+        Ok(scans.await?.into_iter().flatten().next())
     }
 }
 
@@ -95,34 +70,15 @@ impl Node {
 
 /// Fails if the key of `declaration` would merge events of its snapshot.
 async fn check_key(context: &Context, state: &CatalogState, declaration: &DeclareKey) -> Result<()> {
-    // All requests are sent at once, so that each replica takes its snapshot before that expires.
-    let mut checks = Vec::new();
-    for (index, partition) in state.placement.partitions.iter().enumerate() {
-        let replicas = partition.replicas.iter().copied().cycle().skip(index).take(partition.replicas.len());
-        let node_ids = replicas.filter(|node_id| state.is_up(*node_id)).collect();
-        let request = FindKeyCollision { declaration: declaration.clone(), range: partition.range };
-        checks.push(check_partition(context, node_ids, request));
-    }
-    try_join_all(checks).await.map(drop)
-}
-
-async fn check_partition(context: &Context, node_ids: Vec<NodeId>, request: FindKeyCollision) -> Result<()> {
-    let mut failure = Error::from(ClusterError::TooFewNodes("none of its replicas is up".to_owned()));
-    for node_id in node_ids {
-        match context.call(node_id, &request, context.settings().bulk_rpc_timeout * SCAN_TIMEOUT_FACTOR).await {
-            Ok(None) => return Ok(()),
-            Ok(Some(KeyCollision { user_id, timestamp, event_type })) => {
-                let message = format!(
-                    "the key {:?} would merge stored events, such as two {event_type:?} events of user {:?} at {}; add a \
-                     property that distinguishes them to the key, or delete or replace them first",
-                    request.declaration.key.get_names(),
-                    user_id.as_id().to_string(),
-                    format_timestamp(timestamp)
-                );
-                return Err(Error::new(ErrorCode::Conflict, message));
-            }
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure.with_context(format!("hash range {} cannot be checked against the key", request.range)))
+    let create_request = |range| FindKeyCollision { declaration: declaration.clone(), range };
+    let collision = call_partitions(context, state, create_request).await?.into_iter().flatten().next();
+    let Some(KeyCollision { user_id, timestamp, event_type }) = collision else { return Ok(()) };
+    let message = format!(
+        "the key {:?} would merge stored events, such as two {event_type:?} events of user {:?} at {}; add a \
+         property that distinguishes them to the key, or delete or replace them first",
+        declaration.key.get_names(),
+        user_id.as_id().to_string(),
+        format_timestamp(timestamp)
+    );
+    Err(Error::new(ErrorCode::Conflict, message))
 }

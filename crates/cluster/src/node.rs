@@ -76,7 +76,7 @@ impl Node {
         let replicas = Replicas::start(&context, files.clone(), staged.clone(), file_server.clone(), throttle.clone());
         ExportService { context: context.clone(), replicas: replicas.clone(), file_server }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
-        crate::declarations::KeyCheckService::register(&context, replicas.clone());
+        crate::partition_scan::PartitionScanner::register(&context, replicas.clone());
         crate::pins::register_services(&context, &replicas);
         let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());

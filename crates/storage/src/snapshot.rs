@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use userseq_model::{EventBatch, HashRange, IdentityRules, Property, Schema, Sequence};
+use userseq_model::{EventBatch, HashRange, Id, IdentityRules, Property, Schema, Sequence};
 
 use crate::build::{BuildPlan, read_batches};
 use crate::mask::Mask;
-use crate::{DerivedProperty, MergeInput, PackedColumn, Result, Run, Section, Slice, StoreOptions};
+use crate::{DerivedProperty, IdBuffer, MergeInput, PackedColumn, Result, Run, Section, Slice, StoreOptions};
 
 /// A run, its rows that are hidden in one snapshot, and the hash range for which it is valid.
 #[derive(Clone, Debug)]
@@ -138,6 +138,34 @@ impl Snapshot {
     /// Counts the visible events of the users in `range` exactly.
     pub fn count_events_in(&self, range: HashRange) -> Result<u64> {
         self.runs.iter().map(|view| view.count_events(range)).sum()
+    }
+
+    /// Calls `visit` with the visible rows that each user of `range` has in each section.
+    pub(crate) fn visit_entries(
+        &self,
+        range: HashRange,
+        mut visit: impl FnMut(Section, Id, &mut dyn Iterator<Item = usize>) -> Result<()>,
+    ) -> Result<()> {
+        for (view, range) in self.runs.iter().filter_map(|view| Some((view, range.intersect(view.hash_range)?))) {
+            for block_index in view.run.find_block_indexes(range) {
+                let reader = view.run.open_transient_reader();
+                let block = reader.read_block(block_index)?;
+                let (users, user_ids) = (block.find_users(range)?, block.user_ids()?);
+                block.visit_sections(|section, _| {
+                    let (user_indexes, offsets) = (section.user_indexes()?, section.user_offsets()?);
+                    let hidden = view.hidden_rows(block_index, section.type_code());
+                    section.find_entries(users.clone())?.try_for_each(|entry| {
+                        let (user_id, rows) = (
+                            user_ids.get(user_indexes.get(entry) as usize),
+                            offsets.get_offset_range(entry..entry + 1),
+                        );
+                        let mut rows = rows.filter(|&row| hidden.is_none_or(|hidden| hidden.get_raw(row) == 0));
+                        visit(section, user_id.spell(&mut IdBuffer::default()), &mut rows)
+                    })
+                })?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the last sequence that the snapshot contains.

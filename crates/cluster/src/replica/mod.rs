@@ -40,7 +40,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use userseq_catalog::{CatalogState, DatasetId, Placement, Sequence};
-use userseq_model::HashRange;
+use userseq_model::{HashRange, LiveDuplicates};
 use userseq_storage::{Snapshot, StorageError, StoreStatistics};
 
 use self::deficits::DeficitReporter;
@@ -181,6 +181,14 @@ impl Replicas {
             result => Some(result),
         };
         tokio::time::timeout(timeout, wait_for(&self.changes, find_snapshots)).await.unwrap_or(Err(Refusal::Behind))
+    }
+
+    /// Returns the live rows that the stores of `range` have dropped.
+    pub fn sum_live_duplicates(&self, dataset_id: DatasetId, range: HashRange) -> LiveDuplicates {
+        let (table, mut sum) = (self.get_table(), LiveDuplicates::default());
+        let stores = table.iter_replicas(dataset_id, range).filter_map(|replica| replica.get_store());
+        stores.for_each(|store| sum.add(&store.sum_live_duplicates(range)));
+        sum
     }
 
     fn try_get_snapshots(

@@ -208,7 +208,6 @@ impl LoadPreparer {
                 counted_sequence,
                 required_sequence,
                 replaced_count: store.count_replaced_events(&mut load)?,
-                combined_count: load.count_combined_rows(),
                 overlaps: store.count_overlaps(&mut load)?,
                 latest_timestamp: load.find_latest_timestamp(wall_time)?,
                 counts: Arc::new(load.get_counts().clone()),

@@ -160,10 +160,8 @@ pub(crate) struct PreparationSummary {
     pub latest_timestamp: Option<Timestamp>,
     /// The events that the load replaced when it was prepared.
     pub replaced_count: u64,
-    /// The rows that keep a value of the event that they replace.
-    pub combined_count: u64,
     pub overlaps: Overlaps,
-    /// The commits that the previous three fields reflect, at least.
+    /// The commits that the previous two fields reflect, at least.
     pub counted_sequence: Sequence,
     /// The commits that it must reflect to be exact, which include those that were acknowledged before the seal.
     pub required_sequence: Sequence,

@@ -11,6 +11,7 @@ mod feed;
 mod harness;
 mod idle;
 mod ingest;
+mod kept_columns;
 mod loads;
 mod membership;
 mod overrides;

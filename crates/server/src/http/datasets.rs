@@ -4,6 +4,7 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use userseq_api::{Dataset, DatasetDefinition, DatasetList, Empty};
+use userseq_model::DatasetStatus;
 use utoipa::IntoParams;
 
 use super::ApiState;
@@ -53,6 +54,29 @@ pub(super) async fn put_dataset(
     JsonBody(definition): JsonBody<DatasetDefinition>,
 ) -> ApiResult<Json<Dataset>> {
     Ok(Json(api.writes.put_dataset(&access.principal, &access.name, definition, add_columns, key).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StatusParameter {
+    /// Checks the ids of all events instead of a sample of users.
+    #[serde(default)]
+    all_events: bool,
+}
+
+/// Counts the live corrections that were dropped, and the ids that have several timestamps.
+#[utoipa::path(
+    get,
+    path = "/v1/datasets/{dataset}/status",
+    params(StatusParameter),
+    responses((status = OK, body = DatasetStatus))
+)]
+pub(super) async fn get_dataset_status(
+    State(api): ApiState,
+    access: DatasetAccess,
+    QueryString(StatusParameter { all_events }): QueryString<StatusParameter>,
+) -> ApiResult<Json<DatasetStatus>> {
+    Ok(Json(api.queries.get_dataset_status(&access.principal, &access.name, all_events).await?))
 }
 
 /// Folds the delta into the base on every live replica.

@@ -141,6 +141,8 @@ async fn each_route_requires_its_role_and_dataset() {
         (Role::Write, Method::PUT, "/v1/datasets/ads/loads/99/parts/0/fingerprint", "1"),
         (Role::Write, Method::POST, "/v1/datasets/ads/loads/99/commit", ""),
         (Role::Write, Method::DELETE, "/v1/datasets/ads/loads/99", ""),
+        (Role::Read, Method::GET, "/v1/datasets/ads/status", ""),
+        (Role::Write, Method::GET, "/v1/datasets/ads/status?all_events=true", ""),
         (Role::Admin, Method::POST, "/v1/datasets/ads/compact", ""),
         (Role::Read, Method::GET, "/metrics", ""),
         (Role::Read, Method::GET, "/v1/cluster", ""),

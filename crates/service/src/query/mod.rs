@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use userseq_api::Dataset;
 use userseq_cluster::{Node, NodeConfig};
-use userseq_model::{Principal, Result, Role};
+use userseq_model::{DatasetStatus, Principal, Result, Role};
 use userseq_runtime::Environment;
 
 pub(crate) use self::audit::run_audited_query;
@@ -40,6 +40,17 @@ impl QueryService {
         let datasets = self.node.list_datasets().await?;
         let readable = datasets.iter().filter(|dataset| principal.authorize_dataset(Role::Read, &dataset.name).is_ok());
         Ok(readable.map(|dataset| describe_dataset(&self.node, dataset)).collect())
+    }
+
+    /// See [`Node::get_dataset_status`]. A check of all events is no query that admission limits, so it needs the role `write`.
+    pub async fn get_dataset_status(
+        &self,
+        principal: &Principal,
+        name: &str,
+        checks_all_events: bool,
+    ) -> Result<DatasetStatus> {
+        authorize_dataset(principal, if checks_all_events { Role::Write } else { Role::Read }, name)?;
+        self.node.get_dataset_status(name, checks_all_events).await
     }
 
     /// Returns a dataset. Without a quorum, it fails if `requires_quorum`, and may otherwise lack acknowledged changes.

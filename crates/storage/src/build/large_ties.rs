@@ -92,7 +92,7 @@ impl TieSorter<'_> {
                 }
             }
             pairs.iter().for_each(|(_, row)| dropped_flags[row.part_index as usize][row.row_index as usize] = true);
-            if self.plan.kind == BuildKind::Load { self.count_drops(pairs, &mut counts) } else { Ok(()) }
+            self.count_drops(pairs, &mut counts)
         })?;
         Ok((dropped_flags, counts))
     }

@@ -60,7 +60,7 @@ enum JobOutcome {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum BuildKind {
     Live,
-    /// It also ranks positions, and counts the rows that it drops.
+    /// It also ranks positions.
     Load,
     /// It keeps every visible row.
     RunMerge,
@@ -145,7 +145,7 @@ impl<'a> BuildPlan<'a> {
         self.build_counted_runs(range, options, directory, None)
     }
 
-    /// Like [`Self::build_runs`]. For a load, it also adds the rows to `counts`.
+    /// Like [`Self::build_runs`]. For a write, it also adds the rows to `counts`.
     pub fn build_counted_runs(
         &self,
         range: HashRange,

@@ -75,7 +75,7 @@ impl TieResolver {
     }
 
     /// Resolves the ties among `keys`, which are of one user and type and sorted by timestamp. Moves the kept keys to the
-    /// front and returns their count. In a load, `record_drop` gets the kept row and the dropped one of each pair.
+    /// front and returns their count. In a write, `record_drop` gets the kept row and the dropped one of each pair.
     pub fn resolve_ties(
         &mut self,
         keys: &mut [SortKey],
@@ -134,9 +134,7 @@ impl TieResolver {
         for copies in self.identities.chunk_by(|left, right| left.0 == right.0) {
             ties[kept_count].1 = copies[0].2;
             kept_count += 1;
-            if self.kind == BuildKind::Load {
-                copies[1..].iter().for_each(|copy| record_drop(table, copies[0].2, copy.2));
-            }
+            copies[1..].iter().for_each(|copy| record_drop(table, copies[0].2, copy.2));
         }
         kept_count
     }

@@ -7,10 +7,12 @@
 
 mod combined_rows;
 mod copies;
+mod corrections;
 mod entries;
 mod filter;
 mod overlaps;
 mod paged;
+mod repeated_ids;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -21,6 +23,7 @@ use userseq_model::{HashRange, OwnedId};
 pub use self::combined_rows::FileColumns;
 pub(crate) use self::combined_rows::RowCombiner;
 pub(crate) use self::copies::{Matches, find_copies, probe_run, visit_copies};
+pub(crate) use self::corrections::find_live_duplicates;
 use self::entries::{Entries, Ties, append_ties};
 pub(crate) use self::filter::RecentFilters;
 use self::filter::load_filter;

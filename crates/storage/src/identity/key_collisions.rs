@@ -3,7 +3,7 @@
 use userseq_model::{DeclaredKey, HashRange, KeyCollision};
 
 use super::{Fingerprint, IdentityReader, ValueHasher};
-use crate::{IdBuffer, Result, Snapshot};
+use crate::{Result, Snapshot};
 
 /// About the number of fingerprints that are in memory together, unless one user has more rows.
 const ROWS_PER_PASS: usize = 1 << 22;
@@ -37,41 +37,27 @@ impl Snapshot {
         key: &DeclaredKey,
         mut visit: impl FnMut(Fingerprint, &dyn Fn() -> KeyCollision),
     ) -> Result<()> {
-        for (view, range) in self.runs.iter().filter_map(|view| Some((view, range.intersect(view.hash_range)?))) {
-            for block_index in view.run.find_block_indexes(range) {
-                let reader = view.run.open_transient_reader();
-                let block = reader.read_block(block_index)?;
-                let (users, user_ids) = (block.find_users(range)?, block.user_ids()?);
-                block.visit_sections(|section, _| {
-                    let identities = IdentityReader::new(section, key);
-                    if identities.key_columns.is_empty() {
-                        return Ok(());
-                    }
-                    let (user_indexes, offsets) = (section.user_indexes()?, section.user_offsets()?);
-                    let (event_type, timestamps) = (identities.rows.get_event_type(0), section.timestamps()?);
-                    let hidden = view.hidden_rows(block_index, section.type_code());
-                    for entry in section.find_entries(users.clone())? {
-                        let user_id = user_ids.get(user_indexes.get(entry) as usize);
-                        let user_text = user_id.spell(&mut IdBuffer::default()).to_string();
-                        let rows = offsets.get_offset_range(entry..entry + 1);
-                        for row in rows.filter(|&row| hidden.is_none_or(|hidden| hidden.get_raw(row) == 0)) {
-                            let Some([low, high]) = identities.read_key(row)? else { continue };
-                            let (timestamp, mut hasher) = (timestamps.get(row), ValueHasher::default());
-                            hasher.add_text(&user_text);
-                            hasher.add_text(event_type);
-                            hasher.add_number(timestamp.into());
-                            hasher.add_number(i128::from(high) << 64 | i128::from(low));
-                            visit(hasher.finish(), &|| KeyCollision {
-                                user_id: user_id.into(),
-                                timestamp,
-                                event_type: event_type.into(),
-                            });
-                        }
-                    }
-                    Ok(())
-                })?;
+        self.visit_entries(range, |section, user_id, rows| {
+            let identities = IdentityReader::new(section, key);
+            if identities.key_columns.is_empty() {
+                return Ok(());
             }
-        }
-        Ok(())
+            let (user_text, event_type, timestamps) =
+                (user_id.to_string(), identities.rows.get_event_type(0), section.timestamps()?);
+            for row in rows {
+                let Some([low, high]) = identities.read_key(row)? else { continue };
+                let (timestamp, mut hasher) = (timestamps.get(row), ValueHasher::default());
+                hasher.add_text(&user_text);
+                hasher.add_text(event_type);
+                hasher.add_number(timestamp.into());
+                hasher.add_number(i128::from(high) << 64 | i128::from(low));
+                visit(hasher.finish(), &|| KeyCollision {
+                    user_id: user_id.into(),
+                    timestamp,
+                    event_type: event_type.into(),
+                });
+            }
+            Ok(())
+        })
     }
 }

@@ -57,6 +57,7 @@ impl Store {
         let mut state = self.state.lock();
         (state.has_expired_layers, state.has_merged_files) = (false, false);
         let (sequences, mut layers) = (state.sequences.clone(), state.layers.clone());
+        let live_duplicates = state.live_duplicates.clone();
         drop(state);
         layers.iter_mut().filter(|layer| !layer.is_flushed()).try_for_each(|layer| self.write_layer(layer))?;
         let list_durable_layers = |layer: &Layer| {
@@ -66,7 +67,8 @@ impl Store {
         let layers: Vec<Layer> = layers.iter().flat_map(list_durable_layers).collect();
 
         let applied_sequence = sequences.applied();
-        let next = Checkpoint::new(Manifest::describe(self.hash_range, sequences, &layers).encode(), &layers);
+        let manifest = Manifest { live_duplicates, ..Manifest::describe(self.hash_range, sequences, &layers) };
+        let next = Checkpoint::new(manifest.encode(), &layers);
         if next.manifest != checkpoint.manifest {
             // If the write fails, either manifest may be on disk, so the files of both must stay.
             next.files.values().for_each(|(file, _)| file.set_in_manifest(true));

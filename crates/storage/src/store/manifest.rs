@@ -3,11 +3,12 @@
 //! It is a container without columns. Its footer is the zstd-compressed MessagePack form of [`Manifest`], with the names
 //! of its fields. Compression shrinks those, and the masks, which are mostly all zeros or all ones.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use userseq_model::{HashRange, Sequence};
+use userseq_model::{HashRange, LiveDuplicates, Sequence};
 
 use super::Directory;
 use super::layer::{Layer, LayerRun, VersionedMask};
@@ -24,6 +25,9 @@ pub(super) struct Manifest {
     pub hash_range: HashRange,
     pub sequences: RetainedSequences,
     pub layers: Vec<LayerEntry>,
+    /// See [`State::live_duplicates`].
+    #[serde(default)]
+    pub live_duplicates: BTreeMap<u64, LiveDuplicates>,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -46,7 +50,7 @@ pub(super) struct RunEntry {
 
 impl Manifest {
     pub fn empty(hash_range: HashRange) -> Self {
-        Self { hash_range, sequences: RetainedSequences::default(), layers: Vec::new() }
+        Self::describe(hash_range, RetainedSequences::default(), &[])
     }
 
     /// Describes `layers`, which must all be on disk.
@@ -63,7 +67,12 @@ impl Manifest {
             retired_at: layer.retired_at,
             runs: layer.runs.iter().map(describe_run).collect(),
         };
-        Self { hash_range, sequences, layers: layers.iter().map(describe_layer).collect() }
+        Self {
+            hash_range,
+            sequences,
+            layers: layers.iter().map(describe_layer).collect(),
+            live_duplicates: BTreeMap::new(),
+        }
     }
 
     pub fn encode(&self) -> Bytes {
@@ -90,6 +99,7 @@ impl Manifest {
     /// Restricts the manifest to `hash_range`, which must lie within its range, without touching any file.
     pub fn narrow(&mut self, hash_range: HashRange) {
         self.hash_range = hash_range;
+        self.live_duplicates.retain(|hash, _| hash_range.contains(*hash));
         for layer in &mut self.layers {
             layer
                 .runs
@@ -111,7 +121,11 @@ impl Manifest {
             let (hash_range, masks) = (entry.hash_range, entry.masks.clone());
             Ok(LayerRun { run: Arc::new(run), hash_range, file: Some(file), masks, history_cache: Arc::default() })
         };
-        let mut state = State { sequences: self.sequences.clone(), ..State::default() };
+        let mut state = State {
+            sequences: self.sequences.clone(),
+            live_duplicates: self.live_duplicates.clone(),
+            ..State::default()
+        };
         for entry in &self.layers {
             let runs = entry.runs.iter().map(open_run).collect::<Result<_>>()?;
             let layer = Layer::new(state.allocate_layer_id(), entry.sequences.clone(), runs);

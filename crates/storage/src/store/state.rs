@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{DeclaredKey, DeletionFilter, Sequence};
+use userseq_model::{DeclaredKey, DeletionFilter, LiveDuplicates, Sequence};
 
 use super::kept_columns::ChangeQueue;
 use super::layer::Layer;
@@ -101,6 +101,10 @@ pub(super) struct State {
     pub layers: Vec<Layer>,
     /// For each running merge, by the id of its output: the commits since it read its inputs, with their sequences.
     pub missed_commits: BTreeMap<u64, Vec<(Sequence, MissedCommit)>>,
+    /// The dropped live rows, by the first hash of the store that dropped them, so that a split does not double them.
+    pub live_duplicates: BTreeMap<u64, LiveDuplicates>,
+    /// The level of the leaky bucket that limits the comparisons of their values.
+    pub recent_comparison_count: u64,
     /// One for each prepared load.
     pub change_queues: Vec<Weak<ChangeQueue>>,
     /// The number of full compactions that wait for the running merges to end.

@@ -59,6 +59,7 @@ impl Store {
             }
             manifest.sequences.intersect(&other.sequences);
             manifest.layers.extend(other.layers);
+            manifest.live_duplicates.extend(other.live_duplicates);
         }
         manifest.hash_range = hash_range;
         publish_store(directory, &manifest, sources[0].options.clone())

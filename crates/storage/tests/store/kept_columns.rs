@@ -88,12 +88,12 @@ fn concurrent_loads_keep_values_and_count_overlaps_as_the_model_does() -> Result
     Ok(())
 }
 
-fn create_event(user_id: &str, event_id: OwnedId, values: &[(&str, &str)]) -> Event {
+pub fn create_event(user_id: &str, event_id: OwnedId, values: &[(&str, &str)]) -> Event {
     let properties = values.iter().map(|&(name, text)| (name.to_owned(), text.into())).collect();
     Event { user_id: OwnedId::parse(user_id), timestamp: 0, event_type: "click".into(), event_id, properties }
 }
 
-fn create_live_commit(events: Vec<Event>) -> Commit {
+pub fn create_live_commit(events: Vec<Event>) -> Commit {
     Commit { schema: create_full_schema(), batches: vec![events], ..Commit::default() }
 }
 

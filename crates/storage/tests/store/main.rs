@@ -12,6 +12,7 @@ mod histories;
 mod kept_columns;
 mod large_users;
 mod late_events;
+mod live_duplicates;
 mod maintenance;
 mod migrated_ids;
 mod model;

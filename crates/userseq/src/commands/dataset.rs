@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use clap::Subcommand;
 use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
-use userseq_model::{MICROS_PER_SECOND, PropertyType, format_duration};
+use userseq_model::{DatasetStatus, MICROS_PER_SECOND, PropertyType, format_duration};
 
 use super::deletion::{DropArguments, TimeToLiveArguments};
 use super::export::print_warning;
@@ -12,7 +12,7 @@ use crate::connection::ClientArguments;
 use crate::declaration::DeclarationArguments;
 use crate::output::{OutputFormat, print_json, print_outcome, print_text};
 use crate::progress::start_spinner;
-use crate::render::{Table, escape_text};
+use crate::render::{Table, escape_text, format_count};
 
 #[derive(Subcommand)]
 pub enum DatasetCommand {
@@ -33,6 +33,14 @@ pub enum DatasetCommand {
     },
     /// Show or change how a dataset's input is parsed, and its column aliases
     Parsing(ParsingArguments),
+    /// Count the live corrections that were dropped, and the ids that have several timestamps
+    Status {
+        /// The name of the dataset
+        dataset: String,
+        /// Check the ids of all events instead of a sample of about 10 million
+        #[arg(long)]
+        all_events: bool,
+    },
     /// Fold a dataset's delta into its base now, instead of waiting for background compaction
     Compact {
         /// The name of the dataset
@@ -76,6 +84,16 @@ impl DatasetCommand {
             Self::TimeToLive(command) => command.run(arguments).await,
             Self::Parsing(command) => command.run(arguments).await,
             Self::Drop(command) => command.run(arguments).await,
+            Self::Status { dataset, all_events } => {
+                let spinner = start_spinner("Checking");
+                let status = arguments.create_reader()?.get_dataset_status(&dataset, all_events).await?;
+                drop(spinner);
+                status.warnings.iter().for_each(|warning| print_warning(warning));
+                match arguments.format {
+                    OutputFormat::Json => print_json(&status),
+                    OutputFormat::Table => print_text(build_status_table(&status)),
+                }
+            }
             Self::Compact { dataset } => {
                 let spinner = start_spinner("Compacting");
                 arguments.create_writer()?.compact(&dataset).await?;
@@ -84,6 +102,21 @@ impl DatasetCommand {
             }
         }
     }
+}
+
+fn build_status_table(DatasetStatus { live_duplicates, repeated_ids, .. }: &DatasetStatus) -> Table {
+    let mut table = Table::default();
+    table.add_text_columns(["rows", "count"]);
+    for (label, count) in [
+        ("dropped live duplicates", live_duplicates.row_count),
+        ("  compared", live_duplicates.compared_count),
+        ("  with other values", live_duplicates.correction_count),
+        ("checked events", repeated_ids.checked_event_count),
+        ("  with a repeated id", repeated_ids.event_count),
+    ] {
+        table.add_row([label.to_owned(), format_count(count)]);
+    }
+    table
 }
 
 fn build_property_table(datasets: &[Dataset]) -> Table {

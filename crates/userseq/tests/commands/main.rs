@@ -22,6 +22,7 @@ mod operations;
 mod parse_settings;
 mod precision;
 mod readings;
+mod replaced_events;
 mod reports;
 mod restore;
 mod samples;

@@ -1,0 +1,46 @@
+//! Finds the live rows that repeat a stored event, and those of them that would have changed it.
+
+use userseq_model::{DeclaredKey, IdentityPrecision, LiveDuplicates};
+
+use super::{Matches, Side, visit_copies};
+use crate::identity::RowReader;
+use crate::mask::Mask;
+use crate::{Result, RunView};
+
+/// Like [`find_copies`](super::find_copies), for a run of live rows. It adds them to `counts`, and compares their values until
+/// that has `max_compared_count` compared rows.
+pub(crate) fn find_live_duplicates(
+    target: &RunView,
+    stored_views: &[RunView],
+    key: &DeclaredKey,
+    max_compared_count: u64,
+    counts: &mut LiveDuplicates,
+) -> Result<Mask> {
+    let mut mask = Mask::default();
+    for view in stored_views {
+        let count_matches = |live: Side, stored: Side, matches: &mut Matches| {
+            mask.hide_rows(live.block.index(), live.section, matches.iter().map(|&(row, _)| row));
+            let mut sample = matches.iter().take(max_compared_count.saturating_sub(counts.compared_count) as usize);
+            sample.try_for_each(|&(row, stored_row)| compare_values((live, row), (stored, stored_row), counts))
+        };
+        visit_copies(target, view, key, |_, _| true, count_matches)?;
+    }
+    counts.row_count += mask.hidden_count() as u64;
+    Ok(mask)
+}
+
+/// A null in the live row is no correction, because a load may have added values to the event.
+fn compare_values(live: (Side, usize), stored: (Side, usize), counts: &mut LiveDuplicates) -> Result<()> {
+    let stored_pairs = RowReader::from_section(stored.0.section).iter_pairs(stored.1, IdentityPrecision::Exact);
+    let (stored_pairs, mut is_correction) = (stored_pairs.collect::<Result<Vec<_>>>()?, false);
+    for pair in RowReader::from_section(live.0.section).iter_pairs(live.1, IdentityPrecision::Exact) {
+        let pair = pair?;
+        if stored_pairs.binary_search(&pair).is_err() {
+            counts.corrected_properties.insert(pair.0.to_owned());
+            is_correction = true;
+        }
+    }
+    counts.compared_count += 1;
+    counts.correction_count += u64::from(is_correction);
+    Ok(())
+}
