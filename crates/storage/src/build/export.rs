@@ -145,7 +145,13 @@ fn read_chunk(
             Ok(chunk) => return Ok((chunk, next_position)),
             Err(size) => size,
         };
-        let Some(mut parts) = plan.split_part(&part, limits.count_pages(row_count, byte_count).max(2))? else {
+        let page_count = limits.count_pages(row_count, byte_count).max(2);
+        let slices = match &part {
+            Part::TimeSlice(slice) if slice.is_one_user() => slice.split_first_rows(row_count / page_count)?,
+            _ => None,
+        };
+        let parts = slices.map(|slices| Vec::from_iter(slices.into_iter().map(Part::TimeSlice)));
+        let Some(mut parts) = parts.map_or_else(|| plan.split_part(&part, page_count), |parts| Ok(Some(parts)))? else {
             tolerated = PageLimits { row_count: usize::MAX, byte_count: usize::MAX, ..limits };
             continue;
         };

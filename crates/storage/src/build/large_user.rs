@@ -187,7 +187,12 @@ impl UserRows<'_> {
         match &self.rows {
             RowSet::Sorted(rows) => {
                 let first_index = self.count_bounds_up_to(&container, rows.start, bounds)?;
-                let last_index = self.count_bounds_up_to(&container, rows.end - 1, bounds)?;
+                let is_after_bounds = first_index == bounds.len();
+                let last_index = if is_after_bounds {
+                    first_index
+                } else {
+                    self.count_bounds_up_to(&container, rows.end - 1, bounds)?
+                };
                 let (mut row_sets, mut start) = (vec![RowSet::Sorted(0..0); first_index], rows.start);
                 for index in first_index..last_index {
                     let (container, mut candidates) = (container.reopen(), start..rows.end);
@@ -282,6 +287,19 @@ impl<'a> TimeSlice<'a> {
             first.dropped_counts = self.dropped_counts.clone();
         }
         Ok(slices)
+    }
+
+    /// Returns a slice that has at most about `row_count` rows of each part, and a slice of the later rows. It reads one key
+    /// of each part where [`Self::split`] samples many, and returns nothing if that divides nothing. The parts must be of runs.
+    pub fn split_first_rows(&self, row_count: usize) -> Result<Option<Vec<Self>>> {
+        let read_bound =
+            |part: &UserRows| part.read_key(&part.source.open_container(), part.get_row(row_count), |_| true);
+        let mut least_bound = None;
+        for part in self.parts.iter().filter(|part| part.count_rows() > row_count) {
+            least_bound = least_bound.into_iter().chain([read_bound(part)?]).min();
+        }
+        let Some(bound) = least_bound else { return Ok(None) };
+        Ok(Some(self.split_at(vec![bound])?).filter(|slices| slices.iter().all(|slice| !slice.parts.is_empty())))
     }
 
     /// Returns `false` if several users share the hash. They cannot be divided, because their slices must not interleave.
