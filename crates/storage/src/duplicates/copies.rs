@@ -1,15 +1,17 @@
-//! Pairs the ties of two runs that have one identity.
+//! Pairs the ties of two lists of runs that have one identity.
 //!
-//! Ties are not sorted by identity, so they are joined on its hash. That takes 16 bytes of memory for each tie of one user and
-//! timestamp.
+//! Ties are not sorted by identity, so they are joined on its hash. Those of a large user are joined once for all runs that
+//! they span, in a bounded number of passes. A join for each pair of runs would take quadratic time.
 
 use std::cmp::Ordering;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use userseq_model::DeclaredKey;
+use userseq_model::{DeclaredKey, OwnedId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{Side, TieGroup, visit_ties};
+use super::{Side, Span, visit_ties};
 use crate::build::sort_by_spread_key;
 use crate::identity::{IdentityReader, RowIdentity};
 use crate::mask::Mask;
@@ -18,59 +20,94 @@ use crate::{Result, RunView};
 /// Rows with an `event_id` are searched one by one among this many times as many.
 const MIN_SEARCH_RATIO: usize = 32;
 
+/// A pass of a join keeps the hashes of at least this many spans, at 16 bytes for each row.
+const MIN_PASS_SPANS: usize = 2;
+/// The most passes of a join, each of which reads all ties of the second side.
+const MAX_PASS_COUNT: usize = 8;
+
 /// The (target row, other row) pairs of equal identity.
 pub(crate) type Matches = Vec<(usize, usize)>;
 
-/// Returns the rows of `target`, hidden or not, whose identity is also that of a visible row of one of `others`.
-pub(crate) fn find_copies(target: &RunView, others: &[RunView], key: &DeclaredKey) -> Result<Mask> {
-    probe_run(target, others, key).map(|(mask, _)| mask)
+/// A span, after the index of its run.
+type RunSpan = (usize, Span);
+
+/// Returns, for each of `targets`, its rows, hidden or not, whose identity is also that of a visible row of one of `others`.
+pub(crate) fn find_copies(targets: &[RunView], others: &[RunView], key: &DeclaredKey) -> Result<Vec<Mask>> {
+    probe_runs(targets, others, key).map(|(masks, _)| masks)
 }
 
-/// Like [`find_copies`]. The flag is `false` only if no further row of `target` is a tie of a visible row of `others`.
-pub(crate) fn probe_run(target: &RunView, others: &[RunView], key: &DeclaredKey) -> Result<(Mask, bool)> {
-    let (mut mask, mut tie_count) = (Mask::default(), 0);
-    for other in others {
-        let hide_rows = |side: Side, _: Side, matches: &mut Matches| {
-            mask.hide_rows(side.block.index(), side.section, matches.iter().map(|&(row, _)| row));
-            Ok(())
-        };
-        tie_count += visit_copies(target, other, key, |_, _| true, hide_rows)?;
-    }
-    let has_other_ties = tie_count > mask.hidden_count();
-    Ok((mask, has_other_ties))
+/// Like [`find_copies`]. The flag is `false` only if no further row of `targets` is a tie of a visible row of `others`.
+pub(crate) fn probe_runs(targets: &[RunView], others: &[RunView], key: &DeclaredKey) -> Result<(Vec<Mask>, bool)> {
+    let mut masks = vec![Mask::default(); targets.len()];
+    let hide_rows = |[index, _]: [usize; 2], side: Side, _: Side, matches: &mut Matches| {
+        masks[index].hide_rows(side.block.index(), side.section, matches.iter().map(|&(row, _)| row));
+        Ok(())
+    };
+    let tie_count = visit_copies(targets, others, key, |_, _| true, hide_rows)?;
+    let has_other_ties = tie_count > masks.iter().map(Mask::hidden_count).sum();
+    Ok((masks, has_other_ties))
 }
 
-/// Calls `visit` with a section of `target`, one of `other`, and those of their rows that have one identity and are visible in
-/// `other`. It skips the sections that fail `is_relevant`. Returns the number of ties that it compared in `target`.
+/// Calls `visit` with the indexes of one of `targets` and one of `others`, a section of each, and those of their rows that have
+/// one identity and are visible in the second. It may skip the sections that fail `is_relevant`. Returns the number of ties that
+/// it compared in `targets`.
 pub(crate) fn visit_copies(
-    target: &RunView,
-    other: &RunView,
+    targets: &[RunView],
+    others: &[RunView],
     key: &DeclaredKey,
     is_relevant: impl Fn(Side, Side) -> bool,
-    mut visit: impl FnMut(Side, Side, &mut Matches) -> Result<()>,
+    mut visit: impl FnMut([usize; 2], Side, Side, &mut Matches) -> Result<()>,
 ) -> Result<usize> {
-    let mut visit_visible = |side: Side, other_side: Side, matches: &mut Matches| {
+    let mut visit_visible = |indexes: [usize; 2], side: Side, other_side: Side, matches: &mut Matches| {
         if let Some(hidden) = other_side.get_hidden_rows() {
             matches.retain(|&(_, other_row)| hidden.get_raw(other_row) == 0);
         }
-        if matches.is_empty() { Ok(()) } else { visit(side, other_side, matches) }
+        if matches.is_empty() { Ok(()) } else { visit(indexes, side, other_side, matches) }
     };
     let (mut join, mut tie_count) = (Join::default(), 0);
-    let groups = visit_ties(target, other, is_relevant, |side, other_side, ties| {
-        let readers = [side, other_side].map(|side| IdentityReader::new(side.section, key));
-        let mut matches = Matches::new();
-        for rows in ties {
-            tie_count += rows[0].len();
-            if !(key.is_empty() && search_event_ids([side, other_side], rows, &mut matches)?) {
-                join.match_rows(&readers, rows, &mut matches)?;
+    let (mut groups, mut group_keys) = (BTreeMap::<_, [BTreeSet<RunSpan>; 2]>::new(), BTreeMap::new());
+    for (index, target) in targets.iter().enumerate() {
+        for (other_index, other) in others.iter().enumerate() {
+            let divided_ties = visit_ties(target, other, &is_relevant, |side, other_side, ties| {
+                let readers = [side, other_side].map(|side| IdentityReader::new(side.section, key));
+                let mut matches = Matches::new();
+                for rows in ties {
+                    tie_count += rows[0].len();
+                    if !(key.is_empty() && search_event_ids([side, other_side], rows, &mut matches)?) {
+                        join.match_rows(&readers, rows, &mut matches)?;
+                    }
+                }
+                visit_visible([index, other_index], side, other_side, &mut matches)
+            })?;
+            for [spans, other_spans] in divided_ties {
+                let span = *spans.first().expect("a group has a span on each side");
+                if let Entry::Vacant(entry) = group_keys.entry((index, span)) {
+                    entry.insert(span.read(target, |side| read_group_key(side, span.first_row))?);
+                }
+                let group = groups.entry(group_keys[&(index, span)].clone()).or_default();
+                group[0].extend(spans.into_iter().map(|span| (index, span)));
+                group[1].extend(other_spans.into_iter().map(|span| (other_index, span)));
             }
         }
-        visit_visible(side, other_side, &mut matches)
-    })?;
-    for group in groups {
-        tie_count += join.match_group([target, other], key, &group, &mut visit_visible)?;
+    }
+    for [spans, other_spans] in groups.into_values() {
+        let spans = Vec::from_iter(spans);
+        for pass_spans in spans.chunks(spans.len().div_ceil(MAX_PASS_COUNT).max(MIN_PASS_SPANS)) {
+            join.match_spans([targets, others], key, pass_spans, &other_spans, &mut visit_visible)?;
+        }
+        tie_count += count_rows(&spans);
     }
     Ok(tie_count)
+}
+
+fn count_rows(spans: &[RunSpan]) -> usize {
+    spans.iter().map(|(_, span)| span.row_count).sum()
+}
+
+/// Returns the user, the event type and the timestamp of `row`, whose block has one user.
+fn read_group_key(Side { block, section, .. }: Side, row: usize) -> Result<(OwnedId, String, i64)> {
+    let event_type = section.run().event_types()[section.type_code() as usize].clone();
+    Ok((block.user_ids()?.get(0).into(), event_type, section.timestamps()?.get(row)))
 }
 
 /// If one side has far fewer `rows`, and each has an `event_id`, appends their matches by binary search and returns `true`.
@@ -138,39 +175,43 @@ impl Join {
         Ok(())
     }
 
-    /// Joins ties that span several blocks, reading each identity once. Returns the number of ties in the first view.
-    fn match_group(
+    /// Joins ties that span several blocks, reading each identity once.
+    fn match_spans(
         &mut self,
-        [view, other_view]: [&RunView; 2],
+        [views, other_views]: [&[RunView]; 2],
         key: &DeclaredKey,
-        [spans, other_spans]: &TieGroup,
-        visit: &mut impl FnMut(Side, Side, &mut Matches) -> Result<()>,
-    ) -> Result<usize> {
-        let (spans, mut offsets) = (Vec::from_iter(spans), Vec::new());
-        self.sides[0] = Vec::with_capacity(spans.iter().map(|span| span.get_rows().len()).sum());
-        for span in &spans {
+        spans: &[RunSpan],
+        other_spans: &BTreeSet<RunSpan>,
+        visit: &mut impl FnMut([usize; 2], Side, Side, &mut Matches) -> Result<()>,
+    ) -> Result<()> {
+        let mut offsets = Vec::new();
+        self.sides[0].clear();
+        self.sides[0].reserve_exact(count_rows(spans));
+        for &(run_index, span) in spans {
             offsets.push(self.sides[0].len());
-            span.read(view, |side| {
+            span.read(&views[run_index], |side| {
                 append_hashes(&IdentityReader::new(side.section, key), span.get_rows(), &mut self.sides[0])
             })?;
         }
         self.sides[0].sort_unstable_by_key(|row| row.high_bits);
-        for other_span in other_spans {
-            other_span.read(other_view, |other_side| {
+        for &(other_run_index, other_span) in other_spans {
+            other_span.read(&other_views[other_run_index], |other_side| {
                 let (other_rows, mut matches) = (other_span.get_rows(), vec![Matches::new(); spans.len()]);
                 self.sides[1].clear();
                 append_hashes(&IdentityReader::new(other_side.section, key), other_rows.clone(), &mut self.sides[1])?;
                 sort_by_spread_key(&mut self.sides[1], &mut self.scratch, |row| row.high_bits);
                 self.visit_pairs(|index, other_index| {
                     let span_index = offsets.partition_point(|&offset| offset <= index) - 1;
-                    let row = spans[span_index].get_rows().start + index - offsets[span_index];
+                    let row = spans[span_index].1.first_row + index - offsets[span_index];
                     matches[span_index].push((row, other_rows.start + other_index));
                 });
                 let mut pairs = spans.iter().zip(&mut matches).filter(|(_, matches)| !matches.is_empty());
-                pairs.try_for_each(|(span, matches)| span.read(view, |side| visit(side, other_side, matches)))
+                pairs.try_for_each(|(&(run_index, span), matches)| {
+                    span.read(&views[run_index], |side| visit([run_index, other_run_index], side, other_side, matches))
+                })
             })?;
         }
-        Ok(self.sides[0].len())
+        Ok(())
     }
 
     /// Calls `visit` with the indexes of the rows that have equal hashes. Both sides must be sorted.

@@ -7,26 +7,24 @@ use crate::identity::RowReader;
 use crate::mask::Mask;
 use crate::{Result, RunView};
 
-/// Like [`find_copies`](super::find_copies), for a run of live rows. It adds them to `counts`, and compares their values until
+/// Like [`find_copies`](super::find_copies), for runs of live rows. It adds them to `counts`, and compares their values until
 /// that has `max_compared_count` compared rows.
 pub(crate) fn find_live_duplicates(
-    target: &RunView,
+    targets: &[RunView],
     stored_views: &[RunView],
     key: &DeclaredKey,
     max_compared_count: u64,
     counts: &mut LiveDuplicates,
-) -> Result<Mask> {
-    let mut mask = Mask::default();
-    for view in stored_views {
-        let count_matches = |live: Side, stored: Side, matches: &mut Matches| {
-            mask.hide_rows(live.block.index(), live.section, matches.iter().map(|&(row, _)| row));
-            let mut sample = matches.iter().take(max_compared_count.saturating_sub(counts.compared_count) as usize);
-            sample.try_for_each(|&(row, stored_row)| compare_values((live, row), (stored, stored_row), counts))
-        };
-        visit_copies(target, view, key, |_, _| true, count_matches)?;
-    }
-    counts.row_count += mask.hidden_count() as u64;
-    Ok(mask)
+) -> Result<Vec<Mask>> {
+    let mut masks = vec![Mask::default(); targets.len()];
+    let count_matches = |[index, _]: [usize; 2], live: Side, stored: Side, matches: &mut Matches| {
+        masks[index].hide_rows(live.block.index(), live.section, matches.iter().map(|&(row, _)| row));
+        let mut sample = matches.iter().take(max_compared_count.saturating_sub(counts.compared_count) as usize);
+        sample.try_for_each(|&(row, stored_row)| compare_values((live, row), (stored, stored_row), counts))
+    };
+    visit_copies(targets, stored_views, key, |_, _| true, count_matches)?;
+    counts.row_count += masks.iter().map(|mask| mask.hidden_count() as u64).sum::<u64>();
+    Ok(masks)
 }
 
 /// A null in the live row is no correction, because a load may have added values to the event.

@@ -22,7 +22,7 @@ use userseq_model::{HashRange, OwnedId};
 
 pub use self::combined_rows::FileColumns;
 pub(crate) use self::combined_rows::RowCombiner;
-pub(crate) use self::copies::{Matches, find_copies, probe_run, visit_copies};
+pub(crate) use self::copies::{Matches, find_copies, probe_runs, visit_copies};
 pub(crate) use self::corrections::find_live_duplicates;
 use self::entries::{Entries, Ties, append_ties};
 pub(crate) use self::filter::RecentFilters;

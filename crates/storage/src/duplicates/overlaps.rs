@@ -22,14 +22,32 @@ fn get_kind(identity: RowIdentity) -> Kinds {
     }
 }
 
-/// Counts the rows of `target` that have no copy in `stored_views`, and are ties of a visible row of `remaining_views`. Two
+/// Counts the rows of `targets` that have no copy in `stored_views`, and are ties of a visible row of `remaining_views`. Two
 /// ties that both have a key, or both have only an `event_id`, are known to be distinct and do not count.
 pub(crate) fn count_overlaps(
-    target: &RunView,
+    targets: &[RunView],
     remaining_views: &[RunView],
     stored_views: &[RunView],
     key: &DeclaredKey,
 ) -> Result<Overlaps> {
+    let (mut tied_views, mut masks, mut overlaps) = (Vec::new(), Vec::new(), Overlaps::default());
+    for target in targets {
+        let mask = find_ambiguous_ties(target, remaining_views, key)?;
+        if mask.hidden_count() > 0 {
+            tied_views.push(target.clone());
+            masks.push(mask);
+        }
+    }
+    for ((view, mut mask), copies) in tied_views.iter().zip(masks).zip(find_copies(&tied_views, stored_views, key)?) {
+        mask.subtract(&copies);
+        let example = mask.find_first_row().map(|address| read_position(view, address)).transpose()?;
+        overlaps.add(Overlaps { row_count: mask.hidden_count() as u64, example });
+    }
+    Ok(overlaps)
+}
+
+/// Returns the rows of `target` that are ties of a visible row of `remaining_views`, and not known to be distinct from it.
+fn find_ambiguous_ties(target: &RunView, remaining_views: &[RunView], key: &DeclaredKey) -> Result<Mask> {
     let mut overlaps = Mask::default();
     for other in remaining_views {
         let mark_ties = |side: Side, other_side: Side, ties: &[[Range<usize>; 2]]| {
@@ -47,11 +65,7 @@ pub(crate) fn count_overlaps(
             }
         }
     }
-    if overlaps.hidden_count() > 0 {
-        overlaps.subtract(&find_copies(target, stored_views, key)?);
-    }
-    let example = overlaps.find_first_row().map(|address| read_position(target, address)).transpose()?;
-    Ok(Overlaps { row_count: overlaps.hidden_count() as u64, example })
+    Ok(overlaps)
 }
 
 /// Returns the kinds of those of `rows` that are visible.

@@ -190,46 +190,45 @@ impl KeptColumns {
         views: &[RunView],
         ambiguous_rows: &mut AmbiguousRows,
     ) -> Result<()> {
-        let hide_deleted_rows = |view: &RunView| Ok(view.hide_rows(find_copies(view, deleted_events, key)?));
-        let views = views.iter().filter(|view| self.may_keep_values(view, key)).map(hide_deleted_rows);
-        let (views, columns) = (views.collect::<Result<Vec<_>>>()?, &self.columns);
-        let mut writer = CombinedWriter::new(store, key);
-        for (run_index, (own_view, combined_rows)) in layer.iter_latest_views().zip(&mut self.combined_rows).enumerate()
-        {
-            for view in &views {
-                let mut row_bytes = None;
-                let is_relevant = |loaded: Side, stored: Side| {
-                    RowCombiner { loaded, stored, columns, key }.iter_kept_columns().next().is_some()
+        let views = Vec::from_iter(views.iter().filter(|view| self.may_keep_values(view, key)).cloned());
+        let deleted_rows = find_copies(&views, deleted_events, key)?;
+        let views = Vec::from_iter(views.iter().zip(deleted_rows).map(|(view, mask)| view.hide_rows(mask)));
+        let (own_views, columns) = (Vec::from_iter(layer.iter_latest_views()), &self.columns);
+        let (mut writer, mut last_sources) = (CombinedWriter::new(store, key), None);
+        let is_relevant = |loaded: Side, stored: Side| {
+            RowCombiner { loaded, stored, columns, key }.iter_kept_columns().next().is_some()
+        };
+        let combine_matches =
+            |indexes @ [run_index, view_index]: [usize; 2], loaded: Side, stored: Side, matches: &mut Matches| {
+                let (own_view, combined_rows) = (&own_views[run_index], &mut self.combined_rows[run_index]);
+                let combiner = RowCombiner { loaded, stored, columns, key };
+                let (block_index, type_code) = (loaded.block.index(), loaded.section.type_code());
+                let get_address = |row| (run_index, block_index, type_code, row);
+                let row_bytes = match last_sources {
+                    Some((last_indexes, row_bytes)) if last_indexes == indexes => row_bytes,
+                    _ => last_sources.insert((indexes, writer.add_sources([&views[view_index], own_view])?)).1,
                 };
-                let combine_matches = |loaded: Side, stored: Side, matches: &mut Matches| {
-                    let combiner = RowCombiner { loaded, stored, columns, key };
-                    let (block_index, type_code) = (loaded.block.index(), loaded.section.type_code());
-                    let get_address = |row| (run_index, block_index, type_code, row);
-                    let row_bytes =
-                        *row_bytes.insert(row_bytes.map_or_else(|| writer.add_sources([view, &own_view]), Ok)?);
-                    matches.sort();
-                    combiner.retain_changed_rows(matches)?;
-                    let is_ambiguous = |pair: &mut (usize, usize)| ambiguous_rows.contains_key(&get_address(pair.0));
-                    for pair in Vec::from_iter(matches.extract_if(.., is_ambiguous)) {
-                        combined_rows.hide_rows(block_index, loaded.section, [pair.0].into_iter());
-                        choose_event(combiner, pair, ambiguous_rows.entry(get_address(pair.0)).or_default())?;
+                matches.sort();
+                combiner.retain_changed_rows(matches)?;
+                let is_ambiguous = |pair: &mut (usize, usize)| ambiguous_rows.contains_key(&get_address(pair.0));
+                for pair in Vec::from_iter(matches.extract_if(.., is_ambiguous)) {
+                    combined_rows.hide_rows(block_index, loaded.section, [pair.0].into_iter());
+                    choose_event(combiner, pair, ambiguous_rows.entry(get_address(pair.0)).or_default())?;
+                }
+                let bitmap = combined_rows.find_bitmap(&own_view.run, block_index, type_code);
+                for pairs in matches.chunk_by(|left, right| left.0 == right.0) {
+                    if pairs.len() > 1 || bitmap.is_some_and(|bitmap| bitmap.get_raw(pairs[0].0) != 0) {
+                        ambiguous_rows.insert(get_address(pairs[0].0), None);
                     }
-                    let bitmap = combined_rows.find_bitmap(&own_view.run, block_index, type_code);
-                    for pairs in matches.chunk_by(|left, right| left.0 == right.0) {
-                        if pairs.len() > 1 || bitmap.is_some_and(|bitmap| bitmap.get_raw(pairs[0].0) != 0) {
-                            ambiguous_rows.insert(get_address(pairs[0].0), None);
-                        }
-                    }
-                    combined_rows.hide_rows(block_index, loaded.section, matches.iter().map(|&(row, _)| row));
-                    let batch_len = (writer.get_max_bytes() / row_bytes).clamp(1, SLICE_ROWS);
-                    combiner
-                        .group_by_columns(matches)?
-                        .flat_map(|group| group.chunks(batch_len))
-                        .try_for_each(|pairs| writer.add_batch(combiner.create_batch(pairs)?, row_bytes))
-                };
-                visit_copies(&own_view, view, key, is_relevant, combine_matches)?;
-            }
-        }
+                }
+                combined_rows.hide_rows(block_index, loaded.section, matches.iter().map(|&(row, _)| row));
+                let batch_len = (writer.get_max_bytes() / row_bytes).clamp(1, SLICE_ROWS);
+                combiner
+                    .group_by_columns(matches)?
+                    .flat_map(|group| group.chunks(batch_len))
+                    .try_for_each(|pairs| writer.add_batch(combiner.create_batch(pairs)?, row_bytes))
+            };
+        visit_copies(&own_views, &views, key, is_relevant, combine_matches)?;
         for (_, batch) in ambiguous_rows.values_mut().filter_map(Option::take) {
             writer.add_batch(batch, 0)?;
         }

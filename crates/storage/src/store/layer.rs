@@ -187,7 +187,12 @@ impl Layer {
 
     /// Returns, for each of [`Self::list_all_runs`], its rows whose identity is also in `others`.
     pub fn find_copies(&self, others: &[RunView], key: &DeclaredKey) -> Result<Vec<Mask>> {
-        self.list_all_runs().iter().map(|run| find_copies(&run.get_view(Sequence::ZERO), others, key)).collect()
+        find_copies(&self.list_initial_views(), others, key)
+    }
+
+    /// Returns [`Self::list_all_runs`] without the masks of any commit.
+    pub fn list_initial_views(&self) -> Vec<RunView> {
+        self.list_all_runs().iter().map(|run| run.get_view(Sequence::ZERO)).collect()
     }
 
     /// Hides the rows of `masks`, one for each of [`Self::list_all_runs`], from `sequence` on, which must not precede

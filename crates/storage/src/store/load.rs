@@ -12,7 +12,7 @@ use super::kept_columns::{Change, KeptColumns, LoadInput};
 use super::layer::{Layer, LayerRun};
 use super::state::{MissedCommit, State};
 use crate::build::BuildPlan;
-use crate::duplicates::{FileColumns, count_overlaps, probe_run};
+use crate::duplicates::{FileColumns, count_overlaps, probe_runs};
 use crate::latest_timestamp::find_latest_timestamp;
 use crate::mask::Mask;
 use crate::{MergeInput, Result, RunView, Slice, StorageError};
@@ -75,12 +75,8 @@ impl PreparedLoad {
             if self.replaced_rows.contains_key(&layer.id) {
                 continue;
             }
-            let mut masks = Vec::new();
-            for run in layer.list_all_runs() {
-                let (mask, has_other_ties) = probe_run(&run.get_view(Sequence::ZERO), &views, &self.key)?;
-                masks.push(mask);
-                self.tied_layer_ids.extend(has_other_ties.then_some(layer.id));
-            }
+            let (masks, has_other_ties) = probe_runs(&layer.list_initial_views(), &views, &self.key)?;
+            self.tied_layer_ids.extend(has_other_ties.then_some(layer.id));
             if !self.deleted_events.is_empty() {
                 self.deleted_rows.insert(layer.id, layer.find_copies(&self.deleted_events, &self.key)?);
             }
@@ -196,11 +192,7 @@ impl Store {
             }
         }
         let remaining_views = Vec::from_iter(layers.iter().flat_map(Layer::iter_latest_views));
-        let mut overlaps = Overlaps::default();
-        for view in load.layer.iter_latest_views() {
-            overlaps.add(count_overlaps(&view, &remaining_views, &stored_views, &load.key)?);
-        }
-        Ok(overlaps)
+        count_overlaps(&load.list_views(), &remaining_views, &stored_views, &load.key)
     }
 
     /// Gives the properties of `load`, prepared by this store, their indexes in `schema`. It reads only the footers of the
