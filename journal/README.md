@@ -24,6 +24,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [The CPU of loads, merges and live batches](load-speed.md)
 - [CPU cost of loading and applying events](write-path.md)
 - [Replacing a time range](replacing-a-range.md)
+- [Keeping the columns that a load's file lacks](kept-columns.md)
 - [The log of live batches](live-log.md)
 - [The identity of rows without an id](event-identity.md)
 - [Services below HTTP](service-layer.md)
