@@ -1,4 +1,4 @@
-"""Measure what bots, ten times the data and a day of live events cost queries, on one node with generated data.
+"""Measure what bots and ten times the data cost queries, on one node with generated data.
 
 Each line gives the total CPU and wall time of the queries, then each query's CPU time in the order of the file.
 """
@@ -14,13 +14,6 @@ from pathlib import Path
 from local_cluster import DATASET, Cluster, create_parser, run_cluster
 from measure_queries import measure_query
 
-# A day of the live feed at its peak rate, relative to the history.
-DELTA_SHARE = 0.108
-SECONDS_PER_DAY = 86_400
-# Queries make layers merge, so the analyst mix runs during the ingest and for the longest flush interval after it.
-MIX_RATE = 4
-MIX_SECONDS = 70
-
 
 @contextmanager
 def load_cluster(arguments: argparse.Namespace, event_count: int, *data_options: str) -> Iterator[Cluster]:
@@ -29,8 +22,7 @@ def load_cluster(arguments: argparse.Namespace, event_count: int, *data_options:
     try:
         thread_count = len(os.sched_getaffinity(0))
         with run_cluster(arguments.binary, directory, arguments.port, thread_count, node_count=1) as cluster:
-            live_rate = max(1, round(event_count * DELTA_SHARE / SECONDS_PER_DAY))
-            options = [f"--dataset={DATASET}", f"--events={event_count}", f"--live-rate={live_rate}", *data_options]
+            options = [f"--dataset={DATASET}", f"--events={event_count}", *data_options]
             cluster.run_command("bench", "load", *options)
             yield cluster
     finally:
@@ -63,12 +55,6 @@ def main() -> None:
         print_costs("without bots", cluster, arguments)
     with load_cluster(arguments, event_count) as cluster:
         print_costs("with bots", cluster, arguments)
-        options = [f"--dataset={DATASET}", "--no-verify", "--feed-formats=arrow", f"--rate={MIX_RATE}"]
-        cluster.run_command("bench", "ingest", *options, f"--ingest-events={int(event_count * DELTA_SHARE)}")
-        cluster.run_command("bench", "mix", *options, f"--queries={MIX_RATE * MIX_SECONDS}")
-        print_costs("with a day of delta", cluster, arguments)
-        cluster.run_command("dataset", "compact", DATASET)
-        print_costs("the same, compacted", cluster, arguments)
 
 
 if __name__ == "__main__":

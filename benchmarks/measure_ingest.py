@@ -13,9 +13,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from local_cluster import DATASET, Cluster, Record, create_parser, run_cluster, sample_in_background, wait_until
-from measure_costs import DELTA_SHARE, SECONDS_PER_DAY
 from reports import format_percentiles, run_bench
 
+# A day of the live feed at its peak rate, relative to the history.
+DELTA_SHARE = 0.108
+SECONDS_PER_DAY = 86_400
 NODE_COUNT = 3
 # The disk counts as freed once the files exceed the size of the events in a base by less than this factor.
 FREED_SIZE_RATIO = 1.05

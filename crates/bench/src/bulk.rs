@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use userseq_client::Client;
 use userseq_client::wire::DatasetDefinition;
@@ -26,7 +26,7 @@ pub async fn load_history(
     definition.identity.key = Some(generator.key());
     client.put_dataset(dataset, &definition).await?;
     let (part_count, generator) = (generator.history_part_count(), Arc::clone(generator));
-    load_parts(client, dataset, part_count, move |index| generator.generate_history_part(index), progress).await
+    load_parts(client, dataset, part_count, move |index| generator.generate_history_batches(index), progress).await
 }
 
 /// Loads the nightly file of `event_count` events.
@@ -38,7 +38,7 @@ pub async fn load_nightly_file(
     progress: &ProgressBar,
 ) -> Result<LoadReport> {
     let (part_count, generator) = (generator.nightly_part_count(event_count), Arc::clone(generator));
-    let generate_part = move |index| generator.generate_nightly_part(event_count, index);
+    let generate_part = move |index| vec![generator.generate_nightly_part(event_count, index)];
     load_parts(client, dataset, part_count, generate_part, progress).await
 }
 
@@ -46,7 +46,7 @@ async fn load_parts(
     client: &Client,
     dataset: &str,
     part_count: usize,
-    generate_part: impl Fn(usize) -> EventBatch + Clone + Send + 'static,
+    generate_part: impl Fn(usize) -> Vec<EventBatch> + Clone + Send + 'static,
     progress: &ProgressBar,
 ) -> Result<LoadReport> {
     start_phase(progress, "Loading", part_count as u64);
@@ -56,12 +56,13 @@ async fn load_parts(
     let groups = stream::iter(0..part_count)
         .map(|index| {
             let generate_part = generate_part.clone();
-            tokio::task::spawn_blocking(move || vec![generate_part(index)])
+            tokio::task::spawn_blocking(move || generate_part(index))
         })
         .buffered(concurrency)
-        .map(|group| group.map_err(BenchError::from));
-    let staged_part =
-        loader.stage_part(0, userseq_loader::draw_attempt(None), groups, concurrency, |_| progress.inc(1)).await?;
+        .inspect(|_| progress.inc(1))
+        .map_ok(|batches| stream::iter(batches).map(|batch| Ok::<_, BenchError>(vec![batch])))
+        .try_flatten();
+    let staged_part = loader.stage_part(0, userseq_loader::draw_attempt(None), groups, concurrency, |_| {}).await?;
     loader.finish_part(0, &staged_part).await?;
     let staging_seconds = start_time.elapsed().as_secs_f64();
     progress.set_prefix("Committing");

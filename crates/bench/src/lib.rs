@@ -27,7 +27,7 @@ pub use dataset::{BenchDataset, Target};
 pub use feed::BodyEncoding;
 pub use feed_record::FeedShard;
 pub use feed_report::FeedReport;
-pub use mix::{Mix, MixKind, MixQuery};
+pub use mix::{Mix, MixKind, MixQuery, RangeEnd};
 pub use report::{LoadReport, Percentiles, QueryReport, Report, Verification};
 pub use verify::{Evidence, PartialCheck, Verifier, verify_evidence};
 pub use workload::{RunOptions, Workload};

@@ -17,7 +17,7 @@ use crate::dataset::{Extent, create_expiry_filter};
 use crate::feed::{BodyEncoding, Feed, FeedSender};
 use crate::feed_record::{BatchRange, FeedShard};
 use crate::feed_report::FeedMeasurement;
-use crate::mix::{Mix, MixKind, MixQuery};
+use crate::mix::{Mix, MixKind, MixQuery, RangeEnd};
 use crate::queries::{Answer, QueryLog, run_queries, schedule_randomly};
 use crate::timeline::format_timeline;
 use crate::verify::Evidence;
@@ -60,6 +60,11 @@ pub enum Workload {
         /// The number of batches in flight.
         concurrency: usize,
     },
+    /// What is missing of the first day of the live feed, as fast as the cluster acknowledges it, and no query.
+    Evening {
+        /// The number of batches in flight.
+        concurrency: usize,
+    },
     /// A nightly load, an optional expiry, then the base swap.
     Nightly {
         /// The number of events in the file.
@@ -76,6 +81,8 @@ pub struct RunOptions {
     pub seed: u64,
     /// Which queries are sent.
     pub mix: MixKind,
+    /// Where their ranges lie.
+    pub range_end: RangeEnd,
     /// The queries a second of the analyst mix; zero sends none.
     pub query_rate: f64,
     /// The events a second of the live feed, from all drivers together; zero sends none.
@@ -117,11 +124,14 @@ impl BenchDataset {
         progress: &ProgressBar,
     ) -> Result<(Report, Evidence)> {
         let shard = if let Workload::TimedMix { shard, .. } = *workload { shard } else { FeedShard::WHOLE };
+        let earlier_extent = self.get_committed_extent().await;
+        let feed_time = self.generator.get_feed_time(earlier_extent.get_next_batch_index());
+        let mix = Mix::new(options.mix, options.seed, &self.generator, options.is_cache_allowed)?;
         let run = Run {
             dataset: self,
             options,
-            mix: Mix::new(options.mix, options.seed, &self.generator, options.is_cache_allowed)?,
-            earlier_extent: self.get_committed_extent().await,
+            mix: mix.with_range_end(options.range_end, feed_time),
+            earlier_extent,
             shard,
             start_time: self.get_start_instant()?,
             end_time: watch::Sender::new(None),
@@ -219,6 +229,13 @@ impl Run<'_> {
             Workload::Ingest { ref formats, event_count, concurrency } => {
                 let feeds = self.ingest_formats(formats, event_count, concurrency, progress);
                 try_join!(self.run_background_queries(), self.finish_after(feeds), async { Ok(None) })?
+            }
+            Workload::Evening { concurrency } => {
+                let sent_count = self.earlier_extent.get_next_batch_index();
+                let batch_count = self.dataset.generator.day_batch_count().saturating_sub(sent_count);
+                let event_count = batch_count * self.dataset.get_config().live_batch_size as u64;
+                let formats = Vec::from_iter((batch_count > 0).then_some(self.options.live_encoding.format));
+                (QueryLog::default(), self.ingest_formats(&formats, event_count, concurrency, progress).await?, None)
             }
             Workload::Nightly { event_count, has_expiry } => {
                 let load = self

@@ -1,7 +1,7 @@
 //! What users do: a Markov chain over event types, with preferences per user and a click rate per campaign.
 //!
 //! The chain's stationary shares are about 80% impressions, 17.5% page views, 2.2% clicks and 0.3% purchases.
-//! In the wide shape, clicks and purchases are ten times rarer.
+//! In the wide shape, clicks, and by default purchases, are ten times rarer.
 
 use userseq_model::DECIMAL_SCALE;
 
@@ -66,6 +66,7 @@ pub(crate) struct Profile {
 pub(crate) struct Behavior {
     seed: u64,
     shape: Shape,
+    purchase_rate: Option<f64>,
     targeting_slots: Zipf,
     campaigns: Zipf,
     pages: Zipf,
@@ -77,6 +78,7 @@ impl Behavior {
         Self {
             seed: config.seed,
             shape: config.shape,
+            purchase_rate: config.purchase_rate,
             targeting_slots: Zipf::new(WIDE_TARGETING_CAMPAIGN_COUNT),
             campaigns: Zipf::new(config.campaign_count),
             pages: Zipf::new(config.page_count),
@@ -88,7 +90,8 @@ impl Behavior {
         let mut random = Random::new(self.seed, StreamKind::Profile, user.0);
         let affinity = random.draw_fraction();
         let response_factor = if self.shape == Shape::Wide { WIDE_RESPONSE_FACTOR } else { 1.0 };
-        let buyer_purchase_rate = MEAN_PURCHASE_RATE / BUYER_SHARE * response_factor;
+        let buyer_purchase_rate =
+            self.purchase_rate.map_or(MEAN_PURCHASE_RATE / BUYER_SHARE * response_factor, |rate| rate / BUYER_SHARE);
         Profile {
             home_device: [0, 0, 0, 1, 1, 2][random.draw_below(6) as usize],
             // The mean of three times the square of a uniform fraction is 1.

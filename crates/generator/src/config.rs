@@ -84,6 +84,8 @@ pub struct Config {
     pub campaign_count: u32,
     /// The number of page URLs, which are Zipf-distributed.
     pub page_count: u32,
+    /// The mean chance that a purchase follows a page view; by default 0.017, and 0.0017 in the wide shape.
+    pub purchase_rate: Option<f64>,
     /// The number of bots. A tenth of the first one's events are purchases; the second has thousands per timestamp.
     pub bot_count: u32,
     /// The history events of each bot; by default 1/300 of `event_count`, and at most 10 million.
@@ -116,6 +118,7 @@ impl Default for Config {
             event_type_count: 4,
             campaign_count: 5_000,
             page_count: 10_000,
+            purchase_rate: None,
             bot_count: 10,
             bot_event_count: None,
             id_style: IdStyle::Integer,
@@ -167,6 +170,7 @@ impl Config {
             (self.event_type_count >= 4, "event_type_count must be at least 4"),
             (self.campaign_count > 0, "campaign_count must be at least 1"),
             (self.page_count > 0, "page_count must be at least 1"),
+            (self.purchase_rate.is_none_or(|rate| (0.0..=0.2).contains(&rate)), "purchase_rate must be from 0 to 0.2"),
             (bot_event_total < self.event_count, "bot_count times bot_event_count must be less than event_count"),
             (
                 (1..=MICROS_PER_DAY).contains(&self.timestamp_resolution),

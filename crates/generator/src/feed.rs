@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use userseq_model::{EventBatch, MICROS_PER_DAY, MICROS_PER_SECOND};
+use userseq_model::{EventBatch, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp};
 
 use crate::batch::GeneratedEvent;
 use crate::behavior::DEVICES;
@@ -43,6 +43,22 @@ impl Generator {
     /// A duplicate is an exact copy of an event of this batch or an earlier one.
     pub fn generate_live_batch(&self, batch_index: u64) -> EventBatch {
         self.build_batch(&Vec::from_iter(self.iter_live_events(batch_index, &|_| true)))
+    }
+
+    /// Returns the event time at which live batch `batch_index` begins.
+    pub fn get_feed_time(&self, batch_index: u64) -> Timestamp {
+        self.get_position_time(batch_index * self.config.live_batch_size as u64)
+    }
+
+    fn get_position_time(&self, position: u64) -> Timestamp {
+        let elapsed = u128::from(position) * MICROS_PER_SECOND as u128 / u128::from(self.config.live_rate);
+        self.config.get_end() + elapsed as i64
+    }
+
+    /// Returns the number of batches in the first day of the live feed.
+    pub fn day_batch_count(&self) -> u64 {
+        (self.config.live_rate * (MICROS_PER_DAY / MICROS_PER_SECOND) as u64)
+            .div_ceil(self.config.live_batch_size as u64)
     }
 
     fn iter_live_events(&self, batch_index: u64, filter: UserFilter) -> impl Iterator<Item = GeneratedEvent> {
@@ -126,12 +142,11 @@ impl Generator {
         let random = &mut Random::new(self.config.seed, stream_kind, position);
         let user = Some(self.population.draw_user(random)).filter(|user| filter(*user))?;
         let profile = self.behavior.get_profile(user);
-        let elapsed = (u128::from(position) * MICROS_PER_SECOND as u128 / u128::from(self.config.live_rate)) as i64;
         let lateness =
             if random.draw_boolean(self.config.late_share) { random.draw_below(MAX_LATENESS as u64) } else { 0 };
         Some(GeneratedEvent {
             user,
-            timestamp: self.config.get_end() + elapsed - lateness as i64,
+            timestamp: self.get_position_time(position) - lateness as i64,
             event_number: self.ids.get_live_number(position, matches!(stream_kind, StreamKind::NightlyOnly)),
             action: self.behavior.draw_independent_action(&profile, random),
             device: self.behavior.draw_device(&profile, random),

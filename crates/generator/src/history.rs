@@ -17,6 +17,7 @@ const MAX_GAP: f64 = 120.0 * MICROS_PER_SECOND as f64;
 const REGULAR_USER_SHARE: f64 = 0.4;
 /// The events of bot 1 that share each timestamp, if it has ten times as many.
 const BOT_TIE_EVENT_COUNT: u64 = 4_000;
+const MAX_BATCH_EVENT_COUNT: usize = PART_EVENT_COUNT as usize * 5 / 4;
 
 impl Generator {
     /// Returns the number of parts of the history. Each has about a million events.
@@ -26,6 +27,17 @@ impl Generator {
 
     /// Generates part `part_index` of the history: whole people, or a time slice of one bot.
     pub fn generate_history_part(&self, part_index: usize) -> EventBatch {
+        self.build_batch(&self.list_history_events(part_index))
+    }
+
+    /// Like [`Self::generate_history_part`], in batches of at most 1.25 million events. A part with a very active person
+    /// has more than that.
+    pub fn generate_history_batches(&self, part_index: usize) -> Vec<EventBatch> {
+        let events = self.list_history_events(part_index);
+        events.chunks(MAX_BATCH_EVENT_COUNT).map(|events| self.build_batch(events)).collect()
+    }
+
+    fn list_history_events(&self, part_index: usize) -> Vec<GeneratedEvent> {
         assert!(part_index < self.history_part_count(), "history part {part_index} does not exist");
         match (part_index as u64).checked_sub(self.count_person_shards()) {
             None => self.generate_people(part_index as u64),
@@ -64,11 +76,11 @@ impl Generator {
     }
 
     /// People are ranked by activity, so taking every n-th one balances the shards.
-    fn generate_people(&self, shard_index: u64) -> EventBatch {
+    fn generate_people(&self, shard_index: u64) -> Vec<GeneratedEvent> {
         let users = (shard_index..self.population.person_count).step_by(self.count_person_shards() as usize).map(User);
         let mut events = Vec::with_capacity(PART_EVENT_COUNT.min(self.config.event_count) as usize);
         users.for_each(|user| self.generate_person(user, &mut events));
-        self.build_batch(&events)
+        events
     }
 
     fn generate_person(&self, user: User, events: &mut Vec<GeneratedEvent>) {
@@ -116,7 +128,7 @@ impl Generator {
             + ((fraction * MICROS_PER_DAY as f64) as i64).min(MICROS_PER_DAY - 1)
     }
 
-    fn generate_bot_slice(&self, bot_number: u64, slice_index: u64) -> EventBatch {
+    fn generate_bot_slice(&self, bot_number: u64, slice_index: u64) -> Vec<GeneratedEvent> {
         let (user, event_count) = (User::from_bot_number(bot_number), self.population.bot_event_count);
         let first_index = self.population.get_event_indexes(user).start;
         let positions = slice_index * PART_EVENT_COUNT..event_count.min((slice_index + 1) * PART_EVENT_COUNT);
@@ -142,6 +154,6 @@ impl Generator {
             });
             action = self.behavior.draw_next_action(&profile, action, random);
         }
-        self.build_batch(&events)
+        events
     }
 }

@@ -45,6 +45,22 @@ fn history_has_the_exact_counts_in_every_id_style() {
 }
 
 #[test]
+fn a_very_active_person_is_divided_among_batches() {
+    let generator =
+        build_generator(1_400_000, Config { events_per_user: 1_400_000, bot_count: 0, ..Config::default() });
+    let lens = Vec::from_iter(generator.generate_history_batches(0).iter().map(EventBatch::len));
+    assert_eq!(lens, [1_250_000, 150_000]);
+}
+
+#[test]
+fn the_purchase_rate_applies_to_wide_logs() {
+    let config = Config { purchase_rate: Some(0.017), bot_count: 0, ..Config::from_shape(Shape::Wide) };
+    let events = collect_history(&build_generator(100_000, config));
+    let counts = count_by(&events, |event| event.event_type.as_str());
+    assert!((counts["page_view"] / 150..counts["page_view"] / 40).contains(&counts["purchase"]), "{counts:?}");
+}
+
+#[test]
 fn events_depend_only_on_the_seed() {
     let generate = |seed| {
         let generator = build_generator(2_000, Config { seed, ..Config::default() });

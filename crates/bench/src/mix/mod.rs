@@ -18,6 +18,7 @@ use userseq_model::{MICROS_PER_DAY, MICROS_PER_SECOND, Query, Schema, Timestamp,
 use crate::{BenchError, Result};
 
 const MICROS_PER_MINUTE: i64 = 60 * MICROS_PER_SECOND;
+const MICROS_PER_HOUR: i64 = 60 * MICROS_PER_MINUTE;
 const RANGE_DAY_COUNTS: RangeInclusive<i64> = 7..=30;
 
 /// The name of a shape, and the function that draws its fields other than the range.
@@ -54,6 +55,27 @@ impl MixKind {
 
     pub(crate) fn iter_shape_names(self) -> impl Iterator<Item = &'static str> {
         self.get_shapes().iter().map(|(name, _)| *name)
+    }
+}
+
+/// Where the ranges of the queries lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RangeEnd {
+    /// They end in the hour after the event time that the live feed had reached when the run began.
+    Now,
+    /// They lie anywhere in the history and the day after it.
+    Random,
+}
+
+impl FromStr for RangeEnd {
+    type Err = String;
+
+    fn from_str(name: &str) -> std::result::Result<Self, String> {
+        match name {
+            "now" => Ok(Self::Now),
+            "random" => Ok(Self::Random),
+            _ => Err(format!("unknown end of ranges {name:?}: expected now or random")),
+        }
     }
 }
 
@@ -95,6 +117,8 @@ pub struct Mix {
     variations: Variations,
     schema: Schema,
     data_range: Range<Timestamp>,
+    /// The earliest end of a range, unless ranges lie anywhere in `data_range`.
+    min_end: Option<Timestamp>,
     is_cache_allowed: bool,
     pending_shapes: Vec<QueryShape>,
     drawn_queries: HashSet<String>,
@@ -112,10 +136,17 @@ impl Mix {
             variations: Variations { random: ChaCha8Rng::seed_from_u64(seed), shape: generator.config().shape },
             schema,
             data_range: history_range.start..history_range.end + MICROS_PER_DAY,
+            min_end: None,
             is_cache_allowed,
             pending_shapes: Vec::new(),
             drawn_queries: HashSet::new(),
         })
+    }
+
+    /// Places the ranges as `range_end` says, when the live feed has reached the event time `feed_time`.
+    pub fn with_range_end(self, range_end: RangeEnd, feed_time: Timestamp) -> Self {
+        let min_end = (feed_time + MICROS_PER_MINUTE - 1) / MICROS_PER_MINUTE * MICROS_PER_MINUTE;
+        Self { min_end: (range_end == RangeEnd::Now).then_some(min_end), ..self }
     }
 
     fn draw_query(&mut self, (_, draw_fields): QueryShape) -> String {
@@ -126,7 +157,12 @@ impl Mix {
         let random = &mut self.variations.random;
         let length = random.random_range(RANGE_DAY_COUNTS) * MICROS_PER_DAY;
         let slack = (self.data_range.end - self.data_range.start - length).max(MICROS_PER_DAY);
-        let from = self.data_range.start + random.random_range(0..=slack / MICROS_PER_MINUTE) * MICROS_PER_MINUTE;
+        let from = match self.min_end {
+            Some(min_end) => {
+                min_end + random.random_range(0..MICROS_PER_HOUR / MICROS_PER_SECOND) * MICROS_PER_SECOND - length
+            }
+            None => self.data_range.start + random.random_range(0..=slack / MICROS_PER_MINUTE) * MICROS_PER_MINUTE,
+        };
         query["from"] = json!(format_timestamp(from));
         query["to"] = json!(format_timestamp(from + length));
         query["cache"] = json!(self.is_cache_allowed);
@@ -191,6 +227,17 @@ mod tests {
                 assert_eq!(queries.iter().filter(|query| query.shape == shape).count(), 300);
             }
             assert_eq!(queries.iter().map(|query| &query.json).collect::<HashSet<_>>().len(), queries.len());
+        }
+    }
+
+    #[test]
+    fn ranges_that_end_now_include_the_newest_live_events() {
+        let generator = Generator::new(Config { event_count: 1_000, ..Config::default() }).unwrap();
+        let feed_time = generator.get_feed_time(12_345);
+        let mix = Mix::new(MixKind::Analyst, 1, &generator, true).unwrap().with_range_end(RangeEnd::Now, feed_time);
+        for query in mix.take(3_000) {
+            let end = Query::parse(&query.json, &generator.schema()).unwrap().range.end;
+            assert!((feed_time..feed_time + MICROS_PER_HOUR + MICROS_PER_MINUTE).contains(&end), "{}", query.json);
         }
     }
 

@@ -10,7 +10,7 @@ use clap::{Args, ValueEnum};
 use indicatif::ProgressBar;
 use serde_json::json;
 use userseq_bench::{
-    BenchDataset, BodyEncoding, Evidence, FeedShard, Mix, MixKind, PartialCheck, Report, RunOptions, Target,
+    BenchDataset, BodyEncoding, Evidence, FeedShard, Mix, MixKind, PartialCheck, RangeEnd, Report, RunOptions, Target,
     Verification, Verifier, Workload, verify_evidence,
 };
 use userseq_formats::Format;
@@ -38,6 +38,8 @@ enum Mode {
     Ingest,
     /// A nightly load and the base swap, with the analyst mix and the live feed on
     Nightly,
+    /// Only send the first day of the live feed, as fast as it is acknowledged
+    Evening,
     /// Only load the dataset, as the other modes do if it is missing
     Load,
     /// Only print the queries of the mix, one to a line. It needs no cluster
@@ -58,6 +60,9 @@ pub struct BenchArguments {
     /// Ten common shapes; the same with one advertiser in half of them; or random steps and options
     #[arg(long, value_name = "analyst|advertiser|random", default_value = "analyst")]
     mix: MixKind,
+    /// Whether ranges end where the live feed is (in list mode, after its first day), or anywhere in the history
+    #[arg(long, value_name = "now|random", default_value = "now")]
+    range_end: RangeEnd,
     /// Queries a second, on average; 0 sends none
     #[arg(long = "rate", value_name = "RATE", default_value = "10", value_parser = parse_rate)]
     query_rate: f64,
@@ -91,7 +96,7 @@ pub struct BenchArguments {
     /// The number of events sent in each format in ingest mode
     #[arg(long = "ingest-events", value_name = "COUNT", default_value = "10e6", value_parser = parse_count)]
     ingest_event_count: u64,
-    /// The number of batches in flight in ingest mode
+    /// The number of batches in flight in ingest and evening mode
     #[arg(long, value_name = "COUNT", default_value = "128")]
     concurrency: NonZeroUsize,
     /// The number of events in the nightly file [default: a thirtieth of the history]
@@ -126,20 +131,25 @@ impl BenchArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let seed = self.query_seed.unwrap_or_else(|| rand::random::<u32>().into());
         if let Mode::List = self.mode {
-            let mix = Mix::new(self.mix, seed, &Generator::new(self.data.create_config())?, !self.no_cache)?;
+            let generator = Generator::new(self.data.create_config())?;
+            let mix = Mix::new(self.mix, seed, &generator, !self.no_cache)?
+                .with_range_end(self.range_end, generator.get_feed_time(generator.day_batch_count()));
             let queries = mix.take(self.query_count.unwrap_or(MIX_QUERY_COUNT));
             return print_text(String::from_iter(queries.map(|query| query.json + "\n")));
         }
         ensure!(self.duration.is_none() || matches!(self.mode, Mode::Mix), "--duration applies only to mix mode");
         let urls = arguments.get_urls()?.to_vec();
         let target = Target { urls, token: read_token(), dataset: self.dataset.clone(), start_time: self.start_time };
-        let dataset = BenchDataset::open(&target, self.data.create_config(), self.already_loaded).await?;
+        let is_evening = matches!(self.mode, Mode::Evening);
+        let new_config = if is_evening { self.data.create_scaled_config() } else { self.data.create_config() };
+        let dataset = BenchDataset::open(&target, new_config, self.already_loaded).await?;
         let progress = start_bar("Preparing", 0);
         let history_load = dataset.prepare(&progress).await?;
         let config = dataset.get_config();
         let options = RunOptions {
             seed,
             mix: self.mix,
+            range_end: self.range_end,
             query_rate: self.query_rate,
             live_rate: self.feed_rate.unwrap_or(config.live_rate as f64),
             live_encoding: BodyEncoding { format: self.feed_formats[0], is_compressed: self.is_feed_compressed },
@@ -200,6 +210,7 @@ impl BenchArguments {
                 event_count: self.nightly_event_count.unwrap_or(config.event_count / HISTORY_TO_NIGHTLY_RATIO),
                 has_expiry: self.has_expiry,
             },
+            Mode::Evening => Workload::Evening { concurrency: self.concurrency.get() },
             Mode::Load | Mode::List => return None,
         })
     }

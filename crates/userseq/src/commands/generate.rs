@@ -48,6 +48,9 @@ pub struct DataArguments {
     /// The number of pages [default: 10000; wide: 50000]
     #[arg(long = "pages", value_name = "COUNT")]
     page_count: Option<u32>,
+    /// The mean chance that a purchase follows a page view [default: 0.017; wide: 0.0017]
+    #[arg(long, value_name = "SHARE")]
+    purchase_rate: Option<f64>,
     /// The number of bots
     #[arg(long = "bots", value_name = "COUNT", default_value_t = Config::default().bot_count)]
     bot_count: u32,
@@ -69,13 +72,16 @@ pub struct DataArguments {
     /// The share of live events that repeat an earlier one
     #[arg(long, value_name = "SHARE", default_value_t = Config::default().duplicate_share)]
     duplicate_share: f64,
-    /// The number of live events in a second of event time
-    #[arg(long, value_name = "RATE", default_value_t = Config::default().live_rate, value_parser = parse_count)]
-    live_rate: u64,
+    /// The number of live events in a second of event time [default: 3750; `bench evening`: 1/800,000 of the history]
+    #[arg(long, value_name = "RATE", value_parser = parse_count)]
+    live_rate: Option<u64>,
     /// The number of events in a live batch
     #[arg(long, value_name = "COUNT", default_value_t = Config::default().live_batch_size)]
     live_batch_size: usize,
 }
+
+/// That of 1.2 trillion events to 1.5 million a second.
+const HISTORY_TO_LIVE_RATE_RATIO: u64 = 800_000;
 
 fn format_default_start() -> String {
     userseq_model::format_timestamp(Config::default().start)
@@ -89,6 +95,12 @@ pub fn parse_count(text: &str) -> Result<u64> {
 }
 
 impl DataArguments {
+    /// Like [`Self::create_config`], with a default live rate in proportion to the history.
+    pub fn create_scaled_config(&self) -> Config {
+        let live_rate = self.live_rate.unwrap_or(self.event_count.div_ceil(HISTORY_TO_LIVE_RATE_RATIO));
+        Config { live_rate, ..self.create_config() }
+    }
+
     pub fn create_config(&self) -> Config {
         let defaults = Config::from_shape(self.shape);
         Config {
@@ -101,6 +113,7 @@ impl DataArguments {
             event_type_count: self.event_type_count,
             campaign_count: self.campaign_count.unwrap_or(defaults.campaign_count),
             page_count: self.page_count.unwrap_or(defaults.page_count),
+            purchase_rate: self.purchase_rate,
             bot_count: self.bot_count,
             bot_event_count: self.bot_event_count,
             has_key: self.has_key,
@@ -108,7 +121,7 @@ impl DataArguments {
             timestamp_resolution: self.timestamp_resolution.unwrap_or(defaults.timestamp_resolution),
             late_share: self.late_share,
             duplicate_share: self.duplicate_share,
-            live_rate: self.live_rate,
+            live_rate: self.live_rate.unwrap_or(defaults.live_rate),
             live_batch_size: self.live_batch_size,
         }
     }

@@ -37,6 +37,16 @@ fn every_mode_matches_the_reference_on_what_earlier_runs_left() {
 }
 
 #[test]
+fn the_evening_has_one_day_of_the_feed_however_often_it_is_requested() {
+    let shell = Shell::start_cluster(1);
+    let evening = run_bench(&shell, "evening --shape wide --purchase-rate 0.017");
+    assert_eq!(evening["feeds"][0]["event_count"], 87_000);
+    let repeated = run_bench(&shell, "evening");
+    assert_eq!((&repeated["feeds"], &repeated["event_count"]), (&json!([]), &evening["event_count"]));
+    run_bench(&shell, "mix --queries 20 --rate 20");
+}
+
+#[test]
 fn a_feed_and_a_nightly_load_match_the_reference_with_a_declared_key() {
     let shell = Shell::start_cluster(3);
     for id_style in ["integer", "uuid"] {
