@@ -21,6 +21,9 @@ takes the ordinary commit path.
 | Is an option stored? | Never: after `--decimal-separator comma`, the next batch would infer a point. | If the write needed it and the dataset has none. |
 | Dates in a `string` | Always convert, which refuses a JSON feed with `01/03/2026`. Never convert, which splits existing values. | A sixth setting, per property. |
 | Types of unfinished parts | Share them, so that parallel parts agree: an attempt that never finished decided a type. | Only finished parts and the samples of `load-begin` count. Parts that disagree are refused. |
+| `07` and `7.0` in different parts | Let `07` store the float labels `text`: a later `456.0` from pandas would silently become another user. Compare only within a load, as 0.4.0 did, which needs a second record beside the settings. | A setting, `id_spelling`, so that the same merge refuses them in any two writes. |
+| Settings of a table | The dataset's as options, which turns `0.5` into text under a comma; or as stored settings, which reads `0.5` beside `1.250` as 0.5 and 1250, since a table claims nothing. | Its own proof, then the dataset's, then the usual reading. |
+| Serial dates in a property | Convert them: the file does not show whether it counts from 1900 or 1904. Refuse every column of such numbers, which ids and amounts are too. | Refuse them where the name or the setting says date. |
 | Invalid rows in the survey | Validate every row, which parses each timestamp twice. | Validate only a row that has a new observation. |
 
 ## Wrong guesses

@@ -101,9 +101,10 @@ def test_all_slices_of_a_frame_settle_a_number(client: Client, dataset: str, mon
 def test_slices_do_not_read_a_number_in_two_ways(client: Client, dataset: str, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(_frames, "MAX_SLICE_ROW_COUNT", 300)
     client.put_dataset(dataset, {"cost": "decimal"})
-    for revenues in [("1.25", "2.500,75"), ("2.500,75", "1.25")]:
+    for revenues in [("1.25", "2.500,75"), ("2.500,75", "1.25"), ("1.250", "2,500"), ("2,500", "1.250")]:
         with pytest.raises(RequestError, match="separator"):
             client.load(dataset, create_purchases(*revenues))
     assert count_events(client, dataset) == 0
+    client.update_parse_settings(dataset, {"decimal_separator": "point"})
     client.load(dataset, create_purchases("1.250", "2,500"))
     assert client.query(dataset, Count(sum="cost")).rows[0]["sum"] == 2501.25

@@ -174,6 +174,9 @@ pub struct SliceAddress {
 pub struct StagedSlice {
     /// The number of rows in the slice.
     pub event_count: u64,
+    /// The separator under which numbers that are written as text were read, if a value depends on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decimal_separator: Option<userseq_model::DecimalSeparator>,
 }
 
 /// Declares that an attempt has staged all the slices of its part. The first finished attempt of a part counts.

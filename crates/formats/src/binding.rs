@@ -49,6 +49,9 @@ impl Binding {
     }
 
     pub(crate) fn find_target(&self, column: &str) -> Result<Target, Problem> {
+        if self.conventions.is_stream() {
+            self.conventions.options.add_stream_column(column);
+        }
         match self.names.get_role(column) {
             Role::Reserved(Reserved::EventType) if self.conventions.options.event_type.is_some() => {
                 let message =

@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 
 use bytes::Bytes;
-use userseq_model::{EventBatch, ParseOptions, PropertyType, Schema};
+use userseq_model::{EventBatch, ParseOptions, Schema};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::arrow::{ParquetFile, count_decompressed_ipc_bytes};
@@ -96,21 +96,18 @@ impl BodyBudget {
         Ok((input.collect_type_evidence()?, input.encode_survey()?))
     }
 
-    /// Like [`Self::read_body`], for the rows of a table whose key column is `key`. Returns them with `schema`, or else
-    /// with the inferred one. Without a `format`, the content decides. For `key_type`, see
-    /// [`ReadOptions::table_key_type`].
+    /// Like [`Self::read_body`], for the rows of a table, with `options` from [`ReadOptions::adapt_to_table`]. Returns
+    /// them with `schema`, or else with the inferred one. Without a `format`, the content decides.
     pub fn read_table_body(
         &self,
         bytes: Bytes,
         format: Option<Format>,
-        (key, key_type): (&str, Option<PropertyType>),
+        options: &ReadOptions,
         schema: Option<&Schema>,
     ) -> Result<(Schema, Body)> {
         let mut reservation = self.create_reservation();
         let bytes = decompress_body(bytes, &mut reservation)?;
-        let options =
-            ReadOptions { table_key: Some(key.to_owned()), table_key_type: key_type, ..ReadOptions::default() };
-        let input = open_body(bytes.clone(), format, &options, &mut reservation)?;
+        let input = open_body(bytes.clone(), format, options, &mut reservation)?;
         let schema = schema.cloned().map_or_else(|| infer_schema(std::slice::from_ref(&input)), Ok)?;
         read_input(&input, bytes, &schema, reservation).map(|body| (schema, body))
     }

@@ -136,6 +136,7 @@ impl RowProblem {
             | Problem::AmbiguousDate
             | Problem::AmbiguousFloatLabel
             | Problem::AmbiguousDateLabel
+            | Problem::SerialDateLabel
             | Problem::NumericCode => Error::Setting(error),
             Problem::NeedsSurvey => Error::NeedsSurvey(error),
             _ => Error::Row(error),

@@ -9,6 +9,7 @@ use userseq_model::{DecimalSeparator, ParseSettings, Property, PropertyType, Sch
 use crate::arrow::{DATASET_SETTINGS_KEY, EVENT_ORDER_KEY, infer_property_type};
 use crate::binding::{check_header, describe_repeated_column};
 use crate::evidence::Evidence;
+use crate::label_evidence::LabelEvidence;
 use crate::names::{ColumnNames, Reserved, Role, is_within};
 use crate::naming::{NamedColumn, name_properties};
 use crate::parse::{Cell, NumberReadings};
@@ -278,6 +279,10 @@ fn list_surveyed_columns(input: &Input, layout: &Layout) -> Result<Vec<Candidate
             (false, Some(_)) => column.evidence.replace_null_name(Evidence::QUOTED_NULL_MARKER),
             (false, None) => column.evidence,
         };
+        // As a `string`, the column is refused with the row of its first serial date.
+        let has_only_serial_dates = column.labels.contains(LabelEvidence::SERIAL_DATE)
+            && !column.labels.contains(LabelEvidence::NON_SERIAL_NUMBER);
+        let evidence = if has_only_serial_dates { Evidence::TEXT } else { evidence };
         let locate = |(row, text): &(u64, String)| format!("{text:?} in row {row} of {}", input.name());
         Candidate { first_text: column.first_text.as_ref().map(locate), ..Candidate::new(&column.name, evidence) }
     });

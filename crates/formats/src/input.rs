@@ -133,16 +133,7 @@ impl Input {
             !columns.any(|column| is_same_name(column, name) || is_within(column, name))
         };
         if !names.is_empty() {
-            // A dropped object would be skipped without its members.
-            let mut input = self.clone();
-            input
-                .descriptor
-                .options
-                .renames
-                .iter_mut()
-                .filter(|(_, to)| to.is_empty())
-                .for_each(|(_, to)| to.push('?'));
-            let columns = input.list_columns(|columns| !names.iter().any(|name| is_absent(name, columns)))?;
+            let columns = self.list_columns(|columns| !names.iter().any(|name| is_absent(name, columns)))?;
             names.retain(|name| is_absent(name, &columns));
         }
         Ok(names)

@@ -37,6 +37,10 @@ bitflags! {
         const UNTRIMMED_KEY = 1 << 10;
         /// A key of a table that is a [`Cell::String`].
         const STRING_KEY = 1 << 11;
+        /// An unquoted number such as `46094` in a column whose name suggests a date.
+        const SERIAL_DATE = 1 << 12;
+        /// A number in such a column that is no spreadsheet's date.
+        const NON_SERIAL_NUMBER = 1 << 13;
     }
 }
 

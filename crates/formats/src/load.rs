@@ -5,13 +5,12 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use serde_json::Value;
-use userseq_model::{DateLabels, FloatLabels, ParseSettings, PropertyType, Schema};
+use userseq_model::{DateLabels, DecimalSeparator, FloatLabels, ParseSettings, PropertyType, Schema};
 
 use crate::evidence::Evidence;
 use crate::infer::join_property_evidence;
 use crate::label_evidence::LabelEvidence;
 use crate::names::{Reserved, Role};
-use crate::parse::Claims;
 use crate::survey::{ColumnSurvey, Survey};
 use crate::{Error, Input, ReadOptions, Result};
 
@@ -19,7 +18,7 @@ use crate::{Error, Input, ReadOptions, Result};
 #[derive(Default)]
 pub(crate) struct Load {
     inputs: Vec<Input>,
-    pub claims: Arc<Mutex<Claims>>,
+    pub claims: Arc<Mutex<ParseSettings>>,
     settings: OnceLock<ParseSettings>,
     property_evidence: OnceLock<Vec<Evidence>>,
     key_survey: OnceLock<Option<ColumnSurvey>>,
@@ -123,7 +122,15 @@ fn infer_settings<'a>(
             }
         }
     }
-    settings.decimal_separator = Evidence::infer_decimal_separator(&numeric_columns);
-    settings.date_order = (timestamps | dates).infer_date_order();
+    // A table has the settings of its dataset, unless its own values contradict them.
+    let (defaults, numbers, dates) =
+        (&options.table_defaults, Evidence::from_iter(numeric_columns.clone()), timestamps | dates);
+    let default_separator = defaults.decimal_separator.filter(|separator| match separator {
+        DecimalSeparator::Point => !numbers.contains(Evidence::COMMA_ONLY),
+        DecimalSeparator::Comma => !numbers.contains(Evidence::POINT_ONLY),
+    });
+    settings.decimal_separator = default_separator.or(Evidence::infer_decimal_separator(&numeric_columns));
+    let has_proven_order = dates.intersects(LabelEvidence::DAY_FIRST | LabelEvidence::MONTH_FIRST);
+    settings.date_order = if has_proven_order { dates.infer_date_order() } else { defaults.date_order };
     settings
 }

@@ -5,10 +5,13 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use jiff::tz::TimeZone;
-use userseq_model::{ParseOptions, PropertyType, Schema, Timestamp};
+use parking_lot::Mutex;
+use userseq_model::{
+    DateLabels, FloatLabels, ParseOptions, ParseSettings, PropertyType, Schema, Timestamp, is_same_name,
+};
 
-use crate::names::Reserved;
-use crate::{Error, RejectedRows};
+use crate::names::{Reserved, is_within};
+use crate::{Error, RejectedRows, find_table_key_type};
 
 /// A file format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -141,10 +144,14 @@ pub struct ReadOptions {
     pub table_key: Option<String>,
     /// The type of the property that `table_key` names. Without one, the keys are read as user ids.
     pub table_key_type: Option<PropertyType>,
+    /// The parse settings of the dataset that the table belongs to.
+    pub table_defaults: ParseSettings,
     /// Whether only the reserved columns are read.
     pub drops_properties: bool,
     /// Where invalid rows go. By default the first one is an error.
     pub rejected_rows: Option<Arc<RejectedRows>>,
+    /// Those of [`Self::list_named_columns`] that no stream has had so far. `None` before the first column.
+    pub absent_stream_columns: Arc<Mutex<Option<Vec<String>>>>,
 }
 
 impl ReadOptions {
@@ -152,6 +159,26 @@ impl ReadOptions {
     /// opened with the result also infers the type and the settings of that column as those of a property.
     pub fn adapt_to_schema(self, schema: &Schema) -> Self {
         self.add_shadowing_properties(schema.properties.iter().map(|property| &property.name))
+    }
+
+    /// Reads the rows as those of a table with the key column `key`, in a dataset of `schema`.
+    pub fn adapt_to_table(self, key: &str, schema: &Schema) -> Self {
+        let (table_key_type, table_defaults) = (find_table_key_type(schema, key), *schema.parsing.clone());
+        Self { table_key: Some(key.to_owned()), table_key_type, table_defaults, ..self }
+    }
+
+    /// Returns the settings under which the dataset converts values of a table's key, as those of `user_id`.
+    pub(crate) fn get_key_settings(&self) -> ParseSettings {
+        let (mut settings, column) = (ParseSettings::default(), Reserved::UserId.name());
+        if let Some(key) = &self.table_key {
+            // Marker columns make a lookup table's keys match the values that keep their text. A user table has none.
+            let float_labels =
+                self.table_defaults.float_labels.get(key).filter(|it| **it == FloatLabels::Integer || key == column);
+            settings.float_labels.extend(float_labels.map(|it| (column.to_owned(), *it)));
+            let date_labels = self.table_defaults.date_labels.get(key).filter(|it| **it == DateLabels::Date);
+            settings.date_labels.extend(date_labels.map(|it| (column.to_owned(), *it)));
+        }
+        settings
     }
 
     pub(crate) fn add_shadowing_properties<'a>(mut self, properties: impl Iterator<Item = &'a String>) -> Self {
@@ -163,6 +190,18 @@ impl ReadOptions {
     /// Returns the columns that the options name. Some input of a write must have each.
     pub fn list_named_columns(&self) -> Vec<String> {
         self.user_id_columns.iter().chain(self.renames.iter().map(|(from, _)| from)).cloned().collect()
+    }
+
+    /// Records that a stream has `column`.
+    pub(crate) fn add_stream_column(&self, column: &str) {
+        let mut absent_columns = self.absent_stream_columns.lock();
+        let absent_columns = absent_columns.get_or_insert_with(|| self.list_named_columns());
+        absent_columns.retain(|name| !is_same_name(column, name) && !is_within(column, name));
+    }
+
+    /// Fails if the streams, which errors call `input`, have had rows, but so far none with a column that the options name.
+    pub fn check_stream_columns(&self, input: &str) -> crate::Result<()> {
+        self.check_absent_columns(input, self.absent_stream_columns.lock().as_deref().unwrap_or_default())
     }
 
     /// Fails if there are `absent_columns`, which are those of [`Self::list_named_columns`] that `input` lacks.

@@ -16,7 +16,10 @@ use crate::label_evidence::LabelEvidence;
 use crate::limits::MAX_COLUMN_COUNT;
 use crate::names::{ColumnNames, Reserved, Role};
 use crate::parallel::map_in_parallel;
-use crate::parse::{Cell, CellReader, Conventions, MAX_NUMBER_LENGTH, parse_plain_date, parse_short_integer};
+use crate::parse::{
+    Cell, CellReader, Conventions, MAX_NUMBER_LENGTH, is_date_name, observe_serial_date, parse_plain_date,
+    parse_short_integer,
+};
 use crate::reader::{Block, BlockReader, Descriptor};
 use crate::reserved::ReservedCells;
 use crate::source::Source;
@@ -39,6 +42,9 @@ pub(crate) struct ColumnSurvey {
     /// Whether the key of a lookup table has one date in two spellings.
     #[serde(skip)]
     pub has_repeated_date: bool,
+    /// See [`is_date_name`].
+    #[serde(skip)]
+    has_date_name: bool,
 }
 
 impl ColumnSurvey {
@@ -111,6 +117,7 @@ impl Survey {
                 first_text: None,
                 date_spellings: Default::default(),
                 has_repeated_date: false,
+                has_date_name: matches!(names.get_role(name), Role::Property(name) if is_date_name(&name)),
             });
         }
     }
@@ -226,6 +233,13 @@ impl Surveyor<'_> {
                     && is_plain_text(text) =>
             {
                 LabelEvidence::empty()
+            }
+            Role::Property(_) if column.has_date_name => {
+                let (evidence, labels) = self.observe_property(cell);
+                return (
+                    evidence,
+                    if evidence.contains(Evidence::NUMBER) { labels | observe_serial_date(cell) } else { labels },
+                );
             }
             Role::Property(_) => return self.observe_property(cell),
             Role::Reserved(Reserved::UserId) if self.options.table_key_type.is_some() => {

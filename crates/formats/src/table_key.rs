@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use userseq_model::query::KeyReading;
-use userseq_model::{DateOrder, FloatLabels, PropertyType, Schema};
+use userseq_model::{DateOrder, FloatLabels, PropertyType, Schema, Setting};
 
 use crate::Input;
 use crate::label_evidence::LabelEvidence;
@@ -32,16 +32,16 @@ pub(crate) fn list_marker_columns(input: &Input, layout: &Layout) -> Vec<&'stati
     // Outside an export, only a field that has lost an apostrophe is a string.
     let has_lost_apostrophe = labels.contains(LabelEvidence::STRING_KEY) && !layout.has_export_header();
     readings.extend(has_lost_apostrophe.then_some(KeyReading::UnescapedFormula));
-    let may_have_float_labels = match options.parsing.float_labels {
-        Some(option) => option == FloatLabels::Integer && labels.contains(LabelEvidence::WHOLE_FLOAT),
+    let setting =
+        options.parsing.float_labels.or(FloatLabels::find(&options.get_key_settings(), Reserved::UserId.name()));
+    let may_have_float_labels = match setting {
+        Some(setting) => setting == FloatLabels::Integer && labels.contains(LabelEvidence::WHOLE_FLOAT),
         None => labels.contains(LabelEvidence::LONG_WHOLE_FLOAT),
     };
-    readings.extend(may_have_float_labels.then(
-        || match options.parsing.float_labels.or(labels.infer_float_labels()) {
-            Some(FloatLabels::Integer) => KeyReading::ConvertedFloat,
-            _ => KeyReading::WholeFloat,
-        },
-    ));
+    readings.extend(may_have_float_labels.then(|| match setting.or(labels.infer_float_labels()) {
+        Some(FloatLabels::Integer) => KeyReading::ConvertedFloat,
+        _ => KeyReading::WholeFloat,
+    }));
     let has_converted_dates = key.has_repeated_date && !labels.contains(LabelEvidence::NON_DATE);
     if has_converted_dates || (labels.contains(LabelEvidence::NON_ISO_DATE) && labels.infer_date_order().is_none()) {
         // Without a known order, only dates that both orders read alike are converted.
@@ -119,14 +119,22 @@ fn is_dotted_name(key: &str, conventions: &Conventions) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BodyBudget, Format};
+    use crate::{BodyBudget, Format, ReadOptions};
+
+    fn create_options(key_type: PropertyType) -> ReadOptions {
+        ReadOptions::default().adapt_to_table("code", &Schema::with_properties([("code", key_type)]).unwrap())
+    }
 
     #[test]
     fn a_key_of_an_untyped_property_is_refused_only_if_a_query_cannot_read_its_number() {
         let read_table = |key| {
-            let (bytes, key) =
-                (format!("code,label\n{key},a\nother,b\n").into(), ("code", Some(PropertyType::Unknown)));
-            BodyBudget::new(u64::MAX).read_table_body(bytes, Some(Format::Csv), key, None)
+            let bytes = format!("code,label\n{key},a\nother,b\n").into();
+            BodyBudget::new(u64::MAX).read_table_body(
+                bytes,
+                Some(Format::Csv),
+                &create_options(PropertyType::Unknown),
+                None,
+            )
         };
         for key in ["\"1,5\"", "\"01,5\"", "1 234", "\"1,234.5\""] {
             assert!(read_table(key).unwrap_err().to_string().contains("dataset put"), "{key}");
@@ -159,7 +167,7 @@ mod tests {
         for key_type in [PropertyType::Integer, PropertyType::Decimal] {
             let budget = BodyBudget::new(u64::MAX);
             let (_, body) =
-                budget.read_table_body(content.into(), Some(Format::Csv), ("code", Some(key_type)), None).unwrap();
+                budget.read_table_body(content.into(), Some(Format::Csv), &create_options(key_type), None).unwrap();
             assert_eq!([0, 1].map(|row| body.batches[0].user_ids.get(row).to_string()), ["1", "01"]);
         }
     }

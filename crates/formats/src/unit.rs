@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use userseq_model::{EventBatch, ParseSettings, Schema, is_same_name};
+use userseq_model::{EventBatch, ParseSettings, Schema};
 
 use crate::arrow::{USED_SETTINGS_KEY, convert_record_batch};
 use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
-use crate::names::{Reserved, is_within};
+use crate::names::Reserved;
 use crate::parse::{Conventions, Inference};
 use crate::reader::{Block, BlockReader, Blocks, Descriptor, Layout, MAX_BATCH_CELL_COUNT};
 use crate::splitting::split_batch;
@@ -49,13 +49,16 @@ impl Units {
         let (layout, load) = (&reader.layout, input.map(Input::get_load));
         let (header, options) = (layout.get_header(), descriptor.options.clone().adapt_to_schema(schema));
         if input.is_none() && layout.is_fixed() {
-            let mut absent_columns = options.list_named_columns();
-            absent_columns.retain(|name| !header.iter().any(|it| is_same_name(it, name) || is_within(it, name)));
-            options.check_absent_columns(&descriptor.name, &absent_columns)?;
+            header.iter().for_each(|column| options.add_stream_column(column));
+            options.check_stream_columns(&descriptor.name)?;
         }
         let names = layout.create_names(&options);
         let has_occurrence_column = names.has_column(&header, Reserved::Occurrence).into();
         let inference = input.and_then(|input| input.inference.clone()).or_else(|| load.clone().map(Inference::Survey));
+        let schema = match options.table_key {
+            Some(_) => &Schema { parsing: options.get_key_settings().into(), ..schema.clone() },
+            None => schema,
+        };
         let conventions = Conventions {
             options,
             schema: schema.clone(),

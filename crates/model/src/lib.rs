@@ -61,8 +61,8 @@ pub use measure::Measure;
 pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use parse_settings::{
-    DateLabels, DateOrder, DecimalSeparator, FloatLabels, ParseOptions, ParseSettings, Setting, TimestampRounding,
-    ZeroPadding, fold_name, is_same_name,
+    DateLabels, DateOrder, DecimalSeparator, FloatLabels, IdSpelling, ParseOptions, ParseSettings, Setting,
+    TimestampRounding, ZeroPadding, fold_name, is_same_name,
 };
 pub use period::Period;
 pub use precision::{PrecisionMap, RoundedRanges};

@@ -24,6 +24,8 @@ pub struct ParseSettings {
     pub timestamp_rounding: Option<TimestampRounding>,
     /// The meaning of `7.0`, by `user_id`, `event_id`, `event_type` or `string` property.
     pub float_labels: BTreeMap<String, FloatLabels>,
+    /// Whether the unquoted CSV values of `user_id` and `event_id` have included `07`, or a `7.0` that was inferred to be `7`.
+    pub id_spelling: BTreeMap<String, IdSpelling>,
     /// The meaning of `13/03/2026`, by `string` property.
     pub date_labels: BTreeMap<String, DateLabels>,
     /// The meaning of `0800`, by numeric property.
@@ -34,8 +36,10 @@ pub struct ParseSettings {
 
 /// The value of one field of [`ParseSettings`]. A setting of the whole dataset ignores `column`.
 pub trait Setting: Copy + Eq + fmt::Display {
-    /// The name of the field, and of the option that overrides it.
+    /// The name of the field.
     const NAME: &str;
+    /// What a user does about a contradiction, unless that is to pass the option of its name.
+    const REMEDY: Option<&str> = None;
 
     /// Returns the value that `settings` have for `column`.
     fn find(settings: &ParseSettings, column: &str) -> Option<Self>;
@@ -80,7 +84,7 @@ impl<T: Copy> Field<T> for BTreeMap<String, T> {
 }
 
 macro_rules! define_setting {
-    ($(#[$doc:meta])* $setting:ident in $field:ident {
+    ($(#[$doc:meta])* $setting:ident in $field:ident $(with remedy $remedy:literal)? {
         $($(#[$variant_doc:meta])* $variant:ident = $name:literal $(| $alias:literal)?,)+
     }) => {
         $(#[$doc])*
@@ -92,6 +96,7 @@ macro_rules! define_setting {
 
         impl Setting for $setting {
             const NAME: &str = stringify!($field);
+            $(const REMEDY: Option<&str> = Some($remedy);)?
 
             #[inline]
             fn find(settings: &ParseSettings, column: &str) -> Option<Self> {
@@ -167,6 +172,16 @@ define_setting! {
 }
 
 define_setting! {
+    /// What the unquoted ids of a CSV column have shown. A float has no leading zero, so `7.0` beside `07` may be text.
+    IdSpelling in id_spelling with remedy "for ids such as 7.0 beside 07, pass --float-labels integer or verbatim" {
+        /// `7.0`, which was read as `7` without an option or a setting.
+        Float = "float",
+        /// `07` or `1.10`.
+        Text = "text",
+    }
+}
+
+define_setting! {
     /// What `13/03/2026` is in a `string` property.
     DateLabels in date_labels {
         /// The date, which is stored as `2026-03-13`.
@@ -224,6 +239,7 @@ impl ParseSettings {
             | merge_field(&mut self.date_order, &other.date_order)?
             | merge_field(&mut self.timestamp_rounding, &other.timestamp_rounding)?
             | merge_field(&mut self.float_labels, &other.float_labels)?
+            | merge_field(&mut self.id_spelling, &other.id_spelling)?
             | merge_field(&mut self.date_labels, &other.date_labels)?
             | merge_field(&mut self.zero_padding, &other.zero_padding)?;
         for (column, property) in &other.aliases {
@@ -251,10 +267,11 @@ fn merge_field<T: Setting, F: Field<T>>(field: &mut F, other: &F) -> Result<bool
             Some(current) if current == value => {}
             Some(current) => {
                 let scope = column.map(|column| format!(" of {column:?}")).unwrap_or_default();
-                let (name, option) = (T::NAME, T::NAME.replace('_', "-"));
+                let name = T::NAME;
+                let remedy = T::REMEDY.map_or_else(|| format!("pass --{}", name.replace('_', "-")), str::to_owned);
                 let message = format!(
                     "the input needs {value} as the {name}{scope}, but the dataset or another row has {current}; \
-                     pass --{option}, or change the setting with `userseq dataset parsing`"
+                     {remedy}, or change the setting with `userseq dataset parsing`"
                 );
                 return Err(Error::new(ErrorCode::Conflict, message));
             }

@@ -169,8 +169,11 @@ impl Schema {
 
     /// Adds those of `settings` that are absent. Fails if one has another value, or names no column of the dataset.
     pub fn add_parse_settings(&mut self, settings: &ParseSettings) -> Result<()> {
-        let ParseSettings { float_labels, date_labels, zero_padding, aliases, .. } = settings;
-        let labels = float_labels.keys().filter(|name| !["user_id", "event_id", "event_type"].contains(&name.as_str()));
+        let ParseSettings { float_labels, id_spelling, date_labels, zero_padding, aliases, .. } = settings;
+        let labels = float_labels
+            .keys()
+            .chain(id_spelling.keys())
+            .filter(|name| !["user_id", "event_id", "event_type"].contains(&name.as_str()));
         for name in labels.chain(date_labels.keys()).chain(zero_padding.keys()).chain(aliases.values()) {
             self.require_property(name)?;
         }

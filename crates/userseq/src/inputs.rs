@@ -91,6 +91,8 @@ impl InputArguments {
             replaced_range: None,
             table_key: None,
             table_key_type: None,
+            table_defaults: Default::default(),
+            absent_stream_columns: Arc::default(),
             drops_properties: false,
             rejected_rows: self.rejected_rows.as_deref().map(RejectedRows::create).transpose()?.map(Arc::new),
         })
@@ -270,4 +272,11 @@ fn start_parser(unit: userseq_formats::Result<Unit>) -> (u64, Receiver<Result<Ev
         Err(error) => sender.send(Err(error.into())).ok(),
     });
     (byte_count, receiver)
+}
+
+/// Warns if an option names a column that the first rows of a stream lack. The stream may never end, and later rows may have it.
+pub fn warn_of_absent_columns(options: &ReadOptions, input: &str) {
+    if let Err(error) = options.check_stream_columns(input) {
+        eprintln!("warning: {}, in the rows so far", crate::render::escape_text(&error.to_string()));
+    }
 }

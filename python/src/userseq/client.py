@@ -435,7 +435,7 @@ class Client:
 
     def _stage_table(self, dataset: str, load_path: str, table: pa.Table, options: Mapping[str, Any]) -> None:
         try:
-            self._stage_attempt(load_path, table, options)
+            self._stage_attempt(dataset, load_path, table, options)
         except RequestError as error:
             if error.code not in ("invalid_request", "conflict") or _frames.fits_one_slice(table):
                 raise
@@ -446,16 +446,26 @@ class Client:
                 raise error from None
             if all(value == options.get(name) for name, value in inferred_options.items()):
                 raise
-            self._stage_attempt(load_path, table, inferred_options)
+            self._stage_attempt(dataset, load_path, table, inferred_options)
 
-    def _stage_attempt(self, load_path: str, table: pa.Table, options: Mapping[str, Any]) -> None:
+    def _stage_attempt(self, dataset: str, load_path: str, table: pa.Table, options: Mapping[str, Any]) -> None:
         part_path, attempt = f"{load_path}/parts/0", secrets.randbits(63)
-        slices = list(_frames.split_table(table))
+        slices, has_separator = list(_frames.split_table(table)), False
         for index, (first_row, rows) in enumerate(slices):
             path = f"{part_path}/attempts/{attempt}/slices/{index}{_format_query_string(options)}"
-            self._send_slice("PUT", path, rows, first_row)
+            has_separator |= "decimal_separator" in self._send_slice("PUT", path, rows, first_row)
+        if has_separator and len(slices) > 1 and not options.get("decimal_separator"):
+            self._check_decimal_separator(dataset, table, options)
         part = {"attempt": attempt, "slice_count": len(slices), "event_count": table.num_rows}
         self._request("PUT", part_path, encode_json(part).encode())
+
+    def _check_decimal_separator(self, dataset: str, table: pa.Table, options: Mapping[str, Any]) -> None:
+        """Raise unless the dataset or all rows of `table` decide the separator, which one slice chose for the rest."""
+        if self.get_dataset(dataset).parse_settings.get("decimal_separator"):
+            return
+        if not self._infer_schema(dataset, table, options)["parse_options"].get("decimal_separator"):
+            message = "data frame: its numbers are ambiguous; pass decimal_separator='point' or 'comma'"
+            raise RequestError(400, "invalid_request", message)
 
     def _send_batch(
         self, dataset: str, body: bytes, content_type: str, parameters: Mapping[str, Any], key: str | None = None

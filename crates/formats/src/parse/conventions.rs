@@ -3,12 +3,11 @@
 //! A row *claims* each setting that it depends on. Once the row is known to be valid, its claims must agree with the
 //! stored settings and with those of the write's other rows. They are then recorded in its batch, whose commit stores them.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use jiff::tz::TimeZone;
 use parking_lot::Mutex;
-use userseq_model::{FloatLabels, ParseSettings, Schema, Setting, Timestamp};
+use userseq_model::{FloatLabels, IdSpelling, ParseSettings, Schema, Setting, Timestamp};
 
 use super::Problem;
 use crate::ReadOptions;
@@ -27,21 +26,8 @@ pub(crate) enum Inference {
     Remote(Option<Arc<ParseSettings>>),
 }
 
-/// What the valid rows of a write have claimed so far.
-#[derive(Clone, Default)]
-pub(crate) struct Claims {
-    settings: ParseSettings,
-    /// The reserved columns that have an id such as `07`.
-    text_id_columns: BTreeSet<&'static str>,
-}
-
-impl Claims {
-    fn merge(&mut self, other: &Self) -> Result<(), Problem> {
-        self.settings.merge(&other.settings).map_err(|error| Problem::ContradictedSetting(error.message.into()))?;
-        self.text_id_columns.extend(&other.text_id_columns);
-        let has_float_ids = |column: &&str| FloatLabels::find(&self.settings, column) == Some(FloatLabels::Integer);
-        if self.text_id_columns.iter().any(has_float_ids) { Err(Problem::MixedIds) } else { Ok(()) }
-    }
+fn merge_claims(claims: &mut ParseSettings, other: &ParseSettings) -> Result<(), Problem> {
+    claims.merge(other).map(drop).map_err(|error| Problem::ContradictedSetting(error.message.into()))
 }
 
 /// Everything but its cell and its type that a value of one input depends on.
@@ -51,8 +37,8 @@ pub(crate) struct Conventions {
     /// The dataset's schema, with its stored settings.
     pub schema: Schema,
     pub inference: Inference,
-    /// Shared by all inputs of the write.
-    pub claims: Arc<Mutex<Claims>>,
+    /// What the valid rows of all inputs of the write have claimed so far.
+    pub claims: Arc<Mutex<ParseSettings>>,
     /// The delimiter, if the input is CSV.
     pub delimiter: Option<u8>,
     /// Whether the input is CSV whose writer quotes text, so that an unquoted `NA` alone in its column is null.
@@ -85,8 +71,10 @@ impl Conventions {
 
     /// Returns whether the reserved `column` has an id such as `07`; in a stream, so far.
     pub(super) fn has_text_ids(&self, column: &str) -> Result<bool, Problem> {
+        let has_text = |settings: &ParseSettings| IdSpelling::find(settings, column) == Some(IdSpelling::Text);
         Ok(match self.inference {
-            Inference::Stream => self.claims.lock().text_id_columns.contains(column),
+            _ if has_text(&self.schema.parsing) => true,
+            Inference::Stream => has_text(&self.claims.lock()),
             _ => self.infer_setting(column)? == Some(FloatLabels::Text),
         })
     }
@@ -95,7 +83,7 @@ impl Conventions {
     #[inline]
     pub(super) fn infer_setting<S: Setting>(&self, column: &str) -> Result<Option<S>, Problem> {
         Ok(match &self.inference {
-            Inference::Stream => S::find(&self.claims.lock().settings, column),
+            Inference::Stream => S::find(&self.claims.lock(), column),
             Inference::Survey(load) => S::find(load.infer_settings(&self.schema), column),
             Inference::Remote(settings) => S::find(settings.as_ref().ok_or(Problem::NeedsSurvey)?, column),
         })
@@ -106,20 +94,20 @@ impl Conventions {
 pub(crate) struct CellReader<'a> {
     pub conventions: &'a Conventions,
     /// The claims of the batch's valid rows.
-    accepted: Claims,
+    accepted: ParseSettings,
     /// The other claims of the current row.
     pending: Vec<PendingClaim>,
 }
 
 struct PendingClaim {
-    claims: Claims,
+    claims: ParseSettings,
     column: String,
     value: String,
 }
 
 impl<'a> CellReader<'a> {
     pub(crate) fn new(conventions: &'a Conventions) -> Self {
-        Self { conventions, accepted: Claims::default(), pending: Vec::new() }
+        Self { conventions, accepted: ParseSettings::default(), pending: Vec::new() }
     }
 
     /// Returns the setting for `value` in the dataset's `column`. `proof` is the only one under which it is valid.
@@ -133,26 +121,24 @@ impl<'a> CellReader<'a> {
     ) -> Result<S, Problem> {
         let stored = S::find(&self.conventions.schema.parsing, column);
         let setting = option.or(proof).or(stored).map_or_else(|| infer(self.conventions), Ok)?;
-        let is_overridden = option.is_some() && stored.is_some();
-        // Each write of a table replaces all its rows, so it stores no setting.
-        if !is_overridden && S::find(&self.accepted.settings, column) != Some(setting) && !self.conventions.is_table() {
-            self.add_claim(column, value, |claims| setting.store(&mut claims.settings, column));
+        if option.is_none() || stored.is_none() {
+            self.claim_setting((column, value), setting);
         }
         Ok(setting)
     }
 
-    /// Notes that the reserved `column` has `value`, an id that has not passed through a float.
+    /// Claims `setting` for `value` in the dataset's `column`. Each write of a table replaces all its rows, so it claims none.
     #[inline]
-    pub(super) fn add_text_id(&mut self, column: &'static str, value: &str) {
-        if !self.accepted.text_id_columns.contains(column) {
-            self.add_claim(column, value, |claims| _ = claims.text_id_columns.insert(column));
+    pub(super) fn claim_setting<S: Setting>(&mut self, (column, value): (&str, &str), setting: S) {
+        if S::find(&self.accepted, column) != Some(setting) && !self.conventions.is_table() {
+            self.add_claim(column, value, setting);
         }
     }
 
     #[cold]
-    fn add_claim(&mut self, column: &str, value: &str, fill: impl FnOnce(&mut Claims)) {
-        let mut claims = Claims::default();
-        fill(&mut claims);
+    fn add_claim(&mut self, column: &str, value: &str, setting: impl Setting) {
+        let mut claims = ParseSettings::default();
+        setting.store(&mut claims, column);
         self.pending.push(PendingClaim { claims, column: column.to_owned(), value: value.to_owned() });
     }
 
@@ -173,7 +159,7 @@ impl<'a> CellReader<'a> {
     #[inline]
     pub(crate) fn defer_claims(&mut self) -> Result<(), Problem> {
         while let Some(pending) = self.pending.pop() {
-            self.accepted.merge(&pending.claims)?;
+            merge_claims(&mut self.accepted, &pending.claims)?;
         }
         Ok(())
     }
@@ -183,18 +169,17 @@ impl<'a> CellReader<'a> {
         let (mut write_claims, mut accepted) = (self.conventions.claims.lock(), self.accepted.clone());
         let mut merged = write_claims.clone();
         for PendingClaim { claims, column, value } in std::mem::take(&mut self.pending) {
-            let outcome = self.check_stored_settings(&claims).and_then(|()| merged.merge(&claims));
+            let outcome = self.check_stored_settings(&claims).and_then(|()| merge_claims(&mut merged, &claims));
             outcome
-                .and_then(|()| accepted.merge(&claims))
+                .and_then(|()| merge_claims(&mut accepted, &claims))
                 .map_err(|problem| RowProblem::new(Some(&column), Some(&value), problem))?;
         }
         (*write_claims, self.accepted) = (merged, accepted);
         Ok(())
     }
 
-    fn check_stored_settings(&self, claims: &Claims) -> Result<(), Problem> {
-        let outcome = self.conventions.schema.parsing.clone().merge(&claims.settings);
-        outcome.map(drop).map_err(|error| Problem::ContradictedSetting(error.message.into()))
+    fn check_stored_settings(&self, claims: &ParseSettings) -> Result<(), Problem> {
+        merge_claims(&mut self.conventions.schema.parsing.clone(), claims)
     }
 
     /// Gives the write the deferred claims, and returns the settings that the batch depends on.
@@ -202,13 +187,13 @@ impl<'a> CellReader<'a> {
         self.check_stored_settings(&self.accepted)?;
         let mut write_claims = self.conventions.claims.lock();
         let mut merged = write_claims.clone();
-        merged.merge(&self.accepted)?;
+        merge_claims(&mut merged, &self.accepted)?;
         *write_claims = merged;
         Ok(self.into_settings())
     }
 
     /// Returns the settings that the accepted rows depend on.
     pub(crate) fn into_settings(self) -> ParseSettings {
-        self.accepted.settings
+        self.accepted
     }
 }

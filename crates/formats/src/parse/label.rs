@@ -2,11 +2,12 @@
 
 use jiff::civil::Date;
 use userseq_model::query::strip_zero_fraction;
-use userseq_model::{DateLabels, FloatLabels, MICROS_PER_DAY, Timestamp};
+use userseq_model::{DateLabels, FloatLabels, IdSpelling, MICROS_PER_DAY, Setting, Timestamp};
 
 use super::cell::MAX_EXACT_FLOAT;
 use super::exponent::{has_lost_digits, is_spreadsheet_exponent};
 use super::number::{is_plain_number, parse_integer};
+use super::serial_date::{is_date_name, is_serial_date};
 use super::timestamp::convert_property_time;
 use super::{Cell, CellReader, Conventions, Problem, parse_plain_date};
 use crate::names::Reserved;
@@ -33,11 +34,11 @@ impl CellReader<'_> {
             }
             Cell::Bare(text) if reserved != Reserved::EventType && is_text_id(text) => {
                 if let None | Some(FloatLabels::Text) = conventions.options.parsing.float_labels {
-                    self.add_text_id(reserved.name(), text);
+                    self.claim_setting((reserved.name(), text), IdSpelling::Text);
                 }
                 Ok(cell)
             }
-            Cell::Quoted(_) | Cell::String(_) if has_exact_strings(conventions) => Ok(cell),
+            Cell::Quoted(_) | Cell::String(_) if has_exact_strings(conventions, reserved.name()) => Ok(cell),
             // One `event_id` for many events would drop them, so here even a string is null.
             Cell::String(text) if is_event_id && conventions.may_spell_null && is_null_key(text) => Ok(Cell::Null),
             Cell::Quoted(text) | Cell::String(text) | Cell::Number(text) if is_whole_float(text) => {
@@ -71,6 +72,10 @@ impl CellReader<'_> {
                 })?
             }
         };
+        let is_inferred = option.or(FloatLabels::find(&conventions.schema.parsing, column)).is_none();
+        if is_inferred && matches!(cell, Cell::Bare(_)) && reserved != Reserved::EventType {
+            self.claim_setting((column, text), IdSpelling::Float);
+        }
         match (setting, cell) {
             (FloatLabels::Integer, _) => parse_float_label(text),
             (_, Cell::Number(text)) => Ok(Cell::String(text)),
@@ -85,7 +90,9 @@ impl CellReader<'_> {
             Cell::Bare(text) if may_be_number(text.trim_ascii()) => {
                 self.read_numeric_label(cell, text.trim_ascii(), column)
             }
-            Cell::Quoted(text) | Cell::String(text) if may_be_number(text) && !has_exact_strings(self.conventions) => {
+            Cell::Quoted(text) | Cell::String(text)
+                if may_be_number(text) && !has_exact_strings(self.conventions, column) =>
+            {
                 self.read_numeric_label(cell, text, column)
             }
             Cell::Null | Cell::Bare(_) | Cell::Quoted(_) | Cell::String(_) => Ok(cell),
@@ -113,6 +120,13 @@ impl CellReader<'_> {
         } else if is_bare && has_lost_digits(text) {
             let is_text = options.float_labels.is_some_and(|option| option != FloatLabels::Integer);
             return is_text.then_some(cell).ok_or(Problem::InexactId);
+        }
+        if is_bare && is_serial_date(text) {
+            // The option applies to every column, so only `text` says something about this one.
+            let option = options.date_labels.filter(|option| *option == DateLabels::Text);
+            let setting = option.or(DateLabels::find(&self.conventions.schema.parsing, column));
+            let has_dates = setting.map_or_else(|| is_date_name(column), |setting| setting == DateLabels::Date);
+            return if has_dates { Err(Problem::SerialDateLabel) } else { Ok(cell) };
         }
         let Some(readings) = (!starts_with_iso_date(text)).then(|| parse_plain_date(text)).flatten() else {
             return Ok(cell);
@@ -143,10 +157,12 @@ impl CellReader<'_> {
     }
 }
 
-/// The strings of an export are already parsed, and those of a table follow no stored setting.
+/// The strings of an export are already parsed, and those of a table follow only the dataset's settings for its key.
 #[inline(always)]
-fn has_exact_strings(conventions: &Conventions) -> bool {
-    conventions.is_export || conventions.is_table()
+fn has_exact_strings(conventions: &Conventions, column: &str) -> bool {
+    let settings = &conventions.schema.parsing;
+    let has_setting = || settings.float_labels.contains_key(column) || settings.date_labels.contains_key(column);
+    conventions.is_export || (conventions.is_table() && !has_setting())
 }
 
 fn has_declared_date_order(conventions: &Conventions) -> bool {

@@ -7,10 +7,11 @@ mod float;
 mod label;
 mod number;
 mod problem;
+mod serial_date;
 mod timestamp;
 
 pub(crate) use cell::{Cell, IdValue, is_null_marker, is_null_name};
-pub(crate) use conventions::{CellReader, Claims, Conventions, Inference};
+pub(crate) use conventions::{CellReader, Conventions, Inference};
 pub(crate) use float::{find_tie, format_float};
 pub use label::is_float_spelling;
 pub(crate) use label::{
@@ -18,5 +19,6 @@ pub(crate) use label::{
 };
 pub(crate) use number::{Number, NumberReadings, is_ip_address, parse_short_integer};
 pub(crate) use problem::Problem;
+pub(crate) use serial_date::{is_date_name, observe_serial_date};
 pub(crate) use timestamp::check_timestamp;
 pub(crate) use userseq_model::query::date::{DateReadings, parse_plain_date};

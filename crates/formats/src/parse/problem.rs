@@ -75,6 +75,10 @@ pub(crate) enum Problem {
     EpochOutOfRange,
     #[error("this looks like a spreadsheet's serial date; format the column as a date and time before saving")]
     SpreadsheetSerial,
+    #[error(
+        "this looks like a spreadsheet's serial date; format the column as a date before saving, or, if it is none, declare a numeric property with dataset put or pass --date-labels text"
+    )]
+    SerialDateLabel,
     #[error("outside the years 1 to 9000")]
     TimestampOutOfRange,
     #[error("outside the range that the load replaces")]

@@ -6,13 +6,12 @@ use userseq_model::query::date::{DateReadings, Scanner};
 use userseq_model::{DateOrder, MAX_TIMESTAMP, MIN_TIMESTAMP, Timestamp, TimestampRounding, parse_fixed_point};
 
 use super::number::{is_plain_number, parse_short_integer};
+use super::serial_date::SERIAL_DATE_RANGE;
 use super::{CellReader, Conventions, Problem};
 use crate::names::Reserved;
 
 /// The years 1980 to 2100. An epoch number outside them is more probably cut off or in another unit.
 const EPOCH_RANGE: std::ops::Range<Timestamp> = 315_532_800_000_000..4_133_980_800_000_000;
-/// Spreadsheets count days from 1900; these are the years 1980 to 2100.
-const SPREADSHEET_SERIAL_RANGE: std::ops::Range<i64> = 29_221..73_416;
 
 const MAX_OFFSET_HOURS: i32 = 18;
 
@@ -130,7 +129,7 @@ fn truncate_epoch(number: i64) -> Result<Timestamp, Problem> {
     match timestamp {
         _ if is_compact_date(number) => Err(Problem::CompactDate),
         _ if EPOCH_RANGE.contains(&timestamp) => Ok(timestamp),
-        _ if SPREADSHEET_SERIAL_RANGE.contains(&number) => Err(Problem::SpreadsheetSerial),
+        _ if SERIAL_DATE_RANGE.contains(&number) => Err(Problem::SpreadsheetSerial),
         _ => Err(Problem::EpochOutOfRange),
     }
 }

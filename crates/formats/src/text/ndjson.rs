@@ -111,7 +111,8 @@ impl<'n> ObjectSplitter<'n> {
             }
             return Ok(());
         } else if self.names.is_object_dropped(&self.path) {
-            return Ok(());
+            // The header shows that the input has the object that an option names.
+            return self.keys.intern(&self.path).map(drop);
         } else if depth == MAX_DEPTH {
             return Err(de::Error::custom(format!("{:?} exceeds the limit of {MAX_DEPTH} nested objects", self.path)));
         }

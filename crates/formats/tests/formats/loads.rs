@@ -14,6 +14,17 @@ type Case = (&'static str, &'static str, &'static [(&'static str, &'static str)]
 
 #[rustfmt::skip]
 const CASES: &[Case] = &[
+    // A spreadsheet's serial dates, and numbers that resemble them.
+    ("", "", &[("0", "H,signup_date\nK,\nK,46094\nK,NA")], "signup_date", "row 3, column \"signup_date\", value \"46094\""),
+    ("", "skip", &[("0", "H,createdAt\nK,46094.4375")], "createdAt", "serial date"),
+    ("", "", &[("0", "H,Date of birth\nK,25000\nK,36000")], "Date of birth", "serial date"),
+    ("due_date=string", "", &[("0", "H,due_date\nK,46094")], "due_date", "serial date"),
+    ("due=string", "date_labels=date", &[("0", "H,due\nK,46094")], "due", "46094"),
+    ("due_date=integer", "", &[("0", "H,due_date\nK,46094")], "due_date", "46094"),
+    ("", "date_labels=text", &[("0", "H,due_date\nK,46094")], "due_date", "46094"),
+    ("", "", &[("0", "H,sold_at\nK,46094\nK,7")], "sold_at", "46094|7"),
+    ("", "", &[("0", "H,due_date\nK,20525")], "due_date", "20525"),
+    ("", "", &[("0", "H,candidate,spend_to_date,seat\nK,46094,46094,46094")], "candidate", "46094"),
     // A row with an invalid reserved column decides nothing.
     ("", "skip", &[("0", "H,revenue\nK,19.99\nH,revenue\nK,5")], "revenue", "19.99|5"),
     ("", "skip", &[("0", "H,day\nK,13/03/2026\nH,day")], "day", "2026-03-13"),

@@ -105,6 +105,21 @@ fn the_first_float_label_is_an_integer_unless_it_is_a_string() {
 }
 
 #[test]
+fn an_inferred_float_id_and_a_text_id_contradict_each_other_across_writes() {
+    for ids in [["07", "7.0"], ["7.0", "07"]] {
+        let [first, second] = ids.map(|id| encode_fields("user_id", &[id])[0].clone());
+        let (options, mut schema) = (ReadOptions::default(), Schema::default());
+        // Concurrent writes each read the empty schema, and their commits merge their settings.
+        let concurrent = commit_bytes(&second, &options, &mut schema.clone()).unwrap();
+        commit_bytes(&first, &options, &mut schema).unwrap();
+        assert!(schema.parsing.clone().merge(&concurrent[0].parse_settings).is_err());
+        assert_error(commit_bytes(&second, &options, &mut schema), &[ids[1], "--float-labels integer or verbatim"]);
+        let batches = commit_bytes(&second, &parse_options("float_labels=verbatim"), &mut schema).unwrap();
+        assert_eq!(format_column(&batches, "user_id"), ids[1]);
+    }
+}
+
+#[test]
 fn binary_values_follow_the_stored_settings() {
     let floats: ArrayRef = Arc::new(Float64Array::from(vec![120.0]));
     let times: ArrayRef = Arc::new(TimestampNanosecondArray::from(vec![MARCH_FIRST * 1_000_000_000 + 900]));
@@ -121,6 +136,14 @@ fn binary_values_follow_the_stored_settings() {
         assert_outcome(outcome.map(|batches| format_column(&batches, column)), expected, (column, stored));
         assert!(!schema.parsing.is_empty());
     }
+}
+
+#[test]
+fn a_serial_date_is_refused_in_a_property_that_has_had_dates() {
+    let mut schema = create_schema(Text);
+    let mut commit = |field| commit_bytes(&encode_fields("value", &[field])[0], &ReadOptions::default(), &mut schema);
+    commit("13/03/2026").unwrap();
+    assert_error(commit("46094"), &["46094", "serial date"]);
 }
 
 #[test]

@@ -192,7 +192,12 @@ fn a_blank_file_is_no_table_in_any_encoding() {
     for bytes in [&b" \n"[..], b"\xef\xbb\xbf", b"\xff\xfe", b"\xff\xfe\r\0\n\0", b"\xfe\xff\0\n"] {
         assert_error(read_table(bytes, "sku"), &["the file is empty", "sku"]);
         assert_error(
-            BodyBudget::new(u64::MAX).read_table_body(bytes.into(), None, ("sku", None), None),
+            BodyBudget::new(u64::MAX).read_table_body(
+                bytes.into(),
+                None,
+                &ReadOptions::default().adapt_to_table("sku", &Default::default()),
+                None,
+            ),
             &["the file is empty", "sku"],
         );
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use userseq_catalog::Dataset;
-use userseq_formats::{Body, BodyBudget, Format, find_table_key_type};
+use userseq_formats::{Body, BodyBudget, Format, ReadOptions};
 use userseq_model::{ParseOptions, Result};
 use userseq_runtime::JobPriority;
 
@@ -40,15 +40,15 @@ impl WriteService {
         finish: impl FnOnce(&mut Body) -> T + Send + 'static,
     ) -> Result<(Body, T)> {
         let state = self.node.catalog().get_state();
-        let table_key = state.find_stored_table(dataset.id).map(|table| {
-            let owner = state.get_dataset_by_id(state.get_owner_id(dataset.id));
-            (table.key.clone(), owner.ok().and_then(|owner| find_table_key_type(&owner.schema, &table.key)))
-        });
+        let table_options = match state.find_stored_table(dataset.id) {
+            Some(table) => Some(
+                ReadOptions::default().adapt_to_table(&table.key, &state.get_dataset_by_id(table.owner_id)?.schema),
+            ),
+            None => None,
+        };
         let parse = move |budget: &BodyBudget| -> Result<_> {
-            let mut body = match table_key {
-                Some((key, key_type)) => {
-                    budget.read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?.1
-                }
+            let mut body = match table_options {
+                Some(options) => budget.read_table_body(bytes, Some(format), &options, Some(&dataset.schema))?.1,
                 None => budget.read_body_with_options(bytes, format, &dataset.schema, options)?,
             };
             let findings = finish(&mut body);

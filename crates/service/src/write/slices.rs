@@ -5,9 +5,10 @@ use std::sync::Arc;
 use userseq_api::{ReadReport, SLICE_CONTENT_TYPE, StagedSlice};
 use userseq_catalog::{Dataset, LoadId, PartAttempt};
 use userseq_cluster::SliceAddress;
-use userseq_formats::{Body, BodyBudget, find_table_key_type};
+use userseq_formats::{Body, BodyBudget, ReadOptions};
 use userseq_model::{
-    Error, ErrorCode, EventBatch, ParseOptions, PartHistory, Principal, PropertyType, Result, WriteHistory,
+    DecimalSeparator, Error, ErrorCode, EventBatch, ParseOptions, PartHistory, Principal, PropertyType, Result,
+    WriteHistory,
 };
 use userseq_storage::{Slice, StorageError};
 
@@ -29,7 +30,8 @@ impl WriteService {
         let format = (body.content_type != SLICE_CONTENT_TYPE).then(|| body.parse_format()).transpose()?;
         let (bytes, _reservation) = self.uploads.read_body(body).await?;
         let Some(format) = format else {
-            let outcome = StagedSlice { event_count: self.node.add_load_slice(load_id, address, bytes).await? };
+            let event_count = self.node.add_load_slice(load_id, address, bytes).await?;
+            let outcome = StagedSlice { event_count, decimal_separator: None };
             return Ok(ReadReport { outcome, rounded_value_count: 0 });
         };
         let (SliceAddress { part, attempt, slice_index: index }, bytes) = (address, &bytes);
@@ -39,14 +41,15 @@ impl WriteService {
                 slice,
                 history: PartHistory::from_batches(&body.batches, &key).finish(),
                 rounded_value_count: EventBatch::count_rounded_values(&body.batches),
+                decimal_separator: body.batches.iter().find_map(|batch| batch.parse_settings.decimal_separator),
             })
         };
         let part = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
-        let stage = |dataset: Arc<Dataset>, EncodedBody { slice, history, rounded_value_count }| async move {
+        let stage = |dataset: Arc<Dataset>, EncodedBody { slice, history, rounded_value_count, decimal_separator }| async move {
             let event_count =
                 self.node.add_parsed_slice(load_id, address, slice.as_bytes().clone(), &dataset.schema).await?;
             self.record_part_history(principal, name, part, history).await?;
-            Ok(ReadReport { outcome: StagedSlice { event_count }, rounded_value_count })
+            Ok(ReadReport { outcome: StagedSlice { event_count, decimal_separator }, rounded_value_count })
         };
         let parse_and_stage = |dataset| async move {
             let (body, encoded) =
@@ -78,21 +81,22 @@ impl WriteService {
         // The keys of a table follow a property of its owner, which may have been absent or narrower. The recorded hash of the
         // slice shows which.
         if let Some(table) = state.find_stored_table(dataset.id) {
-            let earlier_types: &[_] =
-                match find_table_key_type(&state.get_dataset_by_id(table.owner_id)?.schema, &table.key) {
-                    None => &[],
-                    Some(PropertyType::Decimal) => &[Some(PropertyType::Integer), Some(PropertyType::Unknown), None],
-                    Some(_) => &[Some(PropertyType::Unknown), None],
-                };
-            for &key_type in earlier_types {
+            let options =
+                ReadOptions::default().adapt_to_table(&table.key, &state.get_dataset_by_id(table.owner_id)?.schema);
+            let earlier_types: &[_] = match options.table_key_type {
+                None => &[],
+                Some(PropertyType::Decimal) => &[Some(PropertyType::Integer), Some(PropertyType::Unknown), None],
+                Some(_) => &[Some(PropertyType::Unknown), None],
+            };
+            for &table_key_type in earlier_types {
                 if !outcome.as_ref().is_err_and(is_refusal) {
                     break;
                 }
-                let (key, dataset, bytes) = (table.key.clone(), Arc::clone(dataset), bytes.clone());
+                let options = ReadOptions { table_key_type, ..options.clone() };
+                let (dataset, bytes) = (Arc::clone(dataset), bytes.clone());
                 let encode = encode.clone();
                 let parse = move |budget: &BodyBudget| -> Result<_> {
-                    let (_, mut body) =
-                        budget.read_table_body(bytes, Some(format), (&key, key_type), Some(&dataset.schema))?;
+                    let (_, mut body) = budget.read_table_body(bytes, Some(format), &options, Some(&dataset.schema))?;
                     let encoded = encode(&mut body);
                     Ok((body, encoded))
                 };
@@ -107,6 +111,7 @@ struct EncodedBody {
     slice: Slice,
     history: WriteHistory,
     rounded_value_count: u64,
+    decimal_separator: Option<DecimalSeparator>,
 }
 
 fn is_refusal(error: &Error) -> bool {

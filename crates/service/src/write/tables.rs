@@ -3,7 +3,7 @@
 use userseq_api::{DeletionCommit, TableCommit, TableDefinition};
 use userseq_catalog::IdempotencyKey;
 use userseq_cluster::{CommitOptions, describe_losses};
-use userseq_formats::{BodyBudget, Format, find_table_key_type};
+use userseq_formats::{BodyBudget, Format, ReadOptions};
 use userseq_model::{ConflictPolicy, Principal, Result, Role, Table};
 
 use super::loads::convert_receipt;
@@ -41,12 +41,12 @@ impl WriteService {
         let (bytes, _reservation) = self.uploads.read_body(body).await?;
         let content = (bytes.clone(), is_create_only);
         let request_key = self.environment.run_blocking(move || request_key.bind(&content)).await;
-        let key_type = find_table_key_type(&self.node.resolve_request_target(dataset, request_key).await?.schema, &key);
+        let owner = self.node.resolve_request_target(dataset, request_key).await?;
         if let Some(receipt) = self.node.find_request_receipt(request_key) {
             return Ok(convert_receipt(receipt).into());
         }
-        let key_column = key.clone();
-        let parse = move |budget: &BodyBudget| budget.read_table_body(bytes, format, (&key_column, key_type), None);
+        let options = ReadOptions::default().adapt_to_table(&key, &owner.schema);
+        let parse = move |budget: &BodyBudget| budget.read_table_body(bytes, format, &options, None);
         let (schema, body) = self.environment.run_blocking(self.reserve_parser(parse).await).await?;
         let table = userseq_cluster::TableDefinition { name, key, columns: schema.properties };
         let options = create_commit_options(request_key, is_create_only);

@@ -24,7 +24,7 @@ use userseq_model::{DeclaredKey, EventBatch, IdKind, IdentityDeclaration};
 use self::file_load::{FileLoad, FirstPass};
 use super::export::print_warning;
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
-use crate::inputs::{InputArguments, extend_schema, start_input_bar};
+use crate::inputs::{InputArguments, extend_schema, start_input_bar, warn_of_absent_columns};
 use crate::output::print_json;
 use crate::progress::start_spinner;
 use crate::render::format_count;
@@ -86,9 +86,18 @@ impl IngestArguments {
             ensure!(!self.add_columns, "--add-columns requires a file or a directory");
             let units = read_stream("standard input", Box::new(std::io::stdin()), &options, &schema)?;
             let progress = start_spinner("Sending");
-            let batches = start_reader(iter::once(Ok(units)), create_id_generator(append), progress.clone());
+            let (mut assign_ids, mut unchecked_options) = (create_id_generator(append), Some(options.clone()));
+            let prepare_batch = move |batch| {
+                unchecked_options.take().inspect(|options| warn_of_absent_columns(options, "standard input"));
+                assign_ids(batch)
+            };
+            let batches = start_reader(iter::once(Ok(units)), prepare_batch, progress.clone());
             let outcome = send_batches(&destination, batches, &mut summary, progress).await;
             self.input.report_rejected_rows(&options)?;
+            if outcome.is_ok() {
+                let describe_commits = || format!("{} events were committed", summary.event_count);
+                options.check_stream_columns("standard input").with_context(describe_commits)?;
+            }
             outcome
         } else {
             let inputs = open_inputs(std::slice::from_ref(&self.file), &options)?;

@@ -11,7 +11,7 @@ use crate::render::{Table, escape_text};
 const EXAMPLES: &str = "Settings:
   decimal_separator=point|comma      date_order=dmy|mdy             timestamp_rounding=round|truncate
   float_labels.COLUMN=integer|text   date_labels.COLUMN=date|text   zero_padding.COLUMN=allow|refuse
-  aliases.COLUMN=PROPERTY
+  id_spelling.COLUMN=float|text      aliases.COLUMN=PROPERTY
 
 Example:
   userseq dataset parsing ads date_order=dmy 'aliases.Cost ($)=cost' float_labels.version=";

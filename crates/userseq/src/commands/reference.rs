@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde::Deserialize;
 use userseq_client::wire::{DatasetDefinition, DeletionRequest, TableDefinition};
-use userseq_formats::{Input, ReadOptions, assign_batch_ids, find_table_key_type, open_inputs};
+use userseq_formats::{Input, ReadOptions, assign_batch_ids, open_inputs};
 use userseq_model::query::Scope;
 use userseq_model::{
     DeclaredKey, EventBatch, MIN_TIMESTAMP, Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp,
@@ -145,11 +145,7 @@ fn read_table(argument: &str, event_schema: &Schema, event_options: &ReadOptions
     let [name, key, path] = argument.splitn(3, '=').collect::<Vec<_>>()[..] else {
         bail!("--table: expected NAME=KEY=FILE, found {argument:?}");
     };
-    let options = ReadOptions {
-        table_key: Some(key.to_owned()),
-        table_key_type: find_table_key_type(event_schema, key),
-        ..ReadOptions::default()
-    };
+    let options = ReadOptions::default().adapt_to_table(key, event_schema);
     match read_table_file(name, key, path, &options) {
         // `event_options` describe other files, so they apply only to a table that is invalid without them. A pipe cannot be reread.
         Err(_) if Path::new(path).is_file() => {

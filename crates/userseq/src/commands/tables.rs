@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use userseq_client::wire::{LoadRequest, TableCommit, TableDefinition, TableList};
-use userseq_formats::{ReadOptions, find_table_key_type, open_inputs};
+use userseq_formats::{ReadOptions, open_inputs};
 use userseq_loader::Loader;
 use userseq_model::USER_KEY;
 
@@ -161,12 +161,8 @@ impl UploadArguments {
     /// Unless `keeps_columns`, only the column `key` is read.
     async fn put_table(self, key: &str, keeps_columns: bool, arguments: &ClientArguments) -> Result<()> {
         let (client, TableName { dataset, name }) = (arguments.create_writer()?, &self.table);
-        let options = ReadOptions {
-            table_key: Some(key.to_owned()),
-            table_key_type: find_table_key_type(&client.get_dataset(dataset).await?.to_schema(), key),
-            drops_properties: !keeps_columns,
-            ..self.input.create_read_options()?
-        };
+        let options = ReadOptions { drops_properties: !keeps_columns, ..self.input.create_read_options()? }
+            .adapt_to_table(key, &client.get_dataset(dataset).await?.to_schema());
         let inputs = open_inputs(&self.source.files, &options)?;
         let schema = infer_schema(&inputs)?;
         let part = self.source.read_part(inputs, &schema).await?;

@@ -188,12 +188,15 @@ impl Worker {
     }
 
     async fn commit_events(&self, batches: Vec<EventBatch>, ranges: &[OffsetRange]) -> Result<()> {
-        let Consumer { dataset, source, summary, .. } = &*self.consumer;
+        let Consumer { dataset, source, summary, options, topic, .. } = &*self.consumer;
         // The explicit occurrence keeps an event's identity independent of where the batch was cut.
         let body = tokio::task::block_in_place(|| encode_live_body(&batches))?.into();
         let update = OffsetUpdate { source: source.clone(), partitions: ranges.to_vec() };
         let commit = self.client.send_events_with_offsets(dataset, Format::Arrow.content_type(), body, &update).await?;
         let mut summary = summary.lock();
+        if summary.event_count == 0 && commit.event_count > 0 {
+            crate::inputs::warn_of_absent_columns(options, &format!("topic {:?}", topic.name));
+        }
         summary.sequence = summary.sequence.max(Some(commit.sequence));
         summary.event_count += commit.event_count;
         summary.conflict_count += commit.conflict_count;

@@ -381,6 +381,15 @@ fn retention_is_a_loss_only_if_it_deleted_unread_messages() {
 }
 
 #[test]
+fn an_option_whose_column_the_first_messages_lack_is_reported() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    broker.produce_events(0..3);
+    let output = shell.run_to_exit(&broker.format_command("--until-end --user-id acount,user_id"));
+    assert_contains(&String::from_utf8_lossy(&output.stderr), &["warning: topic \"events\": no column \"acount\""]);
+    assert_eq!(shell.count_events("ads"), 4);
+}
+
+#[test]
 fn a_tombstone_is_skipped() {
     let (shell, broker) = (start_cluster(1), Broker::start());
     broker.producer.send(BaseRecord::<_, ()>::to("events").partition(0).key("deleted")).unwrap();

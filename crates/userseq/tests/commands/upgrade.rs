@@ -16,7 +16,11 @@ fn unpack_sample(shell: &mut Shell, name: &str) {
 
 /// Unpacks the sample of `release`, and starts its node.
 fn start_sample(shell: &mut Shell, release: &str) -> Vec<Background> {
-    unpack_sample(shell, &format!("release-{release}"));
+    start_archive(shell, &format!("release-{release}"))
+}
+
+fn start_archive(shell: &mut Shell, name: &str) -> Vec<Background> {
+    unpack_sample(shell, name);
     std::fs::rename(shell.get_path("node"), shell.get_path("node-0")).unwrap();
     let nodes = shell.start_nodes(1, "");
     wait_until("the node answers", || Ok(shell.run_to_exit(r#"query ads {"type":"count"}"#).status.success())).unwrap();
@@ -124,4 +128,25 @@ fn the_key_of_a_batch_of_an_earlier_release_is_a_conflict() {
     }
     let sequence = send_batch("/events", "unused-key", "eve,2026-11-03,purchase,,4")["sequence"].take();
     assert_eq!(summarize_dataset(&shell, "ads", sequence), json!([3, 3, 7]));
+}
+
+/// 1. A bulk load that creates `ads`, with 1.5 in the column `Revenue ($)`. Then `tax` and `fee` were declared.
+/// 2. A live batch with 2.5 in `Tax ($)`.
+/// 3. The uncommitted load `night`, whose one part has 4.5 in `Fee ($)`.
+#[test]
+fn the_columns_that_the_fourth_release_recorded_become_aliases() {
+    let mut shell = Shell::create_offline();
+    let _nodes = start_archive(&mut shell, "aliases-0.4.0");
+    shell.run("load-commit ads --load night --parts 1");
+    let aliases = shell.run_json("dataset parsing ads")["aliases"].take();
+    assert_eq!(aliases, json!({"Revenue ($)": "revenue", "Tax ($)": "tax", "Fee ($)": "fee"}));
+
+    let content =
+        "User ID,timestamp,event_type,event_id,Revenue ($),Tax ($),Fee ($)\ndan,2026-11-04,purchase,4,10,20,40\n";
+    shell.write_file("euros.csv", content.replace("Tax ($)", "Tax (€)"));
+    assert!(shell.run_failing("load ads euros.csv").contains("Tax (€)"));
+    shell.write_file("dollars.csv", content);
+    shell.run("load ads dollars.csv");
+    let sum = |property| shell.query_rows("ads", json!({"type": "count", "sum": property}))[0]["sum"].take();
+    assert_eq!(["revenue", "tax", "fee"].map(sum), [11.5, 22.5, 44.5]);
 }

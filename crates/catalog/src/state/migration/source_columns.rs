@@ -101,8 +101,8 @@ impl CatalogState {
         let columns = std::mem::take(&mut self.legacy.datasets[&dataset_id].source_columns).into_iter();
         let columns =
             columns.filter(|(property, column)| !column.name.is_empty() && !is_same_name(&column.name, property));
-        let (permanent_columns, pending_columns): (Vec<_>, Vec<_>) =
-            columns.partition(|(_, it)| it.load_ids.is_empty());
+        let (permanent_columns, pending_columns): (Vec<_>, Vec<_>) = columns
+            .partition(|(property, it)| it.load_ids.is_empty() || self.has_committed_property(dataset_id, property));
         let Ok(mut dataset) = self.get_dataset_by_id(dataset_id).cloned() else { return };
         let schema = &mut Arc::make_mut(&mut dataset).schema;
         for (property, column) in permanent_columns {
