@@ -56,3 +56,16 @@ from 10.86 s to 9.53 s. The rest came from three changes that were measured only
 - The survey skips words in columns that are known to be text.
 - The one thread that cuts chunks visited every quoted field. It now starts at the last quote that follows an ordinary character, after which no
   field is open. That serial work probably explains why wall time had grown more than CPU time on 32 cores; this was not measured.
+
+With the hashing of files, these are the CPU seconds of client and node together. The builds alternated, unpinned, at a load average of 50 to 80.
+
+| Files from 0.3.0 | 0.3.0 | now | ratio of medians |
+|---|---|---|---|
+| Narrow | 8.00, 7.63, 8.46 | 8.33, 8.45, 8.39 | 1.05 |
+| Narrow, without `event_id` | 7.24, 7.32, 7.03 | 9.26, 7.82, 7.82 | 1.08 |
+| Wide | 11.32, 11.46, 11.22 | 10.40, 10.04, 9.91 | 0.89 |
+| Wide, without `event_id` | 9.71, 10.37, 10.57 | 8.92, 8.41, 9.45 | 0.86 |
+
+Five more pairs of narrow runs took 4 to 12 s, mostly by the kernel's time to clear pages; their median ratios were 1.04 with ids and 1.19 without.
+So narrow files still miss the speed of 0.3.0. The hash is not among the client's top 24 symbols. Validating UTF-8 row by row takes 4% of its time, and
+interning strings 8%; neither has been tried yet.
