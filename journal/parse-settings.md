@@ -66,6 +66,6 @@ With the hashing of files, these are the CPU seconds of client and node together
 | Wide | 11.32, 11.46, 11.22 | 10.40, 10.04, 9.91 | 0.89 |
 | Wide, without `event_id` | 9.71, 10.37, 10.57 | 8.92, 8.41, 9.45 | 0.86 |
 
-Five more pairs of narrow runs took 4 to 12 s, mostly by the kernel's time to clear pages; their median ratios were 1.04 with ids and 1.19 without.
+Five more pairs of narrow runs took 4 to 12 s; the median ratio within a pair was 1.04 with ids and 1.02 without.
 So narrow files still miss the speed of 0.3.0. The hash is not among the client's top 24 symbols. Validating UTF-8 row by row takes 4% of its time, and
 interning strings 8%; neither has been tried yet.
