@@ -11,6 +11,7 @@ mod export;
 mod parse_settings;
 mod reports;
 mod revocations;
+mod scheduling;
 mod sources;
 mod tables;
 

@@ -47,7 +47,7 @@ pub use export::Export;
 pub use load::{CommitOptions, LoadHandle, LoadReceipt, SliceAddress};
 pub use log::IngestTicket;
 pub use node::{BatchKey, CommitReceipt, Node};
-pub use query::Answer;
+pub use query::{Answer, Usage};
 pub use status::{ClusterStatus, NodeStatus};
 pub use tables::TableDefinition;
 pub use userseq_engine::{Evictor, MemoryPool};

@@ -9,6 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 use userseq_model::{Error, ErrorCode, HashRange};
 use userseq_storage::{Snapshot, StorageError};
 
+use crate::ScanOrder;
 use crate::memory::{MemoryPool, Reservation, describe_exceeded_budget};
 use crate::tail::{ScanProgress, Tail};
 
@@ -62,7 +63,7 @@ struct State {
     cpu_nanos: AtomicU64,
     is_cancelled: AtomicBool,
     is_sequential: AtomicBool,
-    arrival_time: OnceLock<Duration>,
+    order: OnceLock<ScanOrder>,
     pool_usage: Mutex<PoolUsage>,
     tail: Mutex<Tail>,
 }
@@ -80,7 +81,7 @@ impl ScanControl {
         extend_budget: impl FnOnce() -> Option<(usize, G)> + Send + 'static,
     ) -> Self {
         let extension = Box::new(|| extend_budget().map(|(byte_count, guard)| (byte_count, Box::new(guard) as _)));
-        let (memory_bytes, reservation, cpu_nanos, is_cancelled, arrival_time, pool_usage, tail) = Default::default();
+        let (memory_bytes, reservation, cpu_nanos, is_cancelled, order, pool_usage, tail) = Default::default();
         Self(Arc::new(State {
             memory_budget_bytes,
             extension: LazyLock::new(extension),
@@ -89,15 +90,15 @@ impl ScanControl {
             cpu_nanos,
             is_cancelled,
             is_sequential: false.into(),
-            arrival_time,
+            order,
             pool_usage,
             tail,
         }))
     }
 
-    /// Sets the query's position in the order of service: its arrival, on a clock that all queries share.
-    pub fn with_arrival_time(self, arrival_time: Duration) -> Self {
-        self.0.arrival_time.get_or_init(|| arrival_time);
+    /// Sets the query's position in the order of service.
+    pub fn with_order(self, order: ScanOrder) -> Self {
+        self.0.order.get_or_init(|| order);
         self
     }
 
@@ -112,9 +113,9 @@ impl ScanControl {
         self.0.is_sequential.load(Ordering::Relaxed)
     }
 
-    /// Returns the time that [`Self::with_arrival_time`] has set, or zero.
-    pub fn get_arrival_time(&self) -> Duration {
-        self.0.arrival_time.get().copied().unwrap_or_default()
+    /// Returns what [`Self::with_order`] has set, or the first position.
+    pub fn get_order(&self) -> &ScanOrder {
+        self.0.order.get_or_init(|| ScanOrder::from_time(Duration::ZERO))
     }
 
     /// Returns zeros if the engine has no threads.

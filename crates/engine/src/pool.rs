@@ -1,9 +1,9 @@
 //! The scan threads, shared fairly between queries.
 //!
 //! A job is a list of small tasks. A free thread takes the next task of the job with the lowest priority value: the
-//! arrival time of its query, plus a delay that grows with the service that its scan has received. So a look-up overtakes
-//! a scan and a scan a long one, ordinary scans finish in arrival order, and none starves. All nodes get the same arrival
-//! times, and shares of similar duration, so they serve queries in the same order.
+//! [position](crate::ScanOrder) of its query, plus a delay that grows with the service that its scan has received. So a
+//! look-up overtakes a scan and a scan a long one, ordinary scans are not interleaved, and none starves. All nodes get the
+//! same positions, and shares of similar duration, so they serve queries in the same order.
 //!
 //! Each thread that joins a job is woken, builds its own state and starts with cold caches. So a job starts on few
 //! threads, and gets more as its progress shows that they have enough to do (`journal/scan-pruning.md`).
@@ -246,6 +246,7 @@ impl Job {
         self.finished_count.fetch_add(1, Ordering::Relaxed);
         self.running_count.fetch_sub(1, Ordering::Relaxed);
         let service_time = start.elapsed() / thread_count;
+        self.control.get_order().charge_service(service_time, Instant::now());
         self.control.update_pool_usage(|usage| {
             usage.service_time += service_time;
             usage.disk_time += (get_thread_read_time() - start_read_time) / thread_count;
@@ -254,20 +255,21 @@ impl Job {
     }
 
     /// The tasks of a cancelled scan go first: they return at once, and it holds its memory until they have.
-    fn get_priority(&self) -> Duration {
+    fn get_priority(&self, now: Instant) -> Duration {
         if self.control.is_cancelled() {
             return Duration::ZERO;
         }
         let service_time = self.control.get_pool_usage().service_time;
         let delays = DELAY_RATES.map(|(range, rate)| service_time.min(range.end).saturating_sub(range.start) * rate);
-        self.control.get_arrival_time() + delays.iter().sum::<Duration>()
+        self.control.get_order().get_position_at(now) + delays.iter().sum::<Duration>()
     }
 }
 
 impl Queue {
     fn take_task(&mut self, thread_index: usize) -> Option<(Arc<Job>, usize)> {
         let open_jobs = self.jobs.iter().enumerate().filter(|(_, queued)| queued.job.accepts_thread(thread_index));
-        let (index, _) = open_jobs.min_by_key(|(_, queued)| queued.job.get_priority())?;
+        let now = Instant::now();
+        let (index, _) = open_jobs.min_by_key(|(_, queued)| queued.job.get_priority(now))?;
         Some(self.take_job_task(index))
     }
 
@@ -295,13 +297,14 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ScanOrder;
 
     fn create_control() -> ScanControl {
         ScanControl::new(0)
     }
 
     fn add_job(queue: &mut Queue, arrival_time: Duration, task_count: usize) {
-        let control = create_control().with_arrival_time(arrival_time);
+        let control = create_control().with_order(ScanOrder::from_time(arrival_time));
         let job = Arc::new(Job::new(Box::new(|_, _| ()), &control, mpsc::channel().0, usize::MAX));
         queue.jobs.push(QueuedJob { job, remaining_tasks: 0..task_count });
     }
@@ -311,7 +314,7 @@ mod tests {
         let mut queue = Queue::default();
         [3, 1, 2].into_iter().for_each(|seconds| add_job(&mut queue, Duration::from_secs(seconds), 1));
         let jobs = std::iter::from_fn(|| queue.take_task(0));
-        assert_eq!(Vec::from_iter(jobs.map(|(job, _)| job.control.get_arrival_time().as_secs())), [1, 2, 3]);
+        assert_eq!(Vec::from_iter(jobs.map(|(job, _)| job.control.get_order().time.as_secs())), [1, 2, 3]);
     }
 
     #[test]
@@ -321,10 +324,18 @@ mod tests {
         let mut order = Vec::new();
         while let Some((job, _)) = queue.take_task(0) {
             job.control.update_pool_usage(|usage| usage.service_time += Duration::from_millis(3));
-            order.push(job.control.get_arrival_time().as_secs());
+            order.push(job.control.get_order().time.as_secs());
         }
         assert_eq!(order[..5], [0, 0, 1, 0, 0]);
         assert!(order[102..].iter().all(|&seconds| seconds == 1), "{order:?}");
+    }
+
+    #[test]
+    fn the_jobs_of_an_account_with_much_recent_service_go_last() {
+        let mut queue = Queue::default();
+        [1, 2].into_iter().for_each(|seconds| add_job(&mut queue, Duration::from_secs(seconds), 1));
+        queue.jobs[0].job.control.get_order().charge_service(Duration::from_secs(1000), Instant::now());
+        assert_eq!(queue.take_task(0).unwrap().0.control.get_order().time.as_secs(), 2);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The caller of a request, and its permissions.
 
 use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,13 @@ impl Principal {
     /// Returns the principal of every caller of a node that has no secret.
     pub fn for_loopback() -> Self {
         Self { name: "loopback".to_owned(), role: Role::Admin, datasets: Vec::new(), expires_at: None }
+    }
+
+    /// Like [`Self::for_loopback`], but a caller at another than the usual `address` has a name, and so a share, of its own.
+    pub fn for_address(address: IpAddr) -> Self {
+        let (address, principal) = (address.to_canonical(), Self::for_loopback());
+        let is_usual = address == Ipv4Addr::LOCALHOST || address == Ipv6Addr::LOCALHOST;
+        if is_usual { principal } else { Self { name: address.to_string(), ..principal } }
     }
 
     /// Returns the principal of the queries that a node runs for itself.

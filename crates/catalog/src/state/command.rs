@@ -134,6 +134,7 @@ define_commands![
     AcquirePin,
     ExtendAttempt,
     ChangeParseSettings,
+    ChangeGroup,
     RecordSlice,
     RecordFingerprint,
     ExtendLoad,

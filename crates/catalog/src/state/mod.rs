@@ -18,6 +18,7 @@ mod deletions;
 mod earlier_events;
 mod epochs;
 mod event_types;
+mod groups;
 mod idempotency;
 mod invariants;
 mod load_inputs;
@@ -63,6 +64,7 @@ pub use deletions::*;
 pub use earlier_events::RecordLatestTimestamp;
 pub use epochs::*;
 pub use event_types::*;
+pub use groups::*;
 pub use idempotency::*;
 pub use load_inputs::{RecordFingerprint, RecordSlice, SliceRecord};
 pub use load_types::{CreateDataset, ExtendAttempt, ExtendLoad, create_schema_conflict};
@@ -158,6 +160,9 @@ pub struct CatalogState {
     earlier_offsets: OrdMap<Sequence, OrdMap<DatasetId, SourceOffsets>>,
     /// The names of the tokens that nodes refuse. It only grows.
     pub revoked_token_names: OrdSet<String>,
+    /// The groups of principals, by name.
+    #[serde(default)]
+    pub groups: OrdMap<String, Group>,
     /// The contents of all tables, by their storage dataset. Read them with [`Self::list_tables`].
     tables: OrdMap<DatasetId, StoredTable>,
     /// The recent requests of [`ApplyOnce`].

@@ -12,16 +12,20 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use userseq_model::{Principal, Result};
 use userseq_runtime::{NodeId, Peer, Request};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::admission_queue::{AdmissionQueue, TICKET_LIFETIME, Ticket};
+use super::admission_queue::{AdmissionQueue, TICKET_LIFETIME};
 use super::balancer::{Assignment, Balancer};
+use super::costs::QueryProfile;
 use super::health::HealthMonitor;
 use super::plan::Rank;
 use super::protocol::Cost;
 use super::speeds::SpeedSample;
+use super::ticket::{Owner, QueryOrder, Ticket};
+use super::usage::{Usage, UsageLog};
 use crate::context::Context;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -47,11 +51,19 @@ impl Request for Enqueue {
 /// What the admission queue tells a query that may run.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Grant {
-    /// The time since the Unix epoch at which the query entered the queue.
-    pub arrival_time: Duration,
+    pub order: QueryOrder,
     pub wait_time: Duration,
     /// The shares of all replicas, if the query asked for them.
     pub assignment: Option<Arc<Assignment>>,
+    #[serde(skip)]
+    cpu_seconds: Arc<Mutex<f64>>,
+}
+
+impl Grant {
+    /// Charges the CPU time of a round to the query's principal. The sum guides the admission of similar queries.
+    pub fn record_cost(&self, cost: &Cost) {
+        *self.cpu_seconds.lock() += cost.cpu_seconds;
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,7 +77,8 @@ enum Status {
 #[derive(Serialize, Deserialize)]
 enum Update {
     Renew(Ticket),
-    Release(Ticket),
+    /// With the cost of the query, if it has completed.
+    Release(Ticket, Option<f64>),
     AddSample(SpeedSample),
 }
 
@@ -80,6 +93,7 @@ pub(super) struct Admission {
     queue: Mutex<AdmissionQueue>,
     /// Admits the lookups of one user, so that they do not wait for scans.
     lookup_queue: Mutex<AdmissionQueue>,
+    usage: Arc<UsageLog>,
     pub balancer: Balancer,
 }
 
@@ -91,12 +105,17 @@ pub(super) struct Permit {
     /// The nodes whose queues to use before this node's own. The ticket is in the first one's.
     queue_nodes: Vec<Peer>,
     status: Status,
+    principal_name: String,
+    usage: Usage,
+    cpu_seconds: Arc<Mutex<f64>>,
+    is_complete: bool,
 }
 
 impl Admission {
     pub fn start(context: Arc<Context>, health: Arc<HealthMonitor>) -> Arc<Self> {
         let [queue, lookup_queue] = [(); 2].map(|()| Mutex::new(AdmissionQueue::new()));
-        let admission = Arc::new(Self { context, health, queue, lookup_queue, balancer: Balancer::default() });
+        let (usage, balancer) = (UsageLog::start(&context), Balancer::default());
+        let admission = Arc::new(Self { context, health, queue, lookup_queue, usage, balancer });
         admission
             .context
             .register(&admission, |admission, request| async move { admission.enqueue_ticket(request).await });
@@ -108,21 +127,24 @@ impl Admission {
     pub fn create_permit(
         self: &Arc<Self>,
         principal: &Principal,
+        profile: QueryProfile,
         query_hash: Option<u64>,
-        is_lookup: bool,
         needs_shares: bool,
     ) -> Permit {
         let (id, zone_hash) =
             (self.context.environment().generate_random(), xxh3_64(self.context.config.catalog.zone.as_bytes()));
-        let principal_hash = xxh3_64(principal.name.as_bytes());
-        let ticket =
-            Ticket { id, principal_hash, coordinator: self.context.node_id(), zone_hash, query_hash, is_lookup };
+        let owner = Owner::new(&self.context.catalog.get_state(), principal);
+        let ticket = Ticket { id, owner, profile, coordinator: self.context.node_id(), zone_hash, query_hash };
         Permit {
             admission: Arc::clone(self),
             ticket,
             needs_shares,
             queue_nodes: self.list_queue_nodes(),
             status: Status::Queued,
+            principal_name: principal.name.clone(),
+            usage: Usage::default(),
+            cpu_seconds: Arc::default(),
+            is_complete: false,
         }
     }
 
@@ -142,7 +164,7 @@ impl Admission {
     }
 
     fn get_queue(&self, ticket: Ticket) -> &Mutex<AdmissionQueue> {
-        if ticket.is_lookup { &self.lookup_queue } else { &self.queue }
+        if ticket.profile.is_lookup { &self.lookup_queue } else { &self.queue }
     }
 
     async fn enqueue_ticket(&self, Enqueue { ticket, max_wait, needs_shares }: Enqueue) -> Result<Status> {
@@ -157,17 +179,19 @@ impl Admission {
         if let Some(max_wait) = max_wait {
             let _ = tokio::time::timeout(max_wait, start_signal.wait()).await;
         }
-        let Some(arrival_instant) = start_signal.get() else { return Ok(Status::Queued) };
+        let Some(start) = start_signal.get() else { return Ok(Status::Queued) };
         let now = Duration::from_micros(self.context.environment().get_wall_time().max(0) as u64);
-        let wait_time = arrival_instant.elapsed();
+        let time = (now + (start.order_time - Instant::now())).saturating_sub(start.order_time.elapsed());
+        let order = QueryOrder { time, principal_hash: ticket.owner.principal_hash, weight: start.weight };
         let assignment = needs_shares.then(|| self.balancer.get_divided_shares(&self.context.catalog.get_state()));
-        Ok(Status::Running(Grant { arrival_time: now.saturating_sub(wait_time), wait_time, assignment }))
+        let wait_time = start.arrival_time.elapsed();
+        Ok(Status::Running(Grant { order, wait_time, assignment, cpu_seconds: Arc::default() }))
     }
 
     fn apply_update(&self, update: Update) {
         match update {
             Update::Renew(ticket) => self.get_queue(ticket).lock().renew_ticket(ticket),
-            Update::Release(ticket) => self.get_queue(ticket).lock().release_ticket(ticket),
+            Update::Release(ticket, cost_seconds) => self.get_queue(ticket).lock().release_ticket(ticket, cost_seconds),
             Update::AddSample(sample) => self.balancer.add_sample(&sample),
         }
     }
@@ -198,11 +222,15 @@ impl Permit {
                 _ => self.refresh_status(Some(RENEWAL_INTERVAL)).await?,
             }
         };
-        tokio::select! {
+        self.usage = Usage { query_count: 1, admission_seconds: grant.wait_time.as_secs_f64(), ..self.usage };
+        self.cpu_seconds = Arc::clone(&grant.cpu_seconds);
+        let outcome = tokio::select! {
             biased;
             outcome = execute(grant) => outcome,
             never = self.renew_periodically() => match never {},
-        }
+        };
+        self.is_complete = outcome.is_ok();
+        outcome
     }
 
     async fn renew_periodically(&self) -> Infallible {
@@ -214,17 +242,18 @@ impl Permit {
 
     async fn refresh_status(&mut self, max_wait: Option<Duration>) -> Result<()> {
         let request = Enqueue { ticket: self.ticket, max_wait, needs_shares: self.needs_shares };
-        self.status = loop {
-            let Some(peer) = self.queue_nodes.first() else { break self.admission.enqueue_ticket(request).await? };
+        let outcome = loop {
+            let Some(peer) = self.queue_nodes.first() else { break self.admission.enqueue_ticket(request).await };
             match self.admission.context.rpc.call(peer, &request, max_wait.unwrap_or_default() + REPLY_TIMEOUT).await {
-                Ok(status) => break status?,
+                Ok(outcome) => break outcome,
                 Err(_) => {
                     self.admission.health.record_failure(peer);
-                    self.send_update(Update::Release(self.ticket));
+                    self.send_update(Update::Release(self.ticket, None));
                     self.queue_nodes.remove(0);
                 }
             }
         };
+        self.status = outcome.inspect_err(|_| self.usage.refusal_count = 1)?;
         Ok(())
     }
 
@@ -235,6 +264,14 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.send_update(Update::Release(self.ticket));
+        let Admission { context, usage, .. } = &*self.admission;
+        self.usage.cpu_seconds = *self.cpu_seconds.lock();
+        if self.usage != Usage::default() {
+            usage.add_usage(&self.principal_name, self.usage);
+        }
+        // A node without scan threads is simulated, and must not act on real CPU times.
+        let thread_count = context.config.thread_count * context.catalog.get_state().members.len();
+        let cost_seconds = (self.is_complete && thread_count > 0).then(|| self.usage.cpu_seconds / thread_count as f64);
+        self.send_update(Update::Release(self.ticket, cost_seconds));
     }
 }

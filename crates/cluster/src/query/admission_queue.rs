@@ -3,24 +3,37 @@
 //! A query starts when another has finished, so the rate of admissions follows whatever limits the cluster: scans,
 //! merges, the network or one heavy user.
 //!
-//! Zones take turns, and so do the coordinators of a zone. A query is refused by the number of queries that would go
-//! before it, so the backlog of one node or zone, as after a pause, gets only its own queries refused.
+//! A ticket *outranks* those of a principal with far more work in the queue, and the far costlier ones of its own
+//! principal. It neither waits for them nor is refused because of them. Among the others, principals take turns by
+//! weight, then zones, then the coordinators of a zone. A query is refused by the number of queries that would go before
+//! it, so the backlog of one principal, node or zone gets only its own queries refused.
 
-use std::collections::BTreeMap;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::NodeId;
+
+use super::costs::CostModel;
+use super::ticket::{Owner, Ticket};
 
 /// Enough to keep every core busy while other queries wait for the network or for a straggler.
 const MIN_WINDOW: usize = 16;
 /// Some node of a large cluster is always late, so it runs a query for every this many nodes, up to [`MAX_WINDOW`].
 const NODES_PER_RUNNING_QUERY: usize = 8;
 const MAX_WINDOW: usize = 32;
+/// The most windows of queries that run for one principal, outranked or not. All together may fill twice as many.
+const MAX_PRINCIPAL_WINDOW_COUNT: usize = 2;
+/// The ratio of cost, of work or of tickets from which one ticket outranks another.
+const OUTRANKING_RATIO: f64 = 4.0;
+/// A query is passed by those that arrive within this multiple of the difference of their costs.
+const COST_DELAY_RATE: f64 = 2.0;
 /// A ticket that is not renewed for this long belongs to a coordinator that has stopped.
 pub(super) const TICKET_LIFETIME: Duration = Duration::from_secs(3);
 /// A query is refused if it would finish later than this at the recent rate, or once it has waited this long.
@@ -35,42 +48,68 @@ const MAX_COMPLETION_INTERVAL: Duration = Duration::from_secs(1);
 const HALVING_REFUSAL_COUNT: f64 = 16.0;
 /// The time constant with which refusals stop being recent.
 const REFUSAL_DECAY_TIME: Duration = Duration::from_secs(5);
+/// So many refusals shorten even the longest queue to its minimum.
+const MAX_REFUSAL_COUNT: usize = 1024;
 
-/// Identifies one execution of a query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Ticket {
-    pub id: u64,
-    /// The hash of the name of the query's principal.
-    pub principal_hash: u64,
-    pub coordinator: NodeId,
-    /// The hash of the coordinator's zone.
-    pub zone_hash: u64,
-    /// The hash of the dataset and the query text, if the execution may be shared.
-    pub query_hash: Option<u64>,
-    /// Whether the query reads one user.
-    pub is_lookup: bool,
+/// How a ticket was started.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Start {
+    pub arrival_time: Instant,
+    /// The position of its scans in the order of service.
+    pub order_time: Instant,
+    pub weight: f64,
 }
 
-/// Is set to the arrival time of a ticket once it may run.
-pub(super) type StartSignal = Arc<SetOnce<Instant>>;
+/// Is set once a ticket may run.
+pub(super) type StartSignal = Arc<SetOnce<Start>>;
+
+/// What a ticket and its principal ask of the cluster.
+#[derive(Clone, Copy, Default)]
+struct Demand {
+    principal_hash: u64,
+    cost_seconds: f64,
+    /// The principal's part of the weight of its group, which the members with tickets share.
+    weight: f64,
+    /// Of all tickets of the principal.
+    total_seconds: f64,
+    ticket_count: f64,
+}
+
+impl Demand {
+    fn outranks(&self, other: &Self) -> bool {
+        if self.principal_hash == other.principal_hash {
+            return self.cost_seconds * OUTRANKING_RATIO < other.cost_seconds;
+        }
+        let ratio = OUTRANKING_RATIO * other.weight / self.weight;
+        self.total_seconds * ratio < other.total_seconds || self.ticket_count * ratio < other.ticket_count
+    }
+}
 
 struct Entry {
     ticket: Ticket,
+    demand: Demand,
     arrival_time: Instant,
     renewal_time: Instant,
     start_signal: StartSignal,
 }
 
+struct Refusal {
+    time: Instant,
+    zone_hash: u64,
+    demand: Demand,
+}
+
 pub(super) struct AdmissionQueue {
     /// In order of arrival.
     entries: Vec<Entry>,
-    /// The number of queries that run at a time.
+    /// A ticket starts while fewer than this many run that it does not outrank.
     window: usize,
+    costs: CostModel,
     last_completion_time: Instant,
     /// The moving average of the time between two completions while the cluster is busy.
     completion_interval: Duration,
-    /// By zone hash: the time of the last refusal, and the decayed number of refusals then.
-    refusals: BTreeMap<u64, (Instant, f64)>,
+    /// The newest ones that overload has caused, oldest first.
+    refusals: VecDeque<Refusal>,
 }
 
 impl AdmissionQueue {
@@ -78,9 +117,10 @@ impl AdmissionQueue {
         Self {
             entries: Vec::new(),
             window: MIN_WINDOW,
+            costs: CostModel::default(),
             last_completion_time: Instant::now(),
             completion_interval: Duration::ZERO,
-            refusals: BTreeMap::new(),
+            refusals: VecDeque::new(),
         }
     }
 
@@ -88,10 +128,15 @@ impl AdmissionQueue {
         self.window = (node_count / NODES_PER_RUNNING_QUERY).clamp(MIN_WINDOW, MAX_WINDOW);
     }
 
-    /// Returns the coordinator of the newest other ticket for the same query as `ticket`.
+    /// Returns the coordinator of the newest other ticket for the same query as `ticket`, unless that waits behind the
+    /// queries of another principal that has many.
     pub fn find_duplicate(&self, ticket: Ticket) -> Option<NodeId> {
         let is_duplicate = |entry: &&Entry| {
-            entry.ticket.query_hash == ticket.query_hash && entry.ticket != ticket && !entry.is_expired(Instant::now())
+            let is_foreign = entry.demand.principal_hash != ticket.owner.principal_hash;
+            entry.ticket.query_hash == ticket.query_hash
+                && entry.ticket != ticket
+                && !entry.is_expired(Instant::now())
+                && !(is_foreign && !entry.is_running() && entry.demand.ticket_count > self.window as f64)
         };
         ticket.query_hash.and(self.entries.iter().rfind(is_duplicate)).map(|entry| entry.ticket.coordinator)
     }
@@ -99,26 +144,34 @@ impl AdmissionQueue {
     /// Renews `ticket`, or appends it if it is new. The error is a refusal.
     pub fn enqueue_ticket(&mut self, ticket: Ticket) -> Result<StartSignal> {
         self.renew_ticket(ticket);
-        self.advance_queue();
-        let ticket_count = self.entries.len();
-        match self.entries.iter().find(|entry| entry.ticket == ticket) {
-            Some(entry) if entry.is_running() || entry.arrival_time.elapsed() < MAX_DELAY => {
-                Ok(Arc::clone(&entry.start_signal))
-            }
-            None if self.count_preceding_tickets(ticket) < self.get_capacity(ticket.zone_hash) => {
-                let (now, signal) = (Instant::now(), StartSignal::default());
-                self.entries.push(Entry { ticket, arrival_time: now, renewal_time: now, start_signal: signal.clone() });
-                self.advance_queue();
-                Ok(signal)
-            }
-            _ => {
-                self.entries.retain(|entry| entry.ticket != ticket);
-                self.refusals
-                    .insert(ticket.zone_hash, (Instant::now(), self.count_recent_refusals(ticket.zone_hash) + 1.0));
-                let message = format!("the cluster is overloaded: {ticket_count} queries are running or queued");
-                Err(Error::new(ErrorCode::Overloaded, message))
-            }
+        let (now, ticket_count) = (Instant::now(), self.entries.len());
+        self.entries.retain(|entry| !entry.is_expired(now));
+        if self.entries.len() < ticket_count {
+            self.advance_queue();
         }
+        if let Some(index) = self.entries.iter().position(|entry| entry.ticket == ticket) {
+            let entry = &self.entries[index];
+            if entry.is_running() || entry.arrival_time.elapsed() < MAX_DELAY {
+                return Ok(Arc::clone(&entry.start_signal));
+            }
+            return Err(self.refuse_entry(index));
+        }
+        let (index, signal, demand) = (self.entries.len(), StartSignal::default(), Demand::default());
+        self.entries.push(Entry { ticket, demand, arrival_time: now, renewal_time: now, start_signal: signal.clone() });
+        self.update_demands();
+        if self.count_preceding_tickets(index) >= self.get_capacity(&self.entries[index]) {
+            return Err(self.refuse_entry(index));
+        }
+        self.start_entries();
+        if let Some(limit) = ticket.owner.max_queued_queries
+            && !signal.initialized()
+            && self.iter_group(ticket.owner).filter(|entry| !entry.is_running()).count() > limit as usize
+        {
+            self.entries.pop();
+            let message = format!("the token's group has reached max_queued_queries={limit}");
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        }
+        Ok(signal)
     }
 
     pub fn renew_ticket(&mut self, ticket: Ticket) {
@@ -127,7 +180,11 @@ impl AdmissionQueue {
         }
     }
 
-    pub fn release_ticket(&mut self, ticket: Ticket) {
+    /// `cost_seconds` is the measured cost of the query, if it has one.
+    pub fn release_ticket(&mut self, ticket: Ticket, cost_seconds: Option<f64>) {
+        if let Some(cost_seconds) = cost_seconds {
+            self.costs.add_sample(ticket.profile, cost_seconds);
+        }
         let Some(index) = self.entries.iter().position(|entry| entry.ticket == ticket) else { return };
         let entry = self.entries.remove(index);
         if entry.is_running() {
@@ -139,53 +196,135 @@ impl AdmissionQueue {
             }
             self.last_completion_time = Instant::now();
         }
+        for other in self.entries.iter_mut().filter(|other| other.ticket.profile.has_same_type(ticket.profile)) {
+            other.demand.cost_seconds = self.costs.estimate_seconds(other.ticket.profile);
+        }
         self.advance_queue();
     }
 
+    fn refuse_entry(&mut self, index: usize) -> Error {
+        let Entry { ticket, demand, .. } = self.entries.remove(index);
+        let message = if let Some(limit) = self.find_reached_limit(ticket.owner) {
+            format!("the token's group has reached max_running_queries={limit}, and the query would wait too long")
+        } else {
+            if self.refusals.len() == MAX_REFUSAL_COUNT {
+                self.refusals.pop_front();
+            }
+            self.refusals.push_back(Refusal { time: Instant::now(), zone_hash: ticket.zone_hash, demand });
+            let (ticket_count, own_count) = (self.entries.len(), demand.ticket_count - 1.0);
+            format!(
+                "the cluster is overloaded: {ticket_count} queries are running or queued, {own_count} of this caller"
+            )
+        };
+        Error::new(ErrorCode::Overloaded, message)
+    }
+
+    fn iter_group(&self, owner: Owner) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(move |entry| entry.ticket.owner.group_hash == owner.group_hash)
+    }
+
+    fn find_reached_limit(&self, owner: Owner) -> Option<u32> {
+        let count_running = || self.iter_group(owner).filter(|entry| entry.is_running()).count();
+        owner.max_running_queries.filter(|limit| count_running() >= *limit as usize)
+    }
+
     fn advance_queue(&mut self) {
-        let now = Instant::now();
-        self.entries.retain(|entry| !entry.is_expired(now));
-        self.refusals.retain(|_, (time, _)| time.elapsed() < 4 * REFUSAL_DECAY_TIME);
-        let mut running: Vec<Ticket> =
-            self.entries.iter().filter(|entry| entry.is_running()).map(|entry| entry.ticket).collect();
-        while running.len() < self.window {
-            let count_running = |entry: &&Entry| {
-                let in_zone = || running.iter().filter(|other| other.zone_hash == entry.ticket.zone_hash);
-                (in_zone().count(), in_zone().filter(|other| other.coordinator == entry.ticket.coordinator).count())
-            };
-            let Some(next) = self.entries.iter().filter(|entry| !entry.is_running()).min_by_key(count_running) else {
-                break;
-            };
-            let _ = next.start_signal.set(next.arrival_time);
-            running.push(next.ticket);
+        self.update_demands();
+        self.start_entries();
+    }
+
+    fn update_demands(&mut self) {
+        let (mut totals, mut member_counts) = (BTreeMap::<u64, (f64, f64)>::new(), BTreeMap::<u64, f64>::new());
+        for Entry { ticket, demand, .. } in &mut self.entries {
+            if demand.ticket_count == 0.0 {
+                demand.cost_seconds = self.costs.estimate_seconds(ticket.profile);
+            }
+            let (total_seconds, ticket_count) = totals.entry(ticket.owner.principal_hash).or_default();
+            *member_counts.entry(ticket.owner.group_hash).or_default() += f64::from(*ticket_count == 0.0);
+            *total_seconds += demand.cost_seconds;
+            *ticket_count += 1.0;
+        }
+        for Entry { ticket: Ticket { owner, .. }, demand, .. } in &mut self.entries {
+            demand.principal_hash = owner.principal_hash;
+            demand.weight = f64::from(owner.group_weight) / member_counts[&owner.group_hash].max(1.0);
+            (demand.total_seconds, demand.ticket_count) = totals[&owner.principal_hash];
         }
     }
 
-    /// Estimates how many tickets would finish before the new `ticket`.
-    fn count_preceding_tickets(&self, ticket: Ticket) -> usize {
-        let mut counts = BTreeMap::<u64, BTreeMap<NodeId, usize>>::new();
-        for Entry { ticket, .. } in &self.entries {
-            *counts.entry(ticket.zone_hash).or_default().entry(ticket.coordinator).or_default() += 1;
+    fn start_entries(&self) {
+        let (mut running, mut waiting): (Vec<&Entry>, Vec<&Entry>) =
+            self.entries.iter().partition(|entry| entry.is_running());
+        while running.len() < 2 * MAX_PRINCIPAL_WINDOW_COUNT * self.window {
+            let turns = waiting.iter().enumerate();
+            let turns = turns.filter_map(|(index, entry)| Some((self.get_turn(entry, &running)?, index)));
+            let Some((_, index)) = turns.min() else { break };
+            let entry = waiting.remove(index);
+            running.push(entry);
+            // The work that the principal would get before this query ends, if its running queries took turns.
+            let Demand { principal_hash, cost_seconds, weight, .. } = entry.demand;
+            let own_entries = running.iter().filter(|other| other.demand.principal_hash == principal_hash);
+            let work_seconds: f64 = own_entries.map(|other| other.demand.cost_seconds.min(cost_seconds)).sum();
+            let order_time = Instant::now() + Duration::from_secs_f64(COST_DELAY_RATE * work_seconds);
+            let _ = entry.start_signal.set(Start { arrival_time: entry.arrival_time, order_time, weight });
         }
-        let own_zone = counts.remove(&ticket.zone_hash).unwrap_or_default();
+    }
+
+    /// Returns `None` if `entry` must wait. Of the others, the lowest starts first.
+    fn get_turn(&self, entry: &Entry, running: &[&Entry]) -> Option<impl Ord + use<>> {
+        let Entry { ticket, demand, .. } = entry;
+        let (mut group_count, mut principal_count) = (0, 0);
+        let (mut competitor_count, mut zone_count, mut coordinator_count) = (0, 0, 0);
+        for other in running {
+            group_count += u32::from(other.ticket.owner.group_hash == ticket.owner.group_hash);
+            principal_count += usize::from(other.demand.principal_hash == demand.principal_hash);
+            if !demand.outranks(&other.demand) {
+                competitor_count += 1;
+                zone_count += usize::from(other.ticket.zone_hash == ticket.zone_hash);
+                coordinator_count += usize::from(other.ticket.coordinator == ticket.coordinator);
+            }
+        }
+        let may_start = competitor_count < self.window
+            && principal_count < MAX_PRINCIPAL_WINDOW_COUNT * self.window
+            && ticket.owner.max_running_queries.is_none_or(|limit| group_count < limit);
+        let due_time = entry.arrival_time + Duration::from_secs_f64(COST_DELAY_RATE * demand.cost_seconds);
+        // The bits of floats that are not negative have the order of their values.
+        let principal_turn = (principal_count as f64 / demand.weight).to_bits();
+        may_start.then_some((principal_turn, zone_count, coordinator_count, due_time))
+    }
+
+    /// Estimates how many tickets would finish before the new one at `index`: the fewest of any order of turns.
+    fn count_preceding_tickets(&self, index: usize) -> usize {
+        let Entry { ticket, demand, .. } = &self.entries[index];
+        let mut zones = BTreeMap::<u64, BTreeMap<NodeId, usize>>::new();
+        let mut principals = BTreeMap::<u64, (f64, f64)>::new();
+        for other in self.entries[..index].iter().filter(|other| !demand.outranks(&other.demand)) {
+            *zones.entry(other.ticket.zone_hash).or_default().entry(other.ticket.coordinator).or_default() += 1;
+            principals.entry(other.demand.principal_hash).or_insert((0.0, other.demand.weight)).0 += 1.0;
+        }
+        let principal_turn_count = principals.get(&demand.principal_hash).map_or(0.0, |(count, _)| *count) + 1.0;
+        let count_by_principal: f64 =
+            principals.values().map(|(count, weight)| count.min(principal_turn_count * weight / demand.weight)).sum();
+        let own_zone = zones.remove(&ticket.zone_hash).unwrap_or_default();
         let coordinator_turn_count = own_zone.get(&ticket.coordinator).unwrap_or(&0) + 1;
         let zone_count: usize = own_zone.values().map(|count| coordinator_turn_count.min(*count)).sum();
-        zone_count + counts.values().map(|zone| zone.values().sum::<usize>().min(zone_count + 1)).sum::<usize>()
+        let other_zone_count: usize = zones.values().map(|zone| zone.values().sum::<usize>().min(zone_count + 1)).sum();
+        (zone_count + other_zone_count).min(count_by_principal as usize)
     }
 
-    /// Returns the number of preceding tickets at which those of a zone are refused. A few always wait, so that no slot stays idle.
-    fn get_capacity(&self, zone_hash: u64) -> usize {
+    /// Returns the number of preceding tickets at which `entry` is refused. A few always wait, so that no slot stays idle.
+    fn get_capacity(&self, entry: &Entry) -> usize {
+        let mut zone_refusal_counts = BTreeMap::<u64, f64>::new();
+        let refusals = self.refusals.iter().rev().take_while(|refusal| refusal.time.elapsed() < 4 * REFUSAL_DECAY_TIME);
+        for refusal in refusals.filter(|refusal| !entry.demand.outranks(&refusal.demand)) {
+            let age = refusal.time.elapsed().div_duration_f64(REFUSAL_DECAY_TIME);
+            *zone_refusal_counts.entry(refusal.zone_hash).or_default() += (-age).exp();
+        }
+        let refusal_count =
+            zone_refusal_counts.get(&entry.ticket.zone_hash).unwrap_or(&0.0) * zone_refusal_counts.len() as f64;
         let (min_count, max_count) = BURST_TICKET_COUNTS;
         let burst_count = MAX_DELAY.div_duration_f64(self.completion_interval).clamp(min_count, max_count);
-        let refusal_count = self.count_recent_refusals(zone_hash) * self.refusals.len() as f64;
         let capacity = burst_count / (1.0 + refusal_count / HALVING_REFUSAL_COUNT);
         (capacity.round() as usize).max(self.window + 2)
-    }
-
-    fn count_recent_refusals(&self, zone_hash: u64) -> f64 {
-        let decay =
-            |(time, count): &(Instant, f64)| count * (-time.elapsed().div_duration_f64(REFUSAL_DECAY_TIME)).exp();
-        self.refusals.get(&zone_hash).map_or(0.0, decay)
     }
 }
 
@@ -196,141 +335,5 @@ impl Entry {
 
     fn is_expired(&self, now: Instant) -> bool {
         now >= self.renewal_time + TICKET_LIFETIME
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::VecDeque;
-
-    use tokio::time::advance;
-
-    use super::*;
-
-    const SERVICE_TIME: Duration = Duration::from_millis(200);
-
-    /// A cluster that completes one query per [`SERVICE_TIME`].
-    struct Model {
-        queue: AdmissionQueue,
-        tickets: VecDeque<Ticket>,
-        next_id: u64,
-    }
-
-    impl Model {
-        fn new() -> Self {
-            Self { queue: AdmissionQueue::new(), tickets: VecDeque::new(), next_id: 0 }
-        }
-
-        /// Returns the number of refusals.
-        fn submit_queries(&mut self, query_count: usize) -> usize {
-            self.submit_to_coordinator(query_count, 1)
-        }
-
-        /// Coordinator `number` is in zone `number % 3`.
-        fn submit_to_coordinator(&mut self, query_count: usize, number: u64) -> usize {
-            let expected_count = self.tickets.len() + query_count;
-            for _ in 0..query_count {
-                self.next_id += 1;
-                let ticket = Ticket {
-                    id: self.next_id,
-                    principal_hash: 0,
-                    coordinator: NodeId(number),
-                    zone_hash: number % 3,
-                    query_hash: Some(self.next_id),
-                    is_lookup: false,
-                };
-                self.tickets.extend(self.queue.enqueue_ticket(ticket).map(|_| ticket));
-            }
-            expected_count - self.tickets.len()
-        }
-
-        /// Submits `arrival_count` queries before each completion. Returns the number of refusals.
-        async fn complete_queries(&mut self, completion_count: usize, arrival_count: usize) -> usize {
-            let mut refusal_count = 0;
-            for _ in 0..completion_count {
-                refusal_count += self.submit_queries(arrival_count);
-                self.advance_time(SERVICE_TIME).await;
-                self.queue.release_ticket(self.tickets.pop_front().expect("the cluster is never idle"));
-            }
-            refusal_count
-        }
-
-        async fn advance_time(&mut self, duration: Duration) {
-            advance(duration).await;
-            self.tickets.iter().for_each(|ticket| self.queue.renew_ticket(*ticket));
-        }
-
-        fn is_running(&mut self, index: usize) -> bool {
-            self.queue.enqueue_ticket(self.tickets[index]).unwrap().initialized()
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn tickets_start_in_order_of_arrival() {
-        let mut model = Model::new();
-        model.submit_queries(MIN_WINDOW + 2);
-        for _ in 0..2 {
-            assert!(model.is_running(MIN_WINDOW - 1) && !model.is_running(MIN_WINDOW));
-            model.complete_queries(1, 0).await;
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_burst_on_a_saturated_cluster_is_admitted_if_it_finishes_within_the_maximum_delay() {
-        let mut model = Model::new();
-        assert_eq!(model.submit_queries(39), 0);
-        assert_eq!(model.complete_queries(500, 1).await, 0);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn lasting_overload_shortens_the_queue_until_it_ends() {
-        let mut model = Model::new();
-        model.complete_queries(200, 2).await;
-        assert_eq!(model.complete_queries(100, 2).await, 100);
-        assert!(model.tickets.len() < 20, "{} tickets are queued", model.tickets.len());
-
-        model.complete_queries(model.tickets.len(), 0).await;
-        model.advance_time(3 * REFUSAL_DECAY_TIME).await;
-        assert_eq!(model.submit_queries(40), 0);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn the_backlog_of_a_node_or_a_zone_neither_refuses_nor_delays_the_queries_of_others() {
-        for (flooding_count, other_numbers) in [(1, [3, 4]), (100, [1, 2])] {
-            let mut model = Model::new();
-            model.submit_queries(MIN_WINDOW);
-            model.complete_queries(100, 1).await;
-            model.complete_queries(MIN_WINDOW, 0).await;
-            let refusal_count: usize =
-                (0..300).map(|index| model.submit_to_coordinator(1, index % flooding_count * 3)).sum();
-            assert!(refusal_count > 200);
-            let backlog_count = model.tickets.len();
-            for number in other_numbers {
-                assert_eq!(model.submit_to_coordinator(4, number), 0);
-            }
-            model.complete_queries(8, 0).await;
-            assert!((backlog_count - 8..backlog_count).all(|index| model.is_running(index)));
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_a_queued_ticket_is_refused_after_the_maximum_delay() {
-        let mut model = Model::new();
-        model.submit_queries(MIN_WINDOW + 1);
-        model.advance_time(MAX_DELAY).await;
-        assert!(model.is_running(0));
-        let error = model.queue.enqueue_ticket(model.tickets[MIN_WINDOW]).unwrap_err();
-        assert_eq!(error.code, ErrorCode::Overloaded);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn the_tickets_of_a_stopped_coordinator_expire() {
-        let mut model = Model::new();
-        model.submit_queries(MIN_WINDOW);
-        let duplicate = Ticket { coordinator: NodeId(2), ..model.tickets[0] };
-        assert_eq!(model.queue.find_duplicate(duplicate), Some(NodeId(1)));
-        advance(TICKET_LIFETIME).await;
-        assert_eq!(model.queue.find_duplicate(duplicate), None);
-        assert!(model.queue.enqueue_ticket(duplicate).unwrap().initialized());
     }
 }

@@ -3,7 +3,6 @@
 //! Invariant: the pages tile the hash space, and all read one snapshot.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, stream};
@@ -15,6 +14,8 @@ use userseq_engine::{Outcome, ScanRequest};
 use userseq_model::query::QueryType;
 use userseq_model::{Error, ErrorCode, HashRange, Principal, Query, QueryResult, Result, UserRow};
 
+use super::admission::Grant;
+use super::costs::QueryProfile;
 use super::plan::Share;
 use super::protocol::{Round, Work};
 use super::scan_slots::Priority;
@@ -95,16 +96,17 @@ impl UserListing {
         stream::iter(0..round_count).then(move |round| {
             // The pages of a round lie far apart, and so on different nodes.
             let pages = (round..self.page_count).step_by(round_count as usize);
-            let permit = self.coordinator.executor.admission.create_permit(&self.principal, None, false, false);
-            let pages = permit.run_when_admitted(move |grant| {
-                try_join_all(pages.map(|page| self.read_page(page, grant.arrival_time)))
+            let profile = QueryProfile::new(self.dataset_id, "audience", "", 0);
+            let permit = self.coordinator.executor.admission.create_permit(&self.principal, profile, None, false);
+            let pages = permit.run_when_admitted(move |grant| async move {
+                try_join_all(pages.map(|page| self.read_page(page, &grant))).await
             });
             run_with_timeout(self.request.query(), self.deadline, pages)
         })
     }
 
     /// Reads a page with the current types of the properties, and again if they widen meanwhile.
-    async fn read_page(&self, page: u64, arrival_time: Duration) -> Result<Vec<UserRow>> {
+    async fn read_page(&self, page: u64, grant: &Grant) -> Result<Vec<UserRow>> {
         let (coordinator, mut request) = (&self.coordinator, self.request.clone());
         loop {
             if let Some(dataset) = coordinator.find_widened_dataset(self.dataset_id, &request)? {
@@ -112,7 +114,7 @@ impl UserListing {
                 let widen = move || request.with_widened_types(query_id, &dataset.schema);
                 request = Arc::new(coordinator.context.environment().run_blocking(widen).await?);
             }
-            match self.scan_page(page, arrival_time, request.clone()).await {
+            match self.scan_page(page, grant, request.clone()).await {
                 Err(error) if error.code == ErrorCode::PartitionUnavailable => {
                     let _ = coordinator.context.refresh_state().await;
                     coordinator.find_widened_dataset(self.dataset_id, &request)?.ok_or(error)?;
@@ -122,7 +124,7 @@ impl UserListing {
         }
     }
 
-    async fn scan_page(&self, page: u64, arrival_time: Duration, request: Arc<ScanRequest>) -> Result<Vec<UserRow>> {
+    async fn scan_page(&self, page: u64, grant: &Grant, request: Arc<ScanRequest>) -> Result<Vec<UserRow>> {
         let (context, range) =
             (&self.coordinator.context, HashRange::FULL.get_part(page.into(), self.page_count.into()));
         let state = context.catalog.get_state();
@@ -140,14 +142,15 @@ impl UserListing {
             placement_version: state.placement.version,
             work: Work::Analysis(request.clone()),
             priority: Priority::FirstRound,
-            arrival_time,
+            order: grant.order,
             dataset_size: None,
             rotation: page as usize,
             is_divided: false,
             depth: 0,
         };
         let shares = shares.collect::<Result<Vec<_>>>()?;
-        let partial = self.coordinator.executor.tree.gather_range(&round, &shares, range).await?;
+        let (partial, cost) = self.coordinator.executor.tree.gather_range(&round, &shares, range).await?;
+        grant.record_cost(&cost);
         match context.environment().run_blocking(move || request.finish(partial, 0)).await? {
             Outcome::Done { result: QueryResult::Users { rows, .. }, .. } => Ok(rows),
             _ => unreachable!("a query for users takes one round"),

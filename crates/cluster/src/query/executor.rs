@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{Completeness, DatasetId, PublishedSnapshot};
 use userseq_engine::{Outcome, ScanRequest};
-use userseq_model::query::QueryType;
 use userseq_model::{ErrorCode, MIN_TIMESTAMP, Principal, QueryResponse, QueryStats, Result, Sequence, Timestamp};
 use userseq_runtime::{Encoding, NodeId, Request, frame};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission::{Admission, Grant, Permit};
 use super::answer::{Answer, EncodedAnswer};
+use super::costs::QueryProfile;
 use super::health::FAILOVER_SILENCE;
 use super::plan::Share;
 use super::protocol::{CALL_TIMEOUT, Cost, Round, Work};
@@ -104,9 +104,9 @@ impl Executor {
 
     fn create_permit(&self, pinned: &PinnedQuery, is_shared: bool) -> Permit {
         let query_hash = is_shared.then(|| xxh3_64(&frame::encode(&pinned.get_key())));
-        let is_lookup = pinned.first_request.query().query_type() == QueryType::Timeline;
+        let profile = QueryProfile::from_query(pinned.dataset_id, pinned.first_request.query(), &pinned.query_json);
         let needs_shares = self.tree.planner.divides_partitions(pinned.dataset_id);
-        self.admission.create_permit(&pinned.principal, query_hash, is_lookup, needs_shares)
+        self.admission.create_permit(&pinned.principal, profile, query_hash, needs_shares)
     }
 
     async fn share_execution(self: &Arc<Self>, pinned: &PinnedQuery) -> Result<Answer> {
@@ -196,7 +196,7 @@ impl Executor {
             placement_version: state.placement.version,
             work,
             priority: Priority::FirstRound,
-            arrival_time: grant.arrival_time,
+            order: grant.order,
             dataset_size: self.tree.planner.get_dataset_size(dataset_id),
             rotation: rotation_counter.fetch_add(1, Ordering::Relaxed),
             is_divided: grant.assignment.is_some(),
@@ -227,6 +227,7 @@ impl Executor {
                 // These nodes have kept the outputs of exactly these ranges.
                 shares = cost.scans.iter().map(|scan| scan.share.clone()).collect();
             }
+            grant.record_cost(&cost);
             add_round_cost(&mut stats, cost);
             latest_timestamp = latest_timestamp.max(partial.latest_timestamp());
             let complete_until = latest_timestamp.min(Some(watermark));

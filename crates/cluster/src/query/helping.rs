@@ -33,7 +33,7 @@ pub(super) struct Offer {
 #[derive(Clone, Copy)]
 pub(super) struct FinishedScan {
     /// Identifies the query.
-    pub arrival_time: Duration,
+    pub order_time: Duration,
     pub width: u128,
     pub seconds: f64,
 }
@@ -71,9 +71,9 @@ impl ScanHistory {
         displaced_bytes.saturating_sub(self.earlier_displaced_bytes) > (capacity_bytes / MAX_DISPLACED_DIVISOR) as u64
     }
 
-    /// Returns `None` unless this node has finished its own share of the query that arrived at `arrival_time`.
-    pub fn create_offer(&self, arrival_time: Duration, warm_ranges: Vec<HashRange>) -> Option<Offer> {
-        let scan = self.scans.iter().filter(|scan| scan.arrival_time == arrival_time).max_by_key(|scan| scan.width)?;
+    /// Returns `None` unless this node has finished its own share of the query that has `order_time`.
+    pub fn create_offer(&self, order_time: Duration, warm_ranges: Vec<HashRange>) -> Option<Offer> {
+        let scan = self.scans.iter().filter(|scan| scan.order_time == order_time).max_by_key(|scan| scan.width)?;
         let max_width = (scan.width / MAX_WIDTH_DIVISOR) as u64;
         Some(Offer { warm_ranges, max_width, seconds_per_hash: scan.seconds / scan.width as f64 })
     }
@@ -115,7 +115,7 @@ mod tests {
     /// Returns the offer of a node that has cached `warm_range`, and has scanned 1,000 hashes in 0.1 s.
     fn create_offer(warm_range: HashRange) -> Offer {
         let mut history = ScanHistory::default();
-        history.add_scan(FinishedScan { arrival_time: Duration::ZERO, width: 1000, seconds: 0.1 });
+        history.add_scan(FinishedScan { order_time: Duration::ZERO, width: 1000, seconds: 0.1 });
         assert!(history.create_offer(Duration::from_secs(1), Vec::new()).is_none(), "another query is not finished");
         history.create_offer(Duration::ZERO, vec![warm_range]).unwrap()
     }

@@ -6,6 +6,7 @@ use userseq_catalog::{DatasetId, PublishedSnapshot, Sequence};
 use userseq_engine::{MemoryPool, Partial, ProgramRequest, ScanControl};
 use userseq_model::{Principal, QueryStats, Result};
 
+use super::costs::QueryProfile;
 use super::executor::add_round_cost;
 use super::protocol::Work;
 use crate::Node;
@@ -19,12 +20,9 @@ impl Node {
         sequence: Sequence,
     ) -> Result<(Partial, QueryStats)> {
         let (executor, dataset_id) = (&self.coordinator.executor, DatasetId(request.sources[0].0));
-        let permit = executor.admission.create_permit(
-            principal,
-            None,
-            false,
-            executor.tree.planner.divides_partitions(dataset_id),
-        );
+        let profile = QueryProfile::new(dataset_id, "program", "", 0);
+        let needs_shares = executor.tree.planner.divides_partitions(dataset_id);
+        let permit = executor.admission.create_permit(principal, profile, None, needs_shares);
         let execution = permit.run_when_admitted(|grant| async move {
             let (round, shares, _rotation_counter) = executor.plan_first_round(
                 dataset_id,
@@ -32,7 +30,7 @@ impl Node {
                 Work::Program { request: request.into(), sources: Default::default() },
                 &grant,
             );
-            executor.tree.gather_all(&round, &shares).await
+            executor.tree.gather_all(&round, &shares).await.inspect(|(_, cost)| grant.record_cost(cost))
         });
         let ((partial, cost), mut stats) = (execution.await?, QueryStats::default());
         add_round_cost(&mut stats, cost);

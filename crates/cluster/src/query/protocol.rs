@@ -15,6 +15,7 @@ use userseq_storage::Snapshot;
 use super::helping::Offer;
 use super::plan::{Share, coalesce_ranges};
 use super::scan_slots::Priority;
+use super::ticket::QueryOrder;
 
 /// Calls end with their query or when the peer stops answering probes, so they need no timeout of their own.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -28,8 +29,7 @@ pub(super) struct Round {
     pub placement_version: u64,
     pub work: Work,
     pub priority: Priority,
-    /// When the query entered the admission queue, by the clock of that queue's node. It orders the scans on every node.
-    pub arrival_time: Duration,
+    pub order: QueryOrder,
     /// The newest size that the coordinator knows.
     pub dataset_size: Option<DatasetSize>,
     /// Selects among equally good delegates and replicas. It is the same in every round of a query.

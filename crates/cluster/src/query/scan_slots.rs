@@ -1,17 +1,20 @@
-//! Limits the scans that run on this node at a time. The others wait in order of arrival, but not for long scans:
-//! while no slot changes hands, they run without one, and the scan threads serve the short ones first.
+//! Limits the scans that run on this node at a time. A scan waits while too many precede it in the order of service, but
+//! not for long scans: while none starts, it runs, and the scan threads serve the short ones first.
 //!
 //! A node refuses only hedges: the query was [admitted](super::admission), and other nodes are already scanning for it.
 
-use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
+use userseq_engine::{ScanAccount, ScanOrder};
 use userseq_model::{Error, ErrorCode, Result};
+
+use super::ticket::QueryOrder;
 
 /// Enough to keep the scan threads busy; few enough that each has a useful share of memory.
 pub(super) const MAX_RUNNING_SCANS: usize = 8;
@@ -35,66 +38,94 @@ pub(super) enum Priority {
 }
 
 pub(super) struct ScanSlots {
-    permits: Arc<Semaphore>,
-    last_acquisition_time: Mutex<Instant>,
-    /// The arrival time of the query of each running scan.
-    arrival_times: Mutex<Vec<Weak<Duration>>>,
+    state: Mutex<State>,
+    releases: Notify,
 }
 
-/// Counts a scan as running until it is dropped.
+struct State {
+    /// The running and the waiting scans, in order of arrival.
+    scans: BTreeMap<u64, Scan>,
+    /// By principal hash.
+    accounts: BTreeMap<u64, Arc<ScanAccount>>,
+    /// When a scan last started that did not have to wait for a stall.
+    last_acquisition_time: Instant,
+}
+
+struct Scan {
+    order: ScanOrder,
+    is_running: bool,
+}
+
+/// Counts a scan until it is dropped.
 pub(super) struct Slot {
-    _permit: Option<OwnedSemaphorePermit>,
-    _arrival_time: Arc<Duration>,
+    slots: Arc<ScanSlots>,
+    scan_id: u64,
 }
 
 impl ScanSlots {
-    pub fn new() -> Self {
-        Self {
-            permits: Semaphore::new(MAX_RUNNING_SCANS).into(),
-            last_acquisition_time: Instant::now().into(),
-            arrival_times: Mutex::default(),
+    pub fn new() -> Arc<Self> {
+        let state = State { scans: BTreeMap::new(), accounts: BTreeMap::new(), last_acquisition_time: Instant::now() };
+        Arc::new(Self { state: state.into(), releases: Notify::new() })
+    }
+
+    /// Returns `order` with this node's account of its principal.
+    pub fn get_scan_order(&self, QueryOrder { time, principal_hash, weight }: QueryOrder) -> ScanOrder {
+        let accounts = &mut self.state.lock().accounts;
+        if !accounts.contains_key(&principal_hash) {
+            accounts.retain(|_, account| Arc::strong_count(account) > 1 || !account.is_idle());
         }
+        ScanOrder { time, account: Arc::clone(accounts.entry(principal_hash).or_default()), weight }
     }
 
     pub fn count_running_scans(&self) -> usize {
-        self.count_scans_until(Duration::MAX)
+        self.state.lock().scans.values().filter(|scan| scan.is_running).count()
     }
 
-    /// Returns the number of running scans whose query arrived no later than `arrival_time`.
-    pub fn count_scans_until(&self, arrival_time: Duration) -> usize {
-        self.arrival_times.lock().iter().filter_map(Weak::upgrade).filter(|time| **time <= arrival_time).count()
+    /// Returns the number of running scans that are served no later than one of `order`.
+    pub fn count_scans_until(&self, order: &ScanOrder) -> usize {
+        self.state.lock().scans.values().filter(|scan| scan.is_running && scan.order.compare(order).is_le()).count()
     }
 
-    /// Waits until a scan may run for the query that arrived at `arrival_time`.
-    pub async fn acquire_slot(&self, priority: Priority, arrival_time: Duration) -> Result<Slot> {
-        let permits = Arc::clone(&self.permits);
-        let permit = match priority {
-            Priority::Hedge if self.count_scans_until(arrival_time) >= BUSY_SCAN_COUNT => {
-                return Err(Error::new(ErrorCode::Overloaded, "the node is too busy for a hedge"));
-            }
-            Priority::FirstRound => self.wait_for_permit().await,
-            Priority::Hedge | Priority::LaterRound | Priority::Takeover => permits.try_acquire_owned().ok(),
+    /// Waits until a scan of `order` may run.
+    pub async fn acquire_slot(self: &Arc<Self>, priority: Priority, order: ScanOrder) -> Result<Slot> {
+        if priority == Priority::Hedge && self.count_scans_until(&order) >= BUSY_SCAN_COUNT {
+            return Err(Error::new(ErrorCode::Overloaded, "the node is too busy for a hedge"));
+        }
+        let slot = {
+            let scans = &mut self.state.lock().scans;
+            let scan_id = scans.last_key_value().map_or(0, |(scan_id, _)| scan_id + 1);
+            scans.insert(scan_id, Scan { order, is_running: false });
+            Slot { slots: Arc::clone(self), scan_id }
         };
-        if permit.is_some() {
-            *self.last_acquisition_time.lock() = Instant::now();
-        }
-        let (arrival_time, mut arrival_times) = (Arc::new(arrival_time), self.arrival_times.lock());
-        arrival_times.retain(|time| time.strong_count() > 0);
-        arrival_times.push(Arc::downgrade(&arrival_time));
-        Ok(Slot { _permit: permit, _arrival_time: arrival_time })
-    }
-
-    /// Returns `None` if long scans hold all permits.
-    async fn wait_for_permit(&self) -> Option<OwnedSemaphorePermit> {
-        let mut acquisition = pin!(Arc::clone(&self.permits).acquire_owned());
-        let get_deadline = || *self.last_acquisition_time.lock() + STALL_TIMEOUT;
         loop {
-            match timeout_at(get_deadline(), &mut acquisition).await {
-                Ok(permit) => return permit.ok(),
-                Err(_) if get_deadline() <= Instant::now() => return None,
-                Err(_) => {}
-            }
+            let release = self.releases.notified();
+            let Err(deadline) = self.state.lock().try_start(slot.scan_id, priority) else { return Ok(slot) };
+            let _ = timeout_at(deadline, release).await;
         }
+    }
+}
+
+impl State {
+    /// The error is the time at which the wait ends, unless another scan starts before.
+    fn try_start(&mut self, scan_id: u64, priority: Priority) -> Result<(), Instant> {
+        let order = &self.scans[&scan_id].order;
+        let preceding =
+            self.scans.iter().filter(|(id, scan)| scan.order.compare(order).then(scan_id.cmp(id).reverse()).is_lt());
+        let deadline = self.last_acquisition_time + STALL_TIMEOUT;
+        if preceding.count() < MAX_RUNNING_SCANS {
+            self.last_acquisition_time = Instant::now();
+        } else if priority == Priority::FirstRound && deadline > Instant::now() {
+            return Err(deadline);
+        }
+        self.scans.entry(scan_id).and_modify(|scan| scan.is_running = true);
+        Ok(())
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.slots.state.lock().scans.remove(&self.scan_id);
+        self.slots.releases.notify_waiters();
     }
 }
 
@@ -105,10 +136,14 @@ mod tests {
 
     use super::*;
 
+    fn create_order(seconds: u64) -> ScanOrder {
+        ScanOrder::from_time(Duration::from_secs(seconds))
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_scan_does_not_wait_for_long_scans() {
         let (slots, start) = (ScanSlots::new(), Instant::now());
-        let take_slot = || slots.acquire_slot(Priority::FirstRound, Duration::ZERO);
+        let take_slot = || slots.acquire_slot(Priority::FirstRound, create_order(0));
         let _long_scans = try_join_all((0..MAX_RUNNING_SCANS).map(|_| take_slot())).await.unwrap();
         for _ in 0..2 {
             assert!(tokio::time::timeout(10 * STALL_TIMEOUT, take_slot()).await.is_ok());
@@ -118,15 +153,28 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn priority_decides_on_a_busy_node() {
-        let (slots, arrival_time) = (ScanSlots::new(), Duration::from_secs(1));
-        let take_slots = |count, priority| try_join_all((0..count).map(|_| slots.acquire_slot(priority, arrival_time)));
+        let slots = ScanSlots::new();
+        let take_slots =
+            |count, priority| try_join_all((0..count).map(|_| slots.acquire_slot(priority, create_order(1))));
         let poll_slot =
-            |priority| slots.acquire_slot(priority, arrival_time).now_or_never().map(|outcome| outcome.is_ok());
+            |priority| slots.acquire_slot(priority, create_order(1)).now_or_never().map(|outcome| outcome.is_ok());
         let _hedges = take_slots(BUSY_SCAN_COUNT, Priority::Hedge).await.unwrap();
         assert_eq!(poll_slot(Priority::Hedge), Some(false));
         let _scans = take_slots(MAX_RUNNING_SCANS - BUSY_SCAN_COUNT, Priority::FirstRound).await.unwrap();
         assert_eq!(poll_slot(Priority::FirstRound), None);
         assert_eq!(poll_slot(Priority::LaterRound), Some(true));
-        assert!(slots.acquire_slot(Priority::Hedge, Duration::ZERO).await.is_ok(), "an older query goes first");
+        assert!(slots.acquire_slot(Priority::Hedge, create_order(0)).await.is_ok(), "an earlier query goes first");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn scans_start_in_the_order_of_service() {
+        let slots = ScanSlots::new();
+        let take_slot = |seconds| Box::pin(slots.acquire_slot(Priority::FirstRound, create_order(seconds)));
+        let mut running = try_join_all((0..MAX_RUNNING_SCANS).map(|_| take_slot(1))).await.unwrap();
+        let (mut late_scan, mut early_scan) = (take_slot(3), take_slot(2));
+        assert!((&mut late_scan).now_or_never().is_none() && (&mut early_scan).now_or_never().is_none());
+        assert!(take_slot(0).now_or_never().is_some(), "it precedes all running scans");
+        running.pop();
+        assert!((&mut late_scan).now_or_never().is_none() && early_scan.now_or_never().is_some());
     }
 }

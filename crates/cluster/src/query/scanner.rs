@@ -35,7 +35,7 @@ pub(super) struct Scanner {
     context: Arc<Context>,
     replicas: Arc<Replicas>,
     engine: Arc<Engine>,
-    slots: ScanSlots,
+    slots: Arc<ScanSlots>,
     tables: Arc<TableReader>,
     scans: ScanTable,
     history: Mutex<ScanHistory>,
@@ -83,16 +83,16 @@ impl Scanner {
         )
     }
 
-    /// Returns an offer to take over users of `warm_ranges` for `round`, unless this node has an older scan to do.
+    /// Returns an offer to take over users of `warm_ranges` for `round`, unless this node has an earlier scan to do.
     pub fn offer_help(&self, round: &Round, warm_ranges: Vec<HashRange>) -> Option<Offer> {
-        let is_free = self.slots.count_scans_until(round.arrival_time) == 0;
-        self.history.lock().create_offer(round.arrival_time, warm_ranges).filter(|_| is_free)
+        let is_free = self.slots.count_scans_until(&self.slots.get_scan_order(round.order)) == 0;
+        self.history.lock().create_offer(round.order.time, warm_ranges).filter(|_| is_free)
     }
 
     /// Returns the hashes that the scan has given up, if any.
     pub fn shorten_scan(&self, ShortenScan { scan_id, offer }: &ShortenScan) -> Option<HashRange> {
         self.scans.shorten_scan(*scan_id, offer, |control| {
-            let is_oldest = self.slots.count_scans_until(control.get_arrival_time()) <= 1;
+            let is_oldest = self.slots.count_scans_until(control.get_order()) <= 1;
             Some(control.get_pool_usage().service_time.as_secs_f64()).filter(|seconds| is_oldest && *seconds > 0.0)
         })
     }
@@ -110,7 +110,11 @@ impl Scanner {
         let (work, mut sources) = self.pin_work(round, ranges).await?;
         let round = &Round { work, ..round.clone() };
         let snapshot_time = start.elapsed();
-        let slot = self.slots.acquire_slot(round.priority, round.arrival_time).await.map_err(Failure::Node)?;
+        let slot = self
+            .slots
+            .acquire_slot(round.priority, self.slots.get_scan_order(round.order))
+            .await
+            .map_err(Failure::Node)?;
         let slot_time = start.elapsed() - snapshot_time;
         let outcome = self.run_within_budget(round, &mut listed, &mut sources, slot).await;
         let (partial, cpu_seconds, usage) = outcome.map_err(|error| self.handle_scan_error(round, ranges, error))?;
@@ -145,7 +149,7 @@ impl Scanner {
         if is_first_round && share.is_divisible {
             let seconds = critical_path.scan_seconds + critical_path.disk_seconds;
             self.history.lock().add_scan(FinishedScan {
-                arrival_time: round.arrival_time,
+                order_time: round.order.time,
                 width: share.sum_widths(),
                 seconds,
             });
@@ -251,7 +255,7 @@ impl Scanner {
         control: ScanControl,
         slot: impl Send + 'static,
     ) -> Result<(Partial, f64, PoolUsage), ScanError> {
-        let control = control.with_arrival_time(round.arrival_time);
+        let control = control.with_order(self.slots.get_scan_order(round.order));
         if let Some(kept_ranges) = listed.start(&control) {
             let kept_hashes = kept_ranges.last().map(|range| HashRange::new(0, range.last));
             *sources = sources

@@ -60,8 +60,9 @@ impl Tree {
     }
 
     /// Returns the aggregate of the users in `range`, which `shares` must tile.
-    pub async fn gather_range(&self, round: &Round, shares: &[Share], range: HashRange) -> Result<Partial> {
-        Ok(self.gather_shares(round, shares, Exclusions::new()).await?.check_tiling(&[range])?.partial)
+    pub async fn gather_range(&self, round: &Round, shares: &[Share], range: HashRange) -> Result<(Partial, Cost)> {
+        let aggregate = self.gather_shares(round, shares, Exclusions::new()).await?.check_tiling(&[range])?;
+        Ok((aggregate.partial, aggregate.cost))
     }
 
     /// Returns the top groups of the shard that `round` asks for. `index` selects among the nodes that this one calls.

@@ -38,7 +38,7 @@ pub(super) type Caller = Extension<Arc<Principal>>;
 /// Returns the principal of a request to the API. [`check_validity`] decides whether it is still valid.
 pub(super) fn authenticate_client(api: &Api, request: &Request, connection: ConnectionInfo) -> Result<Principal> {
     if !api.authenticator.requires_token() {
-        return check_origin(api, request).map(|()| Principal::for_loopback());
+        return check_origin(api, request).map(|()| Principal::for_address(connection.remote_address.ip()));
     }
     let route = request.extensions().get::<MatchedPath>().map(MatchedPath::as_str);
     if route == Some(LINK_ROUTE) && request.method() == Method::GET && connection.protection != Protection::Plain {

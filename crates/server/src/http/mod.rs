@@ -26,6 +26,7 @@ mod queries;
 mod reports;
 mod response_length;
 mod revocations;
+mod scheduling;
 mod tables;
 
 use std::sync::Arc;
@@ -124,6 +125,10 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(cluster::override_quorum))
         .routes(routes!(revocations::revoke_token))
         .routes(routes!(revocations::list_revocations))
+        .routes(routes!(scheduling::put_group))
+        .routes(routes!(scheduling::delete_group))
+        .routes(routes!(scheduling::list_groups))
+        .routes(routes!(scheduling::get_usage))
         .routes(routes!(cluster::abandon_data))
         .routes(routes!(datasets::list_datasets))
         .routes(routes!(datasets::get_dataset))

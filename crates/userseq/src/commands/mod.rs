@@ -21,6 +21,7 @@ mod reference;
 mod replacement;
 mod reports;
 mod running_queries;
+mod scheduling;
 mod security;
 mod status;
 mod tables;
@@ -99,6 +100,11 @@ enum Command {
     /// List or cancel the running queries of the nodes in --url
     #[command(subcommand)]
     Queries(running_queries::QueriesCommand),
+    /// Set the weights and the limits of groups of tokens
+    #[command(subcommand)]
+    Group(scheduling::GroupCommand),
+    /// Print what the queries of each token have used
+    Usage(scheduling::UsageArguments),
     /// Run a JSON query on plain files with the single-machine reference engine
     Reference(reference::ReferenceArguments),
     /// Write one snapshot of a dataset as Parquet
@@ -181,6 +187,8 @@ impl CommandLine {
             Command::Query(arguments) => arguments.run(client).await,
             Command::Report(command) => command.run(client).await,
             Command::Queries(command) => command.run(client).await,
+            Command::Group(command) => command.run(client).await,
+            Command::Usage(arguments) => arguments.run(client).await,
             Command::Reference(arguments) => arguments.run(client.format),
             Command::Export(arguments) => arguments.run(client).await,
             Command::Backup(arguments) => arguments.run_backup(client).await,

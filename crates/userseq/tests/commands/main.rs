@@ -26,6 +26,7 @@ mod replaced_events;
 mod reports;
 mod restore;
 mod samples;
+mod scheduling;
 mod schemas;
 mod security;
 mod shell;

@@ -7,11 +7,11 @@ use userseq_testkit::cluster::wait_until;
 
 use crate::shell::{Background, Shell, assert_contains, format_purchases};
 
-fn create_token(shell: &Shell, name: &str, role: &str) -> String {
+pub fn create_token(shell: &Shell, name: &str, role: &str) -> String {
     shell.run(&format!("token create --secret-file cluster.secret --name {name} --role {role}")).trim().to_owned()
 }
 
-fn use_token(shell: &mut Shell, token: &str) {
+pub fn use_token(shell: &mut Shell, token: &str) {
     shell.variables = vec![("USERSEQ_TOKEN", token.to_owned())];
 }
 
