@@ -57,10 +57,29 @@ A load commits only once the replicas have compared it with each committed load 
 commit first waited for the next epoch. The leader now closes the epoch at once for a waiting load. `test_dozens_of_simultaneous_loads_count_once`
 (64 loads, of which 32 commit) went from 41 s to 24 s, in one run each of a debug build on a busy machine.
 
-## Limits
+## Repeated live rows
 
-"A running feed is never refused" and "nothing doubles" conflict when a feed reaches the times of a file, with nothing declared. The batch is
-accepted, and the reply and the dataset get a warning.
+The first version accepted five ways to count a live row twice: a batch with its key and then without, one batch over HTTP and then through standard
+input, a running feed that reaches a file, a row that an earlier release stored, and one `event_id` with and without the declared key. In each, two
+ids cannot be compared, and the batch is acknowledged before any replica sees it.
 
-Equal batches under two idempotency keys must both count, so the key is part of the source. A batch that is sent with a key and then without one
-therefore counts twice. Matching both would take a lookup on the live path, or an identity that is not transitive.
+| Option | Why not |
+|---|---|
+| A batch's source ignores its idempotency key | Two double clicks in batches of one row, under two keys, count once. It ends only the first case. |
+| A kind of coverage for each kind of source, and a refusal | A running feed is never refused, so each case stays open after the first batch. |
+| A transitive identity | There is none: a batch without a key equals those of two keys, which differ. |
+| Any tie of a file's row is its copy | It loses late events in logs with whole seconds. |
+| **Replicas compare the values of the ties that remain, by a table of rules for pairs of kinds** | Chosen. It ends all five, and rows without ties cost one pass over their timestamps. |
+
+Two bits of a source give its kind. A keyed batch keeps 20 bits of its content's hash, and has 41 that depend on the key. The rules that depend on `append`
+and on the times of files change at a recorded sequence, like the key. A first draft let a row take any stored row that did not contradict it: `(campaign a)`
+then took the stored `(null)`, and the batch's own `(null)` was added. Equal rows now choose first.
+
+The relation is not transitive, so rows are compared in the order of their segments. One dependence on timing remains. Copies of one identity are removed
+within a step before the rules apply, so if they differ in values and the first is a repeat, the second counts only if it is in a later step. Steps are
+epochs, except that a large one is divided by a limit that depends on the number of members and on the node's memory.
+
+Other parse settings give other users or times, which no replica can match. A live write without ids therefore cannot override a setting.
+
+A key that a load declares takes effect with its commit. Declaring it first and withdrawing it on an abort would have merged the feed's events meanwhile,
+under exactly the wrong key that made the load fail.

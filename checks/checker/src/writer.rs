@@ -72,6 +72,14 @@ impl Session {
         let mut rows = dataset.domain.generate_rows(random, row_count, &sent_rows);
         if self.is_earlier_release() {
             adapt_to_earlier_release(dataset, &mut rows);
+        } else {
+            // Unlike the reference, a replica drops a live row without an id that equals one of an earlier release.
+            let earlier_rows = dataset.rows_without_ids.lock();
+            for row in rows.iter_mut().filter(|row| row.event_id.as_id().is_generated()) {
+                while earlier_rows.contains(&Event { event_id: OwnedId::MISSING, ..row.clone() }) {
+                    row.timestamp += 1;
+                }
+            }
         }
         if !self.is_earlier_release() && dataset.name == self.datasets[0].name && random.random_bool(0.05) {
             move_row_to_present(random, &mut rows, get_wall_time());

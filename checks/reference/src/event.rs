@@ -16,12 +16,13 @@ pub struct EventRef<'a> {
     row: usize,
     /// The values that the row kept from the event that it replaced.
     kept_values: Option<&'a BTreeMap<String, Value>>,
+    kept_id: Option<&'a OwnedId>,
     derived_fields: Option<&'a DerivedFields<'a>>,
 }
 
 impl<'a> EventRef<'a> {
     pub fn new(batch: &'a EventBatch, row: usize) -> Self {
-        Self { timestamp: batch.timestamps[row], batch, row, kept_values: None, derived_fields: None }
+        Self { timestamp: batch.timestamps[row], batch, row, kept_values: None, kept_id: None, derived_fields: None }
     }
 
     /// Returns the event with the further properties of one query.
@@ -29,13 +30,14 @@ impl<'a> EventRef<'a> {
         Self { derived_fields: Some(derived_fields), ..self }
     }
 
-    pub fn with_kept_values(self, kept_values: &'a BTreeMap<String, Value>) -> Self {
-        Self { kept_values: Some(kept_values).filter(|values| !values.is_empty()), ..self }
+    pub fn with_kept_values(self, kept_values: &'a BTreeMap<String, Value>, kept_id: Option<&'a OwnedId>) -> Self {
+        Self { kept_values: Some(kept_values).filter(|values| !values.is_empty()), kept_id, ..self }
     }
 
     pub fn to_event(self) -> Event {
         let mut event = self.batch.get_event(self.row);
         event.properties.extend(self.kept_values.cloned().unwrap_or_default());
+        event.event_id = self.event_id().map_or(event.event_id, Into::into);
         event
     }
 
@@ -58,7 +60,7 @@ impl<'a> EventRef<'a> {
     }
 
     pub fn event_id(self) -> Option<Id<'a>> {
-        Some(self.get_id()).filter(|id| !id.is_generated())
+        Some(self.get_id()).filter(|id| !id.is_generated()).or(self.kept_id.map(OwnedId::as_id))
     }
 
     pub fn get_property(self, name: &str) -> Value {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use userseq_model::{DeletionFilter, Id, Schema, Value};
+use userseq_model::{DeletionFilter, Id, OwnedId, Schema, Value};
 
 use crate::event::{EventRef, widen_number};
 use crate::matcher::is_match;
@@ -19,6 +19,8 @@ pub struct CommittedRow<'a> {
 pub struct Version<'a> {
     row: EventRef<'a>,
     kept_values: BTreeMap<String, Value>,
+    /// The `event_id` of that event, which applies if the row has none.
+    kept_id: Option<OwnedId>,
     pub committed_at: u64,
     /// The commit that replaced or deleted it.
     pub removed_at: Option<u64>,
@@ -26,7 +28,7 @@ pub struct Version<'a> {
 
 impl<'a> Version<'a> {
     pub fn get_event(&self) -> EventRef<'_> {
-        self.row.with_kept_values(&self.kept_values)
+        self.row.with_kept_values(&self.kept_values, self.kept_id.as_ref())
     }
 
     pub fn get_event_type(&self) -> &'a str {
@@ -123,8 +125,13 @@ impl<'a> Ties<'a> {
             (0..self.versions.len()).for_each(|index| self.index_version(index, key));
         }
         for &CommittedRow { event, commit } in rows {
-            let mut version =
-                Version { row: event, kept_values: BTreeMap::new(), committed_at: commit.sequence, removed_at: None };
+            let mut version = Version {
+                row: event,
+                kept_values: BTreeMap::new(),
+                kept_id: None,
+                committed_at: commit.sequence,
+                removed_at: None,
+            };
             let copies =
                 get_identity(&version, key).and_then(|identity| self.indexes.get(&identity)).into_iter().flatten();
             let copies = Vec::from_iter(copies.copied().filter(|&index| self.versions[index].removed_at.is_none()));
@@ -138,6 +145,7 @@ impl<'a> Ties<'a> {
                 self.versions[index].removed_at = Some(commit.sequence);
                 version.kept_values = self.versions[index].get_event().to_event().properties;
                 version.kept_values.retain(|name, _| !event.has_column(name) && !key.contains(name));
+                version.kept_id = self.versions[index].get_event().event_id().map(OwnedId::from);
             }
             self.versions.push(version);
             self.index_version(self.versions.len() - 1, key);

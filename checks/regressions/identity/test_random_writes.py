@@ -9,7 +9,7 @@ import signal
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import pyarrow
 import pyarrow.parquet
@@ -21,7 +21,18 @@ from support.kafka_broker import KafkaBroker
 
 PROPERTIES = {"auction_id": "integer", "campaign": "string", "revenue": "integer"}
 COLUMNS = ["user_id", "timestamp", "event_type", "event_id", *PROPERTIES]
-DECLARATIONS = {"ids": {}, "key": {"key": ["auction_id"]}, "append": {"append": True}, "undeclared": {}}
+DECLARATIONS = {
+    "ids": {},
+    "key": {"key": ["auction_id"]},
+    "ids_or_key": {"key": ["auction_id"], "append": True},
+    "append": {"append": True},
+    "undeclared": {},
+}
+ID_COLUMNS = {
+    "ids": [["event_id"]],
+    "key": [["auction_id"]],
+    "ids_or_key": [["event_id"], ["auction_id"], ["event_id", "auction_id"]],
+}
 CONTENT_TYPES = {
     "csv": "text/csv",
     "ndjson": "application/x-ndjson",
@@ -29,7 +40,8 @@ CONTENT_TYPES = {
     "arrow": "application/vnd.apache.arrow.stream",
 }
 BULK_CLIENTS = ["load", "load_add", "http_slices", "python_load"]
-CLIENTS = [*BULK_CLIENTS, "ingest_file", "ingest_stdin", "http_batch", "python_ingest", "python_producer", "kafka"]
+LIVE_CLIENTS = ["ingest_stdin", "http_batch", "python_ingest", "python_producer", "kafka"]
+CLIENTS = [*BULK_CLIENTS, "ingest_file", *LIVE_CLIENTS]
 # Each write has rows of one day, and the days are more than 48 hours apart.
 DAYS = ["2026-03-01", "2026-03-08", "2026-03-15"]
 CLICK, PURCHASE = {"event": "click"}, {"event": "purchase"}
@@ -64,11 +76,11 @@ def generate_writes(generator, mode, round_count):
     writes = []
     for client in itertools.chain(*(generator.sample(CLIENTS, len(CLIENTS)) for _ in range(round_count))):
         day, names = generator.choice(DAYS), generator.sample(["campaign", "revenue"], generator.randint(0, 2))
-        rows = []
+        rows, id_names = [], generator.choice(ID_COLUMNS.get(mode, [[]]))
         for number, (user_id, second, event_type) in generator.sample(events, generator.choice([4, 4, 30, 80])):
             values = {"campaign": generator.choice(["a", "b", None]), "revenue": generator.choice([0, 5, None])}
             row = {"user_id": user_id, "timestamp": f"{day}T10:00:0{second}Z", "event_type": event_type}
-            row |= {"ids": {"event_id": f"e{number}"}, "key": {"auction_id": number}}.get(mode, {})
+            row |= {name: f"e{number}" if name == "event_id" else number for name in id_names}
             rows += [row | {name: values[name] for name in names}] * generator.choice([1, 1, 1, 2, 3])
         if writes and generator.random() < 0.25:
             rows = generator.choice(writes).rows
@@ -79,6 +91,17 @@ def generate_writes(generator, mode, round_count):
         yield writes[-1]
         if generator.random() < 0.4:
             yield generator.choice(writes)
+        if generator.random() < 0.4:
+            name, live_client = f"write-{len(writes)}", generator.choice(LIVE_CLIENTS[:3])
+            key = None if writes[-1].idempotency_key else name
+            writes.append(replace(writes[-1], name=name, client=live_client, idempotency_key=key))
+            yield writes[-1]
+
+
+def has_partial_key(row, other_row):
+    """Return whether two ties have one `event_id`, and only one of them has the key."""
+    has_same_id = "event_id" in row and row["event_id"] == other_row.get("event_id")
+    return has_same_id and ("auction_id" in row) != ("auction_id" in other_row)
 
 
 class Model:
@@ -88,39 +111,78 @@ class Model:
         self.mode, self.events, self.loaded_times, self.live_times = mode, {}, set(), set()
 
     def list_ids(self, write):
-        if self.mode in ("ids", "key"):
-            return [row.get("event_id", row.get("auction_id")) for row in write.rows]
+        if self.mode in ID_COLUMNS:
+            return [row.get("auction_id", row.get("event_id")) for row in write.rows]
         rows = tuple(map(get_values, write.rows))
         match write.client:
             case "load" | "load_add" | "ingest_file":
                 source = "file", encode_rows(write.rows, write.file_format)
+            case "http_slices" | "python_load":
+                source = "file", write.name
             case "http_batch" | "python_ingest":
                 source = "batch", frozenset(Counter(rows).items()), write.idempotency_key
             case "ingest_stdin":
                 source = "stream", rows[0] if self.mode == "append" else None
             case "python_producer":
-                source = object()
+                source = "producer", object()
             case _:
-                source = write.name
+                source = "kafka", write.name
         return [(source, row, rows[:index].count(row)) for index, row in enumerate(rows)]
 
-    def apply_write(self, write):
-        """Return whether `write` is accepted."""
+    def apply_write(self, write, stored_counts):
+        """Return whether `write` is accepted. `stored_counts` decide only what the rules leave open."""
         rows = {(get_position(row), row_id): row for row, row_id in zip(write.rows, self.list_ids(write), strict=True)}
         times = {(row["timestamp"][:10], row["event_type"]) for row in write.rows}
-        if write.client in BULK_CLIENTS or (write.client == "ingest_file" and self.mode in ("append", "undeclared")):
+        if write.client in BULK_CLIENTS or (write.client == "ingest_file" and self.mode not in ID_COLUMNS):
             new_positions = {position for position, _ in rows.keys() - self.events.keys()}
             has_overlap = any(position in new_positions for position, _ in self.events)
             if self.mode == "undeclared" and new_positions and (has_overlap or times & self.live_times):
+                return False
+            if any(self.has_partial_key(row, rows) for row in rows.values()):
                 return False
             self.events |= {identity: self.events.get(identity, {}) | row for identity, row in rows.items()}
             self.loaded_times |= times
         else:
             if self.mode == "undeclared" and not self.live_times and times & self.loaded_times:
                 return False
-            self.events = rows | self.events
+            rows = {identity: row for identity, row in rows.items() if identity not in self.events}
+            if self.mode in ID_COLUMNS:
+                self.events |= {identity: row for identity, row in rows.items() if not self.has_partial_key(row, {})}
+            else:
+                self.events |= self.remove_repeats(rows, stored_counts)
             self.live_times |= times
         return True
+
+    def has_partial_key(self, row, replaced_identities):
+        events = (event for identity, event in self.events.items() if identity not in replaced_identities)
+        return any(get_position(event) == get_position(row) and has_partial_key(row, event) for event in events)
+
+    def count_matches(self, source, values):
+        """Return the numbers of stored events that a live row repeats because they are equal, and that it may repeat."""
+        equal_count, agreeing_count = 0, 0
+        for (position, (stored_source, *_)), event in self.events.items():
+            kinds, is_equal = {source[0], stored_source[0]}, get_values(event) == values
+            if position != values[:3] or stored_source == source:
+                continue
+            if kinds == {"batch"}:
+                equal_count += is_equal and source[1] == stored_source[1] and None in (source[2], stored_source[2])
+            elif self.mode == "undeclared" and kinds & {"stream", "file"}:
+                equal_count += is_equal
+                agrees = all(None in pair or pair[0] == pair[1] for pair in zip(values, get_values(event), strict=True))
+                agreeing_count += "file" in kinds and agrees and not is_equal
+        return equal_count, agreeing_count
+
+    def remove_repeats(self, rows, stored_counts):
+        added_counts, kept_rows = stored_counts - Counter(map(get_values, self.events.values())), {}
+        for source, values in {row_id[:2] for _, row_id in rows}:
+            identities = [identity for identity in rows if identity[1][:2] == (source, values)]
+            equal_count, agreeing_count = self.count_matches(source, values)
+            max_count = max(len(identities) - equal_count, 0)
+            # Each message of Kafka may be in a batch of its own.
+            min_count = 0 if source[0] == "kafka" and equal_count + agreeing_count else max_count - agreeing_count
+            kept_count = max(min_count, min(added_counts[values], max_count))
+            kept_rows |= {identity: rows[identity] for identity in identities[len(identities) - kept_count :]}
+        return kept_rows
 
 
 def create_table(rows):
@@ -157,7 +219,7 @@ class Writer:
         try:
             getattr(self, f"send_{write.client}")(write)
         except (WriteError, RequestError, DeliveryError) as error:
-            assert "--key" in str(error) and "--append" in str(error), error
+            assert "--replace-from" in str(error), error
             return False
         return True
 
@@ -283,8 +345,9 @@ def test_each_write_counts_right_or_is_refused_whole(mode, seed, round_count):
             is_accepted = writer.send_write(write)
             injection.result()
             cluster.restart_nodes(*{0, 1, 2} - cluster.pids.keys())
-            assert is_accepted == model.apply_write(write)
-            assert writer.count_stored_rows() == Counter(map(get_values, model.events.values()))
+            stored_counts = writer.count_stored_rows()
+            assert is_accepted == model.apply_write(write, stored_counts)
+            assert stored_counts == Counter(map(get_values, model.events.values()))
         if mode == "undeclared" and model.loaded_times & model.live_times:
             assert "may count twice" in cluster.run_checked_command("dataset", "list", "--format", "json").stdout
 

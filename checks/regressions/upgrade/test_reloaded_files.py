@@ -43,10 +43,6 @@ def test_feed_keeps_its_property_beside_punctuated_file():
 
 
 @pytest.mark.releases
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="Messages without an id that an earlier release consumed count twice if the topic is consumed again",
-)
 def test_topic_replay_does_not_duplicate_former_event_ids():
     """A topic replay does not duplicate former event ids.
 
@@ -88,10 +84,6 @@ def check_resend(cluster):
 
 
 @pytest.mark.releases
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="Rows without an id that an earlier release stored count twice if they are sent again as a live batch",
-)
 def test_reload_into_restored_old_backup_adds_nothing():
     """A reload into a restored old backup adds nothing.
 
@@ -173,10 +165,6 @@ def format_rows(day, row_count):
 
 
 @pytest.mark.releases
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A file whose ids a release up to 0.3.0 read in another spelling counts twice if it is loaded again",
-)
 def test_reload_of_grown_file_adds_no_old_rows():
     """A reload of a grown file adds no old rows.
 
@@ -252,10 +240,6 @@ def test_reload_beside_range_index_adds_nothing():
 
 
 @pytest.mark.releases
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A file whose ids a release up to 0.3.0 read in another spelling counts twice if it is loaded again",
-)
 def test_reload_of_float_ids_adds_nothing():
     """A reload of float ids adds nothing.
 

@@ -236,6 +236,7 @@ async fn restore_parts(
         let (file, table_key) = (PartFile::clone(file), table.map(|table| table.key.clone()));
         let is_first_file = table.is_none() && file.part == 0;
         let history = if is_first_file { manifest.plan.write_history.clone() } else { WriteHistory::default() };
+        let history = (manifest.plan.write_history != WriteHistory::default()).then_some(history);
         restore_part(loader, location, (schema.clone(), table_key), file, history)
     };
     let mut uploads = stream::iter(missing_files).map(restore_file).buffer_unordered(concurrency);
@@ -303,21 +304,24 @@ async fn open_part(
     tokio::task::spawn_blocking(open_batches).await.map_err(LoadError::from)?
 }
 
-/// The part records `history` in place of its own, so that the rows of a feed do not count as loaded ones.
+/// The part records `history` in place of its own, so that the rows of a feed do not count as loaded ones. A backup
+/// of an earlier release has none.
 async fn restore_part(
     loader: &Loader<'_>,
     location: &Location,
     (schema, table_key): (Schema, Option<String>),
     file: PartFile,
-    history: WriteHistory,
+    history: Option<WriteHistory>,
 ) -> Result<()> {
     let batches = open_part(location, (schema, table_key), &file).await?;
     let groups = group_into_slices(batches.map(|batch| batch.map_err(BackupError::from)));
-    let StagedPart { totals, .. } =
+    let StagedPart { totals, history: own_history } =
         loader.stage_part(file.part, userseq_loader::draw_attempt(None), groups, SLICE_CONCURRENCY, |_| {}).await?;
     if totals.event_count != file.event_count {
         return Err(BackupError::corrupt(&file.format_name(), format!("it has {} events", totals.event_count)));
     }
+    let history =
+        history.unwrap_or(WriteHistory { respelled_until: own_history.loaded.get_end(), ..WriteHistory::default() });
     Ok(loader.finish_part(file.part, &StagedPart { totals, history }).await?)
 }
 

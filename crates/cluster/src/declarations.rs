@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{CatalogError, CatalogState, Dataset, DeclareAppend, DeclareKey, Rejection};
+use userseq_catalog::{CatalogError, CatalogState, Dataset, DeclareAppend, DeclareKey, Rejection, Sequence};
 use userseq_model::{DeclaredKey, Error, ErrorCode, HashRange, KeyCollision, Result, format_timestamp};
 use userseq_runtime::Request;
 
@@ -49,13 +49,7 @@ impl Node {
             let mut command = DeclareKey { dataset_id: dataset.id, key, checked_sequence: state.last_sequence };
             // An invalid key is refused before the scan.
             CatalogState::clone(&state).apply(&command).map_err(CatalogError::Rejected)?;
-            if state.may_have_commits(&dataset) {
-                let publication = self.catalog().wait_until(|later| later.published.sequence >= state.last_sequence);
-                let later_state = tokio::time::timeout(self.context.settings().bulk_rpc_timeout, publication).await;
-                let later_state = later_state.map_err(|_| ClusterError::ReplicaBehind(state.last_sequence))?;
-                command.checked_sequence = later_state.published.sequence;
-                check_key(&self.context, &later_state, &command).await?;
-            }
+            command.checked_sequence = check_key(&self.context, &dataset, &command.key).await?;
             match self.catalog().propose(command).await {
                 Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
                 outcome => dataset = outcome?,
@@ -68,11 +62,21 @@ impl Node {
     }
 }
 
-/// Fails if the key of `declaration` would merge events of its snapshot.
-async fn check_key(context: &Context, state: &CatalogState, declaration: &DeclareKey) -> Result<()> {
+/// Fails if `key` would merge events of `dataset`. Returns the snapshot that it has checked, which has every known commit.
+pub(crate) async fn check_key(context: &Context, dataset: &Dataset, key: &DeclaredKey) -> Result<Sequence> {
+    let state = context.catalog.get_state();
+    let last_sequence = state.last_sequence;
+    if !state.may_have_commits(dataset) {
+        return Ok(last_sequence);
+    }
+    let publication = context.catalog.wait_until(|state| state.published.sequence >= last_sequence);
+    let state = tokio::time::timeout(context.settings().bulk_rpc_timeout, publication).await;
+    let state = state.map_err(|_| ClusterError::ReplicaBehind(last_sequence))?;
+    let checked_sequence = state.published.sequence;
+    let declaration = DeclareKey { dataset_id: dataset.id, key: key.clone(), checked_sequence };
     let create_request = |range| FindKeyCollision { declaration: declaration.clone(), range };
-    let collision = call_partitions(context, state, create_request).await?.into_iter().flatten().next();
-    let Some(KeyCollision { user_id, timestamp, event_type }) = collision else { return Ok(()) };
+    let collision = call_partitions(context, &state, create_request).await?.into_iter().flatten().next();
+    let Some(KeyCollision { user_id, timestamp, event_type }) = collision else { return Ok(checked_sequence) };
     let message = format!(
         "the key {:?} would merge stored events, such as two {event_type:?} events of user {:?} at {}; add a \
          property that distinguishes them to the key, or delete or replace them first",

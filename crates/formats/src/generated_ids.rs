@@ -9,9 +9,12 @@
 
 use std::io;
 
-use userseq_model::{EventBatch, GeneratedId, Id, RETRY_KEY_PREFIX, Schema, SourceId, hash_row_values};
+use userseq_model::{
+    EventBatch, GeneratedId, Id, IdentityDeclaration, RETRY_KEY_PREFIX, Schema, SourceId, hash_row_values,
+};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::arrow::IDENTITY_KEY;
 use crate::{Batches, Body, Error, Input, Result};
 
 impl Input {
@@ -30,7 +33,12 @@ impl Input {
 
     /// Returns the argument of [`EventBatch::assign_source`] for the rows of this file. It reads the whole file.
     pub fn compute_source_id(&self) -> Result<SourceId> {
-        Ok(SourceId::from_parts(&[b"file", &self.hash_content()?.to_le_bytes()]))
+        Ok(SourceId::from_file_parts(&[b"file", &self.hash_content()?.to_le_bytes()]))
+    }
+
+    /// Returns the declarations of the dataset from which the input was exported, if any.
+    pub fn read_identity(&self) -> Result<Option<IdentityDeclaration>> {
+        self.open_reader()?.layout.parse_metadata(self.name(), IDENTITY_KEY)
     }
 
     /// Like [`Self::read_batches`], with the generated ids of a file of a bulk load.
@@ -48,7 +56,7 @@ impl Body {
     /// Generates the ids of the slice `slice_index` of `part`. Two equal slices of one load both count.
     pub fn assign_slice_ids(&mut self, part: u32, slice_index: u32) {
         let (hash, address) = (self.hash_bytes().to_le_bytes(), [part, slice_index].map(u32::to_le_bytes));
-        let (source, mut position) = (SourceId::from_parts(&[b"slice", &hash, address.as_flattened()]), 0);
+        let (source, mut position) = (SourceId::from_file_parts(&[b"slice", &hash, address.as_flattened()]), 0);
         self.batches.iter_mut().for_each(|batch| batch.assign_source(source, &mut position));
     }
 
@@ -70,8 +78,8 @@ pub fn assign_batch_ids(batches: &mut [EventBatch], key: Option<&str>) {
         return;
     }
     let fingerprint = batches.iter().flat_map(hash_rows).fold(0, u128::wrapping_add);
-    let key = key.filter(|key| !key.starts_with(RETRY_KEY_PREFIX)).unwrap_or_default();
-    let source = SourceId::from_parts(&[b"batch", &fingerprint.to_le_bytes(), key.as_bytes()]);
+    let source = SourceId::from_parts(&[b"batch", &fingerprint.to_le_bytes()]);
+    let source = key.filter(|key| !key.starts_with(RETRY_KEY_PREFIX)).map_or(source, |key| source.with_batch_key(key));
     let mut tie_counts = foldhash::HashMap::<_, u64>::default();
     tie_counts.reserve(batches.iter().map(EventBatch::len).sum());
     for EventBatch { user_ids, timestamps, event_types, event_ids, .. } in batches {
@@ -97,7 +105,7 @@ pub fn assign_stream_ids<E>(
     for (row, hash) in
         hash_rows(batch).into_iter().enumerate().filter(|(row, _)| batch.event_ids.get(*row) == Id::MISSING)
     {
-        let source = SourceId::from_parts(&[b"row", &hash.to_le_bytes(), &get_salt(hash).to_le_bytes()]);
+        let source = SourceId::from_stream_parts(&[b"row", &hash.to_le_bytes(), &get_salt(hash).to_le_bytes()]);
         ids[row] = GeneratedId { source, number: count_row(hash)?.into() };
     }
     batch.event_ids.assign_missing(|row| ids[row]);
@@ -133,7 +141,7 @@ mod tests {
         let batches = [&file, &slice.batches[0], &batch.batches[0], &stream.batches[0]];
         assert_eq!(
             batches.map(|batch| batch.event_ids.generated_ids[0].source.0),
-            [0xa2b30e038b33e11e, 0xdd8e1c891a291c82, 0x90299f876e74352e, 0x8bbc200c3d022d5d]
+            [0xe2b30e038b33e11e, 0xfd8e1c891a291c82, 0xaa5f506cc6d649a3, 0xcbbc200c3d022d5d]
         );
     }
 }

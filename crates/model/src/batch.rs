@@ -99,6 +99,11 @@ impl EventBatch {
         }
     }
 
+    /// Returns whether a user id, an event id or an event type was spelled like a float, such as `101.0`.
+    pub fn has_float_ids(&self) -> bool {
+        self.parse_settings.float_labels.keys().any(|column| crate::RESERVED_COLUMNS.contains(&column.as_str()))
+    }
+
     /// Returns the number of events.
     pub fn len(&self) -> usize {
         self.timestamps.len()

@@ -169,6 +169,8 @@ pub struct Overlaps {
     pub row_count: u64,
     /// One of them.
     pub example: Option<EventPosition>,
+    /// A row that has the `event_id` of such a stored event or of another row, while only one of the two has the key.
+    pub partial_key_example: Option<EventPosition>,
 }
 
 impl Overlaps {
@@ -176,6 +178,7 @@ impl Overlaps {
     pub fn add(&mut self, other: Self) {
         self.row_count += other.row_count;
         self.example = self.example.take().or(other.example);
+        self.partial_key_example = self.partial_key_example.take().or(other.partial_key_example);
     }
 }
 

@@ -27,6 +27,14 @@ impl SourceId {
     /// The least source that is a hash. The others never leave storage.
     const MIGRATED_FLAG: u64 = 1 << 62;
     const WRITER_FLAG: u64 = 1 << 63;
+    /// The two bits after [`Self::WRITER_FLAG`] have the kind of the source. They are 0 for a batch without a key, a Kafka
+    /// partition or a producer.
+    const KIND_MASK: u64 = 3 << 61;
+    const KEYED_BATCH_KIND: u64 = 1 << 61;
+    const STREAM_KIND: u64 = 2 << 61;
+    const FILE_KIND: u64 = 3 << 61;
+    /// The bits of a batch's source that depend on its idempotency key.
+    const BATCH_KEY_MASK: u64 = (1 << 41) - 1;
 
     /// Returns the source of a row of formats 1 to 4 whose values have `hash`.
     pub fn from_migrated_values(hash: u64) -> Self {
@@ -46,7 +54,48 @@ impl SourceId {
             hasher.update(&(part.len() as u64).to_le_bytes());
             hasher.update(part);
         }
-        Self(hasher.digest() | Self::WRITER_FLAG)
+        Self(hasher.digest() & !Self::KIND_MASK | Self::WRITER_FLAG)
+    }
+
+    /// Like [`Self::from_parts`], for the rows of a bulk load.
+    pub fn from_file_parts(parts: &[&[u8]]) -> Self {
+        Self(Self::from_parts(parts).0 | Self::FILE_KIND)
+    }
+
+    /// Like [`Self::from_parts`], for the identical rows of a stream, which are numbered from 0.
+    pub fn from_stream_parts(parts: &[&[u8]]) -> Self {
+        Self(Self::from_parts(parts).0 | Self::STREAM_KIND)
+    }
+
+    /// Returns the source of this batch under the idempotency `key`. It has the same [prefix](Self::get_batch_prefix).
+    pub fn with_batch_key(self, key: &str) -> Self {
+        let key_bits = Self::from_parts(&[&self.0.to_le_bytes(), key.as_bytes()]).0 & Self::BATCH_KEY_MASK;
+        Self(self.0 & !Self::BATCH_KEY_MASK | Self::KEYED_BATCH_KIND | key_bits)
+    }
+
+    /// Returns the 20 bits that the sources of one batch share under any idempotency key, or none.
+    pub fn get_batch_prefix(self) -> u64 {
+        (self.0 & !(Self::WRITER_FLAG | Self::KIND_MASK)) >> Self::BATCH_KEY_MASK.count_ones()
+    }
+
+    /// Returns whether a writer of this release or a later one has generated the source.
+    pub fn is_from_writer(self) -> bool {
+        self.0 >= Self::WRITER_FLAG
+    }
+
+    /// Returns whether the source is from [`Self::from_file_parts`].
+    pub fn is_file(self) -> bool {
+        self.is_from_writer() && self.0 & Self::KIND_MASK == Self::FILE_KIND
+    }
+
+    /// Returns whether the source is from [`Self::from_stream_parts`].
+    pub fn is_stream(self) -> bool {
+        self.is_from_writer() && self.0 & Self::KIND_MASK == Self::STREAM_KIND
+    }
+
+    /// Returns whether the source is from [`Self::with_batch_key`].
+    pub fn is_keyed_batch(self) -> bool {
+        self.is_from_writer() && self.0 & Self::KIND_MASK == Self::KEYED_BATCH_KIND
     }
 }
 

@@ -49,6 +49,10 @@ impl From<DeclaredKey> for Vec<String> {
 pub struct IdentityRules {
     /// The dataset's key at the commit's sequence.
     pub key: DeclaredKey,
+    /// Whether the dataset is declared `append` at that sequence.
+    pub append: bool,
+    /// Before this time, a live row may repeat a loaded one although only one of the two has an id.
+    pub loaded_until: Option<Timestamp>,
     /// Applies only to slices of formats 1 to 4.
     pub legacy_precision: PrecisionMap,
 }

@@ -9,7 +9,9 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, ErrorCode, Result};
+use crate::{
+    Error, ErrorCode, EventBatch, IdKind, IdentityDeclaration, RESERVED_COLUMNS, Result, create_ambiguity_error,
+};
 
 /// The settings of a dataset, or those on which the values of one write depend.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -219,6 +221,50 @@ pub struct ParseOptions {
     pub date_labels: Option<DateLabels>,
     /// Decides `0800` in a numeric property.
     pub zero_padding: Option<ZeroPadding>,
+}
+
+impl ParseOptions {
+    /// Fails if an option overrides one of `settings`, and a row of the live `batches` has neither an id nor a key of
+    /// `identity`. The same input may have been sent before, and its rows would now be other events.
+    pub fn check_live_rows(
+        &self,
+        (dataset, identity): (&str, &IdentityDeclaration),
+        settings: &ParseSettings,
+        batches: &[EventBatch],
+    ) -> Result<()> {
+        let has_generated_id = |batch: &EventBatch| {
+            (0..batch.len()).map(batch.classify_ids(&identity.key)).any(|kind| kind == IdKind::Generated)
+        };
+        let Some(name) =
+            self.find_override(settings).filter(|_| !identity.append && batches.iter().any(has_generated_id))
+        else {
+            return Ok(());
+        };
+        let problem = format!(
+            "these rows have no event_id, and the option {name} overrides the dataset's setting, so they would count twice \
+             if they were sent before without it; `userseq dataset parsing {dataset}` changes the setting"
+        );
+        Err(create_ambiguity_error(dataset, problem))
+    }
+
+    /// Returns the name of an option that has another value than the setting of some column.
+    fn find_override(&self, settings: &ParseSettings) -> Option<&'static str> {
+        fn find_name<T: Setting>(option: Option<T>, field: &impl Field<T>) -> Option<&'static str> {
+            option.filter(|&option| field.iter_values().any(|(_, value)| value != option)).map(|_| T::NAME)
+        }
+        let overrides_labels = |(column, &stored): (&String, &FloatLabels)| match (self.float_labels, stored) {
+            (Some(FloatLabels::Integer), _) => stored != FloatLabels::Integer,
+            (Some(FloatLabels::Verbatim), FloatLabels::Integer) => true,
+            (Some(FloatLabels::Text), FloatLabels::Integer) => !RESERVED_COLUMNS.contains(&column.as_str()),
+            _ => false,
+        };
+        // `zero_padding` decides only whether a value is valid.
+        find_name(self.decimal_separator, &settings.decimal_separator)
+            .or(find_name(self.date_order, &settings.date_order))
+            .or(find_name(self.timestamp_rounding, &settings.timestamp_rounding))
+            .or(find_name(self.date_labels, &settings.date_labels))
+            .or(settings.float_labels.iter().any(overrides_labels).then_some(FloatLabels::NAME))
+    }
 }
 
 impl ParseSettings {

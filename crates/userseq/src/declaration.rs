@@ -1,8 +1,10 @@
 //! The options that declare how a dataset identifies its rows without an `event_id`.
 
+use anyhow::Result;
 use clap::Args;
 use userseq_client::wire::IdentityChange;
-use userseq_model::DeclaredKey;
+use userseq_formats::Input;
+use userseq_model::{DeclaredKey, Schema};
 
 #[derive(Args)]
 #[command(next_help_heading = "Rows without an event_id")]
@@ -19,5 +21,21 @@ impl DeclarationArguments {
     /// Returns the request of these options.
     pub fn to_change(&self) -> IdentityChange {
         IdentityChange { key: self.key.clone().map(DeclaredKey::new), append: self.append }
+    }
+
+    /// Like [`Self::to_change`], for a load that creates its dataset with `schema`. If all `inputs` are exports with the same
+    /// declarations, those are the defaults.
+    pub fn to_first_change(&self, inputs: &[Input], schema: &Schema) -> Result<IdentityChange> {
+        let Some(identity) = inputs.first().map(Input::read_identity).transpose()?.flatten() else {
+            return Ok(self.to_change());
+        };
+        for input in &inputs[1..] {
+            if input.read_identity()?.as_ref() != Some(&identity) {
+                return Ok(self.to_change());
+            }
+        }
+        let (IdentityChange { key, append }, options) = (IdentityChange::from(&identity), self.to_change());
+        let key = key.filter(|key| key.get_names().iter().all(|name| schema.find_property(name).is_some()));
+        Ok(IdentityChange { key: options.key.or(key), append: options.append.or(append) })
     }
 }

@@ -52,8 +52,8 @@ class Producer:
         self._commit_batch = commit_batch
         self._batch_size = batch_size
         self._linger_seconds = float(linger_seconds)
-        # Sources without the highest bit are reserved.
-        self._source_id, self._event_numbers = 1 << 63 | secrets.randbits(63), itertools.count()
+        # The three highest bits are the kind of the source.
+        self._source_id, self._event_numbers = 1 << 63 | secrets.randbits(61), itertools.count()
         self._process_id = os.getpid()
         # Guards every attribute below.
         self._condition = threading.Condition()

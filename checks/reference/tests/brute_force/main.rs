@@ -74,6 +74,9 @@ impl TestDataset for BruteForce {
                 None => self.events.push(event),
                 Some(stored) if kind != CommitKind::Live && is_first_copy => {
                     event.properties.extend(stored.properties.clone().into_iter().filter(|(name, _)| is_kept(name)));
+                    if event.event_id.as_id().is_generated() && !stored.event_id.as_id().is_generated() {
+                        event.event_id = stored.event_id.clone();
+                    }
                     *stored = event;
                 }
                 Some(_) => {}

@@ -1,7 +1,7 @@
 //! Scenarios over a small [`Domain`], with every kind of commit in random order.
 
 use rand::Rng;
-use userseq_model::DeclaredKey;
+use userseq_model::{DeclaredKey, OwnedId};
 use userseq_reference::CommitKind;
 
 use super::{Operation, Scenario, ScenarioSize, create_replacement, generate_query, generate_table_commit};
@@ -13,10 +13,10 @@ pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scen
     let early_property_count = pick(random, &[0, 2, usize::MAX, usize::MAX, usize::MAX]);
     let (mut operations, mut earlier_events) = (Vec::new(), Vec::new());
     let mut replaced_range = None;
+    let mut key = DeclaredKey::default();
     if size.has_key {
-        let key =
-            DeclaredKey::new((0..random.random_range(1..=2)).map(|_| pick(random, &domain.schema.properties).name));
-        operations.push(Operation::Commit(CommitKind::Key(key), Vec::new()));
+        key = DeclaredKey::new((0..random.random_range(1..=2)).map(|_| pick(random, &domain.schema.properties).name));
+        operations.push(Operation::Commit(CommitKind::Key(key.clone()), Vec::new()));
     }
     for commit_index in 0..commit_count {
         let max_row_count = size.max_row_count / commit_count / pick(random, &[1, 1, 1, 20]);
@@ -33,6 +33,12 @@ pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scen
             rows.iter_mut().for_each(|row| drop(row.properties.remove(&property.name)));
         }
         earlier_events.extend(rows.iter().cloned());
+        // A load is refused if only one of two rows with the same `event_id` has the key.
+        for row in rows.iter_mut().filter(|row| !row.event_id.as_id().is_generated()) {
+            if key.get_names().iter().any(|name| !row.properties.contains_key(name)) {
+                row.event_id = OwnedId::parse(&format!("keyless-{}", row.event_id.as_id()));
+            }
+        }
         operations.push(match replaced_range.take_if(|_| random.random_bool(0.5)) {
             Some(range) => create_replacement(range, rows),
             None => Operation::Commit(pick(random, &[CommitKind::Live, CommitKind::Live, CommitKind::Bulk]), rows),

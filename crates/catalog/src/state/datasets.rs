@@ -41,9 +41,12 @@ pub struct Dataset {
     /// How its rows without an `event_id` are identified.
     #[serde(default)]
     pub identity: IdentityDeclaration,
-    /// The last commit to which its key does not apply. See [`Self::get_key_at`].
+    /// The last commit to which its key does not apply. See [`CatalogState::get_identity_rules`].
     #[serde(default)]
     pub key_sequence: Sequence,
+    /// The changes of its other rules of identity that a replica may still need, oldest first.
+    #[serde(default)]
+    pub(super) rule_changes: Vec<super::declarations::RuleChange>,
 }
 
 /// The facts of a dataset that are large or change with every batch. They are not in [`Dataset`], which is copied with its
@@ -114,6 +117,7 @@ impl CatalogState {
             is_provisional: true,
             identity: IdentityDeclaration::default(),
             key_sequence: Sequence::ZERO,
+            rule_changes: Vec::new(),
         }
     }
 

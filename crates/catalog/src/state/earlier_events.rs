@@ -21,6 +21,7 @@ impl Proposal for RecordLatestTimestamp {
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         state.get_dataset_by_id(self.dataset_id)?;
         state.record_latest_timestamp(self.dataset_id, Some(self.timestamp));
+        state.limit_respelled_times(self.dataset_id, self.timestamp + 1);
         Ok(())
     }
 }

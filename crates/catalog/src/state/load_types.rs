@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, ParseSettings, Property, Schema};
+use userseq_model::{DeclaredKey, Error, ErrorCode, ParseSettings, Property, Schema};
 
 use super::parse_settings::add_inferred_settings;
 use super::{CatalogState, Dataset, ExtendDataset, Load, LoadId, LoadStatus, PartAttempt, Proposal};
@@ -50,6 +50,19 @@ impl CatalogState {
     /// Returns the dataset of `load`, with the schema that a commit now would give it. Fails with `conflict` if another
     /// write has made that impossible.
     pub fn get_load_dataset(&self, load: &Load) -> Result<Arc<Dataset>, Error> {
+        let mut dataset = self.get_extended_dataset(load)?;
+        if let Some(key) = &load.declared_key {
+            dataset.check_key(key)?;
+            Arc::make_mut(&mut dataset).identity.key = key.clone();
+        }
+        if let Some(append) = load.append {
+            Arc::make_mut(&mut dataset).identity.append = append;
+        }
+        Ok(dataset)
+    }
+
+    /// Like [`Self::get_load_dataset`], without the load's declarations.
+    fn get_extended_dataset(&self, load: &Load) -> Result<Arc<Dataset>, Error> {
         let mut dataset = self.get_dataset_by_id(load.dataset_id)?.clone();
         let Some(LoadTypes { properties, settings, .. }) = self.find_load_types(load.id) else { return Ok(dataset) };
         let schema = &mut Arc::make_mut(&mut dataset).schema;
@@ -119,7 +132,7 @@ impl CatalogState {
         if self.has_uncompared_properties(load_id) {
             return Err(ExtendLoad::create_uncompared_error(load_id));
         }
-        let dataset = self.get_load_dataset(self.get_load(load_id)?)?;
+        let dataset = self.get_extended_dataset(self.get_load(load_id)?)?;
         self.check_table_prefixes(&dataset, |_| false)
             .map_err(|error| create_schema_conflict(load_id, &error.message))?;
         self.datasets.insert(dataset.name.clone(), dataset);
@@ -224,6 +237,12 @@ pub struct ExtendLoad {
     /// The parse settings that it must have, with the aliases of its new properties.
     #[serde(default)]
     pub settings: Box<ParseSettings>,
+    /// The key that its commit must declare.
+    #[serde(default)]
+    pub key: Option<DeclaredKey>,
+    /// The `append` that its commit must declare.
+    #[serde(default)]
+    pub append: Option<bool>,
 }
 
 impl ExtendLoad {
@@ -244,6 +263,7 @@ impl Proposal for ExtendLoad {
         }
         state.add_load_properties(&load, &self.properties)?;
         state.add_load_settings(&load, &self.settings)?;
+        state.add_load_declarations(load.id, self.key.as_ref(), self.append)?;
         let compared_count = state.get_dataset_by_id(load.dataset_id)?.schema.properties.len();
         if let Some(types) = &mut state.get_load_mut(load.id)?.types {
             types.compared_count = compared_count;

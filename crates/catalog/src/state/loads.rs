@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::{Coverage, Error, ErrorCode, LoadReport, Timestamp, WriteHistory};
+use userseq_model::{Coverage, DeclaredKey, Error, ErrorCode, LoadReport, Timestamp, WriteHistory};
 
 use super::event_types::StagedEventTypes;
 use super::load_inputs::LoadInputs;
@@ -63,6 +63,12 @@ pub struct Load {
     /// Its rows, once it is committed.
     #[serde(default)]
     pub(super) coverage: Arc<Coverage>,
+    /// The key that its commit declares.
+    #[serde(default)]
+    pub declared_key: Option<DeclaredKey>,
+    /// The `append` that its commit declares.
+    #[serde(default)]
+    pub(super) append: Option<bool>,
 }
 
 /// How far a load has come.
@@ -217,6 +223,8 @@ impl Proposal for BeginLoad {
             inputs: None,
             part_histories: OrdMap::new(),
             coverage: Arc::default(),
+            declared_key: None,
+            append: None,
         });
         state.loads.insert(id, load.clone());
         state.prune_source_columns();
@@ -345,8 +353,9 @@ impl Proposal for CommitLoad {
             LoadStatus::Sealed => state.check_placement_version(self.placement_version)?,
         }
         let dataset_id = state.get_load(load_id)?.dataset_id;
-        state.commit_load_history(load_id, self.overlap_check)?;
         state.commit_load_types(load_id)?;
+        state.commit_load_declarations(load_id, self.overlap_check.key_checked_sequence)?;
+        state.commit_load_history(load_id, self.overlap_check)?;
         state.confirm_dataset(dataset_id)?;
         state.freeze_identity_precision(dataset_id);
         state.commit_event_types(load_id)?;

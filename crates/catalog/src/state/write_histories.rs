@@ -12,12 +12,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use userseq_model::query::UNBOUNDED_RANGE;
 use userseq_model::{
-    Coverage, DeletionFilter, Error, ErrorCode, MICROS_PER_DAY, Timestamp, WriteHistory, create_ambiguity_error,
-    describe_ambiguity, describe_range,
+    Coverage, DeletionFilter, Error, ErrorCode, EventBatch, MICROS_PER_DAY, Timestamp, WriteHistory,
+    create_ambiguity_error, describe_ambiguity, describe_range, format_timestamp,
 };
 
 use super::{
-    CatalogState, Dataset, DatasetId, DatasetRecords, Load, LoadId, LoadStatus, PartAttempt, Proposal, Sequence,
+    CatalogState, Completeness, Dataset, DatasetId, DatasetRecords, Load, LoadId, LoadStatus, PartAttempt, Proposal,
+    PublishedSnapshot, Sequence,
 };
 use crate::Rejection;
 
@@ -32,6 +33,9 @@ pub(super) struct DatasetWrites {
     history: Arc<WriteHistory>,
     /// The catalog's clock when the live rows last grew.
     feed_extended_at: Option<Duration>,
+    /// Whether [`WriteHistory::respelled_until`] is the time of an upgrade, because no query has found that of the last event.
+    #[serde(default)]
+    has_upgrade_bound: bool,
 }
 
 /// What the committer of a load knows besides the catalog.
@@ -43,6 +47,8 @@ pub struct OverlapCheck {
     pub adds_no_events: bool,
     /// Whether a known file may be read as other events.
     pub allows_reread: bool,
+    /// A snapshot in which the key that the load declares merges no events.
+    pub key_checked_sequence: Sequence,
 }
 
 impl Load {
@@ -65,6 +71,30 @@ impl CatalogState {
         self.find_writes(dataset_id).map(|writes| writes.history.clone()).unwrap_or_default()
     }
 
+    /// Returns whether [`RecordLiveRows`] with `coverage` would change nothing.
+    pub fn has_live_rows(&self, dataset_id: DatasetId, coverage: &Coverage) -> bool {
+        let history = self.get_write_history(dataset_id);
+        history.live.covers(coverage)
+            && self.get_dataset_by_id(dataset_id).is_ok_and(|dataset| {
+                dataset.identity.append || history.loaded.find_overlap_end(coverage) <= dataset.get_loaded_until()
+            })
+    }
+
+    fn has_running_feed(&self, writes: &DatasetWrites) -> bool {
+        writes.feed_extended_at.is_some_and(|time| self.clock <= time + FEED_IDLE_TIMEOUT)
+    }
+
+    /// Fails if the live `batches` would start a feed, and may all be rows that an earlier release spelled otherwise.
+    pub fn check_live_spellings(&self, dataset: &Dataset, batches: &[EventBatch]) -> Result<(), Error> {
+        let writes = self.find_writes(dataset.id).filter(|it| !dataset.identity.append && !self.has_running_feed(it));
+        let Some(end) = writes.and_then(|writes| writes.history.respelled_until) else { return Ok(()) };
+        let is_old = |batch: &EventBatch| batch.timestamps.iter().all(|&timestamp| timestamp < end);
+        if batches.iter().any(EventBatch::has_float_ids) && batches.iter().all(is_old) {
+            return Err(create_ambiguity_error(&dataset.name, describe_respelling(end)));
+        }
+        Ok(())
+    }
+
     /// Fails if a live batch with `coverage` would start a feed that may repeat loaded rows. `type_names` serve the message.
     pub fn check_live_rows<'a>(
         &self,
@@ -74,8 +104,7 @@ impl CatalogState {
     ) -> Result<(), Error> {
         let dataset = self.get_dataset_by_id(dataset_id)?;
         let Some(writes) = self.find_writes(dataset_id) else { return Ok(()) };
-        if dataset.identity.append || writes.feed_extended_at.is_some_and(|time| self.clock <= time + FEED_IDLE_TIMEOUT)
-        {
+        if dataset.identity.append || self.has_running_feed(writes) {
             return Ok(());
         }
         let Some(rows) = writes.history.loaded.find_ambiguous_rows(coverage, MAX_LATENESS) else { return Ok(()) };
@@ -91,7 +120,8 @@ impl CatalogState {
     pub fn describe_feed_overlap(&self, dataset: &Dataset) -> Option<String> {
         let history = &self.find_writes(dataset.id).filter(|_| !dataset.identity.append)?.history;
         let problem = format!(
-            "some {} may count twice: they came both from a feed and from files, and one side has rows without an event_id",
+            "some {} may count twice if their values differ: they came both from a feed and from files, and one side has rows \
+             without an event_id",
             history.loaded.find_ambiguous_rows(&history.live, 0)?.describe([])
         );
         Some(describe_ambiguity(&dataset.name, problem))
@@ -116,6 +146,12 @@ impl CatalogState {
         }
         if dataset.identity.append || replacement.is_some() || check.adds_no_events {
             return Ok(());
+        }
+        if let Some(end) = history.respelled_until.filter(|_| !check.allows_reread)
+            && load_history.first_float_id_time.is_some_and(|time| time < end)
+        {
+            let problem = format!("{}; --allow-reread (allow_reread in HTTP) loads them", describe_respelling(end));
+            return Err(create_ambiguity_error(&dataset.name, problem));
         }
         let Some(rows) = history.live.find_ambiguous_rows(&load_history.loaded, MAX_LATENESS) else { return Ok(()) };
         let problem = format!(
@@ -149,6 +185,33 @@ impl CatalogState {
         let load = Arc::make_mut(&mut self.loads[&load_id]);
         (load.part_histories, load.coverage) = (Default::default(), Arc::new(history.loaded));
         Ok(())
+    }
+
+    /// Records that an earlier release has stored the events of a dataset.
+    pub(super) fn record_migrated_rows(&mut self, dataset_id: DatasetId, may_be_respelled: bool) {
+        let snapshot = PublishedSnapshot { sequence: Sequence::MAX, ..self.published };
+        let Completeness { latest_timestamp, unrecorded_until } = self.get_completeness(dataset_id, snapshot);
+        let Some(end) = latest_timestamp.max(unrecorded_until).map(|timestamp| timestamp + 1) else { return };
+        if may_be_respelled {
+            self.extend_history(dataset_id, &WriteHistory { respelled_until: Some(end), ..WriteHistory::default() });
+            self.dataset_records[&dataset_id].writes.has_upgrade_bound = unrecorded_until.is_some();
+        }
+        self.update_identity_rules(dataset_id, Some(end)).expect("the dataset exists");
+    }
+
+    /// Returns whether a [`RecordLatestTimestamp`](super::RecordLatestTimestamp) may lower the
+    /// [`WriteHistory::respelled_until`] of a dataset.
+    pub fn has_upgrade_bound(&self, dataset_id: DatasetId) -> bool {
+        self.find_writes(dataset_id).is_some_and(|writes| writes.has_upgrade_bound)
+    }
+
+    /// Records that the events of an earlier release lie before `end`.
+    pub(super) fn limit_respelled_times(&mut self, dataset_id: DatasetId, end: Timestamp) {
+        if self.has_upgrade_bound(dataset_id) {
+            let writes = &mut self.dataset_records[&dataset_id].writes;
+            let history = Arc::make_mut(&mut writes.history);
+            (history.respelled_until, writes.has_upgrade_bound) = (history.respelled_until.min(Some(end)), false);
+        }
     }
 
     fn extend_history(&mut self, dataset_id: DatasetId, history: &WriteHistory) {
@@ -198,6 +261,15 @@ impl CatalogState {
     }
 }
 
+/// Describes rows that have [float ids](EventBatch::has_float_ids) and lie before [`WriteHistory::respelled_until`].
+fn describe_respelling(end: Timestamp) -> String {
+    format!(
+        "these rows may duplicate stored events: they have ids such as 101.0 and times before {}, and an earlier release may \
+         have stored those ids in another spelling",
+        format_timestamp(end)
+    )
+}
+
 /// Adds the rows of a live batch to the history of its dataset, unless [`CatalogState::check_live_rows`] refuses them.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RecordLiveRows {
@@ -220,6 +292,10 @@ impl Proposal for RecordLiveRows {
         }
         state.check_live_rows(self.dataset_id, &history.live, [])?;
         state.extend_history(self.dataset_id, &history);
+        if !state.get_dataset_by_id(self.dataset_id)?.identity.append {
+            let overlap_end = state.get_write_history(self.dataset_id).loaded.find_overlap_end(&history.live);
+            state.update_identity_rules(self.dataset_id, overlap_end)?;
+        }
         Ok(())
     }
 }

@@ -20,6 +20,7 @@ use userseq_runtime::NodeId;
 use super::staged::{CopyRows, copy_rows, list_copy_nodes};
 use super::{CommitOptions, LoadReceipt};
 use crate::context::Context;
+use crate::declarations::check_key;
 use crate::error::ClusterError;
 use crate::load::FetchError;
 use crate::multicast::{Outcomes, call_storing_nodes};
@@ -127,12 +128,19 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         Some(table) => check_table_rows(table, counts.sum_types(), options.on_conflict)?,
         None => counts.check_policy(options.on_conflict)?,
     }
-    check_overlaps(state.get_dataset_by_id(load.dataset_id)?, &summaries)?;
+    check_overlaps(&*state.get_load_dataset(load)?, &summaries)?;
+    let key_checked_sequence = match &load.declared_key {
+        Some(key) if *key != state.get_dataset_by_id(load.dataset_id)?.identity.key => {
+            check_key(context, state.get_dataset_by_id(load.dataset_id)?, key).await?
+        }
+        _ => Sequence::ZERO,
+    };
     let report = Arc::new(LoadReport::new(&counts, replaced_count));
     let overlap_check = OverlapCheck {
         probed_sequence: summaries.iter().map(|summary| summary.counted_sequence).min().unwrap_or_default(),
         adds_no_events: report.inserted_count == 0,
         allows_reread: options.allows_reread,
+        key_checked_sequence,
     };
     context.catalog.propose(RecordLoadReport { load_id, report }).await?;
     let wall_time = context.read_commit_time().await;
@@ -163,6 +171,16 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
 fn check_overlaps(dataset: &Dataset, summaries: &[&PreparationSummary]) -> Result<()> {
     let mut overlaps = Overlaps::default();
     summaries.iter().for_each(|summary| overlaps.add(summary.overlaps.clone()));
+    if let Some(example) = overlaps.partial_key_example {
+        let message = format!(
+            "{example} would count twice: two copies of it have one event_id, but only one has a value for the key {:?}. \
+             Give every row of the load that value. If the stored copy lacks it, replace that with `userseq load {} FILE \
+             --replace-from TIME --replace-to TIME`",
+            dataset.identity.key.get_names(),
+            dataset.name
+        );
+        return Err(Error::new(ErrorCode::AmbiguousIdentity, message));
+    }
     if overlaps.row_count == 0 || dataset.identity.append {
         return Ok(());
     }

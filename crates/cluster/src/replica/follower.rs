@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Dataset, DatasetId, Deletion, LoadId, Replacement, Sequence};
-use userseq_model::{DeletionFilter, HashRange, IdentityRules, Result};
+use userseq_model::{DeletionFilter, HashRange, Result};
 use userseq_runtime::JobPriority;
 use userseq_storage::{MergeInput, PreparedLoad, StorageError};
 
@@ -136,14 +136,8 @@ impl Follower {
                 let state = catalog.get_state();
                 let has_holder = |id| state.segments.get(id).is_some_and(|segment| !segment.holders.is_empty());
                 if segment_ids.iter().all(has_holder) {
-                    let (key, legacy_precision) =
-                        (dataset.get_key_at(sequence), state.get_commit_precision(dataset.id, sequence));
-                    store.apply_live_inputs(
-                        sequence,
-                        &dataset.schema,
-                        IdentityRules { key, legacy_precision },
-                        &inputs,
-                    )?;
+                    let rules = state.get_identity_rules(&dataset, sequence);
+                    store.apply_live_inputs(sequence, &dataset.schema, rules, &inputs)?;
                 }
                 Ok(())
             })

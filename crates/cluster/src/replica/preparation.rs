@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Replacement, Sequence};
-use userseq_model::{Error, ErrorCode, HashRange, IdentityRules, Result};
+use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{PreparedLoad, StorageError};
 
@@ -131,13 +131,8 @@ impl LoadPreparer {
                 Ok(dataset) => dataset,
                 Err(error) => return Ok(Preparation::Failed(error.into())),
             };
-            let (sequence, legacy_precision) = match (self.context.catalog.get_state(), load.status) {
-                (state, LoadStatus::Committed(sequence)) => {
-                    (sequence, state.get_commit_precision(dataset.id, sequence))
-                }
-                (state, _) => (Sequence::MAX, state.get_identity_precision(dataset.id)),
-            };
-            let rules = IdentityRules { key: dataset.get_key_at(sequence), legacy_precision };
+            let sequence = if let LoadStatus::Committed(sequence) = load.status { sequence } else { Sequence::MAX };
+            let rules = self.context.catalog.get_state().get_identity_rules(&dataset, sequence);
             let job_count =
                 selection.estimate_bytes(store.hash_range()).div_ceil(self.context.config.get_load_job_bytes());
             let (staged, rows, replacement) = (self.staged.clone(), selection.clone(), replacement.clone());

@@ -16,6 +16,8 @@ pub(crate) use parquet::ParquetFile;
 
 /// The key of the schema metadata in which a written file keeps its dataset's `event_order`, as a JSON list.
 pub(crate) const EVENT_ORDER_KEY: &str = "userseq.event_order";
+/// The same for its dataset's declarations of identity, if it has any.
+pub(crate) const IDENTITY_KEY: &str = "userseq.identity";
 /// The key of the schema metadata in which a written file keeps its dataset's parse settings, for a dataset that it creates.
 pub(crate) const DATASET_SETTINGS_KEY: &str = "userseq.parsing";
 /// The key of the schema metadata in which a live batch has the parse settings that its values depend on.

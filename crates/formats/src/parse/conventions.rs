@@ -121,7 +121,7 @@ impl<'a> CellReader<'a> {
     ) -> Result<S, Problem> {
         let stored = S::find(&self.conventions.schema.parsing, column);
         let setting = option.or(proof).or(stored).map_or_else(|| infer(self.conventions), Ok)?;
-        if option.is_none() || stored.is_none() {
+        if option.is_none() || stored.is_none() || option == stored {
             self.claim_setting((column, value), setting);
         }
         Ok(setting)

@@ -6,7 +6,7 @@ mod text;
 
 use std::io::Write;
 
-use userseq_model::{EventBatch, Id, Schema, TextColumn};
+use userseq_model::{EventBatch, Id, IdentityDeclaration, Schema, TextColumn};
 
 use self::arrow::{BinaryWriter, RecordBatchEncoder};
 pub use self::rows::RowWriter;
@@ -31,9 +31,25 @@ enum Encoder<W: Write + Send> {
 impl<W: Write + Send> EventWriter<W> {
     /// Writes the header of `format` to `output`, which needs no buffering.
     pub fn new(output: W, format: Format, schema: &Schema, options: WriteOptions) -> Result<Self> {
+        Self::with_identity(output, format, schema, &IdentityDeclaration::default(), options)
+    }
+
+    /// Like [`Self::new`]. Parquet and Arrow record `identity`, unless `schema` lacks a property of its key.
+    pub fn with_identity(
+        output: W,
+        format: Format,
+        schema: &Schema,
+        identity: &IdentityDeclaration,
+        options: WriteOptions,
+    ) -> Result<Self> {
         Ok(Self(match format {
             Format::Parquet | Format::Arrow => {
-                let encoder = RecordBatchEncoder::new(schema, options);
+                let mut encoder = RecordBatchEncoder::new(schema, options);
+                if !identity.is_empty()
+                    && identity.key.get_names().iter().all(|name| schema.find_property(name).is_some())
+                {
+                    encoder.record_identity(identity);
+                }
                 let writer = BinaryWriter::new(output, format, encoder.arrow_schema())?;
                 Encoder::Binary(encoder, writer)
             }

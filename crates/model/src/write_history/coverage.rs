@@ -55,9 +55,15 @@ impl TypeCoverage {
         self.0.iter().all(TimeIntervals::is_empty)
     }
 
-    fn find_ambiguous_interval(&self, other: &Self, distance: i64) -> Option<Range<Timestamp>> {
+    /// Returns times less than `distance` from a row of `other`, unless the kinds of the two are `is_comparable`.
+    fn find_ambiguous_interval(
+        &self,
+        other: &Self,
+        distance: i64,
+        is_comparable: fn(IdKind, IdKind) -> bool,
+    ) -> Option<Range<Timestamp>> {
         let pairs = IdKind::ALL.into_iter().flat_map(|kind| IdKind::ALL.map(|other_kind| (kind, other_kind)));
-        pairs.filter(|(kind, other_kind)| !kind.is_comparable_to(*other_kind)).find_map(|(kind, other_kind)| {
+        pairs.filter(|(kind, other_kind)| !is_comparable(*kind, *other_kind)).find_map(|(kind, other_kind)| {
             self.0[kind as usize].find_nearby_interval(&other.0[other_kind as usize], distance)
         })
     }
@@ -133,10 +139,30 @@ impl Coverage {
 
     /// Returns rows that are less than `distance` from a row of `other` of their type, and whose ids cannot be compared.
     pub fn find_ambiguous_rows(&self, other: &Self, distance: i64) -> Option<AmbiguousRows> {
+        self.find_nearby_rows(other, distance, IdKind::is_comparable_to)
+    }
+
+    /// Returns the earlier of the ends of the two, if they share an hour of a type in which one may lack the other's id.
+    pub fn find_overlap_end(&self, other: &Self) -> Option<Timestamp> {
+        let is_comparable = |kind, other_kind| kind == other_kind && matches!(kind, IdKind::EventId | IdKind::Key);
+        other.find_nearby_rows(self, 0, is_comparable).and_then(|_| self.get_end().min(other.get_end()))
+    }
+
+    /// Returns a time after all rows.
+    pub fn get_end(&self) -> Option<Timestamp> {
+        self.0.values().flat_map(|entry| &entry.0).filter_map(TimeIntervals::get_end).max()
+    }
+
+    fn find_nearby_rows(
+        &self,
+        other: &Self,
+        distance: i64,
+        is_comparable: fn(IdKind, IdKind) -> bool,
+    ) -> Option<AmbiguousRows> {
         self.0.iter().find_map(|(&type_hash, entry)| {
             let type_hashes = type_hash..=if type_hash == ANY_TYPE { u64::MAX } else { type_hash };
             let mut others = other.0.range(type_hashes).map(|(_, other)| other).chain(other.0.get(&ANY_TYPE));
-            let range = others.find_map(|other| entry.find_ambiguous_interval(other, distance))?;
+            let range = others.find_map(|other| entry.find_ambiguous_interval(other, distance, is_comparable))?;
             Some(AmbiguousRows { type_hash, range })
         })
     }

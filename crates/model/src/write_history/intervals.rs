@@ -18,6 +18,10 @@ impl TimeIntervals {
         self.0.is_empty()
     }
 
+    pub fn get_end(&self) -> Option<Timestamp> {
+        self.0.last().map(|interval| interval.end)
+    }
+
     pub fn insert(&mut self, mut range: Range<Timestamp>) {
         let start_index = self.0.partition_point(|interval| interval.end < range.start);
         let end_index = self.0.partition_point(|interval| interval.start <= range.end);

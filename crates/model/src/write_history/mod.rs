@@ -26,6 +26,12 @@ pub struct WriteHistory {
     pub live: Coverage,
     /// What each file was read as.
     pub files: BTreeMap<SourceId, FileDigest>,
+    /// Before this time, a release up to 0.3.0 may have stored an id such as `101.0` in another spelling.
+    #[serde(default)]
+    pub respelled_until: Option<Timestamp>,
+    /// The earliest time in the loaded batches that have [such ids](EventBatch::has_float_ids).
+    #[serde(default)]
+    pub first_float_id_time: Option<Timestamp>,
 }
 
 /// Summarises the rows that were read from a file.
@@ -60,6 +66,8 @@ impl WriteHistory {
         self.loaded.merge(&other.loaded);
         self.live.merge(&other.live);
         self.files.extend(other.files.clone());
+        self.respelled_until = self.respelled_until.max(other.respelled_until);
+        self.first_float_id_time = self.first_float_id_time.into_iter().chain(other.first_float_id_time).min();
         if self.files.len() > MAX_FILE_COUNT {
             let mut files = Vec::from_iter(std::mem::take(&mut self.files));
             files.sort_by_key(|(_, digest)| std::cmp::Reverse(digest.range.end));
@@ -93,6 +101,7 @@ impl WriteHistory {
 #[derive(Debug, Default)]
 pub struct PartHistory {
     loaded: Coverage,
+    first_float_id_time: Option<Timestamp>,
     /// By [`EventBatch::source_position`], so that a second copy of a file changes nothing.
     digests: BTreeMap<(SourceId, u64), FileDigest>,
 }
@@ -101,12 +110,15 @@ impl PartHistory {
     /// Summarises one slice of a dataset that has `key`.
     pub fn from_batches(batches: &[EventBatch], key: &DeclaredKey) -> Self {
         let digests = batches.iter().filter_map(|batch| Some((batch.source_position?, FileDigest::from_batch(batch)?)));
-        Self { loaded: Coverage::from_batches(batches, key), digests: digests.collect() }
+        let float_id_times = batches.iter().filter(|batch| batch.has_float_ids()).flat_map(|batch| &batch.timestamps);
+        let first_float_id_time = float_id_times.min().copied();
+        Self { loaded: Coverage::from_batches(batches, key), first_float_id_time, digests: digests.collect() }
     }
 
     /// Adds the slices of `other`.
     pub fn merge(&mut self, other: Self) {
         self.loaded.merge(&other.loaded);
+        self.first_float_id_time = self.first_float_id_time.into_iter().chain(other.first_float_id_time).min();
         self.digests.extend(other.digests);
     }
 
@@ -116,6 +128,11 @@ impl PartHistory {
         for ((source, _), digest) in self.digests {
             files.entry(source).and_modify(|total| total.add(&digest)).or_insert(digest);
         }
-        WriteHistory { loaded: self.loaded, live: Coverage::default(), files }
+        WriteHistory {
+            loaded: self.loaded,
+            files,
+            first_float_id_time: self.first_float_id_time,
+            ..WriteHistory::default()
+        }
     }
 }

@@ -71,8 +71,10 @@ pub(super) async fn export_dataset(
     let request = ExportRequest { part, property_count, range, matcher_json: events, columns };
     let (export, schema) = api.queries.export_events(&access.principal, &access.name, &request).await?;
     let output = PendingOutput::default();
-    let writer = EventWriter::new(output.clone(), format, &schema, WriteOptions { occurrence_column: generated_ids })
-        .map_err(Error::from)?;
+    let (dataset, options) =
+        (api.node.get_dataset(&access.name).await?, WriteOptions { occurrence_column: generated_ids });
+    let writer =
+        EventWriter::with_identity(output.clone(), format, &schema, &dataset.identity, options).map_err(Error::from)?;
     Ok(stream_export(&api, export, format, FileWriter::Events(writer), output))
 }
 

@@ -61,7 +61,12 @@ impl WriteService {
             outcome = self.node.retry_if_schema_changed(self.node.get_dataset(name).await?, extend_and_commit).await;
         }
         match outcome {
-            Err(error) if matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict) => {
+            Err(error)
+                if matches!(
+                    error.code,
+                    ErrorCode::InvalidRequest | ErrorCode::Conflict | ErrorCode::AmbiguousIdentity
+                ) =>
+            {
                 self.find_first_reply(name, batch).await?.ok_or(error)
             }
             outcome => outcome,
@@ -80,6 +85,11 @@ impl WriteService {
         ticket.is_from_file = batch.request.is_from_file;
         let (body, key, mut reply) =
             self.parse_batch(Arc::clone(&extended_dataset), batch, batch.request.parse_options).await?;
+        let Dataset { name, identity, schema, .. } = &*dataset;
+        batch.request.parse_options.check_live_rows((name, identity), &schema.parsing, &body.batches)?;
+        if body.batches.iter().any(EventBatch::has_float_ids) {
+            self.node.limit_respelled_times(dataset.id).await?;
+        }
         if body.has_provisional_column {
             self.node.confirm_schema(&dataset, None).await?;
         }

@@ -1,8 +1,8 @@
 //! Declarations of identity, and the write histories that loaders and backups exchange with the catalog.
 
 use userseq_api::{Dataset, IdentityChange};
-use userseq_catalog::{PartAttempt, RecordPartHistory};
-use userseq_model::{Principal, Result, Role, WriteHistory};
+use userseq_catalog::{LoadId, PartAttempt, RecordPartHistory};
+use userseq_model::{ParseSettings, Principal, Result, Role, WriteHistory};
 
 use super::WriteService;
 use crate::{authorize_dataset, describe_dataset};
@@ -12,6 +12,20 @@ impl WriteService {
     pub async fn declare_identity(&self, principal: &Principal, name: &str, change: IdentityChange) -> Result<Dataset> {
         authorize_dataset(principal, Role::Write, name)?;
         Ok(describe_dataset(&self.node, &*self.node.declare_identity(name, change.key, change.append).await?))
+    }
+
+    /// Makes `change` take effect with the commit of a load, or at once if an abort of the load would drop the dataset.
+    pub(super) async fn declare_with_load(
+        &self,
+        principal: &Principal,
+        name: &str,
+        load_id: LoadId,
+        change: IdentityChange,
+    ) -> Result<()> {
+        match self.node.get_dataset(name).await?.is_provisional {
+            true => self.declare_identity(principal, name, change).await.map(drop),
+            false => self.extend_load(load_id, &[], &ParseSettings::default(), &change).await,
+        }
     }
 
     /// Returns what the dataset `name` remembers of its writes.

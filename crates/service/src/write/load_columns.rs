@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use userseq_api::IdentityChange;
 use userseq_catalog::{
     CatalogError, CatalogState, CreateDataset, ExtendDataset, ExtendLoad, LoadId, LoadStatus, PutDataset, Rejection,
     create_schema_conflict,
@@ -39,6 +40,7 @@ impl WriteService {
         load_id: LoadId,
         properties: &[Property],
         settings: &ParseSettings,
+        identity: &IdentityChange,
     ) -> Result<()> {
         let catalog = self.node.catalog();
         loop {
@@ -66,14 +68,13 @@ impl WriteService {
             }
             let mut properties = choose_names(&dataset, properties).await?.definition.properties;
             properties.retain(|property| !dataset.schema.properties.contains(property));
-            if properties.is_empty() && !has_uncompared_properties && !dataset.schema.parsing.clone().merge(settings)? {
+            let has_new_settings = dataset.schema.parsing.clone().merge(settings)?;
+            if properties.is_empty() && !has_uncompared_properties && !has_new_settings && identity.is_empty() {
                 return Ok(());
             }
             let known_names = dataset.schema.properties.iter().map(|property| property.name.clone()).collect();
-            match catalog
-                .propose(ExtendLoad { load_id, properties, known_names, settings: settings.clone().into() })
-                .await
-            {
+            let (settings, IdentityChange { key, append }) = (settings.clone().into(), identity.clone());
+            match catalog.propose(ExtendLoad { load_id, properties, known_names, settings, key, append }).await {
                 // The local state now has the properties that were added meanwhile.
                 Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
                 outcome => return Ok(outcome?),
@@ -83,9 +84,12 @@ impl WriteService {
 
     /// Commits a load, unless its dataset has gained another spelling of one of the load's new properties.
     pub(super) async fn commit_with_columns(&self, load_id: LoadId, options: CommitOptions) -> Result<LoadReceipt> {
+        if let Some(dataset_id) = self.node.catalog().get_state().loads.get(&load_id).map(|load| load.dataset_id) {
+            self.node.limit_respelled_times(dataset_id).await?;
+        }
         let compare_names = || async {
             if self.node.catalog().get_state().has_uncompared_properties(load_id) {
-                self.extend_load(load_id, &[], &ParseSettings::default()).await?;
+                self.extend_load(load_id, &[], &ParseSettings::default(), &IdentityChange::default()).await?;
             }
             Ok(())
         };

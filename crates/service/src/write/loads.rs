@@ -74,8 +74,12 @@ impl WriteService {
                     .node
                     .begin_load_with_base(name, idempotency_key, fingerprint, replaced_range, base_load_id)
                     .await?;
+                if let Some(ExtendDataset { definition, settings, .. }) = extension {
+                    self.extend_load(LoadId(load.load_id), &definition.properties, &settings, &Default::default())
+                        .await?;
+                }
                 if !identity.is_empty()
-                    && let Err(error) = self.declare_identity(principal, name, identity).await
+                    && let Err(error) = self.declare_with_load(principal, name, LoadId(load.load_id), identity).await
                 {
                     if load.finished_parts.is_empty()
                         && matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict)
@@ -83,9 +87,6 @@ impl WriteService {
                         self.node.abort_load(load.load_id).await?;
                     }
                     return Err(error);
-                }
-                if let Some(ExtendDataset { definition, settings, .. }) = extension {
-                    self.extend_load(LoadId(load.load_id), &definition.properties, &settings).await?;
                 }
                 load
             }

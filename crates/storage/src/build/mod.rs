@@ -86,9 +86,9 @@ pub(crate) struct BuildPlan<'a> {
 }
 
 impl<'a> BuildPlan<'a> {
-    /// Plans live commits. The new origins of `inputs` give the commit order, and are not stored.
+    /// Plans live commits. The new origins of `inputs` give the commit order.
     pub fn for_live_commits(schema: &Schema, rules: impl Into<IdentityRules>, inputs: &'a [MergeInput]) -> Self {
-        Self { kind: BuildKind::Live, ..Self::for_load(schema, rules, inputs) }
+        Self { kind: BuildKind::Live, output_origins: Origins::Stored, ..Self::for_load(schema, rules, inputs) }
     }
 
     /// Plans a bulk load. The new origins of `inputs` give the input order, and are not stored.

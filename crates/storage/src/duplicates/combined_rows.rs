@@ -11,7 +11,7 @@ use userseq_model::{
 use super::{Matches, Side};
 use crate::format::{Cell, CodeSet, Layout, PropertyDescriptor};
 use crate::identity::RowReader;
-use crate::{IdBuffer, PackedColumn, Result, Section, TextBuffer};
+use crate::{IdBuffer, PackedColumn, Result, Section, StoredId, TextBuffer};
 
 /// The slots of rows are searched one by one if they are further apart than this on average.
 const MAX_SCANNED_GAP: usize = 64;
@@ -77,9 +77,29 @@ impl<'a> RowCombiner<'a> {
         })
     }
 
+    /// Returns `false` only if no loaded row keeps a stored `event_id`.
+    pub fn may_keep_event_ids(self) -> bool {
+        let ([loaded, stored], container) = (
+            [self.loaded, self.stored].map(|side| &side.section.descriptor.rows.event_ids),
+            &self.stored.section.run.container,
+        );
+        // A failed read is repeated, and then reported, when the ids are compared.
+        !self.key.is_empty() && loaded.has_generated_ids() && stored.may_have_explicit_ids(container).unwrap_or(true)
+    }
+
+    /// Returns the `event_id` of the stored row of a match by key, if the loaded row has none.
+    fn read_kept_event_id(self, (row, stored_row): (usize, usize)) -> Result<Option<StoredId<'a>>> {
+        if self.key.is_empty() || self.loaded.section.read_event_id(row)?.to_generated().is_none() {
+            return Ok(None);
+        }
+        Ok(Some(self.stored.section.read_event_id(stored_row)?).filter(|id| id.to_generated().is_none()))
+    }
+
     /// Removes the matches whose loaded row keeps no stored value.
     pub fn retain_changed_rows(self, matches: &mut Matches) -> Result<()> {
-        let (mut is_changed, mut changed_count) = (vec![false; matches.len()], 0);
+        let kept_ids = matches.iter().map(|&pair| Ok(self.read_kept_event_id(pair)?.is_some()));
+        let mut is_changed: Vec<bool> = kept_ids.collect::<Result<_>>()?;
+        let mut changed_count = is_changed.iter().filter(|&&is_changed| is_changed).count();
         self.visit_kept_cells(matches, |_, cells| {
             changed_count +=
                 cells.iter().filter(|(index, _)| !std::mem::replace(&mut is_changed[*index as usize], true)).count();
@@ -116,7 +136,7 @@ impl<'a> RowCombiner<'a> {
             ..EventBatch::default()
         };
         let mut entry_rows = 0..0;
-        for &(row, _) in matches {
+        for &(row, stored_row) in matches {
             if entry_rows.contains(&row) {
                 batch.user_ids.words.extend(batch.user_ids.words.last().copied());
             } else {
@@ -125,6 +145,7 @@ impl<'a> RowCombiner<'a> {
                 batch.user_ids.push(user_ids.get(user_indexes.get(entry) as usize).spell(&mut IdBuffer::default()));
             }
             let event_id = RowReader::from_section(section).expand_id(row, section.read_event_id(row)?)?;
+            let event_id = self.read_kept_event_id((row, stored_row))?.unwrap_or(event_id);
             batch.event_ids.push(event_id.spell(&mut IdBuffer::default()));
         }
         let mut add_column = |section: Section, descriptor: &PropertyDescriptor, cells: IndexedCells| {

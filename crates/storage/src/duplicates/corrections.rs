@@ -1,18 +1,18 @@
 //! Finds the live rows that repeat a stored event, and those of them that would have changed it.
 
-use userseq_model::{DeclaredKey, IdentityPrecision, LiveDuplicates};
+use userseq_model::{IdentityPrecision, IdentityRules, LiveDuplicates};
 
-use super::{Matches, Side, visit_copies};
+use super::{Matches, RepeatRules, Side, find_repeats, visit_copies};
 use crate::identity::RowReader;
 use crate::mask::Mask;
 use crate::{Result, RunView};
 
-/// Like [`find_copies`](super::find_copies), for runs of live rows. It adds them to `counts`, and compares their values until
-/// that has `max_compared_count` compared rows.
+/// Returns the [copies](super::find_copies) and the [repeats](find_repeats) in runs of live rows. It adds them to `counts`, and
+/// compares the values of the copies until that has `max_compared_count` compared rows.
 pub(crate) fn find_live_duplicates(
     targets: &[RunView],
     stored_views: &[RunView],
-    key: &DeclaredKey,
+    IdentityRules { key, append, loaded_until, .. }: &IdentityRules,
     max_compared_count: u64,
     counts: &mut LiveDuplicates,
 ) -> Result<Vec<Mask>> {
@@ -22,7 +22,12 @@ pub(crate) fn find_live_duplicates(
         let mut sample = matches.iter().take(max_compared_count.saturating_sub(counts.compared_count) as usize);
         sample.try_for_each(|&(row, stored_row)| compare_values((live, row), (stored, stored_row), counts))
     };
-    visit_copies(targets, stored_views, key, |_, _| true, count_matches)?;
+    let tie_count = visit_copies(targets, stored_views, key, |_, _| true, count_matches)?;
+    let tied_views = if tie_count > masks.iter().map(Mask::hidden_count).sum() { stored_views } else { &[] };
+    let new_views = Vec::from_iter(targets.iter().zip(&masks).map(|(view, mask)| view.hide_rows(mask.clone())));
+    let rules = RepeatRules { append: *append, loaded_until: *loaded_until };
+    let repeats = find_repeats(&new_views, tied_views, key, Some(rules))?;
+    masks.iter_mut().zip(&repeats).for_each(|(mask, repeats)| mask.extend(repeats));
     counts.row_count += masks.iter().map(|mask| mask.hidden_count() as u64).sum::<u64>();
     Ok(masks)
 }

@@ -1,5 +1,5 @@
 //! Finds the *ties* of two runs, which share a user, a timestamp and a type, without decoding either run. Among the ties are
-//! the [copies] of one event, and the [overlaps](mod@overlaps) of a load.
+//! the [copies] of one event, the [repeats] among live rows, and the [overlaps](mod@overlaps) of a load.
 //!
 //! The sparser run is read in order and each of its rows is searched in the denser one. Time ranges of runs, sections
 //! and users rule out most rows first, and the cold id columns are read only where timestamps are equal.
@@ -13,12 +13,13 @@ mod filter;
 mod overlaps;
 mod paged;
 mod repeated_ids;
+mod repeats;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use userseq_model::{HashRange, OwnedId};
+use userseq_model::{EventPosition, HashRange, OwnedId};
 
 pub use self::combined_rows::FileColumns;
 pub(crate) use self::combined_rows::RowCombiner;
@@ -28,6 +29,7 @@ use self::entries::{Entries, Ties, append_ties};
 pub(crate) use self::filter::RecentFilters;
 use self::filter::load_filter;
 pub(crate) use self::overlaps::count_overlaps;
+use self::repeats::{RepeatRules, find_repeats};
 use crate::{Block, PackedColumn, Result, Run, RunView, Section};
 
 /// The target is read in order unless it is this many times denser. A new layer's users mostly have only recent rows,
@@ -37,7 +39,7 @@ const TARGET_PREFERENCE: usize = 4;
 const BYTES_PER_SEARCH: usize = 256 << 10;
 
 /// The ties of one user and timestamp in one section.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Span {
     block_index: usize,
     type_code: u32,
@@ -49,16 +51,20 @@ struct Span {
 type TieGroup = [BTreeSet<Span>; 2];
 
 impl Span {
-    /// Returns the span of `rows`, if there are several and more of their ties may be in an adjacent block.
-    fn from_divided_ties(Side { block, section, .. }: Side, rows: &Range<usize>) -> Option<Self> {
-        let is_divided =
-            rows.len() > 1 && (rows.start == 0 || rows.end == section.row_count()) && block.info().user_count == 1;
-        is_divided.then(|| Self {
+    fn new(Side { block, section, .. }: Side, rows: &Range<usize>) -> Self {
+        Self {
             block_index: block.index(),
             type_code: section.type_code(),
             first_row: rows.start,
             row_count: rows.len(),
-        })
+        }
+    }
+
+    /// Returns the span of `rows`, if there are several and more of their ties may be in an adjacent block.
+    fn from_divided_ties(side @ Side { block, section, .. }: Side, rows: &Range<usize>) -> Option<Self> {
+        let is_divided =
+            rows.len() > 1 && (rows.start == 0 || rows.end == section.row_count()) && block.info().user_count == 1;
+        is_divided.then(|| Self::new(side, rows))
     }
 
     fn get_rows(self) -> Range<usize> {
@@ -177,6 +183,21 @@ pub(crate) struct Side<'a> {
 }
 
 impl<'a> Side<'a> {
+    fn iter_visible_rows(&self, rows: Range<usize>) -> impl Iterator<Item = usize> + use<'a> {
+        let hidden = self.get_hidden_rows();
+        rows.filter(move |&row| hidden.is_none_or(|hidden| hidden.get_raw(row) == 0))
+    }
+
+    fn read_position(&self, row: usize) -> Result<EventPosition> {
+        let (section, offsets) = (self.section, self.section.user_offsets()?);
+        let entry = offsets.partition_point(0..offsets.len(), |offset| offset as usize <= row) - 1;
+        Ok(EventPosition {
+            user_id: self.block.user_ids()?.get(section.user_indexes()?.get(entry) as usize).into(),
+            timestamp: section.timestamps()?.get(row),
+            event_type: section.run().event_types()[section.type_code() as usize].clone(),
+        })
+    }
+
     fn get_hidden_rows(&self) -> Option<PackedColumn<'a>> {
         self.view.hidden_rows(self.block.index(), self.section.type_code())
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use userseq_model::{DeclaredKey, EventPosition, Overlaps};
 
-use super::{Side, find_copies, visit_ties};
+use super::{Side, Span, find_copies, find_repeats, visit_ties};
 use crate::identity::{IdentityReader, RowIdentity};
 use crate::mask::Mask;
 use crate::{Result, RunView};
@@ -40,8 +40,13 @@ pub(crate) fn count_overlaps(
     }
     for ((view, mut mask), copies) in tied_views.iter().zip(masks).zip(find_copies(&tied_views, stored_views, key)?) {
         mask.subtract(&copies);
-        let example = mask.find_first_row().map(|address| read_position(view, address)).transpose()?;
-        overlaps.add(Overlaps { row_count: mask.hidden_count() as u64, example });
+        let example = read_first_position(view, &mask)?;
+        overlaps.add(Overlaps { row_count: mask.hidden_count() as u64, example, partial_key_example: None });
+    }
+    if !key.is_empty() {
+        for (view, mask) in targets.iter().zip(find_repeats(targets, remaining_views, key, None)?) {
+            overlaps.add(Overlaps { partial_key_example: read_first_position(view, &mask)?, ..Overlaps::default() });
+        }
     }
     Ok(overlaps)
 }
@@ -70,8 +75,8 @@ fn find_ambiguous_ties(target: &RunView, remaining_views: &[RunView], key: &Decl
 
 /// Returns the kinds of those of `rows` that are visible.
 fn read_kinds(side: Side, rows: Range<usize>, key: &DeclaredKey) -> Result<Kinds> {
-    let (reader, hidden, mut kinds) = (IdentityReader::new(side.section, key), side.get_hidden_rows(), 0);
-    for row in rows.filter(|&row| hidden.is_none_or(|hidden| hidden.get_raw(row) == 0)) {
+    let (reader, mut kinds) = (IdentityReader::new(side.section, key), 0);
+    for row in side.iter_visible_rows(rows) {
         kinds |= get_kind(reader.read(row)?);
         if kinds & GENERATED_KIND != 0 {
             break;
@@ -97,15 +102,10 @@ fn mark_overlaps(
     Ok(())
 }
 
-fn read_position(view: &RunView, (block_index, type_code, row): (usize, u32, usize)) -> Result<EventPosition> {
-    let reader = view.run.open_transient_reader();
-    let block = reader.read_block(block_index)?;
-    let section = block.find_section(type_code).expect("the mask is of this run");
-    let offsets = section.user_offsets()?;
-    let entry = offsets.partition_point(0..offsets.len(), |offset| offset as usize <= row) - 1;
-    Ok(EventPosition {
-        user_id: block.user_ids()?.get(section.user_indexes()?.get(entry) as usize).into(),
-        timestamp: section.timestamps()?.get(row),
-        event_type: view.run.event_types()[type_code as usize].clone(),
-    })
+/// Returns the position of the first row of `mask`, which is of `view`.
+fn read_first_position(view: &RunView, mask: &Mask) -> Result<Option<EventPosition>> {
+    let read_position = |(block_index, type_code, first_row)| {
+        Span { block_index, type_code, first_row, row_count: 1 }.read(view, |side| side.read_position(first_row))
+    };
+    mask.find_first_row().map(read_position).transpose()
 }

@@ -96,6 +96,29 @@ fn decompress(container: &Container, lengths: &ColumnDescriptor, frame: &ColumnD
 }
 
 impl Pages<IdPage> {
+    /// Returns whether a row has a generated id, if the pages are of format 5.
+    pub fn has_generated_ids(&self) -> bool {
+        self.iter().any(|(page, _)| matches!(page, IdPage::Generated(..)))
+    }
+
+    /// Returns `false` only if all ids are generated.
+    pub fn may_have_explicit_ids(&self, container: &Container) -> Result<bool> {
+        let explicit = SourceId::EXPLICIT.0 as i64;
+        if let Some(sources) = self.read_source_dictionary(container)?
+            && sources.iter_range(0..sources.len()).any(|source| source == explicit)
+        {
+            return Ok(true);
+        }
+        let has_dictionary = matches!(self.get_last_page(), Some(IdPage::SourceDictionary(_)));
+        Ok(self.iter().any(|(page, _)| match page {
+            IdPage::Generated(_, codes) => {
+                !has_dictionary && (codes.packing.width > 0 || codes.packing.base == explicit)
+            }
+            IdPage::SourceDictionary(_) => false,
+            IdPage::Plain(_) | IdPage::Compressed { .. } => true,
+        }))
+    }
+
     /// Reads `page`, which must be one of these.
     #[inline]
     pub fn read_page<'a>(&'a self, page: &'a IdPage, container: &'a Container) -> Result<EventIds<'a>> {

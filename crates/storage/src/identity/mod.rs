@@ -77,7 +77,7 @@ impl ValueHasher {
         self.0.update(text.as_bytes());
     }
 
-    fn add_scalar(&mut self, scalar: Scalar<StoredText>) {
+    pub fn add_scalar(&mut self, scalar: Scalar<StoredText>) {
         match scalar {
             Scalar::Number(number) => self.add_number(number),
             Scalar::Text(text) => self.add_text(text.spell(&mut TextBuffer::default())),
@@ -193,6 +193,17 @@ impl<'a> IdentityReader<'a> {
             Some(key) => Ok(RowIdentity::Key(key)),
             None => self.convert_id(row, self.rows.columns.read_event_id(self.rows.container, row)?),
         }
+    }
+
+    /// Returns whether the key of `row` is not null.
+    #[inline]
+    pub fn has_key(&self, row: usize) -> Result<bool> {
+        for column in &self.key_columns {
+            if self.rows.read_value(column, row)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(!self.key_columns.is_empty())
     }
 
     /// Returns the hash of the key of `row`, unless it is null.

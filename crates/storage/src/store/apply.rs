@@ -49,7 +49,7 @@ impl Store {
         // Hiding the duplicates is cheaper than encoding again. The layer's first merge drops them.
         let (mut duplicates, max_compared_count) = (LiveDuplicates::default(), MAX_COMPARISON_BURST - comparison_count);
         let views = layer.list_initial_views();
-        let masks = find_live_duplicates(&views, &older_runs, &rules.key, max_compared_count, &mut duplicates)?;
+        let masks = find_live_duplicates(&views, &older_runs, &rules, max_compared_count, &mut duplicates)?;
         layer.hide_rows(sequence, masks);
         let has_changes = layer.estimate_visible_rows() > 0;
         let mut state = self.state.lock();

@@ -16,7 +16,7 @@ use super::layer::{Layer, LayerRun};
 use super::state::{MissedCommit, State};
 use crate::build::BuildPlan;
 use crate::duplicates::{FileColumns, Matches, RowCombiner, Side, find_copies, visit_copies};
-use crate::identity::{Fingerprint, RowReader, ValueHasher};
+use crate::identity::{Fingerprint, RowIdentity, RowReader, ValueHasher};
 use crate::mask::Mask;
 use crate::{MergeInput, Result, RunView, Slice, Snapshot, StorageError};
 
@@ -190,13 +190,15 @@ impl KeptColumns {
         views: &[RunView],
         ambiguous_rows: &mut AmbiguousRows,
     ) -> Result<()> {
-        let views = Vec::from_iter(views.iter().filter(|view| self.may_keep_values(view, key)).cloned());
+        let views =
+            Vec::from_iter(views.iter().filter(|view| !key.is_empty() || self.may_keep_values(view, key)).cloned());
         let deleted_rows = find_copies(&views, deleted_events, key)?;
         let views = Vec::from_iter(views.iter().zip(deleted_rows).map(|(view, mask)| view.hide_rows(mask)));
         let (own_views, columns) = (Vec::from_iter(layer.iter_latest_views()), &self.columns);
         let (mut writer, mut last_sources) = (CombinedWriter::new(store, key), None);
         let is_relevant = |loaded: Side, stored: Side| {
-            RowCombiner { loaded, stored, columns, key }.iter_kept_columns().next().is_some()
+            let combiner = RowCombiner { loaded, stored, columns, key };
+            combiner.iter_kept_columns().next().is_some() || combiner.may_keep_event_ids()
         };
         let combine_matches =
             |indexes @ [run_index, view_index]: [usize; 2], loaded: Side, stored: Side, matches: &mut Matches| {
@@ -245,6 +247,9 @@ fn choose_event(
 ) -> Result<()> {
     let mut hasher = ValueHasher::default();
     RowReader::from_section(combiner.stored.section).hash_pairs(pair.1, IdentityPrecision::Exact, &mut hasher)?;
+    if let RowIdentity::Explicit(words) = RowIdentity::from_id(combiner.stored.section.read_event_id(pair.1)?) {
+        words.into_iter().for_each(|word| hasher.add_number(word.into()));
+    }
     if choice.as_ref().is_none_or(|(hash, _)| hasher.finish() < *hash) {
         *choice = Some((hasher.finish(), combiner.create_batch(&[pair])?));
     }

@@ -102,10 +102,11 @@ fn only_the_events_in_the_rounded_ranges_are_rounded() -> Result<()> {
         let events = keys.iter().flat_map(|&key| create_old_events(precision, key, revenues));
         commit_events(store, precision, is_bulk, &Vec::from_iter(events))
     };
-    let (disk, mut ranges) = (MemoryDisk::new(), RoundedRanges::default());
+    let disk = MemoryDisk::new();
     let mut store = open_store(&disk, DIRECTORY)?;
     commit_keys(&store, &IdentityPrecision::Rounded.into(), true, &keys[..1], &revenues)?;
-    ranges.add_range(RoundedRanges::hash_type("bid"), (0, 0));
+    let ranges: RoundedRanges =
+        serde_json::from_str(&format!(r#"{{"{}": [[0, 0]]}}"#, RoundedRanges::hash_type("bid")))?;
     let precision = PrecisionMap::Partial(ranges.into());
     for (revenues, is_bulk) in revenues.chunks(20).zip([false, true]) {
         commit_keys(&store, &precision, is_bulk, &keys[1..], revenues)?;
@@ -123,13 +124,17 @@ fn only_the_events_in_the_rounded_ranges_are_rounded() -> Result<()> {
 }
 
 #[test]
-fn a_new_row_never_matches_a_migrated_one_by_its_values() -> Result<()> {
-    let (store, precision) = (open_store(&MemoryDisk::new(), DIRECTORY)?, IdentityPrecision::Rounded.into());
-    let mut events = create_old_events(&precision, ("bid", 0), &[5]);
-    commit_events(&store, &precision, false, &events)?;
-    events[0].event_id = create_generated_id(0, 0);
-    commit_events(&store, &precision, false, &events)?;
-    assert_eq!(export_events(&store)?.len(), 2);
+fn a_live_row_with_the_rounded_values_of_a_migrated_row_is_a_repeat() -> Result<()> {
+    for precision in [IdentityPrecision::Rounded, IdentityPrecision::Exact] {
+        let (store, precision) = (open_store(&MemoryDisk::new(), DIRECTORY)?, precision.into());
+        commit_events(&store, &precision, false, &create_old_events(&precision, ("bid", 0), &[5]))?;
+        for (source_index, (revenue, expected_count)) in (0..).zip([(5, 1), (6, 1), (9_000_000, 2), (9_000_000, 3)]) {
+            let mut events = create_old_events(&precision, ("bid", 0), &[revenue]);
+            events[0].event_id = create_generated_id(source_index, 0);
+            commit_events(&store, &precision, false, &events)?;
+            assert_eq!(export_events(&store)?.len(), expected_count);
+        }
+    }
     Ok(())
 }
 

@@ -124,6 +124,21 @@ fn get_identity<'a>(event: &'a Event, key: &DeclaredKey) -> impl Ord + use<'a> {
     (get_tie_group(event), values.filter(|values| !values.is_empty()).ok_or(&event.event_id))
 }
 
+fn has_event_id(event: &Event) -> bool {
+    !event.event_id.as_id().is_generated()
+}
+
+fn has_key(event: &Event, key: &DeclaredKey) -> bool {
+    !key.is_empty() && key.get_names().iter().all(|name| event.properties.contains_key(name))
+}
+
+/// Returns whether two ties have the same `event_id`, and only one has the `key`.
+fn is_repeat(left: &Event, right: &Event, key: &DeclaredKey) -> bool {
+    has_event_id(left)
+        && (get_tie_group(left), &left.event_id) == (get_tie_group(right), &right.event_id)
+        && has_key(left, key) != has_key(right, key)
+}
+
 fn has_copy(event: &Event, others: &[Event], key: &DeclaredKey) -> bool {
     others.iter().any(|other| get_identity(other, key) == get_identity(event, key))
 }
@@ -198,6 +213,9 @@ impl Commit {
             let mut values = copy.map(|event| event.properties.clone()).unwrap_or_default();
             values.retain(|name, _| !columns.contains(name) && !self.key.get_names().contains(name));
             row.properties.extend(values);
+            if let Some(copy) = copy.filter(|copy| self.is_bulk && has_event_id(copy) && !has_event_id(row)) {
+                row.event_id = copy.event_id.clone();
+            }
         }
         rows
     }
@@ -274,9 +292,8 @@ impl Model {
         let (rows, key) = (commit.list_ranked_rows(), &commit.key);
         let mut remaining_events = self.list_undeleted_events(commit);
         remaining_events.retain(|event| !has_copy(event, &rows, key));
-        let has_key =
-            |event: &Event| !key.is_empty() && key.get_names().iter().all(|name| event.properties.contains_key(name));
-        let has_only_id = |event: &Event| !has_key(event) && !event.event_id.as_id().is_generated();
+        let has_key = |event: &Event| has_key(event, key);
+        let has_only_id = |event: &Event| !has_key(event) && has_event_id(event);
         let is_overlap = |row: &&Event| {
             let mut ties = remaining_events.iter().filter(|event| get_tie_group(event) == get_tie_group(row));
             ties.any(|event| ![row, event].into_iter().all(has_key) && ![row, event].into_iter().all(has_only_id))
@@ -291,7 +308,17 @@ impl Model {
         let (rows, key) = (commit.list_combined_rows(&stored), &commit.key);
         let mut identities =
             BTreeSet::from_iter(stored.iter().filter(|_| !commit.is_bulk).map(|event| get_identity(event, key)));
-        let mut events = Vec::from_iter(rows.iter().filter(|row| identities.insert(get_identity(row, key))).cloned());
+        let origins = commit.batches.iter().zip(0..).flat_map(|(batch, index)| batch.iter().map(move |_| index / 2));
+        let mut new_rows = Vec::from_iter(rows.iter().zip(origins));
+        new_rows.retain(|(row, _)| identities.insert(get_identity(row, key)));
+        new_rows.sort_by_key(|&(row, origin)| (origin, !has_key(row, key)));
+        let mut events = Vec::new();
+        for (row, _) in new_rows {
+            if commit.is_bulk || key.is_empty() || !stored.iter().chain(&events).any(|event| is_repeat(row, event, key))
+            {
+                events.push(row.clone());
+            }
+        }
         events.extend(
             stored.iter().filter(|event| !commit.is_bulk || !identities.contains(&get_identity(event, key))).cloned(),
         );

@@ -79,7 +79,8 @@ impl IngestArguments {
             format!("dataset {:?} does not exist; `userseq load` or `userseq dataset put` creates it", self.dataset)
         })?;
         let options = self.input.create_read_options()?.adapt_to_schema(&schema);
-        let IdentityDeclaration { key, append } = client.get_dataset(&self.dataset).await?.identity;
+        let identity = client.get_dataset(&self.dataset).await?.identity;
+        let IdentityDeclaration { key, append } = identity.clone();
         let mut destination = Destination { client: &client, dataset: &self.dataset, is_from_file: false };
         let mut summary = Summary::default();
         let outcome = if self.file == Path::new("-") {
@@ -87,8 +88,10 @@ impl IngestArguments {
             let units = read_stream("standard input", Box::new(std::io::stdin()), &options, &schema)?;
             let progress = start_spinner("Sending");
             let (mut assign_ids, mut unchecked_options) = (create_id_generator(append), Some(options.clone()));
+            let (dataset, parse_options) = (self.dataset.clone(), options.parsing);
             let prepare_batch = move |batch| {
                 unchecked_options.take().inspect(|options| warn_of_absent_columns(options, "standard input"));
+                parse_options.check_live_rows((&dataset, &identity), &schema.parsing, std::slice::from_ref(&batch))?;
                 assign_ids(batch)
             };
             let batches = start_reader(iter::once(Ok(units)), prepare_batch, progress.clone());

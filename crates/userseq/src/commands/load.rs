@@ -117,10 +117,14 @@ impl LoadArguments {
         let schema = self.choose_schema(existing_schema.clone(), &inputs)?;
         let fingerprint = self.idempotency_key.as_ref().map(|_| fingerprint_inputs(&inputs, &self.input));
         let fingerprint = fingerprint.transpose()?;
+        let identity = match existing_schema {
+            Some(_) => self.declaration.to_change(),
+            None => self.declaration.to_first_change(&inputs, &schema)?,
+        };
         let part = self.source.read_part(inputs, &schema).await?;
         let mut definition = DatasetDefinition::from_schema(&schema);
         definition.event_order = self.event_order.clone().or(definition.event_order);
-        definition.identity = self.declaration.to_change();
+        definition.identity = identity;
         let dataset =
             (existing_schema.as_ref() != Some(&schema) || !definition.identity.is_empty()).then_some(definition);
         let request = LoadRequest { dataset, fingerprint, ..LoadRequest::default() };

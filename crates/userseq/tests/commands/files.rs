@@ -332,6 +332,8 @@ fn reloading_what_the_previous_release_loaded_adds_nothing() {
         assert_eq!(shell.count_events(dataset), event_count);
     }
     assert_contains(&shell.run_failing("ingest ids files/ids"), &["--append"]);
+    let post = "curl --silent -H 'Content-Type: text/csv' --data-binary @files/ids $USERSEQ_URL/v1/datasets/ids/events";
+    assert_contains(&wait_for_success(shell.spawn_script(post)), &["earlier release", "--append"]);
 
     shell.write_file("next.csv", expand_text("H,v\n101.0,2026-03-09,buy,0.5"));
     shell.run("load ids next.csv");

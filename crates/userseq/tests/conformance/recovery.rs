@@ -61,9 +61,6 @@ fn a_retry_after_many_batches_and_a_swap_counts_once() -> Result<()> {
     events[1].event_id = OwnedId::MISSING;
     let body = encode_events(&schema, &events, Format::Ndjson)?;
     let lost_reply = dataset.send_body(Format::Ndjson, body.clone(), Some("first"))?;
-    events[1].timestamp += 1;
-    let unkeyed_body = encode_events(&schema, &events, Format::Ndjson)?;
-    let first_reply = dataset.send_body(Format::Ndjson, unkeyed_body.clone(), None)?;
 
     let other_batches = futures::stream::iter(0..OTHER_BATCH_COUNT).map(|index| {
         let body = format!("user_id,timestamp,event_type,event_id\nuser,2025-06-01T00:00:00Z,click,{index}\n");
@@ -73,9 +70,9 @@ fn a_retry_after_many_batches_and_a_swap_counts_once() -> Result<()> {
     dataset.compact(&schema)?;
 
     assert_eq!(dataset.send_body(Format::Ndjson, body.clone(), Some("first"))?, lost_reply);
-    // Without a key, a retry is a new commit of the same identities.
-    assert!(dataset.send_body(Format::Ndjson, unkeyed_body, None)?.sequence > first_reply.sequence);
-    expect_event_count(dataset, OTHER_BATCH_COUNT + 3)
+    // Once its key has expired, a retry is a new commit of the same identities.
+    assert!(dataset.send_body(Format::Ndjson, body, None)?.sequence > lost_reply.sequence);
+    expect_event_count(dataset, OTHER_BATCH_COUNT + 2)
 }
 
 #[test]

@@ -72,6 +72,9 @@ impl CatalogState {
         for dataset_id in Vec::from_iter(self.legacy.datasets.keys().copied()) {
             self.end_range_scan(dataset_id);
             self.convert_source_columns(dataset_id);
+            if self.get_dataset_by_id(dataset_id).is_ok_and(|dataset| self.may_have_commits(dataset)) {
+                self.record_migrated_rows(dataset_id, self.legacy.datasets[&dataset_id].has_events.is_none());
+            }
         }
     }
 }

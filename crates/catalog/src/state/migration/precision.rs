@@ -22,11 +22,6 @@ impl LegacyDataset {
 }
 
 impl CatalogState {
-    /// Returns the precision of the rows that an earlier release has staged for a dataset.
-    pub fn get_identity_precision(&self, dataset_id: DatasetId) -> PrecisionMap {
-        self.get_commit_precision(dataset_id, Sequence::MAX)
-    }
-
     /// Returns the precision with which a replica applies the commit `sequence`, however far it lags.
     pub fn get_commit_precision(&self, dataset_id: DatasetId, sequence: Sequence) -> PrecisionMap {
         match self.legacy.datasets.get(&dataset_id) {
@@ -178,9 +173,9 @@ mod tests {
         let new_id = state.apply(&create_definition("d")).unwrap().id;
         assert_eq!(state.get_commit_precision(dataset_id, sequence), IdentityPrecision::Rounded.into());
         assert_eq!(state.get_commit_precision(dataset_id, sequence.next()), PrecisionMap::Partial(ranges));
-        assert_eq!(state.get_identity_precision(unscanned_id), IdentityPrecision::Rounded.into());
+        assert_eq!(state.get_commit_precision(unscanned_id, Sequence::MAX), IdentityPrecision::Rounded.into());
         for dataset_id in [exact_id, new_id] {
-            assert_eq!(state.get_identity_precision(dataset_id), IdentityPrecision::Exact.into());
+            assert_eq!(state.get_commit_precision(dataset_id, Sequence::MAX), IdentityPrecision::Exact.into());
         }
     }
 

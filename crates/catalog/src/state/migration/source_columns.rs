@@ -204,7 +204,9 @@ mod tests {
         let load_id =
             state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "monday") }).unwrap().id;
         let (properties, known_names) = (create_properties("tax"), vec!["cost".into()]);
-        state.apply(&ExtendLoad { load_id, properties, known_names, settings: Box::default() }).unwrap();
+        state
+            .apply(&ExtendLoad { load_id, properties, known_names, settings: Box::default(), key: None, append: None })
+            .unwrap();
         for (property, column, load_id) in [("cost", "Cost ($)", None), ("tax", "Tax ($)", Some(load_id))] {
             state
                 .apply(&RecordSourceColumns { dataset_id, columns: vec![(property.into(), column.into())], load_id })

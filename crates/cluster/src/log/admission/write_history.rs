@@ -17,7 +17,7 @@ impl Context {
     ) -> Result<()> {
         let (state, coverage) =
             (self.catalog.get_state(), Coverage::from_batches(&batch.inputs, &dataset.identity.key));
-        if state.get_write_history(dataset.id).live.covers(&coverage) {
+        if state.has_live_rows(dataset.id, &coverage) {
             return Ok(());
         }
         // The first copy of a repeated batch may have been deleted since, and the repeat adds no row.
@@ -26,6 +26,7 @@ impl Context {
         {
             return Ok(());
         }
+        state.check_live_spellings(dataset, &batch.inputs)?;
         let has_key = !dataset.identity.key.is_empty();
         let outcome =
             self.catalog.propose(RecordLiveRows { dataset_id: dataset.id, coverage: coverage.clone(), has_key }).await;
