@@ -190,3 +190,27 @@ These behaviours, among others in the README, are worse than in 0.3.0 and are do
 | [A recreated topic](bugs/bug-recreated-topic-without-id-is-unnoticed.md) | For a broker without ids, yes. | The README now claims no more. Since Kafka 2.1, the leader epoch of an offset shows a truncation (KIP-320); the source does not use it. |
 | [A table `PUT` of 0.3.0](bugs/bug-legacy-table-put-is-applied-again.md) | Yes. | That release's handler never read the key, and its manual promised none for the request. A repeat equals a new request for the earlier rows. |
 | [A removal must wait](bugs/bug-removal-waits-with-two-other-live-nodes.md) | Yes. | Two live voters do not survive an empty disk, and a node that is down cannot become a voter under the rule against double votes. The operator can still remove the dead node. |
+
+## Changes for 0.5.0
+
+Rows without an id are now [identified by their source](event-identity.md), parsing follows [stored settings](parse-settings.md), and 589
+regression scripts [became pytest tests](test-suite.md). The review read the changes to the fault tests, the simulation, the checker and the upgrade
+tests. For the scripts it compared numeric constants and the number of checks before and after, and read 15 of the cases that had lost a constant.
+For the 67 parsing cases that moved into `formats`, it read only the mapping.
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| The scripts became tests. | Yes. | Each has a destination. The 15 constants were those of `--control` variants, which no run used. Races that accepted any outcome must now hold five or ten times. |
+| Sixteen thresholds on time or memory became a benchmark. | No; accepted. | `measure_worst_cases.py` still checks their counts, but no test fails if they get slower. |
+| Tests of row locks, event lookups, second readings, range scans and buffered HTTP/1.0 downloads were deleted. | Yes. | The mechanisms are gone. `identity/test_racing_writes.py` adds the races that the locks had decided. |
+| 33 of the 70 upgrade tests were deleted for 24 tests on stored samples. | No; restored. | The samples have no value that two releases parse differently. `upgrade/test_reparsed_writes.py` repeats such batches and files, and requires that nothing is added. Still lost: a retry from 0.3.0 into a recreated dataset, or of its table `PUT`, which `docs/upgrading.md` lists. |
+| A keyed batch was no longer resent without its key, and a migrated file no longer as a batch. | No; restored. | Both counted twice. The identity rules were changed, and the assertions are back. |
+| Two slices of a frame could have `1.250` and `2,500`. | No; restored. | They are refused again. |
+| Parts of one load without a sample are no longer compared: `07` beside `7.0`, and `NULL` before the column has a type. | No; accepted. | The per-load readings are gone. Such a `NULL` is reported. |
+| A repeated key needs the same bytes, not the same events. | Yes. | Another order or format gets 409 and adds nothing, which is asserted. |
+| The simulation, the checker and many tests declare `append`. | Yes. | Their rows mix loads and batches without ids. So the simulation has no refusal and no declared key; `identity/test_random_writes.py` has both under faults. |
+| Exports are compared without the ids that the cluster generated. | Nearly. | The history cannot know them. Ids that a client sent are compared, and all rows are counted. |
+| Two simulated races changed one write: one retries only on the running node, and one repeats the first batch's times. | Yes. | Otherwise the client waited for the paused node, or another command was held, and the race did not happen. Seeds, timing and assertions are unchanged. |
+| Two tests of a voter's copy cut their links one failure timeout later. | Yes. | The copy now calls its paused original first. The assertions are unchanged. |
+| The history check accepts a 410 between a drop and the first write of the new dataset. | Yes. | The dataset did not exist in that snapshot. |
+| The expected failure of an erasure that `override-quorum` loses became a test of its warning. | No; accepted. | Only the lost voters knew the erasure. The test requires that it can be repeated. |
