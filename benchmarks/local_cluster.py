@@ -145,9 +145,10 @@ class Cluster:
                     snapshot = json.loads(self.send_request(connection, "/v1/cluster/snapshot"))
             except (OSError, http.client.HTTPException):
                 return False
-            up_count = sum(member["state"] == "up" and member["voter"] for member in status["nodes"])
+            up_members = [member for member in status["nodes"] if member["state"] == "up"]
             if (
-                up_count < len(self.nodes)
+                len(up_members) < len(self.nodes)
+                or sum(member["voter"] for member in up_members) < min(len(self.nodes), len(ZONES))
                 or status["under_replicated_partitions"] + status["unavailable_partitions"] > 0
                 or snapshot["lag_seconds"] > time.monotonic() - start_time
             ):
@@ -173,7 +174,7 @@ def run_cluster(
     cores: range | None = None,
     node_options: Sequence[str] = (),
 ) -> Iterator[Cluster]:
-    """Start or reopen the cluster of one or three nodes in `directory`, with `thread_count` scan threads in each."""
+    """Start or reopen the cluster in `directory`, with `thread_count` scan threads in each."""
 
     def read_output(*arguments: object) -> str:
         return subprocess.check_output([binary, *map(str, arguments)], text=True).strip()
@@ -190,7 +191,7 @@ def run_cluster(
     try:
         for index, address in enumerate(addresses):
             node_directory = directory / f"node-{index}"
-            options = [f"--data-dir={node_directory}", f"--listen={address}", f"--zone={ZONES[index]}"]
+            options = [f"--data-dir={node_directory}", f"--listen={address}", f"--zone={ZONES[index % len(ZONES)]}"]
             with node_directory.with_suffix(".log").open("ab") as log:
                 node_command = pin_command([*command, *options, f"--threads={thread_count}"], cores)
                 cluster.nodes.append(Node(subprocess.Popen(node_command, stderr=log), port + index, node_directory))

@@ -179,8 +179,12 @@ class Simulation:
 
 
 def simulate(policy: Policy, case: Case) -> str:
+    return measure_latencies(Simulation(policy, case), case)
+
+
+def measure_latencies(simulation: Simulation, case: Case) -> str:
     """Returns the p50 and the p99, or a dash once a query has taken too long."""
-    random, simulation = np.random.default_rng(1), Simulation(policy, case)
+    random = np.random.default_rng(1)
     rates = np.where(np.arange(QUERY_COUNT) < WARM_UP_QUERY_COUNT, 3, case.rate)
     arrivals = random.exponential(1 / rates).cumsum()
     costs = random.choice(SHAPE_COSTS, QUERY_COUNT) * random.uniform(0.6, 1.4, QUERY_COUNT)
