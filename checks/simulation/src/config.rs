@@ -24,7 +24,7 @@ pub(crate) fn generate_config(random: &Random) -> NodeConfig {
 fn generate_catalog_config(random: &Random) -> CatalogConfig {
     CatalogConfig {
         initial_partition_count: random.pick([1, 2, 4]),
-        partitions_per_group: random.pick([1, 2]),
+        partitions_per_node: random.pick([1, 2]),
         max_partition_event_count: random.pick([150, 400, u64::MAX]),
         max_moves_per_node: random.pick([1, 2, 4]),
         five_voter_node_count: random.pick([6, 15]),

@@ -20,10 +20,13 @@ pub struct CatalogConfig {
     /// Files that outlast the process but not the machine's boot, and that no copy of the node's disk includes. With
     /// them, a voter whose process restarts need not wait for a dead one.
     pub volatile_disk: Option<Arc<dyn Disk>>,
-    /// The number of partitions of a new cluster, raised to `partitions_per_group` for each replica group.
+    /// The number of partitions of a new cluster, raised to `partitions_per_node` for each node.
     pub initial_partition_count: usize,
-    /// Partitions are split until each replica group can hold about this many.
-    pub partitions_per_group: usize,
+    /// Partitions are split until each node can store about this many. `journal/scattered-placement.md` has their cost.
+    pub partitions_per_node: usize,
+    /// A cluster with at least this many nodes gives each node many peers. A smaller one would use nearly every possible
+    /// replica set for that, and so prefers disjoint ones.
+    pub scattered_node_count: usize,
     /// A partition with more events is split.
     pub max_partition_event_count: u64,
     /// The number of moves that one node receives at a time.
@@ -65,7 +68,8 @@ impl Default for CatalogConfig {
             machine: None,
             volatile_disk: None,
             initial_partition_count: 16,
-            partitions_per_group: 4,
+            partitions_per_node: 8,
+            scattered_node_count: 7,
             max_partition_event_count: 1_000_000_000,
             max_moves_per_node: 4,
             five_voter_node_count: 15,

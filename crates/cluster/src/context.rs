@@ -21,6 +21,7 @@ use userseq_storage::{Disk, StorageError, WithPath};
 
 use self::clock::PeerClocks;
 use crate::error::ClusterError;
+use crate::log::WriterGroupCache;
 use crate::space::DiskSpace;
 use crate::{NodeConfig, Settings};
 
@@ -37,6 +38,7 @@ pub(crate) struct Context {
     pub space: DiskSpace,
     /// See [`userseq_catalog::Progress::incomplete_ranges`].
     pub incomplete_ranges: Mutex<Vec<userseq_model::HashRange>>,
+    pub writer_groups: WriterGroupCache,
     peer_clocks: PeerClocks,
     /// Notifies of every catalog change except live commits, which concern nobody until their epoch closes.
     changes: Notify,
@@ -56,6 +58,7 @@ impl Context {
             disk,
             space,
             incomplete_ranges,
+            writer_groups: WriterGroupCache::default(),
             peer_clocks,
             changes,
             failed_calls,

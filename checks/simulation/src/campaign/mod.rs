@@ -36,6 +36,11 @@ pub async fn run_random_faults(simulation: Simulation) -> Result<()> {
     let (cluster, random) = (simulation.cluster.clone(), simulation.cluster.random.clone());
     let mut campaign =
         Campaign { simulation: simulation.clone(), cluster, random: random.clone(), backups: BTreeMap::new() };
+    let (scattered_node_count, partition_factor) = (random.pick([4, 7]), random.pick([1, 1, 2]));
+    campaign.cluster.configure(|config| {
+        config.catalog.scattered_node_count = scattered_node_count;
+        config.catalog.partitions_per_node *= partition_factor;
+    });
     campaign.found_cluster().await.context("founding")?;
     simulation.start_workload(random.pick([150, 400].map(Duration::from_millis)));
     if random.draw_bool(0.3) {

@@ -1,11 +1,14 @@
 //! Growth, shrinking and moves under load.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{Either, select, try_join_all};
+use userseq_catalog::CatalogState;
 use userseq_cluster::Node;
 use userseq_model::Sequence;
+use userseq_runtime::NodeId;
 use userseq_simulation::{Client, Crash, Fault, Interference, Simulation, inject_fault, wait_until};
 
 use crate::support::*;
@@ -44,6 +47,40 @@ fn a_cluster_grows_from_1_to_3_to_30_nodes_and_shrinks_again_without_downtime() 
             check_no_downtime(&client, resize_cluster(&simulation, machine_count)).await?;
         }
         Ok(())
+    });
+}
+
+/// Returns the fewest other nodes with which a node shares a partition.
+fn count_min_peers(state: &CatalogState) -> Option<usize> {
+    let partitions = &state.placement.partitions;
+    let count_peers = |node_id: &NodeId| {
+        let own_partitions = partitions.iter().filter(|partition| partition.replicas.contains(node_id));
+        BTreeSet::from_iter(own_partitions.flat_map(|partition| &partition.replicas)).len() - 1
+    };
+    partitions.iter().flat_map(|partition| &partition.replicas).map(count_peers).min()
+}
+
+#[test]
+fn disjoint_groups_are_scattered_through_a_power_loss_and_the_loss_of_a_machine() {
+    check_script(async |simulation| {
+        let cluster = &simulation.cluster;
+        cluster.configure(|config| {
+            (config.catalog.partitions_per_node, config.catalog.scattered_node_count) = (4, usize::MAX);
+        });
+        let client = simulation.start(12).await?;
+        client.load(300).await;
+        simulation.start_workload(Duration::from_millis(400));
+        simulation.wait_until_converged().await?;
+        ensure!(count_min_peers(&cluster.get_state()) == Some(2), "the groups overlap");
+        cluster.configure(|config| config.catalog.scattered_node_count = 7);
+        inject_fault(cluster, &cluster.list_machines(), &Fault::Crash(Crash::PowerLoss), async {}).await;
+        let has_moves = |state: &CatalogState| state.placement.partitions.iter().any(|it| !it.incoming.is_empty());
+        wait_for_state(cluster, "the conversion to begin", has_moves).await?;
+        let index = find_non_voter(cluster)?;
+        cluster.decommission(index);
+        simulation.remove_machine(index).await?;
+        wait_for_state(cluster, "every node to have more peers", |state| count_min_peers(state) > Some(2)).await?;
+        simulation.wait_until_converged().await
     });
 }
 

@@ -89,7 +89,7 @@ fn the_stores_of_a_node_share_their_reads_of_the_log() {
     check_seeds(0..2, async |simulation| {
         let cluster = &simulation.cluster;
         cluster.configure(|config| {
-            config.catalog = CatalogConfig { partitions_per_group: 8, ..CatalogConfig::default() };
+            config.catalog = CatalogConfig { partitions_per_node: 8, ..CatalogConfig::default() };
             config.settings = Settings::default();
         });
         let client = simulation.start(MACHINE_COUNT).await?;

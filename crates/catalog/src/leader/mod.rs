@@ -123,17 +123,14 @@ impl Leader<'_> {
 
     async fn maintain_placement(&self) {
         let config = &self.context.config;
-        let mut planner = placement::Planner::default();
         let mut retirements = Retirements::default();
         let mut report_changes = self.context.tree.reports.table.subscribe();
         loop {
             let guard = self.lock_voters().await;
             let reports = report_changes.borrow_and_update().clone();
             let target_probes = self.target_probes.borrow().clone();
-            if let Some(command) = planner.plan(&self.get_state(), &reports, &target_probes, config)
-                && !self.propose(command).await
-            {
-                planner = placement::Planner::default();
+            if let Some(command) = placement::plan_change(&self.get_state(), &reports, &target_probes, config) {
+                self.propose(command).await;
             }
             drop(guard);
             if let Some(command) = progress::plan_log_floor(&self.get_state(), &reports, config) {

@@ -76,7 +76,6 @@ pub use offsets::*;
 pub use overrides::*;
 pub use parse_settings::ChangeParseSettings;
 pub use pins::*;
-pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
 pub use properties::*;
 pub use purges::*;

@@ -16,8 +16,6 @@ use crate::Rejection;
 
 /// The number of copies of each partition, if the cluster has enough nodes.
 pub const REPLICA_COUNT: usize = 3;
-/// With this many base groups, groups overlap. With fewer, overlapping groups would be nearly all that can be formed.
-pub(crate) const MIN_CHAINED_GROUP_COUNT: usize = 3;
 /// 0.618 in units of 2^-32.
 const GOLDEN_RATIO_FRACTION: u32 = 0x9E37_79B9;
 
@@ -28,7 +26,7 @@ pub struct Placement {
     pub version: u64,
     /// The partitions in hash order.
     pub partitions: Vec<Partition>,
-    /// The replica groups: the few distinct sets of nodes on which partitions are meant to be.
+    /// The replica groups: the distinct sets of nodes on which partitions are meant to be.
     pub groups: Vec<Vec<NodeId>>,
 }
 
@@ -67,25 +65,11 @@ impl Partition {
 }
 
 impl Placement {
-    /// Returns the groups that divide the nodes among them. In a chained placement each is followed by two *bridges*,
-    /// which mix its nodes with those of the next one.
-    pub fn list_base_groups(&self) -> Vec<&Vec<NodeId>> {
-        let (chunks, remainder) = self.groups.as_chunks::<REPLICA_COUNT>();
-        let has_bridges = |([group, bridges @ ..], [next_group, ..]): (&[Vec<NodeId>; 3], &[Vec<NodeId>; 3])| {
-            bridges.iter().flatten().all(|node_id| group.contains(node_id) || next_group.contains(node_id))
-        };
-        let is_chained = chunks.len() >= MIN_CHAINED_GROUP_COUNT
-            && remainder.is_empty()
-            && chunks.iter().zip(chunks.iter().cycle().skip(1)).all(has_bridges);
-        self.groups.iter().step_by(if is_chained { REPLICA_COUNT } else { 1 }).collect()
-    }
-
-    /// Returns the indexes of a ring of `group_count` groups, in an order in which any consecutive ones are spread evenly
-    /// over the ring. Roles that follow this order burden no stretch of the ring more than another.
-    pub fn list_spread_indexes(group_count: usize) -> Vec<usize> {
-        let mut ring = Vec::from_iter(0..group_count);
+    /// Returns the indexes below `count`, in an order in which any consecutive ones are spread evenly.
+    pub fn list_spread_indexes(count: usize) -> Vec<usize> {
+        let mut ring = Vec::from_iter(0..count);
         ring.sort_by_key(|rank| (*rank as u32).wrapping_mul(GOLDEN_RATIO_FRACTION));
-        let mut indexes = Vec::from_iter(0..group_count);
+        let mut indexes = Vec::from_iter(0..count);
         indexes.sort_by_key(|index| ring[*index]);
         indexes
     }

@@ -51,8 +51,8 @@ async fn cluster_grows_from_1_to_3_to_30_nodes_and_shrinks_again() {
         state.placement.partitions.len(),
         event_counts.iter().map(|count| *count as f64 / mean).collect::<Vec<_>>()
     );
-    assert!(event_counts.iter().all(|count| (0.7..1.3).contains(&(*count as f64 / mean))), "{event_counts:?}");
-    assert_eq!((state.placement.list_base_groups().len(), cluster.list_voters().len()), (10, 5));
+    assert!(event_counts.iter().all(|count| (0.8..1.15).contains(&(*count as f64 / mean))), "{event_counts:?}");
+    assert_eq!(cluster.list_voters().len(), 5);
 
     remove_nodes(&cluster, 0..27).await;
     assert_replicated(&cluster.get_state(), 3);
@@ -103,7 +103,7 @@ async fn lost_zone_is_rebuilt_in_the_others_and_used_again_when_it_returns() {
 async fn last_copy_is_repaired_without_the_usual_delay() {
     let cluster = Cluster::start_with(9, 23, CatalogConfig::default()).await;
     let state = cluster.get_state();
-    let group = state.placement.list_base_groups().into_iter().find(|group| !state.voters.contains(group[0])).unwrap();
+    let group = state.placement.groups.iter().find(|group| !group.iter().any(|id| state.voters.contains(*id))).unwrap();
     group[..2].iter().for_each(|node_id| cluster.kill(cluster.find_index(*node_id)));
     sleep(from_seconds(60)).await;
     assert_eq!(cluster.get_state().count_under_replicated_partitions(), 0);

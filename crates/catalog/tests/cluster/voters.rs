@@ -165,8 +165,11 @@ async fn dead_voters_are_replaced_within_seconds() {
 async fn voters_survive_the_loss_of_any_one_replica_of_every_group() {
     for node_count in [9, 30] {
         let state = Cluster::start(node_count, 16).await.get_state();
-        let has_voter = |group: &&&Vec<_>| group.iter().any(|node_id| state.voters.contains(*node_id));
-        assert!(2 * state.placement.list_base_groups().iter().filter(has_voter).count() < state.voters.nodes.len());
+        let voter_ids = Vec::from_iter(state.voters.list_node_ids());
+        for mask in (0..1_u32 << voter_ids.len()).filter(|mask| 2 * mask.count_ones() as usize > voter_ids.len()) {
+            let is_lost = |node_id: &&_| voter_ids.binary_search(*node_id).is_ok_and(|index| mask >> index & 1 == 1);
+            assert!(state.placement.partitions.iter().any(|it| it.replicas.iter().filter(is_lost).count() > 1));
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use userseq_catalog::{CatalogState, Member, Partition, Placement, REPLICA_COUNT};
+use userseq_catalog::{CatalogState, Member, REPLICA_COUNT};
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::NodeId;
 
@@ -40,25 +40,13 @@ pub(crate) fn take_next_holder(
     candidates.remove(index)
 }
 
-/// Returns the replicas of one partition, if possible those of a settled one on `node_id`. The loss of one replica per
-/// partition spares two of them, whereas it may take all nodes of a group that has no partition yet.
-fn find_replica_set(placement: &Placement, node_id: NodeId) -> Option<&Vec<NodeId>> {
-    let own_partitions = || placement.partitions.iter().filter(|partition| partition.replicas.contains(&node_id));
-    let is_settled = |partition: &&Partition| {
-        placement.groups[partition.group_index].iter().all(|member| partition.replicas.contains(member))
-    };
-    let partition =
-        own_partitions().find(is_settled).or_else(|| own_partitions().next()).or(placement.partitions.last());
-    partition.map(|partition| &partition.replicas)
-}
-
 /// Returns the nodes that accept data: those that share a partition with this one, then the others, in a stable order.
 pub(super) fn list_candidates(context: &Context, state: &CatalogState) -> VecDeque<NodeId> {
     let own_id = context.node_id();
-    let group = find_replica_set(&state.placement, own_id);
+    let groups = context.writer_groups.get(state, own_id);
     let members = state.members.values().filter(|member| member.accepts_data());
     let mut candidates: Vec<NodeId> = members.map(|member| member.peer.id).collect();
-    candidates.sort_by_key(|node_id| (!group.is_some_and(|group| group.contains(node_id)), node_id.0 ^ own_id.0));
+    candidates.sort_by_key(|node_id| (!groups.holder_ids.contains(node_id), node_id.0 ^ own_id.0));
     candidates.into()
 }
 

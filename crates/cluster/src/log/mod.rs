@@ -21,6 +21,7 @@ mod router;
 mod sources;
 mod steps;
 mod writer;
+mod writer_groups;
 
 use std::sync::Arc;
 
@@ -32,6 +33,7 @@ pub(crate) use self::reader::{LogCursor, LogReader};
 pub(crate) use self::repair::repair_segments;
 pub(crate) use self::router::{AppendBatch, Log};
 pub(crate) use self::steps::{LiveStep, Step, get_dataset_id, plan_step};
+pub(crate) use self::writer_groups::WriterGroupCache;
 
 /// Returns the segments above `after` and up to `through`.
 fn iter_segments(state: &CatalogState, after: Sequence, through: Sequence) -> impl Iterator<Item = &Arc<Segment>> {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use userseq_catalog::{CatalogState, Epoch, Placement, REPLICA_COUNT};
+use userseq_catalog::{CatalogState, Epoch, REPLICA_COUNT};
 use userseq_runtime::NodeId;
 
 use super::{count_events, iter_segments};
@@ -48,7 +48,8 @@ impl WritePlan {
         // Batches stay in their zone, so one that receives more than its share of the feed needs more of the writers.
         let zone_writer_count = (writer_count * zone_event_count).div_ceil(event_count.max(1));
         let zone_writer_count = zone_writer_count.min(zone_event_count * MAX_ZONE_WRITER_FACTOR / writer_event_count);
-        let candidates = list_candidates(state);
+        let groups = context.writer_groups.get(state, own_id);
+        let candidates = Vec::from_iter(groups.candidate_ids.iter().copied().filter(|node_id| state.is_up(*node_id)));
         let zone_ids = candidates.iter().filter(|node_id| !is_remote(node_id)).take(zone_writer_count as usize);
         let writer_ids: BTreeSet<NodeId> =
             candidates.iter().take(writer_count as usize).chain(zone_ids).copied().collect();
@@ -73,29 +74,6 @@ fn measure_busiest_epoch(state: &CatalogState, is_counted: impl Fn(&NodeId) -> b
         })
     };
     state.epochs.values().rev().take(MEASURED_EPOCH_COUNT).map(measure_epoch).max().unwrap_or_default()
-}
-
-/// Returns the nodes that are up, in the order in which they become writers. It takes one of each replica group in turn,
-/// from alternating zones, because a writer's group holds its segments. Successive groups are far apart on the ring, and
-/// those with a voter come last.
-fn list_candidates(state: &CatalogState) -> Vec<NodeId> {
-    let sort_by_zone = |group: &Vec<NodeId>| {
-        let mut group = group.clone();
-        group.sort_by_key(|node_id| state.members.get(node_id).map(|member| &member.zone));
-        group
-    };
-    let groups = state.placement.list_base_groups();
-    let groups =
-        Placement::list_spread_indexes(groups.len()).into_iter().rev().map(|index| sort_by_zone(groups[index]));
-    let (voter_groups, other_groups): (Vec<_>, Vec<_>) =
-        groups.partition(|group| group.iter().any(|node_id| state.voters.contains(*node_id)));
-    let candidates = [&other_groups, &voter_groups].into_iter().flat_map(|groups| {
-        (0..REPLICA_COUNT).flat_map(move |round| {
-            groups.iter().zip(round..).filter_map(|(group, index)| group.get(index % REPLICA_COUNT).copied())
-        })
-    });
-    let mut seen_ids = BTreeSet::new();
-    candidates.filter(|node_id| state.is_up(*node_id) && seen_ids.insert(*node_id)).collect()
 }
 
 /// Counts the leases that committed in the last epoch, since a node that reaches no writer writes for itself.

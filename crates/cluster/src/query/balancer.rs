@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use userseq_catalog::{CatalogState, REPLICA_COUNT};
+use userseq_catalog::{CatalogState, Position, REPLICA_COUNT};
 use userseq_model::HashRange;
 use userseq_runtime::NodeId;
 
@@ -21,12 +21,17 @@ use super::speeds::{SpeedSample, SpeedTable};
 const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
 /// A predicted share is widened by this fraction at each end.
 const PREDICTION_MARGIN_DIVISOR: u128 = 2;
+/// The voters together scan less by this fraction of the cluster's work, since the catalog's load grows with the cluster
+/// and comes in bursts, which a mean speed does not show.
+const VOTER_RELIEF_FRACTION: f64 = 0.02;
+const MIN_VOTER_SPEED_FACTOR: f64 = 0.25;
 
 /// The shares of all users.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Assignment {
     pub placement_version: u64,
     member_version: u64,
+    voter_position: Position,
     /// Empty while the cluster has no placement.
     pub shares: Vec<Share>,
 }
@@ -34,11 +39,17 @@ pub(super) struct Assignment {
 impl Assignment {
     fn new(state: &CatalogState, shares: Result<Vec<Share>, HashRange>) -> Arc<Self> {
         let shares = shares.expect("no replica is excluded");
-        Arc::new(Self { placement_version: state.placement.version, member_version: state.member_version, shares })
+        Arc::new(Self {
+            placement_version: state.placement.version,
+            member_version: state.member_version,
+            voter_position: state.voters.position,
+            shares,
+        })
     }
 
     fn is_current(&self, state: &CatalogState) -> bool {
         (self.placement_version, self.member_version) == (state.placement.version, state.member_version)
+            && self.voter_position == state.voters.position
     }
 }
 
@@ -66,7 +77,11 @@ impl Balancer {
             return Arc::clone(assignment);
         }
         speeds.retain_nodes(|node_id| state.members.contains_key(&node_id));
-        let get_speed = |node_id| speeds.get_speed(node_id);
+        let voter_ids = state.voters.list_node_ids();
+        let relief = VOTER_RELIEF_FRACTION * state.members.len() as f64 / voter_ids.len() as f64;
+        let voter_factor = MIN_VOTER_SPEED_FACTOR.max(1.0 - relief);
+        let get_speed =
+            |node_id| speeds.get_speed(node_id) * if voter_ids.contains(&node_id) { voter_factor } else { 1.0 };
         let shares = divide_ranges(&state.placement, &[HashRange::FULL], |node_id| get_rank(state, node_id), get_speed);
         Arc::clone(&divided.insert((Assignment::new(state, shares), speeds.version, Instant::now())).0)
     }

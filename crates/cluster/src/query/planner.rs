@@ -88,12 +88,11 @@ impl Planner {
         node_ids.into_iter().filter(is_helper).filter_map(|node_id| view.state.get_peer(node_id).cloned()).collect()
     }
 
-    pub fn is_replica(&self, node_id: NodeId, hash: u64) -> bool {
+    /// Returns whether `node_id` is a replica of any part of `ranges`.
+    pub fn is_replica(&self, node_id: NodeId, ranges: &[HashRange]) -> bool {
         let placement = &self.context.catalog.get_state().placement;
-        placement
-            .find_partitions(HashRange::new(hash, hash))
-            .iter()
-            .any(|partition| partition.replicas.contains(&node_id))
+        let mut partitions = ranges.iter().flat_map(|range| placement.find_partitions(*range));
+        partitions.any(|partition| partition.replicas.contains(&node_id))
     }
 }
 

@@ -108,8 +108,12 @@ impl Tree {
                     aggregate
                 }
                 Some(helper) = waiting.next(), if is_scanning => {
-                    // A takeover in progress may have moved the end of the scan to any earlier hash.
-                    match !takeovers.is_empty() || self.planner.is_replica(helper.id, last_hash) {
+                    // Each takeover in progress may have taken the last range, or any part of it.
+                    let last_ranges = match takeovers.len() {
+                        0 => &[HashRange::new(last_hash, last_hash)][..],
+                        count => &missing_ranges[missing_ranges.len().saturating_sub(count + 1)..],
+                    };
+                    match self.planner.is_replica(helper.id, last_ranges) {
                         true => takeovers.push(ask_helper(helper)),
                         false => waiting.push(wait_for_helper(helper, 1)),
                     }

@@ -1,5 +1,5 @@
-//! Keeps the columns that queries read in the cache: for this node's share, and then for ever more distant users, while
-//! there is room. A takeover or a change of shares thus finds them there. A scan that reads from disk would block a scan
+//! Keeps the columns that queries read in the cache: for this node's share, and then for the users that it is ever less
+//! likely to scan, while there is room. A takeover or a change of shares thus finds them there. A scan that reads from disk would block a scan
 //! thread, and with it every query.
 //!
 //! The ids of those columns are stored, so that a node which restarts reads them before the first query asks.
@@ -19,10 +19,11 @@ use userseq_storage::{ColumnId, StorageError, WarmUpBudget};
 use super::Replicas;
 use super::state::OpenStore;
 use crate::context::{Context, wait_for};
-use crate::query::{predict_scanned_ranges, subtract_ranges};
+use crate::query::{list_preferred_ranges, predict_scanned_ranges, subtract_ranges};
 
 const PATH: &str = "used-columns";
-/// The margins on each side of a share grow to these multiples of a quarter of its width. Then all users follow.
+/// The margins on each side of a share grow to these multiples of a quarter of its width. The partitions that prefer
+/// this node follow, and then all users.
 const MARGIN_STEPS: [u64; 6] = [0, 1, 2, 3, 4, 6];
 /// The time between two passes after a scan has missed the cache, and otherwise.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
@@ -88,13 +89,20 @@ struct Target {
     dataset_id: DatasetId,
     stores: Vec<Arc<OpenStore>>,
     share: Vec<HashRange>,
+    preferred_ranges: Vec<HashRange>,
 }
 
 impl Target {
     /// Returns the users of the first `step_count` steps.
     fn list_ranges(&self, step_count: usize) -> Vec<HashRange> {
         let Some(index) = step_count.checked_sub(1) else { return Vec::new() };
-        let Some(&quarter_count) = MARGIN_STEPS.get(index) else { return vec![HashRange::FULL] };
+        let quarter_count = match MARGIN_STEPS.get(index) {
+            Some(&quarter_count) => quarter_count,
+            None if index == MARGIN_STEPS.len() => {
+                return [self.list_ranges(index), self.preferred_ranges.clone()].concat();
+            }
+            None => return vec![HashRange::FULL],
+        };
         let widen_range = |&HashRange { first, last }: &HashRange| {
             let width = ((last - first) / 4).saturating_mul(quarter_count);
             HashRange::new(first.saturating_sub(width), last.saturating_add(width))
@@ -155,11 +163,13 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
 
 fn list_targets(replicas: &Replicas) -> Vec<Target> {
     let (table, mut predicted_share) = (replicas.get_table(), None);
-    let predict_share = || predict_scanned_ranges(&replicas.context.catalog.get_state(), replicas.context.node_id());
+    let (state, node_id) = (replicas.context.catalog.get_state(), replicas.context.node_id());
+    let predict_share = || predict_scanned_ranges(&state, node_id);
     let create_target = |(dataset_id, share): (DatasetId, Option<Vec<HashRange>>)| Target {
         dataset_id,
         stores: table.iter_replicas(dataset_id, HashRange::FULL).filter_map(|replica| replica.get_store()).collect(),
         share: share.unwrap_or_else(|| predicted_share.get_or_insert_with(predict_share).clone()),
+        preferred_ranges: list_preferred_ranges(&state.placement, node_id),
     };
     replicas.warm_up_requests.begin_pass().into_iter().map(create_target).collect()
 }
@@ -191,7 +201,7 @@ fn warm_up_targets(
     max_cache_bytes: usize,
 ) -> Result<usize, StorageError> {
     let columns = Vec::from_iter(targets.iter().map(|target| target.list_columns(used_columns)));
-    let step_count = MARGIN_STEPS.len() + 1;
+    let step_count = MARGIN_STEPS.len() + 2;
     for step_index in 0..step_count {
         let budget = WarmUpBudget { priority: (pass_number * step_count - step_index) as u64, max_cache_bytes };
         for (target, columns) in targets.iter().zip(&columns) {

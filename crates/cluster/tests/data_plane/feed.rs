@@ -69,9 +69,9 @@ async fn the_first_copy_of_an_event_wins_when_segments_of_several_writers_are_me
 #[tokio::test(start_paused = true)]
 async fn the_messages_of_a_node_depend_on_neither_batches_nor_partitions_nor_datasets() {
     let (node_count, zone_root) = (75, 5);
-    for (batch_rate, partitions_per_group, names) in [(25, 1, &[DATASET][..]), (400, 4, &[DATASET, "b", "c"])] {
+    for (batch_rate, partitions_per_node, names) in [(25, 1, &[DATASET][..]), (400, 4, &[DATASET, "b", "c"])] {
         let mut config = create_busy_config(16);
-        config.catalog.partitions_per_group = partitions_per_group;
+        config.catalog.partitions_per_node = partitions_per_node;
         let mut cluster = Cluster::start(node_count, config).await;
         for name in names {
             cluster.node(0).put_dataset(name, create_schema().properties, None).await.unwrap();

@@ -43,7 +43,7 @@ pub fn encode_slice(batch: &EventBatch) -> Bytes {
 pub fn create_config() -> NodeConfig {
     let catalog = CatalogConfig {
         initial_partition_count: 2,
-        partitions_per_group: 2,
+        partitions_per_node: 2,
         repair_delay: Duration::from_secs(30),
         snapshot_retention: Duration::from_secs(10),
         ..CatalogConfig::default()

@@ -269,6 +269,8 @@ async fn stores_that_the_lost_history_has_moved_are_copied() {
 /// Returns a scenario whose lost history has split a partition, and moved a part of it to the new nodes 6 to 8.
 async fn split_partition_across_nodes() -> Scenario {
     let mut config = create_config();
+    // The new nodes form one replica group.
+    config.catalog.scattered_node_count = usize::MAX;
     (config.catalog.max_partition_event_count, config.catalog.snapshot_retention) = (300, Duration::from_secs(600));
     let mut scenario = Scenario::start_with(config).await;
     scenario.cluster.load(0, 0..400).await;

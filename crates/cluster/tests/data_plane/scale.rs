@@ -1,5 +1,6 @@
 //! Clusters that are large enough for relays, and the load of their busiest node.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -60,8 +61,8 @@ async fn segments_from_before_a_cluster_grew_reach_a_node_that_was_down() {
     for _ in 0..6 {
         cluster.add_node().await;
     }
-    wait_until("the cluster has four groups", async || cluster.get_state().placement.list_base_groups().len() == 4)
-        .await;
+    let count_grouped_nodes = || BTreeSet::from_iter(cluster.get_state().placement.groups.concat()).len();
+    wait_until("every node is in a replica group", async || count_grouped_nodes() == 12).await;
     cluster.start_node(3).await;
     cluster.wait_until_log_is_truncated().await;
     cluster.check_events().await;

@@ -1,211 +1,195 @@
-//! Splits partitions and assigns them to replica groups, so that nodes hold similar numbers of events.
+//! Evens out the loads of the nodes, and scatters the partitions that two nodes share.
+//!
+//! Invariant: a relief lowers the sum of [`compute_imbalance`] over the nodes. An exchange does not raise it, and lowers
+//! the sum of the squared overlaps. So the groups stop changing unless the sizes do.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use userseq_model::{HashRange, Sequence};
-use userseq_runtime::NodeId;
+use userseq_model::HashRange;
 
-use super::Inputs;
-use super::node_loads::NodeLoads;
-use crate::leader::progress::find_copy;
-use crate::{Commit, LoadStatus, Partition, Placement};
+use super::layout::Layout;
+use crate::REPLICA_COUNT;
 
-/// Imaginary events spread evenly over the hash space, so that a cluster with little data is balanced by width.
-const BASE_EVENT_COUNT: f64 = 1_000.0;
-/// Groups whose loads differ by less than this share are balanced.
-const IMBALANCE_TOLERANCE: f64 = 0.1;
-/// Sizes are compared only while the live events that some partitions have applied and others lack are at most this share.
-const MAX_SKEW_SHARE: f64 = 0.02;
+/// A load within this distance of the mean is balanced.
+const LOAD_TOLERANCE: f64 = 0.04;
+/// A node above this multiple of the mean load has a partition split, if none of them fits elsewhere.
+const MAX_LOAD: f64 = 1.1;
 /// A partition moves only if the difference in load is this many times its weight, so that noise cannot move it back.
-pub(super) const MIN_GAIN_FACTOR: f64 = 1.5;
-/// Only this many of the lightest groups are searched for room, so that planning is not quadratic in the group count.
-const MAX_DESTINATION_COUNT: usize = 32;
-/// A partition is split if it weighs this many times its fair share.
-const SPLIT_FACTOR: f64 = 1.5;
-/// No partition becomes this many times narrower than the average, since a split cannot divide one heavy user.
-const MAX_NARROWING: f64 = 8.0;
+const MIN_GAIN_FACTOR: f64 = 1.5;
+/// Only this many of the lightest nodes of each zone are searched for room, so that planning is not quadratic.
+const MAX_DESTINATION_COUNT: usize = 16;
+/// A partition is split for a relief only if it has this [`super::layout::Goal::width`], and this share of the mean
+/// width. Its halves are not split again, and no query takes them for those of a heavy user.
+const MIN_SPLIT_WIDTH: f64 = 0.7;
+const MIN_SPLIT_WIDTH_OF_MEAN: f64 = 0.9;
+/// Two nodes may share this many partitions more than the cluster's size requires.
+const OVERLAP_TOLERANCE: f64 = 1.5;
+const FIRST_OVERLAP_TOLERANCE: f64 = 0.5;
+/// An exchange must lower the sum of the squared overlaps by this much.
+const MIN_EXCHANGE_GAIN: f64 = 1.0;
+/// The partitions of an exchange are at most this far apart in hash order.
+const MAX_EXCHANGE_DISTANCE: usize = 48;
+/// Bounds the time of one plan.
+const MAX_EXCHANGE_COUNT: usize = 16;
 
-fn get_share(range: HashRange) -> f64 {
-    range.width() as f64 / HashRange::FULL.width() as f64
+fn compute_imbalance(load: f64) -> f64 {
+    ((load - 1.0).abs() - LOAD_TOLERANCE).max(0.0).powi(2)
 }
 
-/// Estimates the events and the bytes of `partition`; `None` if no replica has reported.
-pub(super) fn estimate_size(inputs: Inputs, partition: &Partition) -> Option<(f64, f64)> {
-    let copies =
-        partition.replicas.iter().filter_map(|node_id| find_copy(inputs.state, inputs.reports, partition, *node_id));
-    let copy = copies.max_by_key(|copy| (Reverse(copy.range.width()), copy.event_count))?;
-    let share = get_share(partition.range) / get_share(copy.range);
-    Some((copy.event_count as f64 * share, copy.byte_count as f64 * share))
-}
-
-pub(super) fn estimate_weight(inputs: Inputs, partition: &Partition) -> f64 {
-    estimate_size(inputs, partition).map_or(0.0, |(event_count, _)| event_count)
-        + BASE_EVENT_COUNT * get_share(partition.range)
-}
-
-/// Sizes are comparable only once every partition has applied the newest load, and about the same live events. Before
-/// that, the first to apply them would look overloaded, and their moves would compete with the replicas that are behind.
-fn is_fully_reported(inputs: Inputs, placement: &Placement) -> bool {
-    let Inputs { state, reports, .. } = inputs;
-    let load_sequences = state.loads.values().filter_map(|load| match load.status {
-        LoadStatus::Committed(sequence) => Some(sequence),
-        LoadStatus::Open | LoadStatus::Sealed => None,
-    });
-    let load_sequence = load_sequences.max().unwrap_or(Sequence::ZERO);
-    let find_applied_sequence = |partition: &Partition| {
-        let copies = partition.replicas.iter().filter_map(|node_id| find_copy(state, reports, partition, *node_id));
-        copies.map(|copy| copy.applied_sequence).max()
-    };
-    let sequences: BTreeSet<Option<Sequence>> = placement.partitions.iter().map(find_applied_sequence).collect();
-    let (Some(&Some(first_sequence)), Some(&Some(last_sequence))) = (sequences.first(), sequences.last()) else {
-        return false;
-    };
-    let skew_counts = state.iter_commits(first_sequence, last_sequence).map(|(_, commit)| match commit {
-        Commit::Segment(segment) => segment.batches.iter().map(|batch| batch.event_count as f64).sum(),
-        Commit::Load(_) | Commit::Deletion(_) | Commit::Gap(_) => 0.0,
-    });
-    let total_weight: f64 = placement.partitions.iter().map(|partition| estimate_weight(inputs, partition)).sum();
-    first_sequence >= load_sequence && skew_counts.sum::<f64>() <= MAX_SKEW_SHARE * total_weight
-}
-
-/// Halves the partitions that are too large, too coarse for the number of groups, or in `coarse_ranges`. Returns whether
-/// it split any.
-pub(super) fn split(inputs: Inputs, placement: &mut Placement, coarse_ranges: &BTreeSet<HashRange>) -> bool {
-    let Inputs { state, reports, config, .. } = inputs;
-    if !is_fully_reported(inputs, placement) {
-        return false;
-    }
-    let total_weight: f64 = placement.partitions.iter().map(|partition| estimate_weight(inputs, partition)).sum();
-    let balanced_count = (placement.groups.len() * config.partitions_per_group) as f64;
-    let max_event_count = config.max_partition_event_count as f64;
-    let max_weight =
-        if placement.groups.len() > 1 { SPLIT_FACTOR * total_weight / balanced_count } else { f64::INFINITY };
-    let min_share = 1.0 / (MAX_NARROWING * balanced_count.max((total_weight - BASE_EVENT_COUNT) / max_event_count));
-    let needs_split = |partition: &Partition| {
-        let event_count = estimate_size(inputs, partition).map_or(0.0, |(event_count, _)| event_count);
-        let has_exact_copy = |node_id: &NodeId| {
-            find_copy(state, reports, partition, *node_id).is_some_and(|copy| copy.range == partition.range)
-        };
-        (event_count > max_event_count
-            || estimate_weight(inputs, partition) > max_weight
-            || coarse_ranges.contains(&partition.range))
-            && get_share(partition.range) / 2.0 >= min_share
-            && partition.incoming.is_empty()
-            && partition.replicas.iter().filter(|node_id| state.is_up(**node_id)).all(has_exact_copy)
-    };
-    let old_count = placement.partitions.len();
-    let cut = |partition: Partition| {
-        let part_count = if needs_split(&partition) { 2 } else { 1 };
-        partition.range.split(part_count).map(move |range| Partition { range, ..partition.clone() })
-    };
-    placement.partitions = std::mem::take(&mut placement.partitions).into_iter().flat_map(cut).collect();
-    placement.partitions.len() > old_count
-}
-
-/// Renumbers the partitions' groups, and gives the partitions of dissolved groups to the least loaded ones.
-pub(super) fn reassign(inputs: Inputs, placement: &mut Placement, new_indexes: &[Option<usize>]) {
-    let mut loads = Loads { groups: &placement.groups, node_loads: BTreeMap::new() };
-    let mut partitions: Vec<&mut Partition> = placement.partitions.iter_mut().collect();
-    partitions.sort_by_key(|partition| new_indexes[partition.group_index].is_none());
-    for partition in partitions {
-        let new_index = new_indexes[partition.group_index].or_else(|| loads.find_lightest(0..loads.groups.len()));
-        partition.group_index = new_index.expect("there is a group");
-        loads.add(partition.group_index, estimate_weight(inputs, partition));
-    }
-}
-
-/// Evens out the groups, and then relieves the nodes that are still overloaded. Returns the partitions that must be split
-/// before such a node can be relieved.
-pub(super) fn rebalance(inputs: Inputs, placement: &Placement, node_loads: &mut NodeLoads) -> BTreeSet<HashRange> {
-    if placement.groups.len() < 2 || !is_fully_reported(inputs, placement) {
-        return BTreeSet::new();
-    }
-    let is_healthy = |index: &usize| placement.groups[*index].iter().all(|node_id| inputs.state.is_up(*node_id));
-    let healthy_groups: Vec<usize> = (0..placement.groups.len()).filter(is_healthy).collect();
-    // Each of the two may make room for the other.
-    while even_out_groups(placement, node_loads, &healthy_groups) | node_loads.deal_partitions() {}
-    node_loads.relieve_overloaded_nodes(placement)
-}
-
-/// Gives partitions to the least loaded groups while that lowers the sum of the squared node loads by a margin, and
-/// overloads no node. Returns whether it gave any.
-fn even_out_groups(placement: &Placement, node_loads: &mut NodeLoads, healthy_groups: &[usize]) -> bool {
-    let mut loads = Loads { groups: &placement.groups, node_loads: BTreeMap::new() };
-    for index in 0..placement.partitions.len() {
-        loads.add(node_loads.get_base_index(index), node_loads.get_weight(index));
-    }
-    let (mut destinations, mut has_moved) = (loads.sort_groups(healthy_groups), false);
-    let mut sources = destinations.clone();
-    sources.sort_by(|left, right| right.1.total_cmp(&left.1));
-    for (source, _) in sources {
-        while let Some((index, group_index)) = loads.choose_partition(placement, node_loads, source, &destinations) {
-            node_loads.move_partition(index, group_index);
-            loads.add(source, -node_loads.get_weight(index));
-            loads.add(node_loads.get_base_index(index), node_loads.get_weight(index));
-            (destinations, has_moved) = (loads.sort_groups(healthy_groups), true);
+impl Layout<'_> {
+    /// Moves partitions from the fullest nodes to the lightest. Returns those that must be split before more can move.
+    pub fn even_out_loads(&mut self) -> BTreeSet<HashRange> {
+        loop {
+            let mut sources = Vec::from_iter((0..self.nodes.len()).filter(|&node| self.nodes[node].is_up));
+            sources.sort_by(|left, right| self.nodes[*left].load.total_cmp(&self.nodes[*right].load));
+            let mut zone_counts = BTreeMap::<usize, usize>::new();
+            let destinations = Vec::from_iter(sources.iter().copied().filter(|&node| {
+                let count = zone_counts.entry(self.nodes[node].domains[1]).or_default();
+                *count += 1;
+                *count <= MAX_DESTINATION_COUNT
+            }));
+            let mut has_moved = false;
+            for &source in sources.iter().rev() {
+                if let Some((goal_index, destination)) = self.choose_relief(source, &destinations) {
+                    self.replace_member(goal_index, source, destination);
+                    has_moved = true;
+                }
+            }
+            if !has_moved {
+                return sources.iter().filter_map(|&source| self.choose_coarse_range(source, &destinations)).collect();
+            }
         }
     }
-    has_moved
-}
 
-/// The weight that each node would hold if every partition were on its base group.
-struct Loads<'a> {
-    groups: &'a [Vec<NodeId>],
-    node_loads: BTreeMap<NodeId, f64>,
-}
-
-impl Loads<'_> {
-    fn add(&mut self, group_index: usize, weight: f64) {
-        self.groups[group_index].iter().for_each(|node_id| *self.node_loads.entry(*node_id).or_default() += weight);
-    }
-
-    fn get_group_load(&self, group_index: usize) -> f64 {
-        self.groups[group_index].iter().filter_map(|node_id| self.node_loads.get(node_id)).sum()
-    }
-
-    fn find_lightest(&self, group_indexes: impl Iterator<Item = usize>) -> Option<usize> {
-        let group_loads = group_indexes.map(|index| (index, self.get_group_load(index)));
-        group_loads.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(index, _)| index)
-    }
-
-    /// Returns `group_indexes` with their loads, the lightest first.
-    fn sort_groups(&self, group_indexes: &[usize]) -> Vec<(usize, f64)> {
-        let mut group_loads = Vec::from_iter(group_indexes.iter().map(|&index| (index, self.get_group_load(index))));
-        group_loads.sort_by(|left, right| left.1.total_cmp(&right.1));
-        group_loads
-    }
-
-    /// Picks the partition of `source` to give to the first of `destinations` that has room: the one with the fewest
-    /// copies to make, then the last in hash order, which keeps a group's ranges adjacent. Returns its index, and that of
-    /// its new group in the chain.
-    fn choose_partition(
+    /// Pairs the goals of `source` with the `destinations` that have room for `fraction` of them.
+    fn iter_reliefs(
         &self,
-        placement: &Placement,
-        node_loads: &NodeLoads,
         source: usize,
-        destinations: &[(usize, f64)],
-    ) -> Option<(usize, usize)> {
-        let source_load = self.get_group_load(source);
-        for &(destination, destination_load) in destinations.iter().take(MAX_DESTINATION_COUNT) {
-            let count_new_nodes =
-                |nodes: &[NodeId]| self.groups[destination].iter().filter(|node_id| !nodes.contains(node_id)).count();
-            let (difference, changed_count) = (source_load - destination_load, count_new_nodes(&self.groups[source]));
-            if changed_count == 0 || difference <= IMBALANCE_TOLERANCE * source_load {
-                return None;
-            }
-            let max_weight = difference / changed_count as f64 / MIN_GAIN_FACTOR;
-            let candidates = node_loads.get_partition_indexes(source).iter().rev().copied();
-            let mut candidates = Vec::from_iter(candidates.filter(|&index| node_loads.get_weight(index) <= max_weight));
-            if candidates.is_empty() {
-                return None;
-            }
-            candidates.sort_by_key(|&index| count_new_nodes(&placement.partitions[index].replicas));
-            let find_room = |index| Some((index, node_loads.find_room(index, destination)?));
-            if let Some(choice) = candidates.into_iter().find_map(find_room) {
-                return Some(choice);
+        destinations: &[usize],
+        fraction: f64,
+    ) -> impl Iterator<Item = (usize, usize)> {
+        let load = self.nodes[source].load;
+        let is_lighter = move |destination: &usize| {
+            let other_load = self.nodes[*destination].load;
+            other_load < load && compute_imbalance(load) + compute_imbalance(other_load) > 0.0
+        };
+        let pair_with_goals = move |destination: usize| {
+            let max_load = (load - self.nodes[destination].load) / MIN_GAIN_FACTOR / fraction;
+            let goal_indexes = self.nodes[source].goal_indexes.iter().rev().copied();
+            let fits = move |&index: &usize| {
+                self.goals[index].load <= max_load
+                    && self.is_movable(index)
+                    && self.can_replace(index, source, destination)
+            };
+            goal_indexes.filter(fits).map(move |index| (index, destination))
+        };
+        destinations.iter().copied().filter(is_lighter).flat_map(pair_with_goals)
+    }
+
+    /// Returns the relief that wastes the fewest copies, and then suits the destination's load, peers and position.
+    fn choose_relief(&self, source: usize, destinations: &[usize]) -> Option<(usize, usize)> {
+        let get_cost = |(goal_index, destination): (usize, usize)| {
+            let others = self.iter_others(goal_index, source);
+            let overlap_change = self.sum_overlaps(destination, others.clone()) - self.sum_overlaps(source, others);
+            let load = self.nodes[destination].load * self.inputs.config.partitions_per_node as f64;
+            let score = match self.is_scattered {
+                true => load + overlap_change + self.get_distance(goal_index, destination),
+                false => load - self.sum_overlaps(destination, self.iter_others(goal_index, source)),
+            };
+            let copy_count =
+                u8::from(!self.is_stored(goal_index, destination)) + u8::from(self.is_stored(goal_index, source));
+            (copy_count, score)
+        };
+        let reliefs = self.iter_reliefs(source, destinations, 1.0).map(|relief| (get_cost(relief), relief));
+        let best = reliefs.min_by(|(left, _), (right, _)| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+        best.map(|(_, relief)| relief)
+    }
+
+    /// Returns the lightest partition of an overloaded `source` of which another node has room for a half.
+    fn choose_coarse_range(&self, source: usize, destinations: &[usize]) -> Option<HashRange> {
+        if self.nodes[source].load <= MAX_LOAD || self.nodes[source].pending_count > 0 {
+            return None;
+        }
+        let mean_width = self.goals.iter().map(|goal| goal.width).sum::<f64>() / self.goals.len() as f64;
+        let goals = self.iter_reliefs(source, destinations, 0.5).map(|(goal_index, _)| &self.goals[goal_index]);
+        let goals = goals.filter(|goal| goal.width >= MIN_SPLIT_WIDTH.max(MIN_SPLIT_WIDTH_OF_MEAN * mean_width));
+        goals.min_by(|left, right| left.load.total_cmp(&right.load)).map(|goal| goal.partition.range)
+    }
+
+    /// Lets nodes that share too much with one peer exchange a partition with another node. A node takes part only while
+    /// it has no other copy to make, so the conversion of a whole cluster adds one partition at a time to each disk.
+    pub fn scatter_overlaps(&mut self) {
+        self.exchange_partitions(OVERLAP_TOLERANCE, MAX_EXCHANGE_COUNT);
+    }
+
+    /// Like [`Self::scatter_overlaps`], but more thoroughly, since a cluster that has no replicas yet copies nothing.
+    pub fn scatter_first_placement(&mut self) {
+        while self.exchange_partitions(FIRST_OVERLAP_TOLERANCE, usize::MAX) > 0 {}
+    }
+
+    /// Returns the number of exchanges.
+    fn exchange_partitions(&mut self, tolerance: f64, max_count: usize) -> usize {
+        let partition_count = self.inputs.config.partitions_per_node;
+        let max_overlap = (REPLICA_COUNT * partition_count).div_ceil(self.nodes.len()) as f64 + tolerance;
+        let mut exchange_count = 0;
+        for node in 0..self.nodes.len() {
+            if self.is_scattered
+                && exchange_count < max_count
+                && let Some((goal_index, other_node, other_index)) = self.choose_exchange(node, max_overlap)
+            {
+                self.replace_member(goal_index, node, other_node);
+                self.replace_member(other_index, other_node, node);
+                exchange_count += 1;
             }
         }
-        None
+        exchange_count
+    }
+
+    /// Returns a goal of `node`, another node to take it, and the goal that this one gives in return.
+    fn choose_exchange(&self, node: usize, max_overlap: f64) -> Option<(usize, usize, usize)> {
+        let is_settled = |index: &usize| {
+            let partition = self.goals[*index].partition;
+            self.is_movable(*index)
+                && partition.iter_nodes().count() <= REPLICA_COUNT
+                && self.goals[*index].members.iter().all(|&member| !self.is_pending(*index, member))
+        };
+        let is_idle = |node: &usize| self.nodes[*node].pending_count == 0;
+        let has_excess =
+            |index: &usize| self.iter_others(*index, node).any(|peer| self.nodes[node].overlaps[&peer] > max_overlap);
+        let goal_indexes = Some(node).filter(is_idle).into_iter().flat_map(|node| &self.nodes[node].goal_indexes);
+        let exchanges = goal_indexes.copied().filter(has_excess).filter(is_settled).flat_map(|index| {
+            let near_indexes =
+                index.saturating_sub(MAX_EXCHANGE_DISTANCE)..self.goals.len().min(index + MAX_EXCHANGE_DISTANCE);
+            near_indexes.filter(is_settled).flat_map(move |other_index| {
+                let other_nodes = self.goals[other_index].members.iter().copied().filter(is_idle);
+                other_nodes.map(move |other_node| (index, other_node, other_index))
+            })
+        });
+        let gains = exchanges.filter_map(|exchange| Some((self.compute_exchange_gain(node, exchange)?, exchange)));
+        let best =
+            gains.filter(|(gain, _)| *gain >= MIN_EXCHANGE_GAIN).max_by(|left, right| left.0.total_cmp(&right.0));
+        best.map(|(_, exchange)| exchange)
+    }
+
+    /// Returns by how much an exchange lowers the sum of the squared overlaps, or `None` if it is not allowed.
+    fn compute_exchange_gain(
+        &self,
+        node: usize,
+        (index, other_node, other_index): (usize, usize, usize),
+    ) -> Option<f64> {
+        let (goal, other_goal) = (&self.goals[index], &self.goals[other_index]);
+        let sum_imbalances = |change: f64| {
+            compute_imbalance(self.nodes[node].load + change) + compute_imbalance(self.nodes[other_node].load - change)
+        };
+        let is_allowed = !goal.members.iter().any(|member| other_goal.members.contains(member))
+            && self.can_replace(index, node, other_node)
+            && self.can_replace(other_index, other_node, node)
+            && sum_imbalances(other_goal.load - goal.load) <= sum_imbalances(0.0);
+        let compute_gain = |index: usize, old_node: usize, new_node: usize| {
+            let (others, width) = (self.iter_others(index, old_node), self.goals[index].width);
+            let difference = self.sum_overlaps(old_node, others.clone()) - self.sum_overlaps(new_node, others.clone());
+            2.0 * width * (difference - width * others.count() as f64)
+        };
+        is_allowed.then(|| compute_gain(index, node, other_node) + compute_gain(other_index, other_node, node))
     }
 }

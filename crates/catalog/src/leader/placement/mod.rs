@@ -1,16 +1,14 @@
 //! The placement controller: a pure function from the state and the nodes' reports to the next placement.
 //!
-//! It works in four layers, each of which reads only the one before it:
-//! 1. `groups` arranges the usable nodes in replica groups.
-//! 2. `balance` splits partitions and assigns them to groups by event count. This changes only their goal.
-//! 3. `chain` adds groups that overlap those. `node_loads` deals the partitions among them, and bounds each node's load.
-//! 4. `moves` brings each partition's replicas to its group, throttled and most urgent first.
+//! 1. `sizes` weighs the partitions by their events, and splits those that are too large.
+//! 2. `groups` gives each partition a complete replica group, and `balance` evens out the nodes. Both change only a `layout`.
+//! 3. `moves` brings each partition's replicas to its group, throttled and most urgent first.
 
 mod balance;
-mod chain;
 mod groups;
+mod layout;
 mod moves;
-mod node_loads;
+mod sizes;
 #[cfg(test)]
 mod tests;
 mod voters;
@@ -23,7 +21,8 @@ use userseq_runtime::NodeId;
 
 pub(super) use voters::choose_voters;
 
-use self::node_loads::NodeLoads;
+use self::layout::Layout;
+use self::sizes::{Sizing, count_groups};
 use super::progress::is_lost;
 use super::targets::TargetProbes;
 use crate::tree::ReportTable;
@@ -39,56 +38,40 @@ struct Inputs<'a> {
     config: &'a CatalogConfig,
 }
 
-/// Remembers for which nodes the groups were last arranged, because that takes time quadratic in their number.
-/// Discard it if its change is not committed.
-#[derive(Default)]
-pub(super) struct Planner {
-    grouped_nodes: Vec<(NodeId, String, String)>,
-}
-
-impl Planner {
-    pub fn plan(
-        &mut self,
-        state: &CatalogState,
-        reports: &ReportTable,
-        probes: &TargetProbes,
-        config: &CatalogConfig,
-    ) -> Option<ChangePlacement> {
-        let inputs = Inputs { state, reports, reachable_targets: &probes.reachable_ids, config };
-        let excluded_ids = &probes.select_excluded_ids(state);
-        if state.placement.partitions.is_empty() {
-            // No commit is acknowledged before the voters are where they belong.
-            let current = state.voters.list_node_ids();
-            let placement = plan_first_placement(state, config)
-                .filter(|_| choose_voters(state, &current, excluded_ids, config) == current)?;
-            return describe_change(state, placement);
-        }
-        let mut members = list_usable_members(state, config);
-        members.retain(|member| !excluded_ids.contains(&member.peer.id));
-        if members.is_empty() {
-            return None;
-        }
-        let mut placement = Placement::clone(&state.placement);
-        chain::remove_bridges(&mut placement);
-
-        let nodes = members.iter().map(|member| (member.peer.id, &member.zone, &member.machine));
-        if !nodes.clone().eq(self.grouped_nodes.iter().map(|(id, zone, machine)| (*id, zone, machine))) {
-            self.grouped_nodes = nodes.map(|(id, zone, machine)| (id, zone.clone(), machine.clone())).collect();
-            let new_indexes = groups::arrange(&mut placement.groups, &members);
-            balance::reassign(inputs, &mut placement, &new_indexes);
-        }
-        let mut has_split = balance::split(inputs, &mut placement, &BTreeSet::new());
-        let mut node_loads = NodeLoads::new(inputs, &placement);
-        if !has_split {
-            let coarse_ranges = balance::rebalance(inputs, &placement, &mut node_loads);
-            has_split = !coarse_ranges.is_empty() && balance::split(inputs, &mut placement, &coarse_ranges);
-        }
-        node_loads.apply_to(&mut placement);
-        if !has_split {
-            moves::advance(inputs, &mut placement);
-        }
-        describe_change(state, placement)
+/// Returns the next change of the placement, if it needs one.
+pub(super) fn plan_change(
+    state: &CatalogState,
+    reports: &ReportTable,
+    probes: &TargetProbes,
+    config: &CatalogConfig,
+) -> Option<ChangePlacement> {
+    let inputs = Inputs { state, reports, reachable_targets: &probes.reachable_ids, config };
+    let excluded_ids = &probes.select_excluded_ids(state);
+    if state.placement.partitions.is_empty() {
+        // No commit is acknowledged before the voters are where they belong.
+        let current = state.voters.list_node_ids();
+        let placement = plan_first_placement(state, config)
+            .filter(|_| choose_voters(state, &current, excluded_ids, config) == current)?;
+        return describe_change(state, placement);
     }
+    let mut members = list_usable_members(state, config);
+    members.retain(|member| !excluded_ids.contains(&member.peer.id));
+    if members.is_empty() {
+        return None;
+    }
+    let sizing = Sizing::new(inputs, &state.placement, &members);
+    let mut layout = Layout::new(inputs, &state.placement, &members, &sizing);
+    layout.complete_groups();
+    let coarse_ranges = sizing.is_comparable(inputs).then(|| {
+        let coarse_ranges = layout.even_out_loads();
+        layout.scatter_overlaps();
+        coarse_ranges
+    });
+    let mut placement = layout.to_placement(&state.placement);
+    if !coarse_ranges.is_some_and(|ranges| sizing.split_partitions(inputs, &mut placement, &ranges)) {
+        moves::advance(inputs, &mut placement);
+    }
+    describe_change(state, placement)
 }
 
 /// Returns the members that may be in a replica group, in join order.
@@ -113,30 +96,27 @@ fn list_usable_members<'a>(state: &'a CatalogState, config: &CatalogConfig) -> V
     members
 }
 
-/// Deals equal ranges to the groups, neighbours to the same group, if the expected nodes have joined a new cluster.
+/// Places equal ranges, if the expected nodes have joined a new cluster.
 fn plan_first_placement(state: &CatalogState, config: &CatalogConfig) -> Option<Placement> {
     let count_joined = || state.members.values().filter(|member| member.lifecycle != Lifecycle::Replaced).count();
     if !state.placement.partitions.is_empty() || !(1..=count_joined()).contains(&state.initial_node_count) {
         return None;
     }
     let members = Some(list_usable_members(state, config)).filter(|members| !members.is_empty())?;
-    let mut groups = Vec::new();
-    groups::arrange(&mut groups, &members);
-    // The first nodes to join vote and relay the catalog, and machines that start together are often equally slow.
-    let mut ring = Vec::from_iter(Placement::list_spread_indexes(groups.len()).into_iter().zip(groups));
-    ring.sort();
-    let groups = Vec::from_iter(ring.into_iter().map(|(_, group)| group));
-    let count_per_group = config.initial_partition_count.div_ceil(groups.len()).max(config.partitions_per_group).max(1);
-    let create_partition = |(index, range): (usize, HashRange)| Partition {
-        range,
-        replicas: Vec::new(),
-        incoming: Vec::new(),
-        group_index: index / count_per_group,
-    };
-    let partitions = HashRange::FULL.split(count_per_group * groups.len()).enumerate().map(create_partition).collect();
-    let mut placement = Placement { version: 0, partitions, groups };
+    let group_count = count_groups(&members);
+    let count_per_group = config.initial_partition_count.div_ceil(group_count).max(config.partitions_per_node).max(1);
+    let create_partition = |range| Partition { range, replicas: Vec::new(), incoming: Vec::new(), group_index: 0 };
+    let partitions = HashRange::FULL.split(count_per_group * group_count).map(create_partition).collect();
+    let empty_placement = Placement { version: 0, partitions, groups: vec![Vec::new()] };
     let inputs = Inputs { state, reports: &ReportTable::default(), reachable_targets: &BTreeSet::new(), config };
-    NodeLoads::new(inputs, &placement).apply_to(&mut placement);
+    let mut layout = Layout::new(inputs, &empty_placement, &members, &Sizing::new(inputs, &empty_placement, &members));
+    layout.set_initial_positions();
+    layout.complete_groups();
+    // The first nodes to join are the voters already.
+    layout.goals[0].is_pinned = true;
+    layout.even_out_loads();
+    layout.scatter_first_placement();
+    let mut placement = layout.to_placement(&empty_placement);
     for partition in &mut placement.partitions {
         partition.replicas = placement.groups[partition.group_index].clone();
     }

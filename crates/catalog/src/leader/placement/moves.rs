@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use userseq_runtime::NodeId;
 
 use super::Inputs;
-use super::balance::estimate_size;
+use super::sizes::estimate_size;
 use crate::leader::progress::find_copy;
 use crate::{Lifecycle, Move, Partition, Placement, REPLICA_COUNT};
 
@@ -24,9 +24,6 @@ pub(super) fn advance(inputs: Inputs, placement: &mut Placement) {
     let anchors = inputs.state.find_anchors(&inputs.state.voters.list_node_ids()).unwrap_or_default();
     let mut throttle = Throttle::default();
     for partition in &mut placement.partitions {
-        if let Some(group_index) = find_alternative_group(inputs, partition, &placement.groups) {
-            partition.group_index = group_index;
-        }
         let group = &placement.groups[partition.group_index];
         partition.incoming.retain(|incoming| group.contains(&incoming.target));
         let pinned = &anchors.get(&partition.range).cloned().unwrap_or_default();
@@ -52,32 +49,8 @@ pub(super) fn advance(inputs: Inputs, placement: &mut Placement) {
     }
 }
 
-/// If `partition` must replace a lost or leaving replica and a target in its group lacks the disk space, returns the
-/// group that has the space and needs the fewest copies.
-fn find_alternative_group(inputs: Inputs, partition: &Partition, groups: &[Vec<NodeId>]) -> Option<usize> {
-    let (state, group) = (inputs.state, &groups[partition.group_index]);
-    let needs_replacement =
-        |node_id: &NodeId| !group.contains(node_id) && (!state.is_up(*node_id) || is_leaving(inputs, *node_id));
-    if partition.replicas.len() >= group.len() && !partition.replicas.iter().any(needs_replacement) {
-        return None;
-    }
-    let (_, byte_count) = estimate_size(inputs, partition)?;
-    let lacks_space = |&node_id: &NodeId| {
-        !partition.is_stored_on(node_id) && has_disk_space(inputs, node_id, byte_count) == Some(false)
-    };
-    if !group.iter().any(lacks_space) {
-        return None;
-    }
-    let can_store = |&node_id: &NodeId| {
-        state.is_up(node_id)
-            && (partition.is_stored_on(node_id) || has_disk_space(inputs, node_id, byte_count) == Some(true))
-    };
-    let count_copies = |index: &usize| groups[*index].iter().filter(|id| !partition.is_stored_on(**id)).count();
-    (0..groups.len()).filter(|index| groups[*index].iter().all(can_store)).min_by_key(count_copies)
-}
-
 /// Returns whether `target` can receive `byte_count` bytes, or `None` if it has not reported.
-fn has_disk_space(inputs: Inputs, target: NodeId, byte_count: f64) -> Option<bool> {
+pub(super) fn has_disk_space(inputs: Inputs, target: NodeId, byte_count: f64) -> Option<bool> {
     let progress = inputs.reports.get_progress(inputs.state, target)?;
     Some(DISK_HEADROOM_FACTOR * byte_count < progress.available_bytes as f64)
 }

@@ -95,7 +95,7 @@ impl Fixture {
     fn plan(&self) -> Option<ChangePlacement> {
         let node_ids = self.state.members.keys().copied().filter(|node_id| Some(*node_id) != self.unreachable_node);
         let probes = TargetProbes { reachable_ids: node_ids.collect(), ..TargetProbes::default() };
-        Planner::default().plan(&self.state, &self.reports, &probes, &self.config)
+        plan_change(&self.state, &self.reports, &probes, &self.config)
     }
 
     fn step(&mut self) -> bool {
@@ -341,81 +341,154 @@ fn the_last_partition_on_the_voters_keeps_them_until_they_have_moved() {
     assert!(list_replica_counts(&fixture.state).is_empty());
 }
 
-/// Returns how many other nodes share a partition with `node_id`.
-fn count_peers(placement: &Placement, node_id: NodeId) -> usize {
-    let partitions = placement.partitions.iter().filter(|partition| partition.is_stored_on(node_id));
-    partitions.flat_map(Partition::iter_nodes).collect::<BTreeSet<_>>().len() - 1
+/// Returns the share of the hashes of `node_id` that each other node stores too.
+fn measure_overlaps(placement: &Placement, node_id: NodeId) -> BTreeMap<NodeId, f64> {
+    let mut widths = BTreeMap::<NodeId, f64>::new();
+    for partition in placement.partitions.iter().filter(|partition| partition.is_stored_on(node_id)) {
+        partition.iter_nodes().for_each(|other| *widths.entry(other).or_default() += partition.range.width() as f64);
+    }
+    let own_width = widths.remove(&node_id).unwrap();
+    widths.into_iter().map(|(other, width)| (other, width / own_width)).collect()
+}
+
+fn assert_scattered(fixture: &Fixture, min_peer_count: usize) {
+    for node_id in compute_load_factors(fixture).into_keys() {
+        let overlaps = measure_overlaps(&fixture.state.placement, node_id);
+        assert!(overlaps.len() >= min_peer_count && overlaps.values().all(|share| *share < 0.33), "{overlaps:?}");
+    }
 }
 
 #[test]
-fn every_node_of_a_chain_stores_four_adjacent_partitions_with_four_peers() {
+fn every_node_of_a_new_cluster_stores_eight_nearby_partitions_with_many_peers() {
+    for node_count in [30, 60, 300, 999] {
+        let mut fixture = Fixture::with_zones(node_count);
+        let first_placement = fixture.state.placement.clone();
+        fixture.settle(true);
+        assert_eq!(fixture.state.placement, first_placement);
+        assert_scattered(&fixture, 14);
+        let spans = fixture.state.members.keys().map(|node_id| {
+            let partitions = first_placement.partitions.iter().enumerate();
+            let indexes =
+                Vec::from_iter(partitions.filter(|(_, it)| it.is_stored_on(*node_id)).map(|(index, _)| index));
+            assert_eq!(indexes.len(), 8);
+            indexes[7] - indexes[0]
+        });
+        let mean_span = spans.sum::<usize>() / node_count;
+        assert!(mean_span < 80, "{node_count} nodes: a node's partitions span {mean_span} others");
+    }
+}
+
+#[test]
+fn six_nodes_form_two_disjoint_groups() {
+    let mut fixture = Fixture::with_zones(3);
+    (3..6).for_each(|number| fixture.state.apply(&create_registration(number as u64, number % 3, number)).unwrap());
+    fixture.settle(true);
+    for fixture in [fixture, Fixture::with_zones(6), Fixture::new((0..6).map(|index| (0, index)))] {
+        assert_eq!(fixture.state.placement.groups.len(), 2, "{:?}", fixture.state.placement.groups);
+    }
+}
+
+#[test]
+fn each_partition_of_a_lost_node_goes_to_another_node_at_once() {
+    for (node_count, lost_number) in [(30, 0), (30, 13), (33, 7), (60, 59), (300, 100)] {
+        let mut fixture = Fixture::with_zones(node_count);
+        fixture.mark_down(NodeId(lost_number));
+        fixture.settle(false);
+        let targets = Vec::from_iter(fixture.list_moves().into_iter().map(|(_, target)| target));
+        assert_eq!((targets.len(), BTreeSet::from_iter(&targets).len()), (8, 8), "{node_count} nodes");
+    }
+}
+
+#[test]
+fn an_empty_node_receives_the_partitions_of_the_node_that_it_replaces() {
     let mut fixture = Fixture::with_zones(30);
-    let first_placement = fixture.state.placement.clone();
-    fixture.settle(true);
-    assert_eq!(fixture.state.placement, first_placement);
-    for &node_id in fixture.state.members.keys() {
-        let is_stored =
-            Vec::from_iter(first_placement.partitions.iter().map(|partition| partition.is_stored_on(node_id)));
-        let start_count = (0..40).filter(|index| !is_stored[*index] && is_stored[(index + 1) % 40]).count();
-        let stored_count = is_stored.iter().filter(|is_stored| **is_stored).count();
-        assert_eq!((start_count, stored_count, count_peers(&first_placement, node_id)), (1, 4, 4));
-    }
-}
-
-#[test]
-fn disjoint_groups_become_a_chain_by_copying_a_quarter_of_the_replicas() {
-    let mut fixture = Fixture::with_zones(27);
-    let (chained, mut disjoint) = (fixture.state.placement.clone(), Placement::clone(&fixture.state.placement));
-    chain::remove_bridges(&mut disjoint);
-    disjoint
-        .partitions
-        .iter_mut()
-        .for_each(|partition| partition.replicas = disjoint.groups[partition.group_index].clone());
-    assert_eq!((disjoint.list_base_groups().len(), count_peers(&disjoint, NodeId(0))), (9, 2));
-    fixture.state.placement = Arc::new(disjoint);
+    fixture.config.max_moves_per_node = 8;
+    fixture.state.apply(&create_registration(30, 1, 30)).unwrap();
+    fixture.mark_down(NodeId(4));
     fixture.settle(false);
-    assert_eq!(fixture.list_moves().len(), chained.partitions.len() * REPLICA_COUNT / 4);
-    fixture.settle(true);
-    assert!(fixture.state.are_voters_anchored());
-    for (actual, expected) in fixture.state.placement.partitions.iter().zip(&chained.partitions) {
-        assert_eq!(BTreeSet::from_iter(&actual.replicas), BTreeSet::from_iter(&expected.replicas));
+    assert_eq!(Vec::from_iter(fixture.list_moves().into_iter().map(|(_, target)| target)), [NodeId(30); 8]);
+}
+
+/// Gives the nodes of `fixture` the placement of release 0.4.0: four adjacent partitions each, on a ring.
+fn place_on_ring(fixture: &mut Fixture) {
+    let node_count = fixture.state.members.len();
+    let create_group =
+        |first: usize| Vec::from_iter((first..first + 3).map(|index| NodeId((index % node_count) as u64)));
+    let groups = Vec::from_iter((0..node_count).map(create_group));
+    let group_indexes = (0..node_count).step_by(3).flat_map(|first| [first, first, first + 1, first + 2]);
+    let create_partition = |(range, group_index): (HashRange, usize)| Partition {
+        range,
+        replicas: groups[group_index].clone(),
+        incoming: Vec::new(),
+        group_index,
+    };
+    let partitions = HashRange::FULL.split(node_count / 3 * 4).zip(group_indexes).map(create_partition).collect();
+    fixture.state.placement = Arc::new(Placement { version: 2, partitions, groups });
+    move_voters(&mut fixture.state, &fixture.config);
+}
+
+#[test]
+fn a_ring_is_scattered_with_one_copy_per_node_at_a_time() {
+    for node_count in [30, 300] {
+        let mut fixture = Fixture::with_zones(node_count);
+        fixture.count_events = count_uneven_events;
+        place_on_ring(&mut fixture);
+        let (voters, mut copy_count) = (fixture.state.voters.clone(), 0);
+        fixture.settle(false);
+        while !fixture.list_moves().is_empty() {
+            let targets = Vec::from_iter(fixture.list_moves().into_iter().map(|(_, target)| target));
+            assert_eq!(BTreeSet::from_iter(&targets).len(), targets.len());
+            copy_count += targets.len();
+            fixture.report_all(true);
+            fixture.step();
+            move_voters(&mut fixture.state, &fixture.config);
+            assert!(fixture.state.are_voters_anchored() && fixture.state.voters == voters);
+            fixture.settle(false);
+        }
+        assert!(copy_count <= 8 * node_count / 3, "{node_count} nodes copy {copy_count} replicas");
+        assert_scattered(&fixture, 8);
+        assert!(compute_load_factors(&fixture).values().all(|factor| *factor < 1.05));
     }
 }
 
 #[test]
-fn splitting_the_partitions_of_a_chain_copies_nothing() {
+fn splitting_all_partitions_copies_nothing() {
     let mut fixture = Fixture::with_zones(12);
     fixture.config.max_partition_event_count = 300_000;
     fixture.settle(false);
     assert_eq!((fixture.state.placement.partitions.len(), fixture.list_moves().len()), (64, 0));
 }
 
-/// Returns the indexes of the base groups that have a voter.
-fn list_voter_groups(state: &CatalogState) -> Vec<usize> {
-    let groups = state.placement.list_base_groups();
-    (0..groups.len()).filter(|index| groups[*index].iter().any(|node_id| state.voters.contains(*node_id))).collect()
+#[test]
+fn a_small_dataset_splits_and_moves_nothing() {
+    let mut fixture = Fixture::with_zones(999);
+    fixture.count_events = |range| if range.first % 1009 % 40 == 0 { 2_000 } else { 0 };
+    fixture.report_all(true);
+    assert!(fixture.plan().is_none());
 }
 
 #[test]
-fn the_groups_of_the_voters_are_far_apart_on_the_ring() {
+fn the_voters_of_a_large_cluster_are_anchored_by_two_partitions_and_stay() {
     let mut fixture = Fixture::with_zones(60);
-    assert_eq!(list_voter_groups(&fixture.state), [0, 12]);
-
-    let groups = fixture.state.placement.list_base_groups();
-    let neighbours = BTreeSet::from_iter(groups[5].iter().chain(&groups[6][..2]).copied());
-    let voters = choose_voters(&fixture.state, &neighbours, &BTreeSet::new(), &fixture.config);
-    assert!(groups[5].iter().all(|node_id| voters.contains(node_id)) && fixture.state.find_anchors(&voters).is_some());
-    assert_eq!(voters.iter().filter(|node_id| groups[0].contains(node_id)).count(), 2);
-    assert_eq!(choose_voters(&fixture.state, &voters, &BTreeSet::new(), &fixture.config), voters);
+    for step in 1..12 {
+        let current = BTreeSet::from_iter((0..5).map(|index| NodeId(index * step)));
+        let voters = choose_voters(&fixture.state, &current, &BTreeSet::new(), &fixture.config);
+        assert!(voters.len() == 5 && fixture.state.find_anchors(&voters).is_some());
+        assert_eq!(choose_voters(&fixture.state, &voters, &BTreeSet::new(), &fixture.config), voters);
+    }
+    let voters = fixture.state.voters.clone();
+    (60..120).for_each(|number| fixture.state.apply(&create_registration(number as u64, number % 3, number)).unwrap());
+    fixture.settle(true);
     move_voters(&mut fixture.state, &fixture.config);
-    assert_eq!(list_voter_groups(&fixture.state), [0, 12]);
+    assert!(fixture.state.are_voters_anchored() && fixture.state.voters == voters);
+    assert!(compute_load_factors(&fixture).values().all(|factor| (0.8..1.15).contains(factor)));
 }
 
 #[test]
-fn a_fifth_of_the_groups_in_spread_order_has_no_neighbours() {
-    for group_count in 8..200 {
-        for indexes in Placement::list_spread_indexes(group_count).windows(group_count / 5) {
-            assert!(indexes.iter().all(|index| !indexes.contains(&((index + 1) % group_count))), "{indexes:?}");
+fn a_fifth_of_the_indexes_in_spread_order_has_no_neighbours() {
+    for count in 8..200 {
+        for indexes in Placement::list_spread_indexes(count).windows(count / 5) {
+            assert!(indexes.iter().all(|index| !indexes.contains(&((index + 1) % count))), "{indexes:?}");
         }
     }
 }
@@ -462,8 +535,13 @@ fn check_loads_after_losses(zone_sizes: &[usize], lost_zones: &[usize]) {
         }
         fixture.settle(true);
         let (factors, case) = (compute_load_factors(&fixture), (zone_sizes, &lost_zones[..loss_count]));
-        for (node_id, factor) in factors {
-            let max_factor = if fixture.state.voters.contains(node_id) { 1.2 } else { 1.4 };
+        // Each of three zones stores a copy of everything, so a small one must exceed the mean.
+        let count_nodes =
+            |zone: usize| factors.keys().filter(|node_id| zones[node_id.0 as usize] == zone).count() as f64;
+        for (node_id, &factor) in &factors {
+            let zone_count = zone_sizes.len() as f64;
+            let zone_factor = factors.len() as f64 / zone_count / count_nodes(zones[node_id.0 as usize]);
+            let max_factor = if zone_sizes.len() == 3 { f64::max(1.15, 1.06 * zone_factor) } else { 1.15 };
             assert!(factor > 0.0 && factor <= max_factor, "{case:?}: node {node_id} has {factor} times the mean");
         }
         let partition_count = fixture.state.placement.partitions.len();
@@ -483,7 +561,7 @@ fn check_loads_after_losses(zone_sizes: &[usize], lost_zones: &[usize]) {
 }
 
 #[test]
-fn no_node_keeps_over_one_and_a_half_times_the_mean_after_losses() {
+fn no_node_keeps_15_percent_more_than_the_mean_after_losses() {
     for zone_size in [10, 11, 16, 33] {
         check_loads_after_losses(&[zone_size; 3], &[0, 0, 1, 2, 0, 1]);
         check_loads_after_losses(&[zone_size; 3], &[2, 1, 1, 1]);
@@ -492,7 +570,7 @@ fn no_node_keeps_over_one_and_a_half_times_the_mean_after_losses() {
 }
 
 #[test]
-fn no_node_keeps_over_one_and_a_half_times_the_mean_in_uneven_zones() {
+fn no_node_keeps_15_percent_more_than_the_mean_in_uneven_zones() {
     for zone_sizes in
         [&[12, 10, 9][..], &[14, 10, 10], &[20, 20, 15], &[40, 30, 25], &[30], &[16, 15], &[9, 8, 8, 7], &[7; 5]]
     {

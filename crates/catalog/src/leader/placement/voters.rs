@@ -7,14 +7,13 @@ use std::collections::BTreeSet;
 
 use userseq_runtime::NodeId;
 
-use super::groups::count_conflicts;
 use super::plan_first_placement;
 
 use crate::{CatalogConfig, CatalogState, Lifecycle, Member, Placement, REPLICA_COUNT};
 
 const LARGE_VOTER_COUNT: usize = 5;
-/// The voters' two groups are at least this fraction of the ring apart, so that different nodes scan in their stead.
-const MIN_DISTANCE_DIVISOR: usize = 4;
+/// Bounds the search if many groups have equally many voters, as in a cluster that is forming.
+const MAX_COMPARED_GROUP_COUNT: usize = 16;
 
 /// Returns the nodes that should vote, preferring `current`. A dead voter stays only while no live node can replace it.
 /// None of `excluded_ids` gains a vote.
@@ -37,13 +36,7 @@ pub(in crate::leader) fn choose_voters(
             members.iter().copied().filter(|member| (member.is_up() || is_current(member)) && !chosen.contains(member));
         let get_cost = |member: &&Member| {
             let group_rank = groups.iter().position(|group| group.contains(&member.peer.id)).unwrap_or(usize::MAX);
-            (
-                !member.is_up(),
-                group_rank,
-                count_conflicts(member, chosen.iter().copied()),
-                !is_current(member),
-                member.join_order,
-            )
+            (!member.is_up(), group_rank, count_conflicts(member, &chosen), !is_current(member), member.join_order)
         };
         let Some(member) = candidates.min_by_key(get_cost) else { break };
         chosen.push(member);
@@ -57,7 +50,14 @@ pub(in crate::leader) fn choose_voters(
     chosen.iter().map(|member| member.peer.id).collect()
 }
 
-/// Returns the base group with the most current voters and, in a large cluster, a second one that brings two more nodes.
+/// Returns how many of `others` share the machine of `member`, and how many its zone.
+fn count_conflicts(member: &Member, others: &[&Member]) -> [usize; 2] {
+    let count =
+        |get_domain: fn(&Member) -> &String| others.iter().filter(|it| get_domain(it) == get_domain(member)).count();
+    [count(|member| &member.machine), count(|member| &member.zone)]
+}
+
+/// Returns the group with the most current voters and, in a large cluster, a second one that brings two more nodes.
 /// A group without partitions is unsuitable, because it may lose all of its nodes.
 fn choose_groups<'a>(
     state: &CatalogState,
@@ -65,23 +65,25 @@ fn choose_groups<'a>(
     current: &BTreeSet<NodeId>,
     is_large: bool,
 ) -> Vec<&'a Vec<NodeId>> {
-    let used_groups: BTreeSet<&Vec<NodeId>> =
-        placement.partitions.iter().map(|partition| &placement.groups[partition.group_index]).collect();
-    let mut groups = Vec::from_iter(placement.list_base_groups().into_iter().enumerate());
-    let group_count = groups.len();
-    groups.retain(|(_, group)| used_groups.contains(group));
-    groups.sort_by_cached_key(|(_, group)| {
-        let join_orders = group.iter().filter_map(|node_id| Some(state.members.get(node_id)?.join_order));
-        (Reverse(group.iter().filter(|node_id| current.contains(node_id)).count()), join_orders.min())
-    });
-    let Some(&(first_index, first)) = groups.first() else { return Vec::new() };
-    let has_enough_nodes = |(_, group): &(usize, &Vec<NodeId>)| {
-        first.len() + group.iter().filter(|node_id| !first.contains(node_id)).count() >= LARGE_VOTER_COUNT
+    let groups = placement.partitions.iter().map(|partition| &placement.groups[partition.group_index]);
+    let count_voters = |group: &[NodeId], excluded_ids: &[NodeId]| {
+        group.iter().filter(|node_id| current.contains(node_id) && !excluded_ids.contains(node_id)).count()
     };
-    let is_near = |(index, _): &(usize, &Vec<NodeId>)| {
-        let distance = index.abs_diff(first_index);
-        distance.min(group_count - distance) < group_count / MIN_DISTANCE_DIVISOR
+    let sum_join_orders = |group: &[NodeId]| -> u64 {
+        group.iter().filter_map(|node_id| Some(state.members.get(node_id)?.join_order)).sum()
     };
-    let second = groups.into_iter().filter(|_| is_large).filter(has_enough_nodes).min_by_key(is_near);
-    std::iter::once(first).chain(second.map(|(_, group)| group)).collect()
+    let add_second_group = |first: &'a Vec<NodeId>| {
+        let count_new_nodes = |group: &[NodeId]| group.iter().filter(|node_id| !first.contains(node_id)).count();
+        let candidates =
+            groups.clone().filter(|group| is_large && first.len() + count_new_nodes(group) >= LARGE_VOTER_COUNT);
+        let second = candidates.min_by_key(|group| {
+            (Reverse(count_voters(group, first)), Reverse(count_new_nodes(group)), sum_join_orders(group))
+        });
+        let voter_count = count_voters(first, &[]) + second.map_or(0, |second| count_voters(second, first));
+        ((Reverse(voter_count), sum_join_orders(first)), Vec::from_iter(std::iter::once(first).chain(second)))
+    };
+    let max_count = groups.clone().map(|group| count_voters(group, &[])).max();
+    let first_groups = groups.clone().filter(|group| Some(count_voters(group, &[])) == max_count);
+    let choices = first_groups.take(MAX_COMPARED_GROUP_COUNT).map(add_second_group);
+    choices.min_by_key(|(cost, _)| *cost).map_or(Vec::new(), |(_, groups)| groups)
 }

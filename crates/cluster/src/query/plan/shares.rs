@@ -2,30 +2,29 @@
 //!
 //! Invariant: the shares tile the requested ranges, and each lies in partitions that its node replicates. They depend
 //! only on the inputs and change little when those do, so a node keeps little more than its share in memory.
+//!
+//! Each store that a scan touches has a fixed cost. So every partition ranks its replicas by a pseudo-random
+//! [preference cost](get_preference_cost), which gives most partitions to one replica as a whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use userseq_catalog::Placement;
+use userseq_catalog::{Partition, Placement};
 use userseq_model::HashRange;
 use userseq_runtime::NodeId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A partition this many times narrower than the average was split repeatedly, which only a heavy user causes.
 const HEAVY_USER_NARROWING: u128 = 3;
-/// A node scans at the edge of its partitions only if that spares a peer this much more than the mean scan time. So the
-/// work of a dead node spreads over about forty others, and the rest of the ring keeps its cached shares.
-const EDGE_PENALTY: f64 = 0.003;
+/// The weight of the preference costs in the first and the last sweep, as a fraction of the mean scan time. A high weight
+/// empties the dispreferred parts quickly, and a low one lets the scan times differ little.
+const PREFERENCE_WEIGHTS: (f64, f64) = (0.5, 0.01);
 /// Each step moves this many times the work that would level its segment (successive over-relaxation). Plain steps need
 /// ten times as many sweeps.
 const RELAXATION_FACTOR: f64 = 1.8;
-/// These suffice for the distance that [`EDGE_PENALTY`] allows.
-const MAX_SWEEP_COUNT: usize = 200;
-/// Levelling ends once a sweep changes no share by more than this fraction.
-const CONVERGENCE_TOLERANCE: f64 = 0.0005;
+const SWEEP_COUNT: i32 = 60;
 /// The shares of a segment are multiples of one in this many of its hashes.
 const SEGMENT_STEP_COUNT: u128 = 96;
-/// How many adjacent partitions are examined to order the replicas of a segment.
-const MAX_REACH: usize = 16;
 
 /// How willing a caller is to use a replica. It uses only the best rank that a range has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,15 +60,14 @@ impl Share {
 /// Adjacent partitions that have the same replicas.
 struct Segment {
     range: HashRange,
-    /// Those of the best rank. On a ring, the one whose partitions end first comes first.
+    /// Those of the best rank.
     replicas: Vec<Replica>,
     has_heavy_user: bool,
 }
 
 struct Replica {
     node_id: NodeId,
-    /// Whether the node lacks the partition before the segment or the one after it.
-    is_edge: bool,
+    preference_cost: f64,
     /// The fraction of the segment that the node scans.
     fraction: f64,
 }
@@ -166,37 +164,45 @@ fn list_segments(
     let is_heavy = |range: HashRange| range.width() < max_heavy_width;
     let mut segments = Vec::new();
     for &range in ranges {
-        let mut start_index = partitions.partition_point(|partition| partition.range.last < range.first);
         let chunks = placement.find_partitions(range).chunk_by(|left, right| {
             is_heavy(left.range) == is_heavy(right.range)
                 && left.replicas.len() == right.replicas.len()
                 && left.replicas.iter().all(|node_id| right.replicas.contains(node_id))
         });
         for chunk in chunks {
-            let (first, last_index) = (&chunk[0], start_index + chunk.len() - 1);
-            let range =
-                HashRange::new(first.range.first.max(range.first), partitions[last_index].range.last.min(range.last));
+            let (first, last) = (&chunk[0], &chunk[chunk.len() - 1]);
+            let range = HashRange::new(first.range.first.max(range.first), last.range.last.min(range.last));
             let ranks: Vec<Rank> = first.replicas.iter().map(|node_id| get_rank(*node_id)).collect();
             let best_rank = ranks.iter().min().filter(|rank| **rank != Rank::Excluded).ok_or(range)?;
             let best_replicas = first.replicas.iter().zip(&ranks).filter(|(_, rank)| *rank == best_rank);
             let mut node_ids: Vec<NodeId> = best_replicas.map(|(node_id, _)| *node_id).collect();
-            let is_stored = |index: usize, node_id| partitions[index % partitions.len()].replicas.contains(&node_id);
-            let get_reach = |node_id| (1..MAX_REACH).take_while(|step| is_stored(last_index + step, node_id)).count();
-            node_ids.sort_by_cached_key(|&node_id| (get_reach(node_id), node_id));
-            let create_replica = |node_id| {
-                let is_edge =
-                    !is_stored(last_index + 1, node_id) || !is_stored(start_index + partitions.len() - 1, node_id);
-                Replica { node_id, is_edge, fraction: 0.0 }
-            };
+            node_ids.sort_unstable();
+            let create_replica =
+                |node_id| Replica { node_id, preference_cost: get_preference_cost(first, node_id), fraction: 0.0 };
             let replicas = node_ids.into_iter().map(create_replica).collect();
             segments.push(Segment { range, replicas, has_heavy_user: is_heavy(first.range) });
-            start_index = last_index + 1;
         }
     }
     Ok(segments)
 }
 
-/// Sets the fractions, by levelling the scan times of each segment's replicas in turn until nothing changes.
+/// Returns a number from 0 to 1. The lower it is, the likelier `node_id` scans `partition`.
+fn get_preference_cost(partition: &Partition, node_id: NodeId) -> f64 {
+    xxh3_64_with_seed(&node_id.0.to_le_bytes(), partition.range.first) as f64 / u64::MAX as f64
+}
+
+/// Returns the partitions of `node_id` that prefer it to another of their replicas. If every node caches those, each
+/// partition is cached twice, so any scan can be taken over.
+pub fn list_preferred_ranges(placement: &Placement, node_id: NodeId) -> Vec<HashRange> {
+    let is_preferred = |partition: &&Partition| {
+        let is_costlier =
+            |other: &NodeId| get_preference_cost(partition, *other) > get_preference_cost(partition, node_id);
+        partition.replicas.contains(&node_id) && partition.replicas.iter().any(is_costlier)
+    };
+    placement.partitions.iter().filter(is_preferred).map(|partition| partition.range).collect()
+}
+
+/// Sets the fractions, by levelling the scan times of each segment's replicas in turn.
 fn level_segments(segments: &mut [Segment], get_speed: impl Fn(NodeId) -> f64) {
     let node_ids: BTreeSet<NodeId> =
         segments.iter().flat_map(|segment| &segment.replicas).map(|replica| replica.node_id).collect();
@@ -220,14 +226,16 @@ fn level_segments(segments: &mut [Segment], get_speed: impl Fn(NodeId) -> f64) {
         }
     }
     let mut levels = Vec::new();
-    for _ in 0..MAX_SWEEP_COUNT {
-        let mut max_change = 0.0_f64;
+    for sweep_index in 0..SWEEP_COUNT {
+        let (first_weight, last_weight) = PREFERENCE_WEIGHTS;
+        let weight =
+            first_weight * (last_weight / first_weight).powf(f64::from(sweep_index) / f64::from(SWEEP_COUNT - 1));
         for (segment, indexes) in segments.iter_mut().zip(&node_indexes) {
             let work = segment.range.width() as f64 * work_per_hash;
             levels.clear();
             for (replica, &index) in segment.replicas.iter().zip(indexes) {
                 let other_time = scan_times[index] - replica.fraction * work / speeds[index];
-                levels.push((other_time + EDGE_PENALTY * f64::from(replica.is_edge), speeds[index]));
+                levels.push((other_time + weight * replica.preference_cost, speeds[index]));
             }
             let final_level = find_final_level(&levels, work);
             let get_step = |replica: &Replica, (level, speed): &(f64, f64)| {
@@ -245,13 +253,9 @@ fn level_segments(segments: &mut [Segment], get_speed: impl Fn(NodeId) -> f64) {
             for ((replica, &index), level @ (_, speed)) in segment.replicas.iter_mut().zip(indexes).zip(&levels) {
                 let fraction = (replica.fraction + factor * get_step(replica, level)).max(0.0);
                 scan_times[index] += (fraction - replica.fraction) * work / speed;
-                max_change = max_change.max((fraction - replica.fraction).abs());
                 replica.fraction = fraction;
             }
             normalize_fractions(&mut segment.replicas);
-        }
-        if max_change < CONVERGENCE_TOLERANCE {
-            break;
         }
     }
 }

@@ -24,9 +24,17 @@ pub fn cut_subtrees(shares: &[Share]) -> Option<Vec<Vec<Share>>> {
         return None;
     }
     let mut nodes = Vec::from_iter(shares_by_node.into_values());
-    nodes.sort_by_cached_key(|shares| shares.iter().filter_map(|share| share.ranges.first()).min().copied());
+    nodes.sort_by_cached_key(|shares| compute_mean_hash(shares));
     let subtrees = nodes.chunks(nodes.len().div_ceil(count_subtrees(nodes.len().max(FAN_OUT + 1))));
     Some(subtrees.map(|nodes| nodes.iter().flatten().copied().cloned().collect()).collect())
+}
+
+fn compute_mean_hash(shares: &[&Share]) -> u64 {
+    let ranges = shares.iter().flat_map(|share| &share.ranges);
+    let (moment, width) = ranges.fold((0.0, 0.0), |(moment, width), range| {
+        (moment + range.first.midpoint(range.last) as f64 * range.width() as f64, width + range.width() as f64)
+    });
+    (moment / width) as u64
 }
 
 /// Returns the fan-out that gives the shallowest tree the same width at every level, which spreads the merging.

@@ -23,11 +23,24 @@ fn create_groups(group_count: u64) -> Placement {
     create_placement(3 * group_count, (0..group_count).map(|index| 3 * index).collect())
 }
 
-fn create_ring(node_count: u64) -> Placement {
-    create_placement(
-        node_count,
-        (0..node_count).step_by(3).flat_map(|first| [first, first, first + 1, first + 2]).collect(),
-    )
+/// Returns eight partitions for each node, which it shares with 16 nearby ones. A node's zone is its number modulo 3.
+fn create_scattered(node_count: u64) -> Placement {
+    let mut placement = create_placement(node_count, vec![0; node_count as usize / 3 * 8]);
+    for (partition, index) in placement.partitions.iter_mut().zip(0_u64..) {
+        let get_node = |zone: u64| NodeId((3 * (index / 8 + zone * (index % 8)) + zone) % node_count);
+        partition.replicas = (0..3).map(get_node).collect();
+    }
+    placement
+}
+
+/// Returns the hashes that the nodes scan in `after` and not in `before`, in mean shares.
+fn measure_movement(before: &[Share], after: &[Share]) -> f64 {
+    let list_new_ranges = |share: &Share| {
+        let old_share = before.iter().find(|old_share| old_share.node_id == share.node_id).unwrap();
+        subtract_ranges(&share.ranges, &old_share.ranges)
+    };
+    let width: u128 = after.iter().flat_map(list_new_ranges).map(|range| range.width()).sum();
+    width as f64 / HashRange::FULL.width() as f64 * before.len() as f64
 }
 
 /// Divides all users among the nodes. Node `i` has speed `get_speed(i)`, and is down if that is 0.
@@ -71,26 +84,40 @@ fn equal_replicas_scan_a_third_each() {
 }
 
 #[test]
-fn a_ring_gives_each_node_one_range_in_proportion_to_its_speed() {
-    let get_speed = |number: u64| 1.0 + (xxh3_64(&number.to_le_bytes()) % 1000) as f64 / 1000.0;
-    let shares = divide_by_speed(&create_ring(300), get_speed);
-    assert!(measure_imbalance(&shares, get_speed) < 1.07, "{}", measure_imbalance(&shares, get_speed));
-    assert!(shares.iter().map(|share| share.ranges.len()).sum::<usize>() <= 301);
+fn each_node_scans_few_of_its_partitions_in_proportion_to_its_speed() {
+    for spread in [0.0, 1.0, 2.0] {
+        let get_speed = |number: u64| 1.0 + spread * (xxh3_64(&number.to_le_bytes()) % 1000) as f64 / 1000.0;
+        let placement = create_scattered(300);
+        let shares = divide_by_speed(&placement, get_speed);
+        let ranges = shares.iter().flat_map(|share| &share.ranges);
+        let store_count: usize = ranges.map(|range| placement.find_partitions(*range).len()).sum();
+        assert!(measure_imbalance(&shares, get_speed) < 1.05, "{}", measure_imbalance(&shares, get_speed));
+        assert!(store_count <= 1300, "{store_count}");
+    }
 }
 
 #[test]
-fn a_ring_spreads_the_work_of_a_dead_node_but_distant_shares_stay() {
+fn the_work_of_a_dead_node_spreads_widely_and_moves_few_cached_shares() {
     let get_speed = |number: u64| f64::from(number != 150);
     assert!(measure_imbalance(&divide_by_speed(&create_groups(100), get_speed), get_speed) > 1.45);
-    let [before, after] = [divide_by_speed(&create_ring(300), |_| 1.0), divide_by_speed(&create_ring(300), get_speed)];
-    assert!(measure_imbalance(&after, get_speed) < 1.07, "{}", measure_imbalance(&after, get_speed));
-    assert_eq!(before[..120], after[..120]);
+    let placement = create_scattered(300);
+    let [before, after] = [divide_by_speed(&placement, |_| 1.0), divide_by_speed(&placement, get_speed)];
+    assert!(measure_imbalance(&after, get_speed) < 1.04, "{}", measure_imbalance(&after, get_speed));
+    assert!(measure_movement(&before, &after) < 12.0, "{}", measure_movement(&before, &after));
+}
+
+#[test]
+fn every_partition_prefers_two_of_its_replicas() {
+    let placement = create_scattered(30);
+    let mut ranges = Vec::from_iter((0..30).flat_map(|number| list_preferred_ranges(&placement, NodeId(number))));
+    ranges.sort_unstable();
+    assert_eq!(ranges, Vec::from_iter(placement.partitions.iter().flat_map(|partition| [partition.range; 2])));
 }
 
 #[test]
 fn the_other_zones_share_the_work_of_a_dead_one_equally() {
     let get_speed = |number: u64| f64::from(!number.is_multiple_of(3));
-    let shares = divide_by_speed(&create_ring(300), get_speed);
+    let shares = divide_by_speed(&create_scattered(300), get_speed);
     assert!(shares.len() == 200 && measure_imbalance(&shares, get_speed) < 1.04);
 }
 
@@ -121,7 +148,7 @@ fn a_single_hash_beside_a_wide_range_is_assigned() {
 #[test]
 fn every_node_of_a_large_cluster_scans_once() {
     for (node_count, expected_depth) in [(15, 1), (24, 2), (210, 2), (3000, 3)] {
-        let placement = create_ring(node_count);
+        let placement = create_scattered(node_count);
         let (shares, depth) = expand_tree(divide_by_speed(&placement, |_| 1.0));
         assert_valid(&placement, &shares);
         assert_eq!((shares.len() as u64, depth), (node_count, expected_depth));
@@ -130,14 +157,14 @@ fn every_node_of_a_large_cluster_scans_once() {
 
 #[test]
 fn a_subtree_has_twelve_delegates() {
-    let shares = divide_by_speed(&create_ring(60), |_| 1.0);
+    let shares = divide_by_speed(&create_scattered(60), |_| 1.0);
     let delegates = BTreeSet::from_iter((0..100).map(|rotation| list_delegates(&shares, 0, rotation)[0].node_id));
     assert_eq!(delegates.len(), 12);
 }
 
 #[test]
 fn whole_partitions_are_scanned_in_the_zone_that_the_rotation_selects() {
-    let placement = create_ring(3000);
+    let placement = create_scattered(3000);
     for rotation in 0..6 {
         let shares = assign_whole_partitions(&placement, rotation, |_| Rank::Healthy, |node_id| node_id.0 % 3).unwrap();
         assert_valid(&placement, &shares);
