@@ -14,6 +14,7 @@ from pathlib import Path
 Counters = dict[str, float]
 
 USAGE_PATH = "/usage"
+PEAK_MEMORY_NAME = "peak resident megabytes"
 TICKS_PER_SECOND = 100
 REQUEST_TIMEOUT_SECONDS = 10
 CONCURRENT_REQUEST_COUNT = 64
@@ -33,10 +34,12 @@ def read_counters(node_pid: int | None) -> Counters:
     with contextlib.suppress(OSError):
         fields = Path(f"/proc/{node_pid}/stat").read_text().rpartition(")")[2].split()
         counters["node_cpu_seconds"] = (float(fields[11]) + float(fields[12])) / TICKS_PER_SECOND
+        status = dict(line.split(":", 1) for line in Path(f"/proc/{node_pid}/status").read_text().splitlines())
+        counters[PEAK_MEMORY_NAME] = float(status.get("VmHWM", "0").split()[0]) * 1024 / 1e6
     return counters
 
 
-def serve_usage(port: int, result_directory: Path, find_node_pid: Callable[[], int | None]) -> None:
+def serve_usage(address: tuple[str, int], result_directory: Path, find_node_pid: Callable[[], int | None]) -> None:
     """Serve the counters at `USAGE_PATH`, and the files of `result_directory` by name, until the process ends."""
 
     class Handler(http.server.SimpleHTTPRequestHandler):
@@ -48,7 +51,7 @@ def serve_usage(port: int, result_directory: Path, find_node_pid: Callable[[], i
             self.wfile.write(json.dumps(read_counters(find_node_pid())).encode())
 
     handler = functools.partial(Handler, directory=str(result_directory))
-    http.server.ThreadingHTTPServer(("", port), handler).serve_forever()
+    http.server.ThreadingHTTPServer(address, handler).serve_forever()
 
 
 def download_file(address: str, path: str) -> bytes:
@@ -71,11 +74,12 @@ def collect_counters(hosts: Sequence[str], read_host: Callable[[str], Counters])
 
 
 def compute_rates(before: Counters, after: Counters) -> Counters:
-    """Return the idle share and the rate per second of each other counter. A counter that was reset is left out."""
+    """Return the idle share, the peak memory and the rate of each other counter, unless that was reset."""
+    peaks = {PEAK_MEMORY_NAME: after.pop(PEAK_MEMORY_NAME)} if PEAK_MEMORY_NAME in after else {}
     changes = {name: after[name] - before[name] for name in before.keys() & after.keys() if after[name] >= before[name]}
     seconds, idle_ticks, all_ticks = changes.pop("seconds"), changes.pop("idle_ticks"), changes.pop("all_ticks")
     rates = {f"{name}/s": change / seconds for name, change in sorted(changes.items())}
-    return {"idle share": idle_ticks / all_ticks} | rates
+    return {"idle share": idle_ticks / all_ticks} | peaks | rates
 
 
 @contextlib.contextmanager

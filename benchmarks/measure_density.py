@@ -25,14 +25,12 @@ from local_cluster import (
     run_cluster,
     sample_in_background,
 )
-from reports import run_bench
+from reports import is_rate_held, run_bench
 
 NODE_COUNT = 3
 EVENTS_PER_CORE = 125e6
 # Production takes 1.5 million live events a second on a history of 1.2 trillion.
 HISTORY_TO_LIVE_RATE_RATIO = 800_000
-P99_LIMIT_SECONDS = 5
-MAX_LIMIT_SECONDS = 10
 FAULT_RATE_SHARE = 0.6
 KILL_DELAY_SECONDS = 3
 CALIBRATION_QUERY_COUNT = 300
@@ -43,11 +41,6 @@ HUGE_QUERY = {
     "limit": 100,
     "timeout": "1h",
 }
-
-
-def is_rate_held(run: Record) -> bool:
-    latency = run["queries"][-1]["latency_seconds"]
-    return latency["max"] is not None and latency["max"] <= MAX_LIMIT_SECONDS and latency["p99"] <= P99_LIMIT_SECONDS
 
 
 @dataclass

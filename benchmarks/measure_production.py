@@ -1,7 +1,7 @@
 """Run the production test on a list of machines: one node on each, at 125 million events per core.
 
 Each step is one command. Run those marked (all) on every listed machine at once, with any tool for that, and the others
-on a driver machine that is not in the list. `docs/benchmarks.md` has the order.
+on a driver machine that is not in the list. `measure_day.py` runs them in their order.
 """
 
 import argparse
@@ -9,138 +9,68 @@ import contextlib
 import io
 import json
 import math
-import os
 import shutil
-import signal
-import ssl
-import subprocess
-import sys
+import statistics
 import time
-import urllib.request
 import zipfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from functools import cached_property
+from datetime import UTC, datetime
 from pathlib import Path
 
 from local_cluster import DATASET, Record, create_parser, sample_in_background
 from machine_usage import USAGE_PATH, Counters, download_file, measure_usage, print_spread, serve_usage
 from measure_density import EVENTS_PER_CORE, HISTORY_TO_LIVE_RATE_RATIO
-from reports import print_feed, print_run
+from production_faults import Faults
+from production_machine import Machine
+from production_phases import PHASES
+from reports import is_rate_held, print_feed, print_run
 
 LOAD_NAME = "history"
 EVIDENCE_ARCHIVE_NAME = "evidence.zip"
 PARTIAL_CHECK_NAME = "partial-check"
-RESTART_DELAY_SECONDS = 1
-# Every 100th machine dies and every 20th is slowed, each counted from its own first index.
-DEAD_HOST_INDEXES = slice(7, None, 100)
-SLOW_HOST_INDEXES = slice(11, None, 20)
-# Two busy loops at the priority of the scan threads leave those a third of each core.
-SCAN_NICENESS = 5
-BUSY_LOOPS_PER_CORE = 2
 # Counters of `/metrics` by the name to print: the prefix of their lines, and a text that those contain.
 NODE_COUNTERS = {
     "sent_messages": ("userseq_rpc_sent_messages", ""),
     "sent_bytes": ("userseq_rpc_sent_bytes", ""),
     "refusals": ("userseq_http_requests_total", 'status="429"'),
 }
-# A node that is declared down makes its partitions under-replicated. No fault kills the host that is asked.
+# A node that is declared down makes its partitions under-replicated.
 HEALTH_GAUGES = {"userseq_watermark_lag_seconds", "userseq_under_replicated_partitions"}
-HEALTH_HOST_INDEX = 1
 HEALTH_INTERVAL_SECONDS = 1
+REPAIR_TIMEOUT_SECONDS = 1800
+SECONDS_PER_DAY = 86_400
+# Several drivers send the first day of the feed in this time.
+FILL_SECONDS = 900
 
 
-@dataclass
-class ProductionTest:
-    arguments: argparse.Namespace
+def format_start_option(unix_time: str) -> str:
+    return f"--start-at={datetime.fromtimestamp(float(unix_time), UTC).isoformat()}"
 
-    @cached_property
-    def zones(self) -> dict[str, str]:
-        return dict(line.split() for line in self.arguments.hosts.read_text().splitlines())
 
-    @cached_property
-    def hosts(self) -> list[str]:
-        return list(self.zones)
-
-    @cached_property
-    def token(self) -> str:
-        options = [f"--secret-file={self.arguments.secret_file}", "--name=benchmark", "--role=admin"]
-        return subprocess.check_output([self.arguments.binary, "token", "create", *options], text=True).strip()
-
-    @cached_property
-    def tls_context(self) -> ssl.SSLContext:
-        command = [self.arguments.binary, "secret", "certificate", self.arguments.secret_file]
-        return ssl.create_default_context(cadata=subprocess.check_output(command, text=True))
-
-    def get_path(self, name: str) -> Path:
-        directory: Path = self.arguments.directory
-        return directory / name
-
+class ProductionTest(Machine):
     def get_usage_address(self, host: str) -> str:
         return f"{host}:{self.arguments.port + 1}"
 
     def get_shard_option(self) -> str:
         return f"--shard={self.hosts.index(self.arguments.host)}/{len(self.hosts)}"
 
+    def get_event_count(self) -> int:
+        return int(self.arguments.events_per_host * len(self.hosts))
+
+    def get_live_rate(self) -> int:
+        return math.ceil(self.get_event_count() / HISTORY_TO_LIVE_RATE_RATIO)
+
     def list_data_options(self) -> list[str]:
-        event_count = int(self.arguments.events_per_host * len(self.hosts))
-        return [f"--events={event_count}", f"--live-rate={math.ceil(event_count / HISTORY_TO_LIVE_RATE_RATIO)}"]
-
-    def run_command(self, *arguments: object, hosts: list[str] | None = None) -> Record:
-        """Run `userseq` against `hosts`, by default all, and return its JSON output, if any."""
-        urls = ",".join(f"https://{host}:{self.arguments.port}" for host in hosts or self.hosts)
-        environment = os.environ | {"USERSEQ_URL": urls, "USERSEQ_TOKEN": self.token}
-        output = subprocess.check_output(
-            [self.arguments.binary, *map(str, arguments), "--format=json"], env=environment
-        )
-        record: Record = json.loads(output or "{}")
-        return record
-
-    def spawn_process(self, name: str, *command: object) -> None:
-        """Start `command` in the background, in a process group that `stop_process` ends."""
-        with self.get_path(f"{name}.log").open("ab") as log:
-            process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, process_group=0)
-        self.get_path(f"{name}.pid").write_text(str(process.pid))
-
-    def signal_process(self, name: str, signal_number: int) -> None:
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            os.killpg(int(self.get_path(f"{name}.pid").read_text()), signal_number)
-
-    def stop_process(self, name: str) -> None:
-        self.signal_process(name, signal.SIGKILL)
-        self.get_path(f"{name}.pid").unlink(missing_ok=True)
-
-    def find_node_pid(self) -> int | None:
-        with contextlib.suppress(OSError, StopIteration):
-            launcher_pid = self.get_path("node.pid").read_text()
-            child_lists = Path(f"/proc/{launcher_pid}/task").glob("*/children")
-            return next(int(pid) for path in child_lists for pid in path.read_text().split())
-        return None
-
-    def start_node(self) -> None:
-        arguments = self.arguments
-        options = [f"--hosts={arguments.hosts}", f"--host={arguments.host}", f"--port={arguments.port}"]
-        options += [f"--data-dir={self.get_path('data')}", "--", f"--secret-file={arguments.secret_file}"]
-        self.spawn_process("node", arguments.binary, "cluster", "launch", *options)
-
-    def start_machine(self) -> None:
-        """(all, and the driver) Start or restart the node, and the server of usage counters and result files."""
-        self.get_path("results").mkdir(parents=True, exist_ok=True)
-        self.stop_machine()
-        time.sleep(RESTART_DELAY_SECONDS)
-        self.spawn_process("usage", sys.executable, *sys.argv[: sys.argv.index("start")], "serve")
-        if self.arguments.host in self.zones:
-            self.start_node()
-
-    def stop_machine(self) -> None:
-        """(all, and the driver) Stop what `start` started."""
-        self.stop_process("node")
-        self.stop_process("usage")
+        return [
+            f"--events={self.get_event_count()}",
+            f"--live-rate={self.get_live_rate()}",
+            *self.arguments.data_option,
+        ]
 
     def serve_machine(self) -> None:
         """The server that `start` runs."""
-        serve_usage(self.arguments.port + 1, self.get_path("results"), self.find_node_pid)
+        serve_usage((self.arguments.host, self.arguments.port + 1), self.get_path("results"), self.find_node_pid)
 
     def found_cluster(self) -> None:
         """Found the cluster and begin the load."""
@@ -148,7 +78,7 @@ class ProductionTest:
         self.run_command(
             "cluster", "check", f"--hosts={self.arguments.hosts}", f"--port={self.arguments.port}", "--wait=5m"
         )
-        self.run_command("generate", self.get_path("sample"), "--events=100000")
+        self.run_command("generate", self.get_path("sample"), "--events=100000", *self.arguments.data_option)
         self.run_command("load-begin", DATASET, f"--idempotency-key={LOAD_NAME}", self.get_path("sample"))
 
     def stage_history(self) -> None:
@@ -163,13 +93,6 @@ class ProductionTest:
         """Commit the load."""
         print(self.run_command("load-commit", DATASET, f"--load={LOAD_NAME}", f"--parts={len(self.hosts)}"))
 
-    def read_metrics(self, host: str) -> list[str]:
-        request = urllib.request.Request(f"https://{host}:{self.arguments.port}/metrics")
-        request.add_header("Authorization", f"Bearer {self.token}")
-        handlers = [urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls_context)]
-        with urllib.request.build_opener(*handlers).open(request, timeout=5) as response:
-            return list(response.read().decode().splitlines())
-
     def read_host_counters(self, host: str) -> Counters:
         counters: Counters = json.loads(download_file(self.get_usage_address(host), USAGE_PATH))
         with contextlib.suppress(OSError):
@@ -181,59 +104,83 @@ class ProductionTest:
         return counters
 
     def read_health(self) -> Counters:
-        """Return the health gauges, or none if their host does not answer."""
-        try:
-            lines = [line.split() for line in self.read_metrics(self.hosts[HEALTH_HOST_INDEX])]
-        except OSError:
-            return {}
-        return {line[0].removeprefix("userseq_"): float(line[1]) for line in lines if line[0] in HEALTH_GAUGES}
+        """Return the health gauges of the first host that answers."""
+        for host in self.hosts:
+            with contextlib.suppress(OSError):
+                lines = [line.split() for line in self.read_metrics(host)]
+                return {line[0].removeprefix("userseq_"): float(line[1]) for line in lines if line[0] in HEALTH_GAUGES}
+        return {}
 
-    def run_bench(self) -> None:
-        """Run `userseq bench` with the remaining arguments, and report the usage of the machines meanwhile."""
-        options = self.arguments.options
-        prefix = self.get_path("results") / f"{time.time():.0f}-{self.arguments.host}"
+    def measure_run(self, title: str, options: list[str]) -> None:
+        """Run `userseq bench` with `options`, and report the usage of the machines meanwhile."""
+        prefix = self.get_path("results") / f"{time.time():.0f}-{self.arguments.host.replace('.', '-')}"
         files = [f"--evidence={prefix}.evidence", f"--timeline={prefix}.csv"]
-        data_options = [f"--dataset={DATASET}", "--already-loaded", *self.list_data_options()]
+        command = ["bench", *options, *files, f"--dataset={DATASET}", "--already-loaded", *self.list_data_options()]
+        if self.arguments.drivers and self.arguments.host != self.arguments.drivers[0]:
+            self.run_command(*command)
+            return
         _ = self.token, self.tls_context
         with (
             measure_usage(self.hosts, self.read_host_counters) as rates,
             sample_in_background(self.read_health, HEALTH_INTERVAL_SECONDS) as samples,
         ):
-            run = self.run_command("bench", *options, *files, *data_options)["run"]
+            run = self.run_command(*command)["run"]
         names = dict.fromkeys(name for sample in samples for name in sample)
         peaks = {name: max(sample[name] for sample in samples if name in sample) for name in names}
-        record = {"options": options, "run": run, "machines": rates, "peaks": peaks}
+        record = {"title": title, "options": options, "run": run, "machines": rates, "peaks": peaks}
         Path(f"{prefix}.json").write_text(json.dumps(record))
-        print_run(" ".join(options), run, has_shapes=True)
+        verdict = f" ({'held' if is_rate_held(run) else 'NOT HELD'})" if run["queries"] else ""
+        print_run(title + verdict, run, has_shapes=True)
         print_spread(rates)
         print("  highest " + ", ".join(f"{name} {value:.1f}" for name, value in peaks.items()))
 
-    def is_leader(self) -> bool:
-        host = self.arguments.host
-        nodes = self.run_command("status", hosts=[host])["nodes"]
-        return any(node["leader"] and node["url"].endswith(f"/{host}:{self.arguments.port}") for node in nodes)
+    def run_bench(self) -> None:
+        """Run `userseq bench` with the remaining arguments."""
+        self.measure_run(" ".join(self.arguments.options), self.arguments.options)
 
-    def inject_fault(self) -> None:
-        """(all) `fault KIND SECONDS`, where KIND is degrade, pause, zone or leader. Run it beside `bench`."""
-        kind, seconds, host = self.arguments.options[0], float(self.arguments.options[1]), self.arguments.host
-        is_killed = {
-            "degrade": lambda: host in self.hosts[DEAD_HOST_INDEXES],
-            "pause": lambda: False,
-            "zone": lambda: self.zones[host] == self.zones[self.hosts[-1]],
-            "leader": self.is_leader,
-        }[kind]()
-        if is_killed:
-            self.stop_process("node")
-            time.sleep(seconds)
-            self.start_node()
-        elif kind == "pause" and host in self.hosts[DEAD_HOST_INDEXES]:
-            self.signal_process("node", signal.SIGSTOP)
-            time.sleep(seconds)
-            self.signal_process("node", signal.SIGCONT)
-        elif kind == "degrade" and host in self.hosts[SLOW_HOST_INDEXES]:
-            command = ["nice", "-n", str(SCAN_NICENESS), "timeout", str(seconds), "sh", "-c", "while :; do :; done"]
-            for process in [subprocess.Popen(command) for _ in range(BUSY_LOOPS_PER_CORE * (os.cpu_count() or 1))]:
-                process.wait()
+    def list_feed_options(self, feed_rate: float, seconds: float, start_time: str) -> list[str]:
+        drivers = self.arguments.drivers
+        options = [f"--feed-rate={feed_rate:.0f}", f"--duration={seconds:.0f}s", format_start_option(start_time)]
+        return [*options, f"--feed-shard={drivers.index(self.arguments.host)}/{len(drivers)}", "--compress-feed"]
+
+    def fill_delta(self) -> None:
+        """(the drivers) `fill UNIX_TIME`: send the first day of the live feed, from that time."""
+        options = ["evening"]
+        if len(self.arguments.drivers) > 1:
+            feed_rate = self.get_live_rate() * SECONDS_PER_DAY / FILL_SECONDS
+            options = ["mix", "--rate=0", *self.list_feed_options(feed_rate, FILL_SECONDS, self.arguments.options[0])]
+        self.measure_run("a day of the feed", options)
+
+    def run_phase(self) -> None:
+        """(all, and the drivers) `phase NAME UNIX_TIME`: send a phase's traffic and inject its faults, from that time."""
+        name, start_time = self.arguments.options
+        phase = PHASES[name]
+        query_rate = phase.query_rate * self.arguments.rate_factor
+        title, rate_option = f"{name} at {query_rate:g}/s", f"--rate={query_rate}"
+        if phase.seconds is None:
+            if self.arguments.host == self.arguments.drivers[0]:
+                self.measure_run(title, ["nightly", "--expire", rate_option])
+            return
+        seconds = phase.seconds * self.arguments.duration_factor
+        if self.arguments.host in self.zones:
+            for fault in phase.faults:
+                getattr(Faults(self, float(start_time), seconds), f"inject_{fault}")()
+        else:
+            feed_options = self.list_feed_options(self.get_live_rate() * phase.feed_factor, seconds, start_time)
+            self.measure_run(title, ["mix", rate_option, *feed_options])
+
+    def wait_for_replicas(self) -> None:
+        """Wait until every partition has its replicas, and print how even the nodes' shares are."""
+        start_time = time.monotonic()
+        while (status := self.run_command("status", "--retry-timeout=1m"))["under_replicated_partitions"] > 0:
+            if time.monotonic() - start_time > REPAIR_TIMEOUT_SECONDS:
+                raise TimeoutError(f"partitions still lack replicas after {REPAIR_TIMEOUT_SECONDS} s")
+            time.sleep(HEALTH_INTERVAL_SECONDS)
+        event_counts = [node["event_count"] for node in status["nodes"] if node["state"] == "up"]
+        print(
+            f"all replicas after {time.monotonic() - start_time:.0f} s; the fullest of {len(event_counts)} nodes has"
+            f" {max(event_counts) / statistics.mean(event_counts):.2f} times the mean"
+        )
 
     def list_evidence(self) -> list[Path]:
         return sorted(self.get_path("results").glob("*.evidence"))
@@ -281,17 +228,19 @@ class ProductionTest:
 
 
 STEPS: dict[str, Callable[[ProductionTest], None]] = {
-    "start": ProductionTest.start_machine,
+    "start": ProductionTest.start_processes,
     "found": ProductionTest.found_cluster,
     "stage": ProductionTest.stage_history,
     "commit": ProductionTest.commit_history,
     "bench": ProductionTest.run_bench,
-    "fault": ProductionTest.inject_fault,
+    "fill": ProductionTest.fill_delta,
+    "phase": ProductionTest.run_phase,
+    "settle": ProductionTest.wait_for_replicas,
     "pack": ProductionTest.pack_evidence,
     "feeds": ProductionTest.report_feeds,
     "verify": ProductionTest.verify_share,
     "merge": ProductionTest.merge_checks,
-    "stop": ProductionTest.stop_machine,
+    "stop": ProductionTest.stop_processes,
     "serve": ProductionTest.serve_machine,
 }
 
@@ -305,6 +254,11 @@ def main() -> None:
     parser.add_argument("--secret-file", type=Path, required=True)
     parser.add_argument("--directory", type=Path, required=True, help="for the data, the logs and the results")
     parser.add_argument("--events-per-host", type=float, default=EVENTS_PER_CORE, help="125e6 for each core")
+    parser.add_argument("--drivers", type=lambda text: text.split(","), help="their names, joined by commas")
+    parser.add_argument("--data-option", action="append", default=[], help="such as --data-option=--shape=wide")
+    parser.add_argument("--node-option", action="append", default=[], help="an option of `userseq node`")
+    parser.add_argument("--rate-factor", type=float, default=1, help="multiplies the query rate of every phase")
+    parser.add_argument("--duration-factor", type=float, default=1, help="multiplies the duration of every phase")
     parser.add_argument("--answers", type=int, default=3, help="the answers of each run that are verified")
     parser.add_argument("--skip-shape", action="append", default=[], help="a shape whose answers are not verified")
     parser.add_argument("step", choices=STEPS)

@@ -4,6 +4,17 @@ from pathlib import Path
 
 from local_cluster import DATASET, Cluster, Record
 
+P99_LIMIT_SECONDS = 5
+MAX_LIMIT_SECONDS = 10
+
+
+def is_rate_held(run: Record) -> bool:
+    """Return whether no query failed, and the latencies of every shape are within the limits."""
+    return all(
+        latency["max"] is not None and latency["max"] <= MAX_LIMIT_SECONDS and latency["p99"] <= P99_LIMIT_SECONDS
+        for latency in (report["latency_seconds"] for report in run["queries"])
+    )
+
 
 def format_percentiles(percentiles: Record) -> str:
     return "/".join("miss" if percentiles[key] is None else f"{percentiles[key]:.2f}" for key in ("p50", "p99", "max"))
