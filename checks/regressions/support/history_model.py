@@ -408,22 +408,23 @@ class HistoryChecker:
                 is_recent = any(
                     entry["end"] - 60 < time < entry["start"] for time in return_times[entry["options"]["snapshot"]]
                 )
-                is_dropped = entry["status"] == 410 and self.may_predate_creation(entry)
+                is_before_creation = entry["status"] == 410 and self.may_predate_creation(entry)
                 self.expect(
                     "a snapshot lasts a minute",
-                    not (is_recent and entry["status"] == 410) or is_dropped,
+                    not (is_recent and entry["status"] == 410) or is_before_creation,
                     entry,
                     lambda: entry["reply"],
                 )
 
     def may_predate_creation(self, entry):
-        """Return whether the dataset of `entry` was dropped, and not written again up to the requested snapshot.
+        """Return whether the dataset of `entry` may have been created after the requested snapshot.
 
-        A creation reports no sequence, so the first write after it is the bound.
+        A creation reports no sequence, so the first write after it is the bound. For the first creation, so is an answer.
         """
         commits = [commit for commit in self.commits.values() if commit["dataset"] == entry["dataset"]]
         write_sequences = [commit["reply"]["sequence"] for commit in commits if commit["kind"] != "drop"]
-        return any(
+        snapshots = [read["reply"]["snapshot"] for read in self.reads if read["dataset"] == entry["dataset"]]
+        return all(sequence > entry["options"]["snapshot"] for sequence in write_sequences + snapshots) or any(
             commit["kind"] == "drop"
             and commit["first_start"] <= entry["end"]
             and not any(
