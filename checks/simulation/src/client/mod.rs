@@ -15,7 +15,7 @@ use userseq_formats::Format;
 use userseq_model::{Error, ErrorCode, Event, EventBatch, MICROS_PER_SECOND, QueryResponse, Result};
 use userseq_service::RequestKey;
 use userseq_testkit::CommitKind;
-use userseq_testkit::history::{Acknowledgement, History, Read, Write};
+use userseq_testkit::history::{Acknowledgement, History, Read, RefusedRead, Write};
 use userseq_testkit::random::{Domain, DomainSize, move_row_to_present};
 
 use self::body::Body;
@@ -222,21 +222,27 @@ impl Client {
         let (dataset, json, sent_at) = (self.dataset, query_json.clone(), self.cluster.clock.get_time());
         let cluster = self.cluster.clone();
         let query = |Endpoint { queries, principal, .. }| async move {
-            let answer = queries.run_query(&principal, dataset, &json).await;
-            let mut response = QueryResponse::clone(&*answer.map_err(|error| error.with_context(&json))?);
+            let mut response = match queries.run_query(&principal, dataset, &json).await {
+                // The history decides whether the reference refuses the query too.
+                Err(error) if error.code == ErrorCode::TooLarge => return Ok(Err(error)),
+                answer => QueryResponse::clone(&*answer.map_err(|error| error.with_context(&json))?),
+            };
             if cluster.get_clock_offset(index) != 0 {
                 // The lag is read off the node's wrong clock. The watermark must be right regardless.
                 response.lag_seconds =
                     (cluster.clock.get_time() - response.watermark) as f64 / MICROS_PER_SECOND as f64;
             }
-            Ok(response)
+            Ok(Ok(response))
         };
-        let response =
+        let outcome =
             self.call(index, query).await.inspect_err(|error| self.check_expiry(index, &query_json, error))?;
         let (node, received_at) = (Cluster::format_address(index), self.cluster.clock.get_time());
-        let read = Read { node, query_json, sent_at, received_at, response: response.clone() };
-        self.record.lock().history.reads.push(read);
-        Ok(response)
+        let history = &mut self.record.lock().history;
+        match outcome.clone() {
+            Ok(response) => history.reads.push(Read { node, query_json, sent_at, received_at, response }),
+            Err(_) => history.refused_reads.push(RefusedRead { node, query_json, sent_at, received_at }),
+        }
+        outcome
     }
 
     /// Counts the events on machine `index`, at a snapshot of at least `min_snapshot`, bypassing the caches.

@@ -1,5 +1,6 @@
 //! Races of queries with failures, moves, splits and snapshot expiry.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -303,4 +304,18 @@ fn a_returned_snapshot_is_readable_for_a_minute_through_a_partition_and_a_power_
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_variance_is_refused_only_where_the_reference_exceeds_the_limit() {
+    let refusal_count = AtomicUsize::new(0);
+    check_script(async |simulation| {
+        let client = simulation.start(3).await?;
+        let sequence = client.ingest(200).await;
+        let query = format!(r#"{{"type": "count", "measures": ["extreme"], "min_snapshot": {sequence}}}"#);
+        let is_refused = client.query(0, query).await.is_err_and(|error| error.code == ErrorCode::TooLarge);
+        refusal_count.fetch_add(is_refused.into(), Ordering::Relaxed);
+        Ok(())
+    });
+    assert!(refusal_count.into_inner() > 0, "no seed has a variance above the limit");
 }
