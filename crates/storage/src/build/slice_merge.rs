@@ -1,5 +1,6 @@
 //! Merges hash ranges of several slices into one slice.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use userseq_model::{HashRange, Schema};
@@ -59,6 +60,16 @@ impl MergeInput {
     /// Returns all rows of `slices` as inputs of one origin.
     pub(crate) fn from_slices(slices: &[Slice]) -> Vec<Self> {
         slices.iter().map(|slice| Self::new(slice.clone(), Origins::Fixed(0))).collect()
+    }
+
+    /// Returns the new origin for each stored origin that a row has, except the excluded ones.
+    pub(crate) fn list_origins(&self) -> Result<BTreeMap<u32, u32>> {
+        let container = self.as_source().open_container();
+        let column = container.read_column(&self.slice.footer.rows.origins)?;
+        let mut stored_origins = BTreeSet::new();
+        stored_origins.extend(column.iter_range(0..self.slice.row_count()).map(|origin| origin as u32));
+        stored_origins.retain(|origin| !self.excluded_origins.contains(origin));
+        Ok(stored_origins.into_iter().map(|origin| (origin, self.origins.map_origin(origin))).collect())
     }
 
     pub(super) fn as_source(&self) -> Source<'_> {

@@ -8,14 +8,14 @@ use crate::mask::Mask;
 use crate::{Result, RunView};
 
 /// Returns the [copies](super::find_copies) and the [repeats](find_repeats) in runs of live rows. It adds them to `counts`, and
-/// compares the values of the copies until that has `max_compared_count` compared rows.
+/// compares the values of the copies until that has `max_compared_count` compared rows. The flag is whether any row is a repeat.
 pub(crate) fn find_live_duplicates(
     targets: &[RunView],
     stored_views: &[RunView],
     IdentityRules { key, append, loaded_until, .. }: &IdentityRules,
     max_compared_count: u64,
     counts: &mut LiveDuplicates,
-) -> Result<Vec<Mask>> {
+) -> Result<(Vec<Mask>, bool)> {
     let mut masks = vec![Mask::default(); targets.len()];
     let count_matches = |[index, _]: [usize; 2], live: Side, stored: Side, matches: &mut Matches| {
         masks[index].hide_rows(live.block.index(), live.section, matches.iter().map(|&(row, _)| row));
@@ -29,7 +29,7 @@ pub(crate) fn find_live_duplicates(
     let repeats = find_repeats(&new_views, tied_views, key, Some(rules))?;
     masks.iter_mut().zip(&repeats).for_each(|(mask, repeats)| mask.extend(repeats));
     counts.row_count += masks.iter().map(|mask| mask.hidden_count() as u64).sum::<u64>();
-    Ok(masks)
+    Ok((masks, repeats.iter().any(|mask| mask.hidden_count() > 0)))
 }
 
 /// A null in the live row is no correction, because a load may have added values to the event.

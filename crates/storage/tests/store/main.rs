@@ -13,6 +13,7 @@ mod kept_columns;
 mod large_users;
 mod late_events;
 mod live_duplicates;
+mod live_steps;
 mod maintenance;
 mod migrated_ids;
 mod model;

@@ -169,7 +169,10 @@ impl RepeatFinder<'_> {
             let origins = side.section.run.container.read_column(&side.section.descriptor.rows.origins)?;
             for row in side.iter_visible_rows(rows) {
                 let kind = Kind::read(&reader, row)?;
-                if Kinds::from(kind).has_rule(Kinds::ALL, self.rules, timestamp) {
+                // A row that can repeat nothing, such as one of an export, may still be repeated in a later origin.
+                if Kinds::from(kind).has_rule(Kinds::ALL, self.rules, timestamp)
+                    || Kinds::ALL.has_rule(kind.into(), self.rules, timestamp)
+                {
                     let tie = Tie::read(&reader, row, kind, self.rules.is_some())?;
                     group.new_kinds.insert(kind);
                     group.earlier_rows.expect_row(&tie);
