@@ -93,7 +93,7 @@ impl Layout<'_> {
             let overlap_change = self.sum_overlaps(destination, others.clone()) - self.sum_overlaps(source, others);
             let load = self.nodes[destination].load * self.inputs.config.partitions_per_node as f64;
             let score = match self.is_scattered {
-                true => load + overlap_change + self.get_distance(goal_index, destination),
+                true => load + overlap_change + self.get_distance_cost(goal_index, destination),
                 false => load - self.sum_overlaps(destination, self.iter_others(goal_index, source)),
             };
             let copy_count =

@@ -3,13 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use super::layout::{Conflicts, Layout};
+use super::layout::{Conflicts, Layout, NEIGHBOUR_COUNT};
 use crate::{Placement, REPLICA_COUNT};
 
-/// A new member is one of this many suitable nodes that are nearest in hash order.
-const CANDIDATE_COUNT: usize = 12;
 /// What sharing one partition with another member counts, in partitions of load.
 const OVERLAP_COST: f64 = 0.4;
+/// Keeps the peers of a node that was empty near each other.
+const DISTANCE_COST: f64 = 0.3;
 /// What an unfinished copy counts, in partitions of load. Repairs thus go to different nodes, unless one is nearly empty.
 const PENDING_COST: f64 = 0.9;
 
@@ -103,11 +103,11 @@ impl Layout<'_> {
                 && self.get_defects(goal_index, *node, others) == min_defects
         };
         let (before, after) = order.positioned.split_at(order.positioned.partition_point(|it| it.0 < goal.position));
-        let mut nodes = Vec::from_iter(before.iter().rev().map(|it| it.1).filter(is_suitable).take(CANDIDATE_COUNT));
-        nodes.extend(after.iter().map(|it| it.1).filter(is_suitable).take(CANDIDATE_COUNT));
+        let mut nodes = Vec::from_iter(before.iter().rev().map(|it| it.1).filter(is_suitable).take(NEIGHBOUR_COUNT));
+        nodes.extend(after.iter().map(|it| it.1).filter(is_suitable).take(NEIGHBOUR_COUNT));
         let get_distance = |node: &usize| self.get_distance(goal_index, *node);
         nodes.sort_by(|left, right| get_distance(left).total_cmp(&get_distance(right)).then(left.cmp(right)));
-        nodes.truncate(CANDIDATE_COUNT);
+        nodes.truncate(NEIGHBOUR_COUNT);
         nodes.extend(order.unpositioned.iter().copied().filter(is_suitable));
         if nodes.is_empty() {
             return (0..self.nodes.len()).filter(|node| !others.contains(node)).collect();
@@ -125,6 +125,7 @@ impl Layout<'_> {
             (true, _) => {
                 load * self.inputs.config.partitions_per_node as f64
                     + OVERLAP_COST * overlap
+                    + DISTANCE_COST * self.get_distance_cost(goal_index, node)
                     + PENDING_COST * f64::from(self.nodes[node].pending_count > 0)
             }
             (false, []) => self.get_distance(goal_index, node),

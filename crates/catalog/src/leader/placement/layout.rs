@@ -11,6 +11,9 @@ use super::moves::has_disk_space;
 use super::sizes::{Sizing, estimate_size, get_share};
 use crate::{Member, Partition, Placement, REPLICA_COUNT};
 
+/// A new member of a group should be one of this many suitable nodes that are nearest in hash order.
+pub(super) const NEIGHBOUR_COUNT: usize = 12;
+
 /// How many other members of a group share a node's machine, and how many its zone.
 pub(super) type Conflicts = [usize; 2];
 
@@ -170,6 +173,12 @@ impl<'a> Layout<'a> {
 
     pub fn get_distance(&self, goal_index: usize, node: usize) -> f64 {
         self.nodes[node].position.map_or(0.0, |position| (position - self.goals[goal_index].position).abs())
+    }
+
+    /// Returns what the distance of `node` from the goal counts, in partitions of load. It is 0 among the nearest nodes.
+    pub fn get_distance_cost(&self, goal_index: usize, node: usize) -> f64 {
+        let nearer_count = 2.0 * self.get_distance(goal_index, node) * (self.nodes.len() / REPLICA_COUNT) as f64;
+        (nearer_count / NEIGHBOUR_COUNT as f64 - 1.0).max(0.0)
     }
 
     /// Returns whether balancing may change the goal. A short outage of a member moves nothing.

@@ -351,6 +351,17 @@ fn measure_overlaps(placement: &Placement, node_id: NodeId) -> BTreeMap<NodeId, 
     widths.into_iter().map(|(other, width)| (other, width / own_width)).collect()
 }
 
+fn list_indexes(placement: &Placement, node_id: NodeId) -> Vec<usize> {
+    (0..placement.partitions.len()).filter(|index| placement.partitions[*index].is_stored_on(node_id)).collect()
+}
+
+/// Returns the mean share of all partitions that lies between the first and the last of a node.
+fn measure_mean_span(Fixture { state, .. }: &Fixture) -> f64 {
+    let indexes = state.members.keys().map(|node_id| list_indexes(&state.placement, *node_id));
+    let span_sum: usize = indexes.map(|indexes| indexes[indexes.len() - 1] - indexes[0]).sum();
+    span_sum as f64 / (state.members.len() * state.placement.partitions.len()) as f64
+}
+
 fn assert_scattered(fixture: &Fixture, min_peer_count: usize) {
     for node_id in compute_load_factors(fixture).into_keys() {
         let overlaps = measure_overlaps(&fixture.state.placement, node_id);
@@ -366,16 +377,25 @@ fn every_node_of_a_new_cluster_stores_eight_nearby_partitions_with_many_peers() 
         fixture.settle(true);
         assert_eq!(fixture.state.placement, first_placement);
         assert_scattered(&fixture, 14);
-        let spans = fixture.state.members.keys().map(|node_id| {
-            let partitions = first_placement.partitions.iter().enumerate();
-            let indexes =
-                Vec::from_iter(partitions.filter(|(_, it)| it.is_stored_on(*node_id)).map(|(index, _)| index));
-            assert_eq!(indexes.len(), 8);
-            indexes[7] - indexes[0]
-        });
-        let mean_span = spans.sum::<usize>() / node_count;
-        assert!(mean_span < 80, "{node_count} nodes: a node's partitions span {mean_span} others");
+        assert!(fixture.state.members.keys().all(|node_id| list_indexes(&first_placement, *node_id).len() == 8));
+        assert!(measure_mean_span(&fixture) < 30.0 / node_count as f64, "{node_count} nodes");
     }
+}
+
+#[test]
+fn peers_stay_near_each_other_when_a_cluster_grows_and_when_a_lost_zone_returns() {
+    let mut fixture = Fixture::with_zones(150);
+    (fixture.count_events, fixture.config.max_moves_per_node) = (count_uneven_events, 16);
+    (150..300).for_each(|number| fixture.state.apply(&create_registration(number as u64, number % 3, number)).unwrap());
+    fixture.settle(true);
+    assert!(measure_mean_span(&fixture) < 0.25, "{}", measure_mean_span(&fixture));
+    let numbers = (1..300).step_by(3);
+    numbers.clone().for_each(|number| fixture.mark_down(NodeId(number as u64)));
+    fixture.settle(true);
+    numbers.for_each(|number| fixture.state.apply(&create_registration(number as u64, 1, number)).unwrap());
+    fixture.settle(true);
+    assert!(measure_mean_span(&fixture) < 0.25, "{}", measure_mean_span(&fixture));
+    assert!(compute_load_factors(&fixture).values().all(|factor| (0.8..1.15).contains(factor)));
 }
 
 #[test]
