@@ -9,10 +9,12 @@ mod full_partitions;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
+use tokio::time::Instant;
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_storage::{StoreStatistics, WithPath};
 
-use self::full_partitions::Shortages;
+use self::full_partitions::{MAX_REPORT_DELAY, Shortages};
 use crate::Node;
 use crate::context::Context;
 
@@ -27,6 +29,8 @@ pub(crate) struct DiskSpace {
     reserved: AtomicU64,
     /// The free bytes for lack of which the node went out of service, or 0.
     required: AtomicU64,
+    /// Since when every check has found too little space to apply the log.
+    flush_shortage_time: Mutex<Option<Instant>>,
     shortages: Shortages,
 }
 
@@ -84,7 +88,16 @@ impl Context {
         let (available_bytes, flush_bytes) = (self.space.available.load(Ordering::Relaxed), self.get_flush_bytes());
         let uses_reserve = available_bytes < flush_bytes && self.has_full_partition();
         let waived_bytes = if uses_reserve { self.settings().reserved_disk_bytes / 4 } else { 0 };
-        self.require_free_bytes(available_bytes, flush_bytes - waived_bytes)
+        let result = self.require_free_bytes(available_bytes, flush_bytes - waived_bytes);
+        let mut shortage_time = self.space.flush_shortage_time.lock();
+        *shortage_time = result.is_err().then(|| shortage_time.unwrap_or_else(Instant::now));
+        result
+    }
+
+    /// Returns whether [`Self::check_flush_space`] began to fail so recently that the reports of other full replicas, which
+    /// would waive a part of the reserve, may still arrive.
+    pub fn is_flush_shortage_recent(&self) -> bool {
+        self.space.flush_shortage_time.lock().is_some_and(|time| time.elapsed() < MAX_REPORT_DELAY)
     }
 
     /// Reserves room for a long job that writes at most `byte_count` bytes, or fails with `overloaded`.

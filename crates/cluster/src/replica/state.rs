@@ -301,7 +301,9 @@ impl OpenStore {
     /// Takes the node out of service if the store has no room for its next commit and the other replicas have gone on,
     /// because it would hold the log floor until their disks are full too. While they wait as well, it still answers.
     pub fn handle_full_disk(&self, context: &Context, error: &Error) {
-        if self.applied_sequence() < context.catalog.get_state().published.sequence {
+        if self.applied_sequence() < context.catalog.get_state().published.sequence
+            && !context.is_flush_shortage_recent()
+        {
             context.stop_for_disk_space(context.get_flush_bytes(), &error.message);
         }
     }

@@ -22,6 +22,8 @@ use crate::context::Context;
 
 const PATH: &str = "full-nodes";
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The time that a node needs to read its free space, check it and report a shortage.
+pub(super) const MAX_REPORT_DELAY: Duration = Duration::from_secs(3);
 /// A lasting shortage is reported again at this interval. A node that has room sends nothing.
 const REPORT_INTERVAL: Duration = Duration::from_secs(4);
 /// Runs only while the node is up, since a restart frees no space.

@@ -152,6 +152,21 @@ async fn a_full_disk_takes_only_its_node_out_of_service() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_first_replica_to_notice_a_full_partition_stays_in_service() {
+    let mut cluster = start_truncated_cluster(3).await;
+    let free_bytes = create_config().settings.reserved_disk_bytes * 3 / 8;
+    let fill_disk = |disk: &MemoryDisk| disk.set_capacity(Some(disk.used_bytes() + free_bytes));
+    fill_disk(&cluster.disks[2]);
+    sleep(Duration::from_secs(2)).await;
+    let sequence = cluster.ingest(0, 500..510).await;
+    wait_until("the batch is published", async || cluster.get_state().published.sequence.0 >= sequence).await;
+    cluster.disks[..2].iter().for_each(fill_disk);
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(cluster.node(2).catalog().get_out_of_service_reason(), None);
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_segments_and_replicas_of_a_lost_node_are_rebuilt_elsewhere() {
     let mut config = create_config();
     config.settings.flush_interval = Duration::from_secs(3600);
