@@ -52,9 +52,6 @@ def test_cancelled_audience_save_leaves_no_open_load():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="The 409 of `remove-node` names a load that does not hold the node"
-)
 def test_blocked_removal_names_no_unrelated_load():
     """A blocked removal names no unrelated load.
 

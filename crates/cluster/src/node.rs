@@ -168,13 +168,19 @@ impl Node {
             })
         };
         self.context.wait_for(find_outcome).await?;
+        // The member waits only for loads that began before it was released. The oldest one is thus always among them.
+        let find_oldest_load =
+            |state: &CatalogState| state.loads.values().find(|load| !state.is_load_garbage(load.id)).cloned();
         loop {
+            let earlier_id = find_oldest_load(&self.catalog().get_state()).map(|load| load.id);
             let removal = self.context.wait_for(|state| is_removed(&state).then_some(()));
             if tokio::time::timeout(2 * self.context.settings().rpc_timeout, removal).await.is_ok() {
                 return Ok(());
             }
             let state = self.catalog().get_state();
-            if let Some(load) = state.loads.values().find(|load| !matches!(load.status, LoadStatus::Committed(_))) {
+            if let Some(load) = find_oldest_load(&state).filter(|load| Some(load.id) == earlier_id)
+                && !matches!(load.status, LoadStatus::Committed(_))
+            {
                 let message = format!(
                     "node {name} has moved its partitions, but may hold rows of the open load {} of dataset {:?}; it is \
                      removed once that load is committed or aborted",
