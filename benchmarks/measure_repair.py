@@ -95,9 +95,11 @@ def main() -> None:
     with start_cluster(arguments.first_binary or arguments.binary) as cluster:
         cluster.run_command("bench", "load", f"--dataset={DATASET}", f"--events={arguments.events:.0f}")
         print(f"load: {cluster.read_cpu_seconds():.0f} s of CPU")
+        # The log is truncated meanwhile, so that later moves copy stores.
+        run_mix(cluster, arguments, "after the load", arguments.rate)
     with start_cluster(arguments.binary) as cluster, ThreadPoolExecutor(1) as executor:
         settling = executor.submit(wait_until_settled, cluster)
-        run_mix(cluster, arguments, "after the start", arguments.rate)
+        run_mix(cluster, arguments, "after the restart", arguments.rate)
         print(f"  settled after {settling.result():.0f} s")
         run_mix(cluster, arguments, "feed alone", 0)
         run_mix(cluster, arguments, "steady", arguments.rate)

@@ -68,6 +68,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Admission, scheduling and sharing of queries](query-admission.md)
 - [Balancing scans over machines of unequal speed](query-balancing.md)
 - [Takeovers by every free replica](work-stealing.md)
+- [Scattering partitions](scattered-placement.md)
 - [One secret for tokens and TLS](authentication.md)
 - [Backup and parallel export](backup.md)
 - [A thousand machines](fleet.md)

@@ -27,6 +27,14 @@ needs a restart of the whole cluster.
 A node that has not read the catalog since its start cannot know the list, so it accepts tokens only on the routes that
 must work without a catalog. A node that is cut off keeps its last list, because queries must continue without a quorum.
 
+Since 0.4.0 it keeps that list for only 15 s. Three ways to narrow that outage were considered, and none was built:
+
+| Option | Outcome |
+|---|---|
+| Go on while the voters that answer intersect every majority | Safe, but those are nearly always a quorum. It would help only while a restarted voter awaits a dead one. |
+| Go on while a majority of all nodes answers, and acknowledge a revocation only once a majority has it | Safe, and it helps a large cluster that has lost its voters. Every node would have to poll half of the cluster. |
+| Go on for reads, or for longer | Rejected: a zone that is cut off stores everything and cannot tell that from a lost quorum. It would serve a revoked token all data. |
+
 **Found by running real processes.** A node with the wrong secret, or none, reported "run `cluster init` once", which
 invites an operator to found a second cluster. It now lists the failure of each seed instead. A client with a token for
 another cluster reported only a TLS library error, and now names the token.
