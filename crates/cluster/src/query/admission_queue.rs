@@ -3,8 +3,8 @@
 //! A query starts when another has finished, so the rate of admissions follows whatever limits the cluster: scans,
 //! merges, the network or one heavy user.
 //!
-//! A ticket *outranks* those of a principal with far more work in the queue, and the far costlier ones of its own
-//! principal. It neither waits for them nor is refused because of them. Among the others, principals take turns by
+//! A ticket *outranks* those of a principal with far more work in the queue, and those of its own principal that
+//! are far costlier or repeat one shape far more often. It neither waits for them nor is refused because of them. Among the others, principals take turns by
 //! weight, then zones, then the coordinators of a zone. A query is refused by the number of queries that would go before
 //! it, so the backlog of one principal, node or zone gets only its own queries refused.
 
@@ -32,8 +32,14 @@ const MAX_WINDOW: usize = 32;
 const MAX_PRINCIPAL_WINDOW_COUNT: usize = 2;
 /// The ratio of cost, of work or of tickets from which one ticket outranks another.
 const OUTRANKING_RATIO: f64 = 4.0;
-/// A query is passed by those that arrive within this multiple of the difference of their costs.
+/// A waiting query is passed by those that arrive within this multiple of the difference of their costs.
 const COST_DELAY_RATE: f64 = 2.0;
+/// Scans that cost less than this pass others by up to a second. They have little of the work, so that costs the others
+/// little. Ordering all scans by cost would lengthen the slowest (`journal/fair-scheduling.md`).
+const SMALL_COST_SECONDS: f64 = 0.02;
+/// A principal's running queries delay its next one only beyond this much work, or this many of one shape.
+const ORDINARY_WORK_SECONDS: f64 = 2.0;
+const ORDINARY_SHAPE_COUNT: usize = 7;
 /// A ticket that is not renewed for this long belongs to a coordinator that has stopped.
 pub(super) const TICKET_LIFETIME: Duration = Duration::from_secs(3);
 /// A query is refused if it would finish later than this at the recent rate, or once it has waited this long.
@@ -68,6 +74,8 @@ pub(super) type StartSignal = Arc<SetOnce<Start>>;
 struct Demand {
     principal_hash: u64,
     cost_seconds: f64,
+    /// The principal's tickets with the same profile.
+    shape_count: usize,
     /// The principal's part of the weight of its group, which the members with tickets share.
     weight: f64,
     /// Of all tickets of the principal.
@@ -78,7 +86,8 @@ struct Demand {
 impl Demand {
     fn outranks(&self, other: &Self) -> bool {
         if self.principal_hash == other.principal_hash {
-            return self.cost_seconds * OUTRANKING_RATIO < other.cost_seconds;
+            return self.cost_seconds * OUTRANKING_RATIO < other.cost_seconds
+                || other.shape_count > ORDINARY_SHAPE_COUNT.max(self.shape_count * OUTRANKING_RATIO as usize);
         }
         let ratio = OUTRANKING_RATIO * other.weight / self.weight;
         self.total_seconds * ratio < other.total_seconds || self.ticket_count * ratio < other.ticket_count
@@ -235,7 +244,9 @@ impl AdmissionQueue {
 
     fn update_demands(&mut self) {
         let (mut totals, mut member_counts) = (BTreeMap::<u64, (f64, f64)>::new(), BTreeMap::<u64, f64>::new());
+        let mut shape_counts = BTreeMap::<_, usize>::new();
         for Entry { ticket, demand, .. } in &mut self.entries {
+            *shape_counts.entry((ticket.owner.principal_hash, ticket.profile)).or_default() += 1;
             if demand.ticket_count == 0.0 {
                 demand.cost_seconds = self.costs.estimate_seconds(ticket.profile);
             }
@@ -244,8 +255,9 @@ impl AdmissionQueue {
             *total_seconds += demand.cost_seconds;
             *ticket_count += 1.0;
         }
-        for Entry { ticket: Ticket { owner, .. }, demand, .. } in &mut self.entries {
+        for Entry { ticket: Ticket { owner, profile, .. }, demand, .. } in &mut self.entries {
             demand.principal_hash = owner.principal_hash;
+            demand.shape_count = shape_counts[&(owner.principal_hash, *profile)];
             demand.weight = f64::from(owner.group_weight) / member_counts[&owner.group_hash].max(1.0);
             (demand.total_seconds, demand.ticket_count) = totals[&owner.principal_hash];
         }
@@ -260,11 +272,7 @@ impl AdmissionQueue {
             let Some((_, index)) = turns.min() else { break };
             let entry = waiting.remove(index);
             running.push(entry);
-            // The work that the principal would get before this query ends, if its running queries took turns.
-            let Demand { principal_hash, cost_seconds, weight, .. } = entry.demand;
-            let own_entries = running.iter().filter(|other| other.demand.principal_hash == principal_hash);
-            let work_seconds: f64 = own_entries.map(|other| other.demand.cost_seconds.min(cost_seconds)).sum();
-            let order_time = Instant::now() + Duration::from_secs_f64(COST_DELAY_RATE * work_seconds);
+            let (order_time, weight) = (Instant::now() + entry.get_order_delay(&running), entry.demand.weight);
             let _ = entry.start_signal.set(Start { arrival_time: entry.arrival_time, order_time, weight });
         }
     }
@@ -331,6 +339,17 @@ impl AdmissionQueue {
 impl Entry {
     fn is_running(&self) -> bool {
         self.start_signal.initialized()
+    }
+
+    /// Returns how far behind its admission the scans of this entry are served. It is among `running`.
+    fn get_order_delay(&self, running: &[&Self]) -> Duration {
+        let Demand { principal_hash, cost_seconds, shape_count, .. } = self.demand;
+        // The work that the principal would get before this query ends, if its running queries took turns.
+        let own_entries = running.iter().filter(|other| other.demand.principal_hash == principal_hash);
+        let work_seconds: f64 = own_entries.map(|other| other.demand.cost_seconds.min(cost_seconds)).sum();
+        let free_seconds = if shape_count > ORDINARY_SHAPE_COUNT { 0.0 } else { ORDINARY_WORK_SECONDS };
+        let backlog_seconds = COST_DELAY_RATE * (work_seconds - free_seconds).max(0.0);
+        Duration::from_secs_f64((cost_seconds / SMALL_COST_SECONDS).min(1.0) + cost_seconds + backlog_seconds)
     }
 
     fn is_expired(&self, now: Instant) -> bool {

@@ -21,7 +21,7 @@ const GENERATION_SIZE: usize = 8192;
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 /// What queries of similar cost have in common.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct QueryProfile {
     /// The hash of the dataset and the type of query.
     type_hash: u64,

@@ -190,6 +190,7 @@ async fn a_flood_neither_refuses_nor_delays_other_principals_or_cheaper_queries(
         ("cheap", [1, 2], "costly"),
         ("other", [1, 1], "other"),
         ("costly", [0, 0], "cheap"),
+        ("other", [0, 0], "costly"),
     ] {
         let mut model = Model::new();
         assert!(model.submit_as(create_owner(0), flood_type, 2000) > 0);
@@ -212,7 +213,7 @@ async fn the_refusals_of_a_flood_leave_room_for_a_burst_of_all_analysts() {
 async fn the_scans_of_a_cheap_query_precede_those_of_earlier_costly_ones() {
     let mut model = Model::new();
     model.submit_as(create_owner(0), "costly", 64);
-    model.advance_time(Duration::from_secs(1)).await;
+    model.advance_time(Duration::from_millis(500)).await;
     model.submit_as(create_owner(0), "cheap", 1);
     let running = model.list_running();
     let first = running.iter().min_by_key(|entry| entry.start_signal.get().unwrap().order_time).unwrap();
@@ -270,4 +271,17 @@ async fn the_limits_of_a_group_hold_for_all_its_members_together_on_an_idle_clus
     assert_eq!(model.list_running().len(), 2);
     model.submit_as(create_owner(0), "other", 10);
     assert_eq!(model.list_running().len(), 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordinary_scans_keep_their_order_and_only_small_ones_pass_them() {
+    let mut model = Model::new();
+    for (type_name, cost_seconds) in [("a", 0.2), ("b", 0.05), ("c", 0.1), ("small", 0.004)] {
+        model.queue.costs.add_sample(create_profile(type_name), cost_seconds);
+        model.submit_as(create_owner(0), type_name, 1);
+        model.advance_time(Duration::from_millis(200)).await;
+    }
+    let mut running = model.list_running();
+    running.sort_by_key(|entry| entry.start_signal.get().unwrap().order_time);
+    assert_eq!(Vec::from_iter(running.iter().map(|entry| entry.ticket.id)), [4, 1, 2, 3]);
 }
