@@ -22,6 +22,7 @@ use userseq_storage::{Disk, StorageError, WithPath};
 use self::clock::PeerClocks;
 use crate::error::ClusterError;
 use crate::log::WriterGroupCache;
+use crate::query::HealthMonitor;
 use crate::space::DiskSpace;
 use crate::{NodeConfig, Settings};
 
@@ -36,6 +37,7 @@ pub(crate) struct Context {
     pub catalog: Catalog,
     pub disk: Arc<dyn Disk>,
     pub space: DiskSpace,
+    pub health: Arc<HealthMonitor>,
     /// See [`userseq_catalog::Progress::incomplete_ranges`].
     pub incomplete_ranges: Mutex<Vec<userseq_model::HashRange>>,
     pub writer_groups: WriterGroupCache,
@@ -53,6 +55,7 @@ impl Context {
         let (space, incomplete_ranges, peer_clocks, changes, failed_calls, successful_calls) = Default::default();
         let context = Arc::new(Self {
             config,
+            health: HealthMonitor::new(rpc.clone()).into(),
             rpc,
             catalog,
             disk,
@@ -176,6 +179,13 @@ impl Context {
             self.successful_calls.lock().insert(node_id, Instant::now());
         }
         response.map_err(|reason| ClusterError::NoAnswer { peer, reason })?
+    }
+
+    /// Completes once `node_id` has left its probes unanswered for [`Settings::fallback_delay`], as a paused node does.
+    pub async fn wait_until_unresponsive(&self, node_id: NodeId) {
+        let peer = self.catalog.get_state().get_peer(node_id).filter(|_| node_id != self.node_id()).cloned();
+        let Some(peer) = peer else { return std::future::pending().await };
+        self.health.wait_until_known_silent(&peer, self.settings().fallback_delay).await;
     }
 
     /// Returns when a call to `node_id` last succeeded.

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 use userseq_catalog::Partition;
 use userseq_model::Result;
 use userseq_runtime::{NodeId, Request};
@@ -28,7 +28,7 @@ const STRAGGLER_DURATION_FACTOR: u32 = 3;
 pub(crate) trait Multicast: Request<Response = Result<Self::Output>> {
     /// The name of the relays' service.
     const RELAY_SERVICE: &'static str;
-    /// Whether the calls fail that are still running long after a majority has succeeded.
+    /// Whether the calls fail that are still running long after a majority has succeeded, or whose node is then unresponsive.
     const ABANDONS_STRAGGLERS: bool = false;
     type Output: Serialize + DeserializeOwned + Send + 'static;
 
@@ -140,7 +140,16 @@ pub(crate) async fn join_calls<R: Multicast>(context: &Context, calls: Vec<CallG
     loop {
         pending_groups.retain(|node_ids| !outcomes.contains_key(&node_ids[0]));
         let Some(delay) = pending_groups.iter().map(|node_ids| get_delay(node_ids)).max() else { return outcomes };
-        let Ok(Some(new_outcomes)) = timeout_at(majority_time + delay, calls.next()).await else { break };
+        let silences = pending_groups.iter().map(|node_ids| async move {
+            let [node_id] = node_ids[..] else { return std::future::pending().await };
+            context.wait_until_unresponsive(node_id).await;
+        });
+        let new_outcomes = tokio::select! {
+            biased;
+            Some(new_outcomes) = calls.next() => new_outcomes,
+            () = sleep_until(majority_time + delay) => break,
+            _ = join_all(Vec::from_iter(silences)) => break,
+        };
         outcomes.extend(new_outcomes);
     }
     for node_ids in pending_groups {
@@ -169,8 +178,12 @@ async fn call_subtree<R: Multicast>(context: &Context, targets: &[(NodeId, Arc<R
         let request = Relay(runs.map(|run| (run[0].1.clone(), run.iter().map(|target| target.0).collect())).collect());
         let level_count = targets.len().ilog(settings.fan_out).max(1);
         let timeout = R::get_timeout(context, relay_id) + level_count * settings.rpc_timeout;
-        if let Ok(outcomes) = context.call(relay_id, &request, timeout).await {
-            return outcomes;
+        tokio::select! {
+            biased;
+            outcome = context.call(relay_id, &request, timeout) => if let Ok(outcomes) = outcome {
+                return outcomes;
+            },
+            () = context.wait_until_unresponsive(relay_id), if R::ABANDONS_STRAGGLERS => context.record_answer(relay_id, false),
         }
     }
     call_targets(context, targets).await

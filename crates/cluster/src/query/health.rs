@@ -87,7 +87,7 @@ impl PeerHealth {
 }
 
 /// Shared by all queries, so a peer gets one probe at a time however many calls wait for it.
-pub(super) struct HealthMonitor {
+pub(crate) struct HealthMonitor {
     rpc: Rpc,
     peers: Arc<Mutex<BTreeMap<NodeId, PeerHealth>>>,
     /// A hedge costs `CALLS_PER_HEDGE` credits, and every completed call earns one.
@@ -107,7 +107,7 @@ impl HealthMonitor {
     }
 
     /// Ranks `peer` by recent observations. A peer that is believed to be down is probed, to notice its return.
-    pub fn get_rank(&self, peer: &Peer) -> Rank {
+    pub(super) fn get_rank(&self, peer: &Peer) -> Rank {
         let rank = match self.peers.lock().get(&peer.id) {
             Some(health) if health.did_last_probe_fail || health.is_silent_for(FAILOVER_SILENCE) => Rank::Down,
             Some(health) if health.degraded_until.is_some_and(|until| Instant::now() < until) => Rank::Degraded,
@@ -141,6 +141,13 @@ impl HealthMonitor {
             if self.update_peer(peer, |health| health.is_silent_for(duration)) {
                 return;
             }
+        }
+    }
+
+    /// Like [`Self::wait_until_silent`], but returns at once if `peer` is still being probed in vain.
+    pub async fn wait_until_known_silent(&self, peer: &Peer, duration: Duration) {
+        if self.get_rank(peer) != Rank::Down || !self.update_peer(peer, |health| health.is_silent_for(duration)) {
+            self.wait_until_silent(peer, duration).await;
         }
     }
 

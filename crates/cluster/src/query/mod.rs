@@ -49,6 +49,7 @@ pub use self::answer::Answer;
 pub(crate) use self::audiences::UserListing;
 pub(crate) use self::balancer::predict_scanned_ranges;
 use self::executor::{Executor, PinnedQuery, get_snapshot};
+pub(crate) use self::health::HealthMonitor;
 pub(crate) use self::plan::{list_preferred_ranges, subtract_ranges};
 use self::retention::SnapshotRetainer;
 use self::scanner::Scanner;

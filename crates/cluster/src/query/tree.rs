@@ -41,7 +41,7 @@ pub(super) struct Tree {
 impl Tree {
     /// Creates this node's part of the tree and starts to serve other nodes.
     pub fn start(context: Arc<Context>, scanner: Scanner) -> Arc<Self> {
-        let health = Arc::new(HealthMonitor::new(context.rpc.clone()));
+        let health = Arc::clone(&context.health);
         let planner = Planner::new(Arc::clone(&context), Arc::clone(&health));
         let tree = Arc::new(Self { context, scanner, planner, health });
         tree.context.register(&tree, Self::serve_request);

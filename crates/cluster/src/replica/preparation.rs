@@ -41,6 +41,7 @@ impl Request for PollLoad {
 
 impl Multicast for PollLoad {
     const RELAY_SERVICE: &'static str = "replica.poll_load.relay";
+    const ABANDONS_STRAGGLERS: bool = true;
     type Output = Vec<(HashRange, Result<PreparationSummary, FetchError>)>;
 
     fn get_timeout(context: &Context, _: NodeId) -> Duration {

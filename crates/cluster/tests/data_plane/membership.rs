@@ -160,15 +160,20 @@ async fn measure_second_slice() -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_the_first_slice_waits_for_the_timeout_of_a_silent_node() {
-    assert!(measure_second_slice().await < 2 * create_config().settings.fallback_delay);
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "the slice took"]
 async fn a_slice_does_not_wait_for_a_suspected_node() {
     let duration = measure_second_slice().await;
     assert!(duration < create_config().settings.fallback_delay, "the slice took {duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_does_not_wait_until_a_silent_node_is_declared_down() {
+    let cluster = start_with_long_repair_delay(3).await;
+    let (entry, start_time) = (block_calls_between_followers(&cluster), tokio::time::Instant::now());
+    let load_id = cluster.node(entry).begin_load(DATASET, None).await.unwrap().load_id;
+    cluster.stage_part(entry, load_id, 0, 1, &[create_batch(0..10, 0)]).await;
+    cluster.node(entry).commit_load(load_id).await.unwrap();
+    let duration = start_time.elapsed();
+    assert!(duration < 2 * create_config().settings.fallback_delay, "the load took {duration:?}");
 }
 
 /// Returns a node of three that cannot call another, which stays up because the leader can.
