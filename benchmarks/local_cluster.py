@@ -173,6 +173,7 @@ def run_cluster(
     node_count: int = 3,
     cores: range | None = None,
     node_options: Sequence[str] = (),
+    has_core_per_node: bool = False,
 ) -> Iterator[Cluster]:
     """Start or reopen the cluster in `directory`, with `thread_count` scan threads in each."""
 
@@ -193,7 +194,8 @@ def run_cluster(
             node_directory = directory / f"node-{index}"
             options = [f"--data-dir={node_directory}", f"--listen={address}", f"--zone={ZONES[index % len(ZONES)]}"]
             with node_directory.with_suffix(".log").open("ab") as log:
-                node_command = pin_command([*command, *options, f"--threads={thread_count}"], cores)
+                node_cores = cores[index : index + 1] if cores and has_core_per_node else cores
+                node_command = pin_command([*command, *options, f"--threads={thread_count}"], node_cores)
                 cluster.nodes.append(Node(subprocess.Popen(node_command, stderr=log), port + index, node_directory))
         if not founding_marker_path.exists():
             cluster.run_command("cluster", "init", f"--nodes={node_count}")

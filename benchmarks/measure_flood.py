@@ -105,7 +105,9 @@ def main() -> None:
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as directory,
-        run_cluster(arguments.binary, Path(directory), arguments.port, 1, cores=arguments.cores) as cluster,
+        run_cluster(
+            arguments.binary, Path(directory), arguments.port, 1, cores=arguments.cores, has_core_per_node=True
+        ) as cluster,
     ):
         cluster.run_command("bench", "load", f"--dataset={DATASET}", f"--events={arguments.events}")
         flooder = create_principal(cluster, Path(directory), "flooder")

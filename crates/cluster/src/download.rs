@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_model::Result;
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{Environment, NodeId, Request};
 use userseq_storage::DiskReader;
 
 use crate::context::Context;
@@ -148,24 +148,27 @@ impl Drop for Download {
     }
 }
 
-/// Limits the rate of this node's repair traffic.
+/// Limits the rate of this node's repair traffic, and lowers it with the query load.
 pub(crate) struct Throttle {
+    environment: Environment,
     bytes_per_second: u64,
     /// The earliest time at which the rate admits more bytes.
     next_time: Mutex<Instant>,
 }
 
 impl Throttle {
-    pub fn new(bytes_per_second: u64) -> Self {
-        Self { bytes_per_second: bytes_per_second.max(1), next_time: Mutex::new(Instant::now()) }
+    pub fn new(context: &Context) -> Self {
+        let bytes_per_second = context.settings().repair_bytes_per_second.max(1);
+        Self { environment: context.environment().clone(), bytes_per_second, next_time: Mutex::new(Instant::now()) }
     }
 
     /// Waits until `next_time`, and advances it by the transfer time of `byte_count`.
     pub async fn wait_for_budget(&self, byte_count: usize) {
+        let bytes_per_second = self.bytes_per_second as f64 * self.environment.get_transfer_share();
         let start_time = {
             let mut next_time = self.next_time.lock();
             let start_time = Instant::now().max(*next_time);
-            *next_time = start_time + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
+            *next_time = start_time + Duration::from_secs_f64(byte_count as f64 / bytes_per_second);
             start_time
         };
         if start_time > Instant::now() {

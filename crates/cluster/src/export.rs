@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use userseq_catalog::{Dataset, DatasetId, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, EventSelection, HashRange, Result, Schema};
-use userseq_runtime::{NodeId, Request, Task, frame};
+use userseq_runtime::{JobPriority, NodeId, Request, Task, frame};
 use userseq_storage::{PageLimits, ReadPosition, Snapshot, StorageError};
 
 use crate::context::Context;
@@ -83,7 +83,7 @@ impl PageServer {
             let _permit = permit;
             encode_page(snapshot, &start, range.last, limits, selection.as_deref())
         };
-        let page = self.context.environment().run_blocking(encode).await;
+        let page = self.context.environment().run_blocking_at(JobPriority::Bulk, encode).await;
         let (next_position, files) = page.inspect_err(|_| self.replicas.report_corruption(dataset_id, range))?;
         Ok((next_position, self.file_server.pin_files(files.into_iter().map(|file| Arc::new(file) as _).collect())))
     }
@@ -176,7 +176,7 @@ impl Export {
             // The replica may have merged the snapshot's events with later ones of wider types.
             batch.narrow_to_schema(&dataset.schema).ok_or_else(|| "a value exceeds its property's type".to_owned())
         };
-        let batch = self.reader.context.environment().run_blocking(decode).await;
+        let batch = self.reader.context.environment().run_blocking_at(JobPriority::Bulk, decode).await;
         batch
             .map(Some)
             .map_err(|error| Error::new(ErrorCode::Internal, format!("an exported batch is invalid: {error}")))

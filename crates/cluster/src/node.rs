@@ -72,7 +72,7 @@ impl Node {
         let files = SliceFiles::start(context.clone()).await?;
         let staged = StagedLoads::start(&context).await?;
         let file_server = FileServer::start(&context);
-        let throttle = Arc::new(Throttle::new(context.settings().repair_bytes_per_second));
+        let throttle = Arc::new(Throttle::new(&context));
         let replicas = Replicas::start(&context, files.clone(), staged.clone(), file_server.clone(), throttle.clone());
         ExportService { context: context.clone(), replicas: replicas.clone(), file_server }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));

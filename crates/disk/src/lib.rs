@@ -21,7 +21,7 @@ use rustix::io::Errno;
 
 pub use local::LocalDisk;
 pub use memory::MemoryDisk;
-pub use operation_counter::{DiskCounters, OperationCounter};
+pub use operation_counter::{DiskCounters, ObserverDeferral, OperationCounter};
 
 /// File systems report an unreadable sector as EIO, a wrong checksum as EBADMSG and damaged metadata as EUCLEAN.
 const DAMAGE_ERRNOS: &[Errno] = &[

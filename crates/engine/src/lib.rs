@@ -35,6 +35,7 @@ pub use derived::{LookupTable, TableRows};
 pub use engine::Engine;
 pub use memory::{Evictor, MemoryPool, Reservation};
 pub use partial::Partial;
+pub use pool::take_scan_thread_usage;
 pub use program::{Program, ProgramLoader, ProgramRequest, Unit};
 pub use request::{Outcome, ScanRequest};
 pub use scan_order::{ScanAccount, ScanOrder};

@@ -21,7 +21,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use userseq_model::{Error, Result, catch_panic};
 use userseq_storage::get_thread_read_time;
 
-use crate::ScanControl;
+use crate::{PoolUsage, ScanControl};
 
 /// For each range of service time per thread, how much delay a unit of service adds.
 const DELAY_RATES: [(Range<Duration>, u32); 3] = [
@@ -47,6 +47,14 @@ const STALLED_TASK_AGE: Duration = Duration::from_millis(250);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// The thread index that the tasks on an extra thread see. The thread with that index skips their job meanwhile.
 const EXTRA_THREAD_INDEX: usize = 0;
+
+/// Of all pools of the process since [`take_scan_thread_usage`].
+static THREAD_USAGE: Mutex<Option<PoolUsage>> = Mutex::new(None);
+
+/// Returns how the scan threads of this process were used since the last call. The times are sums over the threads.
+pub fn take_scan_thread_usage() -> PoolUsage {
+    THREAD_USAGE.lock().take().unwrap_or_default()
+}
 
 /// Runs the task with the given index on the thread with the given index.
 type Task = dyn Fn(usize, usize) + Send + Sync;
@@ -245,11 +253,17 @@ impl Job {
         }
         self.finished_count.fetch_add(1, Ordering::Relaxed);
         self.running_count.fetch_sub(1, Ordering::Relaxed);
-        let service_time = start.elapsed() / thread_count;
+        let (wall_time, disk_time) = (start.elapsed(), get_thread_read_time() - start_read_time);
+        {
+            let mut usage = THREAD_USAGE.lock();
+            let usage = usage.get_or_insert_default();
+            (usage.service_time, usage.disk_time) = (usage.service_time + wall_time, usage.disk_time + disk_time);
+        }
+        let service_time = wall_time / thread_count;
         self.control.get_order().charge_service(service_time, Instant::now());
         self.control.update_pool_usage(|usage| {
             usage.service_time += service_time;
-            usage.disk_time += (get_thread_read_time() - start_read_time) / thread_count;
+            usage.disk_time += disk_time / thread_count;
         });
         service_time
     }

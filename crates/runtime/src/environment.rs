@@ -79,7 +79,7 @@ impl Environment {
         self.run_blocking_at(JobPriority::Normal, job).await
     }
 
-    /// Like [`Self::run_blocking`]. A job below [`JobPriority::Feed`] gets a thread of its own, so limit their number.
+    /// Like [`Self::run_blocking`]. A job whose priority has no pool gets a thread of its own, so limit their number.
     pub async fn run_blocking_at<T: Send + 'static>(
         &self,
         priority: JobPriority,
@@ -100,6 +100,17 @@ impl Environment {
             Ok(None) => std::future::pending().await,
             Err(_) => panic!("a blocking job panicked or its runtime stopped"),
         }
+    }
+
+    /// Adds to the query load, which the budget of background work follows. Both times are sums over the scan threads
+    /// since the last call, and `busy_time` includes `disk_time`.
+    pub fn record_scans(&self, busy_time: Duration, disk_time: Duration) {
+        self.host.record_scans(busy_time, disk_time);
+    }
+
+    /// Returns the share of its full rate, from 0.1 to 1, that the query load leaves to a background transfer.
+    pub fn get_transfer_share(&self) -> f64 {
+        self.host.get_transfer_share()
     }
 
     /// Cancels every task, as the death of the process would.
@@ -144,6 +155,14 @@ impl Host for ParentHost {
                 drop(token);
             }),
         );
+    }
+
+    fn record_scans(&self, busy_time: Duration, disk_time: Duration) {
+        self.0.record_scans(busy_time, disk_time);
+    }
+
+    fn get_transfer_share(&self) -> f64 {
+        self.0.get_transfer_share()
     }
 }
 

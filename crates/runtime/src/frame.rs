@@ -43,6 +43,20 @@ pub enum Encoding {
     Compact,
 }
 
+/// Leaves room after a large field, or the few bytes that follow it would make the frame grow by a copy.
+struct FrameWriter<'a>(&'a mut Vec<u8>);
+
+impl std::io::Write for FrameWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.reserve(bytes.len() + bytes.len() / 16);
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Encoding {
     /// Encodes `value` as one frame of `version`.
     pub fn encode<T: Serialize + ?Sized>(self, version: u8, value: &T) -> Vec<u8> {
@@ -59,7 +73,8 @@ impl Encoding {
         let mut frame = vec![version];
         append_compact(&mut frame, header);
         match self {
-            Self::Tagged => rmp_serde::encode::write_named(&mut frame, value).expect("the type is not serializable"),
+            Self::Tagged => rmp_serde::encode::write_named(&mut FrameWriter(&mut frame), value)
+                .expect("the type is not serializable"),
             Self::Compact => append_compact(&mut frame, value),
         }
         let checksum = crc32c::crc32c(&frame);

@@ -1,35 +1,46 @@
 //! The source of time, randomness and execution of one node.
 
-use std::num::NonZero;
 use std::sync::LazyLock;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::budget::{BUDGET, count_cores, run_budgeted_job};
+
 const FEED_THREADS_PER_CORE: usize = 2;
+/// Scan threads have 5. Beside one, these get a third, a quarter and a tenth of a core until the budget pauses them.
 const FEED_NICENESS: i32 = 8;
+const LOW_NICENESS: i32 = 10;
+const BACKGROUND_NICENESS: i32 = 15;
 
-/// The threads of [`JobPriority::Feed`]. Their number bounds the share of the cores that they can take from scans.
-static FEED_POOL: LazyLock<Runtime> = LazyLock::new(|| {
-    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+static FEED_POOL: LazyLock<Runtime> =
+    LazyLock::new(|| create_pool("feed", FEED_THREADS_PER_CORE * (count_cores() + 1), FEED_NICENESS));
+static BULK_POOL: LazyLock<Runtime> = LazyLock::new(|| create_pool("bulk", count_cores() + 1, LOW_NICENESS));
+
+fn create_pool(name: &str, thread_count: usize, niceness: i32) -> Runtime {
     let mut builder = Builder::new_current_thread();
-    builder.max_blocking_threads(FEED_THREADS_PER_CORE * (core_count + 1)).thread_name("feed");
-    builder.on_thread_start(|| _ = rustix::process::nice(FEED_NICENESS));
+    builder.max_blocking_threads(thread_count).thread_name(name);
+    builder.on_thread_start(move || _ = rustix::process::nice(niceness));
     builder.build().expect("the runtime has no driver that can fail")
-});
+}
 
-/// The share of a contended core that a blocking job gets. Scan threads come between the first two.
+/// How a blocking job competes with scans. The budget that follows their load is described in `docs/balancing.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobPriority {
-    /// That of heartbeats and of the syncs of the log.
+    /// Above scans: heartbeats, the syncs of the log, and the short steps of a query.
     Normal,
-    /// A third of a core beside a scan thread, and at most two thirds for all such jobs together. It is for the work that grows
-    /// with the live feed, so that neither an overload of the feed nor one of the scans starves the other.
+    /// Below scans, but never paused, for work that queries or the catalog depend on.
+    Unbudgeted,
+    /// The work that grows with the live feed. It has a budget of its own, so that neither an overload of the feed nor one
+    /// of the scans starves the other.
     Feed,
-    /// A quarter of a core beside a scan thread, for work that a client waits for.
+    /// A short step of a load or an export, in the background budget. These share a thread per core, so they must not wait
+    /// for each other or for the network.
+    Bulk,
+    /// Work that a client waits for, in the background budget.
     Low,
-    /// A tenth of a core beside a scan thread, for work that only has to finish some time.
+    /// Work that only has to finish some time, in the background budget.
     Background,
 }
 
@@ -43,6 +54,12 @@ pub trait Host: Send + Sync + 'static {
     fn spawn_task(&self, task: BoxFuture<'static, ()>);
     /// Runs `job` where it may block or use the CPU for a long time.
     fn spawn_blocking(&self, priority: JobPriority, job: Box<dyn FnOnce() + Send>);
+    /// See [`crate::Environment::record_scans`]. By default nothing is budgeted.
+    fn record_scans(&self, _busy_time: Duration, _disk_time: Duration) {}
+    /// See [`crate::Environment::get_transfer_share`].
+    fn get_transfer_share(&self) -> f64 {
+        1.0
+    }
 }
 
 /// The system clock, system entropy and the current tokio runtime.
@@ -63,11 +80,13 @@ impl Host for SystemHost {
     }
 
     fn spawn_blocking(&self, priority: JobPriority, job: Box<dyn FnOnce() + Send>) {
+        let job = move || run_budgeted_job(priority, job);
         let niceness = match priority {
             JobPriority::Normal => return drop(tokio::task::spawn_blocking(job)),
             JobPriority::Feed => return drop(FEED_POOL.spawn_blocking(job)),
-            JobPriority::Low => 10,
-            JobPriority::Background => 15,
+            JobPriority::Bulk => return drop(BULK_POOL.spawn_blocking(job)),
+            JobPriority::Unbudgeted | JobPriority::Low => LOW_NICENESS,
+            JobPriority::Background => BACKGROUND_NICENESS,
         };
         // A thread cannot regain its priority, so it does not come from the pool. On Linux the value applies to this
         // thread and to those that it starts, and also sets their I/O priority.
@@ -76,5 +95,13 @@ impl Host for SystemHost {
             job();
         };
         std::thread::Builder::new().name("background".to_owned()).spawn(run_job).expect("cannot start a thread");
+    }
+
+    fn record_scans(&self, busy_time: Duration, disk_time: Duration) {
+        BUDGET.lock().record_scans(busy_time, disk_time, Instant::now());
+    }
+
+    fn get_transfer_share(&self) -> f64 {
+        BUDGET.lock().get_transfer_share(Instant::now())
     }
 }

@@ -3,6 +3,7 @@
 //! Protocol code receives an [`Environment`] and an [`Rpc`] and measures durations with `tokio::time`. The same code
 //! then runs in production ([`SystemHost`], [`grpc`]) and, deterministically, on a paused runtime ([`memory`]).
 
+mod budget;
 mod environment;
 pub mod frame;
 pub mod grpc;
@@ -13,6 +14,7 @@ mod rpc;
 mod traffic;
 mod transport;
 
+pub use budget::charge_disk_operation;
 pub use environment::{Cancelled, Environment, Task};
 pub use frame::Encoding;
 pub use host::{Host, JobPriority, SystemHost};

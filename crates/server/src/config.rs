@@ -64,4 +64,9 @@ impl NodeConfig {
             allowed_locations: Vec::new(),
         }
     }
+
+    /// Returns `memory_limit` or its default, unless the memory of the machine is unknown.
+    pub fn resolve_memory_limit(&self) -> Option<u64> {
+        self.memory_limit.or_else(|| Some(crate::memory::read_machine_memory_bytes().ok()? / self.sharing_node_count))
+    }
 }

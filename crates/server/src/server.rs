@@ -22,7 +22,7 @@ use crate::NodeConfig;
 use crate::http::{Api, create_router};
 use crate::hung_disk::wait_until_disk_hangs;
 use crate::listener::accept_connections;
-use crate::memory::{read_machine_memory_bytes, start_column_cache};
+use crate::memory::start_column_cache;
 use crate::objects::ObjectReader;
 use crate::resumption::wait_until_restart_is_due;
 use crate::security::{ClusterSecret, NodeTls, SecurityError};
@@ -144,6 +144,7 @@ impl Server {
         let disk = LocalDisk::open(&config.data_directory)
             .map_err(|source| ServerError::DataDirectory { path: config.data_directory.clone(), source })?;
         let counters = disk.get_counters();
+        counters.transfer_observer.get_or_init(|| userseq_runtime::charge_disk_operation);
         // The kernel keeps its page cache within the memory of a machine or a control group, but knows no other limit.
         let disk: Arc<dyn Disk> =
             Arc::new(if config.memory_limit.is_some() { disk.without_page_cache() } else { disk });
@@ -186,8 +187,7 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
     let mut settings = userseq_cluster::Settings::default();
     settings.repair_bytes_per_second = config.repair_rate.unwrap_or(settings.repair_bytes_per_second);
     settings.flush_interval = config.flush_interval.unwrap_or(settings.flush_interval);
-    let memory_limit =
-        config.memory_limit.or_else(|| Some(read_machine_memory_bytes().ok()? / config.sharing_node_count));
+    let memory_limit = config.resolve_memory_limit();
     if let Some(limit_bytes) = memory_limit {
         settings.store.column_cache = start_column_cache(limit_bytes, config.release_free_memory);
     }

@@ -14,6 +14,8 @@ use userseq_model::{Error, ErrorCode, Result};
 const MAX_JSON_BODY_BYTES: usize = 1 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Slices are staged at the pace that queries allow, so their senders wait longer.
+const SLICE_RESERVATION_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The body of a request. It is read only after the request is authorized.
 pub struct Upload {
@@ -76,13 +78,19 @@ pub(crate) struct UploadBudget {
     available_bytes: Semaphore,
     /// Lets one body at a time exceed the budget. Bodies that each hold a part of it could otherwise all wait forever.
     overdraft: Semaphore,
+    reservation_timeout: Duration,
 }
 
 impl UploadBudget {
     /// The budget always has room for one body of the maximum size.
     pub fn new(budget_bytes: usize) -> Self {
-        let budget_bytes = budget_bytes.clamp(MAX_EVENT_BODY_BYTES, Semaphore::MAX_PERMITS);
-        Self { available_bytes: Semaphore::new(budget_bytes), overdraft: Semaphore::new(1) }
+        Self { reservation_timeout: RESERVATION_TIMEOUT, ..Self::for_slices(budget_bytes.max(MAX_EVENT_BODY_BYTES)) }
+    }
+
+    /// A slice takes about four times its size until its replicas have it, so a small budget admits one at a time.
+    pub fn for_slices(budget_bytes: usize) -> Self {
+        let available_bytes = Semaphore::new(budget_bytes.min(Semaphore::MAX_PERMITS));
+        Self { available_bytes, overdraft: Semaphore::new(1), reservation_timeout: SLICE_RESERVATION_TIMEOUT }
     }
 
     /// Reserves memory as the bytes arrive, so a busy node slows its senders down and a slow sender holds only what it
@@ -113,7 +121,7 @@ impl Reservation<'_> {
                 None => self.bytes = Some(permit),
             },
             Ok(permit) = self.budget.overdraft.acquire() => self.overdraft = Some(permit),
-            () = tokio::time::sleep(RESERVATION_TIMEOUT) => {
+            () = tokio::time::sleep(self.budget.reservation_timeout) => {
                 return Err(Error::new(ErrorCode::Overloaded, "this node has too many uploads in progress"));
             }
         }
@@ -154,6 +162,17 @@ mod tests {
         let (budget, chunk_count) = (UploadBudget::new(0), MAX_EVENT_BODY_BYTES / CHUNK_BYTES / 2);
         let upload = |_| budget.read_body(create_chunked_body(chunk_count, false)).map(|outcome| outcome.is_ok());
         assert_eq!(join_all((0..5).map(upload)).await, [true; 5]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slices_beyond_a_small_budget_are_held_one_at_a_time_and_not_refused() {
+        let (budget, held_slice) = (UploadBudget::for_slices(CHUNK_BYTES), tokio::sync::Mutex::new(()));
+        let stage_slice = async |_| {
+            let _body = budget.read_body(create_chunked_body(4, false)).await.unwrap();
+            let _guard = held_slice.try_lock().unwrap();
+            tokio::time::sleep(RESERVATION_TIMEOUT).await;
+        };
+        join_all((0..16).map(&stage_slice)).await;
     }
 
     #[tokio::test(start_paused = true)]

@@ -109,7 +109,7 @@ impl StateMachine {
         let mut saved_content = self.saved_content.lock().await;
         if saved_content.as_ref().is_none_or(|saved| saved.meta.last_log_id <= content.meta.last_log_id) {
             let (disk, job_content) = (self.disk.clone(), content.clone());
-            self.environment.run_blocking_at(JobPriority::Low, move || job_content.write(&*disk)).await?;
+            self.environment.run_blocking_at(JobPriority::Unbudgeted, move || job_content.write(&*disk)).await?;
             *saved_content = Some(content.clone());
         }
         Ok(())

@@ -15,7 +15,7 @@ use userseq_catalog::{
     TouchLoad,
 };
 use userseq_model::{Error, HashRange, Result, Schema, describe_range, format_timestamp};
-use userseq_runtime::NodeId;
+use userseq_runtime::{JobPriority, NodeId};
 use userseq_storage::{Slice, StorageError};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -64,8 +64,10 @@ pub(crate) async fn stage_slice(
     let describe = |error: &dyn Display| {
         Error::invalid_request(format!("slice {} of part {}: {error}", address.slice_index, address.part))
     };
-    let (content_hash, slice) =
-        context.environment().run_blocking(move || (xxh3_128(&bytes), Slice::decode(bytes))).await;
+    let (content_hash, slice) = context
+        .environment()
+        .run_blocking_at(JobPriority::Bulk, move || (xxh3_128(&bytes), Slice::decode(bytes)))
+        .await;
     let slice = slice.map_err(|error| describe(&error))?;
     let (dataset_id, properties, mut schema) = (dataset.id, slice.list_properties(), dataset.schema.clone());
     let properties = schema.widen(properties)?;
@@ -84,7 +86,7 @@ pub(crate) async fn stage_slice(
         let row_count = slice.row_count() as u64;
         Ok((row_count, if is_part_finished { Vec::new() } else { plan_writes(&job_state, address, &slice, &columns)? }))
     };
-    let result: Result<_, StorageError> = context.environment().run_blocking(cut_slice).await;
+    let result: Result<_, StorageError> = context.environment().run_blocking_at(JobPriority::Bulk, cut_slice).await;
     let (row_count, mut writes) = result.map_err(|error| describe(&error))?;
     // Only now, so that a slice that is refused or ignored changes no type.
     if !is_part_finished && !properties.is_empty() {

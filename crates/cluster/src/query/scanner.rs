@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use userseq_catalog::DatasetId;
 use userseq_engine::{Engine, MemoryPool, Partial, PoolUsage, ProgramRequest, ScanControl, ScanError, ScanRequest};
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Schema, Sequence};
+use userseq_runtime::Environment;
 use userseq_storage::Snapshot;
 
 use super::helping::{FinishedScan, Offer, ScanHistory};
@@ -28,6 +29,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// The output of a scan is kept for a later round for one to two such periods.
 const OUTPUT_IDLE_PERIOD: Duration = Duration::from_secs(10);
+const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 
 type Sources = Arc<[(Snapshot, HashRange)]>;
 
@@ -50,6 +52,9 @@ impl Scanner {
         let engine = Engine::new(context.config.thread_count).with_memory_limit(memory_bytes);
         let engine = Arc::new(engine.with_program_loader(context.config.program_loader.clone()));
         context.environment().spawn(evict_idle_outputs(Arc::clone(&engine)));
+        if context.config.thread_count > 0 {
+            context.environment().spawn(report_load(context.environment().clone()));
+        }
         Self {
             context: Arc::clone(context),
             tables: TableReader::start(context, replicas.clone(), engine.memory_pool().clone()),
@@ -296,6 +301,14 @@ impl Scanner {
             }
             ScanError::Cancelled => Failure::Node(Error::new(ErrorCode::Internal, error.to_string())),
         }
+    }
+}
+
+async fn report_load(environment: Environment) {
+    loop {
+        tokio::time::sleep(LOAD_REPORT_INTERVAL).await;
+        let usage = userseq_engine::take_scan_thread_usage();
+        environment.record_scans(usage.service_time, usage.disk_time);
     }
 }
 

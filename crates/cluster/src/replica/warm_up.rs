@@ -153,7 +153,7 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
                 }
                 used_columns
             };
-            used_columns = environment.run_blocking_at(JobPriority::Low, run_pass).await;
+            used_columns = environment.run_blocking_at(JobPriority::Unbudgeted, run_pass).await;
         }
         tokio::time::sleep(MIN_PASS_INTERVAL).await;
         let urgent_request = replicas.warm_up_requests.urgent_request.notified();

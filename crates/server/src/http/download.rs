@@ -19,7 +19,7 @@ use userseq_api::{SNAPSHOT_HEADER, WARNING_HEADER};
 use userseq_cluster::Export;
 use userseq_formats::{EventWriter, Format, RowWriter};
 use userseq_model::{Error, ErrorCode, EventBatch, Result, Sequence, catch_panic};
-use userseq_runtime::Environment;
+use userseq_runtime::{Environment, JobPriority};
 use userseq_service::{AdmittedExport, ExportPermit};
 
 pub(super) use self::result_body::ResultBody;
@@ -100,7 +100,10 @@ impl Download {
     async fn encode_next_chunk(&mut self) -> Chunk {
         let Some(writer) = self.writer.take() else { return Ok(None) };
         let batch = self.export.read_batch().await?;
-        self.writer = self.environment.run_blocking(move || catch_panic(|| writer.write_batch(batch))).await??;
+        self.writer = self
+            .environment
+            .run_blocking_at(JobPriority::Bulk, move || catch_panic(|| writer.write_batch(batch)))
+            .await??;
         Ok(Some(self.output.take_bytes()))
     }
 

@@ -12,6 +12,7 @@ use userseq_catalog::{Dataset, LoadId, LoadPart, PartAttempt};
 use userseq_cluster::SliceAddress;
 use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
 use userseq_model::{Error, ErrorCode, EventBatch, PartHistory, Result, Schema};
+use userseq_runtime::JobPriority;
 use userseq_service::read_dataset;
 use userseq_storage::Slice;
 use utoipa::IntoParams;
@@ -143,7 +144,10 @@ async fn stage_object(
     let part_attempt = PartAttempt { load_id: LoadId(load_id), part_number: part, attempt };
     loop {
         let group;
-        (group, batches) = api.environment.run_blocking(move || (take_slice_batches(&mut batches), batches)).await;
+        (group, batches) = api
+            .environment
+            .run_blocking_at(JobPriority::Low, move || (take_slice_batches(&mut batches), batches))
+            .await;
         let group = group.map_err(Error::from)?;
         if group.is_empty() {
             break;
@@ -153,7 +157,7 @@ async fn stage_object(
         api.writes.record_part_settings(&access.principal, &access.name, part_attempt, settings).await?;
         let key = dataset.identity.key.clone();
         let encode_slice = move || (Slice::from_load_batches(&group), PartHistory::from_batches(&group, &key));
-        let (slice, slice_history) = api.environment.run_blocking(encode_slice).await;
+        let (slice, slice_history) = api.environment.run_blocking_at(JobPriority::Bulk, encode_slice).await;
         history.merge(slice_history);
         let slice = slice.map_err(Error::from)?.as_bytes().clone();
         let address = SliceAddress { part, attempt, slice_index: slice_count };

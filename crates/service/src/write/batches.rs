@@ -11,6 +11,7 @@ use userseq_model::{
     DateLabels, ErrorCode, EventBatch, FloatLabels, OffsetUpdate, ParseOptions, Principal, PropertyType, Result, Role,
     count_conflicts,
 };
+use userseq_runtime::JobPriority;
 
 use super::WriteService;
 use super::new_columns::find_new_columns;
@@ -124,8 +125,9 @@ impl WriteService {
             let reply = ReadReport { outcome, rounded_value_count: EventBatch::count_rounded_values(&body.batches) };
             (key.map(|text| BatchKey { text, body_hash: body.hash_bytes() }), reply)
         };
-        let (body, (key, reply)) =
-            self.parse_with_schema(dataset, (batch.format, options), batch.bytes.clone(), finish).await?;
+        let (body, (key, reply)) = self
+            .parse_with_schema(JobPriority::Feed, dataset, (batch.format, options), batch.bytes.clone(), finish)
+            .await?;
         Ok((body, key, reply))
     }
 

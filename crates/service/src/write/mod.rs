@@ -37,6 +37,7 @@ pub struct WriteService {
     environment: Environment,
     node: Node,
     uploads: UploadBudget,
+    slice_uploads: UploadBudget,
     decoded_bodies: BodyBudget,
     /// Bounds the bodies that are parsed at one time, and with them the threads and the memory for decompression.
     parser_slots: Arc<Semaphore>,
@@ -50,8 +51,9 @@ impl WriteService {
             environment,
             node,
             uploads: UploadBudget::new(upload_bytes as usize),
+            slice_uploads: UploadBudget::for_slices(upload_bytes as usize / 2),
             decoded_bodies: BodyBudget::new(decoded_bytes),
-            // A live batch need not wait for the slices of a bulk load, even on one core.
+            // A live batch need not wait for a table or for the inference of a schema, even on one core.
             parser_slots: Arc::new(Semaphore::new(config.thread_count + 2)),
         }
     }

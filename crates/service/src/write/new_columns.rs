@@ -6,6 +6,7 @@ use userseq_catalog::{CatalogError, CatalogState, Dataset, DatasetId, PutDataset
 use userseq_cluster::NewColumns;
 use userseq_formats::{BodyBudget, extend_schema};
 use userseq_model::{Error, ErrorCode, Property, Result};
+use userseq_runtime::JobPriority;
 
 use super::WriteService;
 use super::batches::LiveBatch;
@@ -21,7 +22,7 @@ impl WriteService {
             extend_schema(&mut dataset.schema, &inferred)?;
             Ok(Arc::new(dataset))
         };
-        self.run_parser(extend).await
+        self.run_parser(JobPriority::Feed, extend).await
     }
 }
 

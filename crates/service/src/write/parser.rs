@@ -23,17 +23,23 @@ impl WriteService {
         }
     }
 
-    /// Calls `parse` in a parser slot, at the priority of the live feed.
+    /// Calls `parse` in a parser slot, or with [`JobPriority::Bulk`] in that pool, where it cannot hold up a live batch.
     pub(super) async fn run_parser<T: Send + 'static>(
         &self,
+        priority: JobPriority,
         parse: impl FnOnce(&BodyBudget) -> T + Send + 'static,
     ) -> T {
-        self.environment.run_blocking_at(JobPriority::Feed, self.reserve_parser(parse).await).await
+        if priority == JobPriority::Bulk {
+            let budget = self.decoded_bodies.clone();
+            return self.environment.run_blocking_at(priority, move || parse(&budget)).await;
+        }
+        self.environment.run_blocking_at(priority, self.reserve_parser(parse).await).await
     }
 
     /// Parses `bytes` and calls `finish` on them, in one blocking job.
     pub(super) async fn parse_with_schema<T: Send + 'static>(
         &self,
+        priority: JobPriority,
         dataset: Arc<Dataset>,
         (format, options): (Format, ParseOptions),
         bytes: Bytes,
@@ -54,6 +60,6 @@ impl WriteService {
             let findings = finish(&mut body);
             Ok((body, findings))
         };
-        self.run_parser(parse).await
+        self.run_parser(priority, parse).await
     }
 }

@@ -10,6 +10,7 @@ use userseq_model::{
     DecimalSeparator, Error, ErrorCode, EventBatch, ParseOptions, PartHistory, Principal, PropertyType, Result,
     WriteHistory,
 };
+use userseq_runtime::JobPriority;
 use userseq_storage::{Slice, StorageError};
 
 use super::WriteService;
@@ -28,7 +29,7 @@ impl WriteService {
     ) -> Result<ReadReport<StagedSlice>> {
         let key = self.authorize_load(principal, name, load_id).await?.identity.key.clone();
         let format = (body.content_type != SLICE_CONTENT_TYPE).then(|| body.parse_format()).transpose()?;
-        let (bytes, _reservation) = self.uploads.read_body(body).await?;
+        let (bytes, _reservation) = self.slice_uploads.read_body(body).await?;
         let Some(format) = format else {
             let event_count = self.node.add_load_slice(load_id, address, bytes).await?;
             let outcome = StagedSlice { event_count, decimal_separator: None };
@@ -52,8 +53,15 @@ impl WriteService {
             Ok(ReadReport { outcome: StagedSlice { event_count, decimal_separator }, rounded_value_count })
         };
         let parse_and_stage = |dataset| async move {
-            let (body, encoded) =
-                self.parse_with_schema(Arc::clone(&dataset), (format, options), bytes.clone(), encode.clone()).await?;
+            let (body, encoded) = self
+                .parse_with_schema(
+                    JobPriority::Bulk,
+                    Arc::clone(&dataset),
+                    (format, options),
+                    bytes.clone(),
+                    encode.clone(),
+                )
+                .await?;
             let settings = EventBatch::join_parse_settings(&body.batches)?;
             drop(body.batches);
             if body.has_provisional_column {
@@ -75,8 +83,9 @@ impl WriteService {
             drop(body.batches);
             stage(Arc::clone(dataset), encoded?).await
         };
-        let parsed =
-            self.parse_with_schema(Arc::clone(dataset), (format, options), bytes.clone(), encode.clone()).await;
+        let parsed = self
+            .parse_with_schema(JobPriority::Bulk, Arc::clone(dataset), (format, options), bytes.clone(), encode.clone())
+            .await;
         let mut outcome = stage_repeat(parsed).await;
         // The keys of a table follow a property of its owner, which may have been absent or narrower. The recorded hash of the
         // slice shows which.
@@ -100,7 +109,7 @@ impl WriteService {
                     let encoded = encode(&mut body);
                     Ok((body, encoded))
                 };
-                outcome = stage_repeat(self.run_parser(parse).await).await;
+                outcome = stage_repeat(self.run_parser(JobPriority::Bulk, parse).await).await;
             }
         }
         outcome.map_err(|failure| if is_refusal(&failure) { error } else { failure })

@@ -52,11 +52,16 @@ impl Pins {
         owner: Option<(&CacheOwner, Demand)>,
         load: impl FnOnce() -> Result<T>,
     ) -> Result<&T> {
+        // It is dropped after the lock, so that a background job does not pause while a scan waits for the slot.
+        let _deferral;
         let mut weak_entry = slot.0.lock();
         if !self.0.lock().contains_key(&weak_entry.as_ptr().addr()) {
             let entry = match weak_entry.upgrade() {
                 Some(entry) => entry,
-                None => Arc::new(Entry::new(load()?)),
+                None => {
+                    _deferral = userseq_disk::ObserverDeferral::begin();
+                    Arc::new(Entry::new(load()?))
+                }
             };
             *weak_entry = Arc::downgrade(&entry);
             self.insert(entry, owner);

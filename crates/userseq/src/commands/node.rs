@@ -105,7 +105,7 @@ impl NodeArguments {
             secret_file: self.secret_file,
             allowed_locations: self.allowed_locations,
         };
-        config.memory_limit.inspect(|limit_bytes| adapt_to_memory_limit(*limit_bytes));
+        config.resolve_memory_limit().inspect(|limit_bytes| adapt_to_memory_limit(*limit_bytes));
         let mut signals = TerminationSignals::install()?;
         let backoff = RestartBackoff::read_from_environment();
         let exit = match run_node(config, backoff.get_delay(), signals.wait()).await {
