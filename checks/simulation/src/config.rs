@@ -5,20 +5,26 @@ use std::time::Duration;
 
 use userseq_catalog::CatalogConfig;
 use userseq_cluster::{NodeConfig, Settings};
-use userseq_storage::{ColumnCache, StoreOptions};
+use userseq_storage::{ColumnCache, StoreOptions, WindowLayout};
 
 use crate::Random;
 
 /// Draws the settings that all nodes of a run share.
 pub(crate) fn generate_config(random: &Random) -> NodeConfig {
     let memory_limit = random.pick([None, None, Some(64 << 20)]);
-    NodeConfig {
-        program_loader: None,
-        catalog: generate_catalog_config(random),
-        thread_count: 0,
-        memory_limit,
-        settings: generate_settings(random),
+    let (catalog, mut settings) = (generate_catalog_config(random), generate_settings(random));
+    if settings.store.run_rows < 1 << 20 {
+        // Whatever the times of a run's events, its stores then have several windows.
+        settings.store.window_layout = WindowLayout {
+            unit_micros: 1,
+            window_length: 4,
+            step_length: 2,
+            open_length: 1,
+            min_history_length: 0,
+            min_rows: 16,
+        };
     }
+    NodeConfig { program_loader: None, catalog, thread_count: 0, memory_limit, settings }
 }
 
 fn generate_catalog_config(random: &Random) -> CatalogConfig {

@@ -39,5 +39,5 @@ pub use run::{
 };
 pub use slice::{MAX_SLICE_ROWS, Slice};
 pub use snapshot::{RunView, Snapshot};
-pub use store::{ColumnId, Export, Installer, PreparedLoad, Store, StoreStatistics, WarmUpBudget};
+pub use store::{ColumnId, Export, Installer, PreparedLoad, Store, StoreStatistics, WarmUpBudget, WindowLayout};
 pub use userseq_disk::{Disk, DiskCounters, DiskFile, DiskReader, LocalDisk, MemoryDisk, OperationCounter};

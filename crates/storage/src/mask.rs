@@ -24,12 +24,16 @@ struct SectionMask {
     /// The latest timestamp of a hidden row, once a scan has asked for it.
     #[serde(skip)]
     last_time: OnceLock<Option<i64>>,
+    /// The number of hidden rows, once a build has asked for it.
+    #[serde(skip)]
+    row_count: OnceLock<usize>,
 }
 
 impl SectionMask {
     /// Returns the bitmap, which has `byte_count` bytes if it is new.
     fn edit_bitmap(&mut self, byte_count: usize) -> &mut [u8] {
         self.last_time.take();
+        self.row_count.take();
         self.bitmap.resize(byte_count.max(self.bitmap.len()), 0);
         &mut self.bitmap
     }
@@ -51,6 +55,14 @@ fn count_bitmap_bytes(row_count: usize) -> usize {
 impl Mask {
     pub fn hidden_count(&self) -> usize {
         self.hidden_count
+    }
+
+    /// Returns the number of hidden rows in the block `block_index`.
+    pub fn count_block_rows(&self, block_index: usize) -> usize {
+        let count_rows = |SectionMask { bitmap, row_count, .. }: &SectionMask| {
+            *row_count.get_or_init(|| bitmap.iter().map(|byte| byte.count_ones() as usize).sum())
+        };
+        self.sections.range((block_index, 0)..(block_index + 1, 0)).map(|(_, mask)| count_rows(mask)).sum()
     }
 
     /// Hides `rows` of `section`, which is in the block `block_index`.

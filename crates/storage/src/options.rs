@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::ColumnCache;
+use crate::{ColumnCache, WindowLayout};
 
 /// Settings of a [`Store`](crate::Store). They never change what a snapshot contains.
 #[derive(Clone, Debug)]
@@ -21,6 +21,8 @@ pub struct StoreOptions {
     /// The rows up to which flushed layers are merged in memory, without rewriting their files, however small the
     /// store. The limit grows with the store.
     pub min_cached_rows: usize,
+    /// How a long history is divided by time.
+    pub window_layout: WindowLayout,
     /// Where the columns of the run files are kept once they are read. Clones of the options share it.
     pub column_cache: Arc<ColumnCache>,
 }
@@ -34,6 +36,7 @@ impl Default for StoreOptions {
             indexes_all_properties: false,
             max_memory_layer_rows: 8 << 20,
             min_cached_rows: 1 << 16,
+            window_layout: WindowLayout::default(),
             column_cache: Arc::default(),
         }
     }

@@ -22,6 +22,19 @@ impl Snapshot {
 }
 
 impl RunView {
+    /// Returns the view with only its rows in `times`, unless it certainly has none.
+    pub(crate) fn select_times(&self, times: &Range<Timestamp>) -> Result<Option<Self>> {
+        let (first_time, last_time) = self.run.time_range();
+        let has_rows = |view: &Self| view.mask.as_ref().map_or(0, |mask| mask.hidden_count()) < view.run.event_count();
+        if first_time >= times.end || last_time < times.start || !has_rows(self) {
+            Ok(None)
+        } else if first_time >= times.start && last_time < times.end {
+            Ok(Some(self.clone()))
+        } else {
+            Ok(Some(self.clone().select_events(times, &Matcher::default())?).filter(has_rows))
+        }
+    }
+
     /// Also hides the rows that lie outside `times` or fail `matcher`.
     fn select_events(self, times: &Range<Timestamp>, matcher: &Matcher) -> Result<Self> {
         Ok(self.hide_rows(self.find_rows(times, matcher, false)?))

@@ -1,6 +1,6 @@
 //! Rewrites the stores that hold deleted events.
 //!
-//! A purge rewrites a whole store, so it waits in proportion to the node's data: deletions are batched, a base swap
+//! A purge may rewrite a whole store, so it waits in proportion to the node's data: deletions are batched, a base swap
 //! that comes first does the work instead, and purges take a bounded share of the node's time.
 //!
 //! Invariant: whether a store needs a purge follows from its manifest and the dataset's last deletion alone, so an old

@@ -1,4 +1,4 @@
-//! Decides when a store rewrites its base, to drop replaced and deleted events.
+//! Decides when a store rewrites its base, to drop replaced and deleted events or to seal old ones.
 //!
 //! A swap waits until loads have paused, so that a night's load and expiry share one rewrite. The replicas of a range
 //! take turns, so that two of them always scan at full speed. Neither affects an answer.
@@ -98,11 +98,13 @@ impl Rewriter {
         }
     }
 
-    /// With a time to live, the next expiry rewrites the base within a day. So a load then merges only the deltas.
+    /// With a time to live, the next expiry rewrites a base without windows within a day. So a load then merges only the deltas.
     async fn swap_base(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
         let dataset = self.context.catalog.get_state().get_dataset_by_id(store.key().dataset_id).ok().cloned();
         let spares_base = dataset.is_some_and(|dataset| {
-            dataset.expiry.time_to_live.is_some() && !store.needs_purge(dataset.deleted_sequence)
+            dataset.expiry.time_to_live.is_some()
+                && store.statistics().sealed_layer_count == 0
+                && !store.needs_purge(dataset.deleted_sequence)
         });
         let swap = move |store: &OpenStore| {
             if spares_base && store.is_swap_due() {

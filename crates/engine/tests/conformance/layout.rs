@@ -7,7 +7,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use rand::Rng;
 use userseq_model::{DeclaredKey, Event, EventBatch, HashRange, Schema, Sequence};
-use userseq_storage::{FileColumns, MemoryDisk, MergeInput, Origins, Slice, Snapshot, Store, StoreOptions};
+use userseq_storage::{
+    FileColumns, MemoryDisk, MergeInput, Origins, Slice, Snapshot, Store, StoreOptions, WindowLayout,
+};
 use userseq_testkit::CommitKind;
 use userseq_testkit::random::{Random, create_random, pick};
 
@@ -56,6 +58,15 @@ impl Layout {
                 run_rows,
                 max_memory_layer_rows,
                 indexes_all_properties: true,
+                // Each window ends at the first timestamp at which it has `min_rows`.
+                window_layout: WindowLayout {
+                    unit_micros: 1,
+                    window_length: 1,
+                    step_length: 1,
+                    open_length: 0,
+                    min_history_length: 0,
+                    min_rows: if seed.is_multiple_of(3) { usize::MAX } else { 4 * block_rows.min(10 * min_block_rows) },
+                },
                 ..StoreOptions::default()
             },
             store_count,

@@ -78,7 +78,7 @@ impl BuildPlan<'_> {
         }
     }
 
-    /// Counts the rows of `range`, including hidden ones. [`Self::estimate_rows`] misses a large user that shares its
+    /// Counts the rows of `range`, without the hidden ones of runs. [`Self::estimate_rows`] misses a large user that shares its
     /// blocks with others.
     fn count_rows(&self, range: HashRange) -> Result<usize> {
         let mut row_count = 0;
@@ -87,8 +87,8 @@ impl BuildPlan<'_> {
                 row_count += source.estimate_rows(range)?;
                 continue;
             }
-            source.visit_row_groups(range, |_, rows, _| {
-                row_count += rows.len();
+            source.visit_row_groups(range, |_, rows, hidden| {
+                row_count += rows.len() - hidden.map_or(0, |hidden| hidden.count_ones(rows));
                 Ok(())
             })?;
         }

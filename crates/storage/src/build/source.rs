@@ -85,11 +85,21 @@ impl<'a> Source<'a> {
         }
     }
 
+    /// Of a run, it counts only the visible rows.
     pub fn estimate_rows(&self, range: HashRange) -> Result<usize> {
         match (self, range.intersect(self.hash_range())) {
             (_, None) => Ok(0),
             (Self::Slice { slice, .. }, Some(range)) => slice.count_rows(range),
-            (Self::Run { view, .. }, Some(range)) => Ok(view.run.estimate_rows(range)),
+            (Self::Run { view, .. }, Some(range)) => {
+                let estimate_block = |block_index: usize| {
+                    let info = &view.run.blocks()[block_index];
+                    let hidden_count = view.mask.as_ref().map_or(0, |mask| mask.count_block_rows(block_index));
+                    let overlap = info.hash_range().intersect(range).map_or(0, HashRange::width);
+                    (info.event_count.saturating_sub(hidden_count) as u128 * overlap / info.hash_range().width())
+                        as usize
+                };
+                Ok(view.run.find_block_indexes(range).map(estimate_block).sum())
+            }
         }
     }
 

@@ -50,12 +50,13 @@ impl<'a> SourceReader<'a> {
         let Some(range) = range.intersect(self.source.hash_range()) else { return Ok(()) };
         match *self.source {
             Source::Slice { slice, excluded_origins, .. } => self.read_slice(slice, range, excluded_origins, table),
-            Source::Run { view, .. } => {
+            // If most rows are hidden, a chunk spans many blocks, which must not be in memory together.
+            Source::Run { view, .. } => view.run.find_block_indexes(range).try_for_each(|block_index| {
                 let reader = view.run.open_transient_reader();
-                reader.find_blocks(range).try_for_each(|block| self.read_block(view, block, range, table))?;
+                self.read_block(view, reader.read_block(block_index)?, range, table)?;
                 self.last_container = Some(reader.into_container());
                 Ok(())
-            }
+            }),
         }
     }
 

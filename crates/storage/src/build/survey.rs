@@ -73,12 +73,14 @@ impl BuildPlan<'_> {
                 (indexes.map_properties(source.dictionaries())?, &source.dictionaries().properties);
             let mut code_sets: Vec<Option<CodeSet>> = properties.iter().map(|_| None).collect();
             visit_source(source, &mut |group, rows, hidden| {
-                row_count += rows.len();
-                for descriptor in group.columns.properties.iter().filter(|_| !rows.is_empty()) {
+                let visible_count = rows.len() - hidden.map_or(0, |hidden| hidden.count_ones(rows.clone()));
+                row_count += visible_count;
+                for descriptor in group.columns.properties.iter().filter(|_| visible_count > 0) {
                     let layout = descriptor.layout.read(group.container, group.entry_offsets)?;
                     let values =
                         if let Layout::Sparse(_) = layout { layout.find_slots(rows.clone()) } else { rows.clone() };
-                    value_counts[table_indexes[descriptor.index]] += values.len();
+                    value_counts[table_indexes[descriptor.index]] +=
+                        (values.len() * visible_count).div_ceil(rows.len());
                     let stored = &properties[descriptor.index];
                     if stored.property.property_type == PropertyType::String {
                         let used =

@@ -56,7 +56,7 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    /// Prepares for a build of `row_count` rows, of which each property has a value in at most its `value_counts`.
+    /// Prepares for a build of `row_count` rows, of which each property has a value in about its `value_counts`.
     pub(super) fn new(properties: &[Property], value_counts: &[usize], row_count: usize) -> Self {
         let mut name_order: Vec<usize> = (0..properties.len()).collect();
         name_order.sort_by_key(|&index| &properties[index].name);

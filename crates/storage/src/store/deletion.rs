@@ -1,10 +1,10 @@
 //! Applies deletions, and later removes the bytes of the deleted events.
 //!
-//! A deletion hides rows with masks, so older snapshots stay exact. A *purge* then rewrites every layer that predates
-//! it, not only those with a match: a run may also hold rows outside its valid range, and strings of other stores' rows.
+//! A deletion hides rows with masks, so older snapshots stay exact. A *purge* then rewrites the layers that *predate* it.
 //!
-//! Invariant: a layer whose first sequence is at least that of a deletion has no byte of the deleted events. It was
-//! built either from later commits or by a merge that skipped the hidden rows. The exception is a load that had copied
+//! Invariant: a run has only the bytes of its own rows, so it has none of a deleted event unless a mask hides a row, or the
+//! deletion did not reach all its rows: those that a split gave to another store, or those of a retired layer. A layer
+//! whose first sequence is at least that of a deletion has none either. The exception is a load that had copied
 //! values of those events, and has a mask from before its first sequence to show it.
 
 use std::collections::BTreeMap;
@@ -16,6 +16,7 @@ use super::Store;
 use super::kept_columns::Change;
 use super::layer::Layer;
 use super::state::{MissedCommit, State};
+use crate::format::TAGGED_VERSION;
 use crate::mask::Mask;
 use crate::{Result, RunView};
 
@@ -58,6 +59,9 @@ impl Store {
             let layers = state.list_layers_without(&masks_by_layer);
             if layers.is_empty() {
                 state.sequences.advance(sequence, true);
+                if let DeletionFilter::Before(cutoff) = **filter {
+                    state.expiry_cutoff = Some(cutoff);
+                }
                 state.hide_rows(sequence, masks_by_layer, &MissedCommit::Deletion(filter.clone()));
                 return Ok(());
             }
@@ -71,13 +75,6 @@ impl Store {
     /// Returns whether [`Self::purge`] has a layer to rewrite for the deletions up to `sequence`.
     pub fn needs_purge(&self, sequence: Sequence) -> bool {
         self.state.lock().iter_current_layers().any(|layer| layer.predates(sequence))
-    }
-
-    /// Rewrites the layers that predate `sequence`, or the applied sequence if that is lower, then flushes. Their
-    /// files are deleted by the first flush after the floor has passed them.
-    pub fn purge(&self, sequence: Sequence) -> Result<()> {
-        let sequence = sequence.min(self.applied_sequence());
-        self.rewrite_layers(Some(sequence), |layer| layer.predates(sequence))
     }
 
     /// Returns the lowest floor that releases every rewritten layer that predates the deletion `sequence`. It exceeds
@@ -123,14 +120,23 @@ impl State {
 }
 
 impl Layer {
-    fn predates(&self, sequence: Sequence) -> bool {
-        self.list_durable_layers().iter().any(|layer| layer.get_purged_sequence() < sequence)
+    /// Returns whether the layer's files may have a byte of the events deleted up to `sequence`.
+    pub fn predates(&self, sequence: Sequence) -> bool {
+        self.retired_at.is_some_and(|retired_at| retired_at.max(self.sequences[0]) < sequence)
+            || self.list_durable_layers().iter().any(|layer| layer.get_purged_sequence() < sequence)
     }
 
     /// Returns a sequence such that the layer's runs have no byte of the events deleted up to it.
     fn get_purged_sequence(&self) -> Sequence {
-        let early_sequences = self.iter_mask_sequences().filter(|sequence| *sequence < self.sequences[0]);
-        early_sequences.min().map_or(self.sequences[0], |sequence| Sequence(sequence.0.saturating_sub(1)))
+        let first_sequence = self.sequences[0];
+        // The manifests of earlier formats do not record splits.
+        let is_migrated = self.runs.iter().any(|run| run.run.stored.trailer.version < TAGGED_VERSION);
+        let last_reached_sequences = [self.retired_at, self.narrowed_at, is_migrated.then_some(first_sequence)];
+        let unmasked_sequences = self
+            .iter_mask_sequences()
+            .map(|sequence| if sequence == first_sequence { sequence } else { Sequence(sequence.0.saturating_sub(1)) });
+        let last_reached_sequences = last_reached_sequences.into_iter().flatten().map(|last| last.max(first_sequence));
+        last_reached_sequences.chain(unmasked_sequences).fold(Sequence::MAX, Sequence::min)
     }
 
     /// Returns, for each of [`Self::list_all_runs`], its rows that `commit` hides.

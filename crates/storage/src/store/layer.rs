@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use userseq_model::{DeclaredKey, HashRange, Sequence};
 
 use super::RunFile;
+use super::windows::Window;
 use crate::duplicates::find_copies;
 use crate::mask::Mask;
 use crate::{Result, Run, RunView};
@@ -67,6 +68,10 @@ pub(super) struct Layer {
     pub sequences: Vec<Sequence>,
     /// The first snapshot that reads the layer's merged successor instead.
     pub retired_at: Option<Sequence>,
+    /// For a sealed layer, which has one run: its window.
+    pub window: Option<Window>,
+    /// The last sequence at which the store had all users of the runs, if a split has taken some away.
+    pub narrowed_at: Option<Sequence>,
     /// Whether a running merge has the layer as an input.
     pub is_claimed: bool,
     /// What scans have spent on the smaller layers since this one was built, in users read.
@@ -83,6 +88,8 @@ impl Layer {
             id,
             sequences,
             retired_at: None,
+            window: None,
+            narrowed_at: None,
             is_claimed: false,
             scan_overhead: 0,
             runs,
@@ -101,6 +108,17 @@ impl Layer {
 
     pub fn is_visible_at(&self, sequence: Sequence) -> bool {
         self.sequences[0] <= sequence && self.retired_at.is_none_or(|retired_at| sequence < retired_at)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.window.is_none()
+    }
+
+    /// Returns whether a rewrite of the layer alone would only repeat it.
+    pub fn is_compact(&self) -> bool {
+        let is_compact =
+            |run: &LayerRun| run.masks.is_empty() && run.run.estimate_rows(run.hash_range) == run.run.event_count();
+        !self.is_cached() && !self.has_legacy_runs() && self.runs.iter().all(is_compact)
     }
 
     pub fn is_cached(&self) -> bool {
@@ -220,8 +238,8 @@ impl Layer {
         }
         for run in &mut self.runs {
             let superseded_count = run.masks.partition_point(|(sequence, _)| *sequence <= floor).saturating_sub(1);
-            // A purge must still find a mask that precedes the layer.
-            if superseded_count > 0 && run.masks[0].0 < self.sequences[0] {
+            // A purge must still find the first sequence that hid a row.
+            if superseded_count > 0 {
                 run.masks[superseded_count].0 = run.masks[0].0;
             }
             run.masks.drain(..superseded_count);

@@ -13,6 +13,7 @@ use userseq_model::{HashRange, LiveDuplicates, Sequence};
 use super::Directory;
 use super::layer::{Layer, LayerRun, VersionedMask};
 use super::state::{RetainedSequences, State};
+use super::windows::Window;
 use crate::format::{ContainerWriter, Magic, StoredContainer, TAGGED_VERSION};
 use crate::migration::convert_manifest;
 use crate::{Result, StorageError};
@@ -34,6 +35,10 @@ pub(super) struct Manifest {
 pub(super) struct LayerEntry {
     sequences: Vec<Sequence>,
     retired_at: Option<Sequence>,
+    #[serde(default)]
+    window: Option<Window>,
+    #[serde(default)]
+    narrowed_at: Option<Sequence>,
     pub runs: Vec<RunEntry>,
 }
 
@@ -65,6 +70,8 @@ impl Manifest {
         let describe_layer = |layer: &Layer| LayerEntry {
             sequences: layer.sequences.clone(),
             retired_at: layer.retired_at,
+            window: layer.window,
+            narrowed_at: layer.narrowed_at,
             runs: layer.runs.iter().map(describe_run).collect(),
         };
         Self {
@@ -101,6 +108,11 @@ impl Manifest {
         self.hash_range = hash_range;
         self.live_duplicates.retain(|hash, _| hash_range.contains(*hash));
         for layer in &mut self.layers {
+            let is_cut =
+                |run: &RunEntry| run.hash_range.intersect(hash_range).is_some_and(|range| range != run.hash_range);
+            if layer.runs.iter().any(is_cut) {
+                layer.narrowed_at.get_or_insert(self.sequences.applied());
+            }
             layer
                 .runs
                 .retain_mut(|run| run.hash_range.intersect(hash_range).map(|range| run.hash_range = range).is_some());
@@ -129,7 +141,8 @@ impl Manifest {
         for entry in &self.layers {
             let runs = entry.runs.iter().map(open_run).collect::<Result<_>>()?;
             let layer = Layer::new(state.allocate_layer_id(), entry.sequences.clone(), runs);
-            state.layers.push(Layer { retired_at: entry.retired_at, ..layer });
+            let LayerEntry { retired_at, window, narrowed_at, .. } = *entry;
+            state.layers.push(Layer { retired_at, window, narrowed_at, ..layer });
         }
         Ok(state)
     }

@@ -1,21 +1,20 @@
 //! Merges layers while commits continue.
 //!
-//! A merge claims its inputs, builds its output without a lock, and publishes it in one step. Retained snapshots
+//! A merge claims its inputs, builds its outputs without a lock, and publishes them in one step. Retained snapshots
 //! survive in one of two ways. A merge of unflushed layers, or into the cache, records in each row the sequence from
 //! which it is visible, and drops its inputs. Any other merge keeps its inputs, as retired layers, until the floor
 //! passes them.
 
 use parking_lot::MutexGuard;
-use userseq_model::Sequence;
+use userseq_model::{HashRange, Sequence};
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
-use super::policy::{
-    MergeChoice, charge_scans, choose_backing_layers, choose_disk_merge, choose_memory_merge, choose_swap,
-};
+use super::policy::{MergeChoice, charge_scans, choose_backing_layers, choose_disk_merge, choose_memory_merge};
 use super::state::State;
+use super::windows::{OutputPlan, filter_recent_layers};
 use crate::build::BuildPlan;
-use crate::{Result, RunView, StoreOptions};
+use crate::{Result, StoreOptions};
 
 /// Where the output of a merge goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,44 +56,92 @@ impl Drop for Merge<'_> {
 impl<'a> Merge<'a> {
     /// Claims the current, unclaimed layers that satisfy `is_input`.
     pub fn claim(store: &'a Store, state: &mut State, is_input: impl Fn(&Layer) -> bool) -> Self {
-        let mut inputs = Vec::new();
-        for layer in state.layers.iter_mut().filter(|layer| layer.is_current() && !layer.is_claimed && is_input(layer))
-        {
-            layer.is_claimed = true;
-            inputs.push(layer.clone());
-        }
         let output_id = state.allocate_layer_id();
-        state.missed_commits.insert(output_id, Vec::new());
-        Self { store, inputs, output_id, floor: state.sequences.floor(), purge_sequence: None }
+        let mut merge = Self { store, inputs: Vec::new(), output_id, floor: Sequence::ZERO, purge_sequence: None };
+        merge.extend_claim(state, is_input);
+        merge
     }
 
-    /// Builds and publishes the output, unless it would only repeat the input.
+    /// Also claims the current, unclaimed layers that satisfy `is_input`. The merge then starts from the newest snapshot.
+    pub fn extend_claim(&mut self, state: &mut State, is_input: impl Fn(&Layer) -> bool) {
+        let earlier_inputs = std::mem::take(&mut self.inputs);
+        for layer in &mut state.layers {
+            let is_new_input = layer.is_current() && !layer.is_claimed && is_input(layer);
+            if is_new_input || earlier_inputs.iter().any(|input| input.id == layer.id) {
+                layer.is_claimed = true;
+                self.inputs.push(layer.clone());
+            }
+        }
+        state.missed_commits.insert(self.output_id, Vec::new());
+        self.floor = state.sequences.floor();
+    }
+
+    pub fn get_inputs(&self) -> &[Layer] {
+        &self.inputs
+    }
+
+    /// Makes the merge part of the purge of the deletions up to `sequence`.
+    pub fn for_purge(mut self, sequence: Sequence) -> Self {
+        self.purge_sequence = Some(sequence);
+        self
+    }
+
+    /// Builds and publishes one output, unless it would only repeat the input. The inputs must be open or of one window.
     pub fn run(self, destination: Destination) -> Result<()> {
         if destination == Destination::Backing {
             return self.merge_backing_layers();
         }
-        if self.is_redundant() {
-            return Ok(());
-        }
+        let window = match &self.inputs[..] {
+            [] => return Ok(()),
+            [layer] if self.purge_sequence.is_none() && layer.is_compact() => return Ok(()),
+            [layer, ..] => layer.window,
+        };
         let is_replaceable = |layer: &Layer| !layer.is_flushed() && layer.has_static_masks(self.floor);
         let keeps_history = destination == Destination::Cache
             || (self.purge_sequence.is_none() && self.inputs.iter().all(is_replaceable));
-        let mut output = self.build_output(&self.inputs, keeps_history, destination == Destination::Disk)?;
-        if destination == Destination::Disk {
-            self.store.warm_up_runs(&output.runs)?;
+        self.replace_inputs(&[OutputPlan::for_all_times(window)], destination, keeps_history)
+    }
+
+    /// Builds the outputs of `plans` on disk, and publishes them.
+    pub fn run_into(self, plans: &[OutputPlan]) -> Result<()> {
+        self.replace_inputs(plans, Destination::Disk, false)
+    }
+
+    fn replace_inputs(self, plans: &[OutputPlan], destination: Destination, keeps_history: bool) -> Result<()> {
+        let mut outputs = Vec::new();
+        for plan in plans {
+            let output = self.build_output(&self.inputs, plan, keeps_history, destination == Destination::Disk)?;
+            if output.is_open() {
+                outputs.push(output);
+            } else {
+                // A purge can then rewrite each file alone.
+                outputs.extend(output.runs.iter().map(|run| Layer { runs: vec![run.clone()], ..output.clone() }));
+            }
         }
-        if destination == Destination::Cache {
+        outputs.retain(|output| !output.runs.is_empty());
+        if destination == Destination::Disk {
+            self.store.warm_up_runs(&self.list_recent_runs(&outputs))?;
+        }
+        if let (Destination::Cache, [output]) = (destination, &mut outputs[..]) {
             output.backing_layers = self.inputs.iter().flat_map(Layer::list_durable_layers).cloned().collect();
         }
-        self.publish(output, keeps_history)?;
+        self.publish(outputs, if keeps_history { Sequence::ZERO } else { self.find_last_change(&self.inputs) })?;
         self.store.state.lock().has_merged_files |= destination == Destination::Disk;
         Ok(())
     }
 
+    /// Returns the runs of `outputs`, except those of old windows.
+    fn list_recent_runs(&self, outputs: &[Layer]) -> Vec<LayerRun> {
+        let state = self.store.state.lock();
+        let layers =
+            filter_recent_layers(state.iter_current_layers().chain(outputs), &self.store.options.window_layout);
+        layers.filter(|layer| layer.id == self.output_id).flat_map(|layer| layer.runs.clone()).collect()
+    }
+
     fn merge_backing_layers(&self) -> Result<()> {
         let inputs: Vec<Layer> = choose_backing_layers(&self.inputs[0], self.floor).cloned().collect();
-        let mut output = self.build_output(&inputs, true, true)?;
-        let mut state = self.apply_missed_commits(&mut output)?;
+        let mut output = self.build_output(&inputs, &OutputPlan::for_all_times(None), true, true)?;
+        let mut state = self.apply_missed_commits(std::slice::from_mut(&mut output))?;
         let layer = state.find_layer(self.inputs[0].id).expect("claimed layers are never removed");
         let kept_layers = layer.backing_layers.iter().filter(|kept| inputs.iter().all(|input| input.id != kept.id));
         layer.backing_layers = kept_layers.cloned().chain([output]).collect();
@@ -104,24 +151,19 @@ impl<'a> Merge<'a> {
         Ok(())
     }
 
-    fn is_redundant(&self) -> bool {
-        let is_compact =
-            |run: &LayerRun| run.masks.is_empty() && run.run.estimate_rows(run.hash_range) == run.run.event_count();
-        match &self.inputs[..] {
-            [] => true,
-            [layer] => {
-                self.purge_sequence.is_none()
-                    && !layer.is_cached()
-                    && !layer.has_legacy_runs()
-                    && layer.runs.iter().all(is_compact)
-            }
-            _ => false,
-        }
+    /// Returns the first snapshot that reads an output which keeps no history.
+    fn find_last_change(&self, inputs: &[Layer]) -> Sequence {
+        inputs.iter().map(Layer::last_change).chain(self.purge_sequence).fold(Sequence::ZERO, Sequence::max)
     }
 
-    fn build_output(&self, inputs: &[Layer], keeps_history: bool, is_output_on_disk: bool) -> Result<Layer> {
-        let mut sequences =
-            vec![inputs.iter().map(Layer::last_change).chain(self.purge_sequence).fold(Sequence::ZERO, Sequence::max)];
+    fn build_output(
+        &self,
+        inputs: &[Layer],
+        plan: &OutputPlan,
+        keeps_history: bool,
+        is_output_on_disk: bool,
+    ) -> Result<Layer> {
+        let mut sequences = vec![self.find_last_change(inputs)];
         let mut origin_maps = vec![Vec::new(); inputs.len()];
         if keeps_history {
             // No snapshot is older than the floor, so all earlier sequences share one origin.
@@ -134,17 +176,27 @@ impl<'a> Merge<'a> {
             origin_maps =
                 inputs.iter().map(|layer| list_sequences(layer).into_iter().map(find_origin).collect()).collect();
         }
-        let views: Vec<Vec<RunView>> = inputs.iter().map(|layer| layer.iter_latest_views().collect()).collect();
-        let sources = views.iter().zip(&origin_maps).flat_map(|(views, map)| views.iter().map(|view| (view, &map[..])));
-        let Store { hash_range, options, directory, .. } = self.store;
-        let runs =
-            BuildPlan::for_runs(sources).build_runs(*hash_range, options, is_output_on_disk.then_some(directory))?;
-        Ok(Layer::new(self.output_id, sequences, runs.into_iter().map(LayerRun::new).collect()))
+        let mut sources = Vec::new();
+        for (layer, origin_map) in inputs.iter().zip(&origin_maps) {
+            for view in layer.iter_latest_views() {
+                sources.extend(view.select_times(&plan.times)?.map(|view| (view, &origin_map[..])));
+            }
+        }
+        let join_ranges =
+            |left: HashRange, right: HashRange| HashRange::new(left.first.min(right.first), left.last.max(right.last));
+        let Store { options, directory, .. } = self.store;
+        let runs = match sources.iter().map(|(view, _)| view.hash_range).reduce(join_ranges) {
+            Some(range) => BuildPlan::for_runs(sources.iter().map(|(view, origin_map)| (view, *origin_map)))
+                .build_runs(range, options, is_output_on_disk.then_some(directory))?,
+            None => Vec::new(),
+        };
+        let runs = runs.into_iter().map(LayerRun::new).collect();
+        Ok(Layer { window: plan.window, ..Layer::new(self.output_id, sequences, runs) })
     }
 
-    /// Hides the rows of `output` that were replaced or deleted during the merge. Returns the lock under which no such
+    /// Hides the rows of `outputs` that were replaced or deleted during the merge. Returns the lock under which no such
     /// commit is left.
-    fn apply_missed_commits(&self, output: &mut Layer) -> Result<MutexGuard<'a, State>> {
+    fn apply_missed_commits(&self, outputs: &mut [Layer]) -> Result<MutexGuard<'a, State>> {
         loop {
             let mut state = self.store.state.lock();
             let commits = state.missed_commits.get_mut(&self.output_id).map(std::mem::take).unwrap_or_default();
@@ -153,23 +205,22 @@ impl<'a> Merge<'a> {
             }
             drop(state);
             for (sequence, commit) in commits {
-                let masks = output.find_hidden_rows(&commit)?;
-                output.hide_rows(sequence, masks);
+                for output in outputs.iter_mut() {
+                    let masks = output.find_hidden_rows(&commit)?;
+                    output.hide_rows(sequence, masks);
+                }
             }
         }
     }
 
-    /// Swaps the inputs for `output`.
-    fn publish(&self, mut output: Layer, keeps_history: bool) -> Result<()> {
-        let mut state = self.apply_missed_commits(&mut output)?;
+    /// Swaps the inputs, which the snapshots before `retired_at` still read, for `outputs`.
+    fn publish(&self, mut outputs: Vec<Layer>, retired_at: Sequence) -> Result<()> {
+        let mut state = self.apply_missed_commits(&mut outputs)?;
         let is_input = |layer: &Layer| self.inputs.iter().any(|input| input.id == layer.id);
         let index = state.layers.iter().position(is_input).expect("claimed layers are never removed");
-        for layer in state.layers.iter_mut().filter(|layer| is_input(layer)) {
-            layer.retired_at = Some(if keeps_history { Sequence::ZERO } else { output.sequences[0] });
-        }
-        if !output.runs.is_empty() {
-            state.layers.insert(index, output);
-        }
+        state.layers.iter_mut().filter(|layer| is_input(layer)).for_each(|layer| layer.retired_at = Some(retired_at));
+        outputs.iter_mut().for_each(|output| output.id = state.allocate_layer_id());
+        state.layers.splice(index..index, outputs);
         let expired_layers = state.remove_expired_layers();
         drop(state);
         drop(expired_layers);
@@ -186,7 +237,7 @@ impl Store {
     /// Returns whether a merge is due after the scans since the last call or merge. It is quick and does not block.
     pub fn is_merge_due_after_scans(&self) -> bool {
         let mut state = self.state.lock();
-        charge_scans(&mut state)
+        charge_scans(&mut state, &self.options)
             && choose_memory_merge(&state, &self.options).or_else(|| choose_disk_merge(&state, &self.options)).is_some()
     }
 
@@ -207,16 +258,6 @@ impl Store {
         self.merge_chosen_layers(choose_disk_merge)
     }
 
-    /// Returns whether [`Self::swap_base`] has work to do.
-    pub fn is_swap_due(&self) -> bool {
-        choose_swap(&self.state.lock(), &self.options).is_some()
-    }
-
-    /// Merges all flushed layers if many of their rows are hidden, and returns whether it did.
-    pub fn swap_base(&self) -> Result<bool> {
-        self.merge_chosen_layers(choose_swap)
-    }
-
     /// Runs one merge of any kind, if one is due, and returns whether one was.
     pub fn merge_deltas(&self) -> Result<bool> {
         Ok(self.merge_memory_layers()? || self.swap_base()? || self.merge_disk_layers()?)
@@ -224,45 +265,12 @@ impl Store {
 
     fn merge_chosen_layers(&self, choose_merge: fn(&State, &StoreOptions) -> Option<MergeChoice>) -> Result<bool> {
         let mut state = self.state.lock();
-        charge_scans(&mut state);
+        charge_scans(&mut state, &self.options);
         let Some(choice) = choose_merge(&state, &self.options).filter(|_| state.waiting_compaction_count == 0) else {
             return Ok(false);
         };
         let merge = Merge::claim(self, &mut state, |layer| choice.input_ids.contains(&layer.id));
         drop(state);
         merge.run(choice.destination).map(|()| true)
-    }
-
-    /// Merges everything that was applied before the call into one base layer, then flushes.
-    pub fn compact(&self) -> Result<()> {
-        self.rewrite_layers(None, |_| true)
-    }
-
-    /// Like [`Self::compact`], but leaves the largest layer as it is.
-    pub fn compact_deltas(&self) -> Result<()> {
-        let base_id = self
-            .state
-            .lock()
-            .iter_current_layers()
-            .max_by_key(|layer| layer.estimate_visible_rows())
-            .map(|layer| layer.id);
-        self.rewrite_layers(None, |layer| Some(layer.id) != base_id)
-    }
-
-    /// Waits for the running merges, merges the layers that satisfy `is_input` into one on disk, then flushes.
-    pub(super) fn rewrite_layers(
-        &self,
-        purge_sequence: Option<Sequence>,
-        is_input: impl Fn(&Layer) -> bool,
-    ) -> Result<()> {
-        let mut state = self.state.lock();
-        state.waiting_compaction_count += 1;
-        self.merge_ended.wait_while(&mut state, |state| !state.missed_commits.is_empty());
-        state.waiting_compaction_count -= 1;
-        let mut merge = Merge::claim(self, &mut state, is_input);
-        merge.purge_sequence = purge_sequence;
-        drop(state);
-        merge.run(Destination::Disk)?;
-        self.flush().map(drop)
     }
 }

@@ -21,9 +21,12 @@ mod merge;
 mod policy;
 mod rewind;
 mod state;
+mod swap;
 mod transfer;
 mod warm_up;
+mod windows;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -39,6 +42,7 @@ use manifest::Manifest;
 use state::State;
 pub use transfer::{Export, Installer};
 pub use warm_up::{ColumnId, WarmUpBudget};
+pub use windows::WindowLayout;
 
 use crate::error::WithPath;
 use crate::sync::{Condvar, Mutex};
@@ -49,12 +53,17 @@ use crate::{Disk, Result, Snapshot, StoreOptions};
 pub struct StoreStatistics {
     /// The events of the newest snapshot. After a split it is an estimate until the runs are merged.
     pub event_count: u64,
-    /// Those of them outside the largest layer, which a compaction would fold into it.
+    /// Those of them in other open layers than the largest, which a compaction would fold into it.
     pub delta_event_count: u64,
     /// The runs of the newest snapshot.
     pub run_count: usize,
-    /// The layers of the newest snapshot, which bound the number of runs that hold one user.
+    /// The layers of the newest snapshot, which bound the number of runs that hold one user. The sealed layers that
+    /// divide a window by hash count as one.
     pub layer_count: usize,
+    /// Those of them that are sealed.
+    pub sealed_layer_count: usize,
+    /// Whether so many rows are hidden that a swap is running, is due, or will be after the next flush.
+    pub has_pending_swap: bool,
     /// The size of the runs that the next flush writes.
     pub memory_bytes: u64,
     /// The size of the run files of the retained snapshots.
@@ -207,13 +216,15 @@ impl Store {
             let runs = state.layers.iter().flat_map(Layer::list_durable_layers).flat_map(|layer| &layer.runs);
             runs.filter(|run| run.file.is_none() == is_in_memory).map(|run| run.run.byte_count() as u64).sum()
         };
-        let iter_row_counts = || state.iter_current_layers().map(|layer| layer.estimate_visible_rows() as u64);
-        let event_count = iter_row_counts().sum();
+        let iter_open_rows = || state.iter_open_layers().map(|layer| layer.estimate_visible_rows() as u64);
+        let sealed_layer_count = BTreeSet::from_iter(state.iter_sealed_layers().map(|(window, _)| window)).len();
         StoreStatistics {
-            event_count,
-            delta_event_count: event_count - iter_row_counts().max().unwrap_or(0),
+            event_count: state.iter_current_layers().map(|layer| layer.estimate_visible_rows() as u64).sum(),
+            delta_event_count: iter_open_rows().sum::<u64>() - iter_open_rows().max().unwrap_or(0),
             run_count: state.iter_current_layers().map(|layer| layer.runs.len()).sum(),
-            layer_count: state.iter_current_layers().count(),
+            layer_count: state.iter_open_layers().count() + sealed_layer_count,
+            sealed_layer_count,
+            has_pending_swap: policy::has_pending_swap(&state),
             memory_bytes: count_bytes(true),
             disk_bytes: count_bytes(false),
             visible_bytes: state.iter_current_layers().map(Layer::estimate_visible_bytes).sum(),

@@ -10,6 +10,7 @@ use userseq_model::Sequence;
 use super::layer::Layer;
 use super::merge::Destination;
 use super::state::State;
+use super::windows::filter_recent_layers;
 use crate::StoreOptions;
 
 /// The ratio for flushed layers, which stay for hours and so are worth merging early.
@@ -22,12 +23,14 @@ const UNFLUSHED_RATIOS: (f64, f64) = (0.3, 2.5);
 const UNFLUSHED_ROWS_PER_RATIO: f64 = 16_384.0;
 /// The most flushed, and the most unflushed, layers before a merge happens at a lower ratio.
 const MAX_LAYER_COUNT: usize = 6;
-/// The base is swapped once bulk loads have replaced, or expiry has deleted, one row in this many.
+/// The open layers, or a sealed one, are swapped once bulk loads have replaced, or expiry has deleted, one row in this many.
 const SWAP_HIDDEN_DIVISOR: usize = 64;
+/// The open rows are counted by time again once they have grown by one in this many.
+const SEALING_GROWTH_DIVISOR: usize = 4;
 /// The newest layers are not merged. Queries read a snapshot that trails the applied one slightly, and a merged layer
 /// that extends past a snapshot needs a mask.
 const UNMERGED_NEWEST_COUNT: usize = 2;
-/// A cached layer may hold one in this many of the store's rows, which is more than a day at the peak rate.
+/// A cached layer may hold one in this many of the store's recent rows, which is more than a day at the peak rate.
 const CACHED_STORE_DIVISOR: usize = 8;
 /// Bounds the files of a store, and the merging after a restart.
 const MAX_BACKING_LAYER_COUNT: usize = 256;
@@ -51,21 +54,26 @@ impl MergeChoice {
 }
 
 fn list_candidates(state: &State, is_flushed: bool) -> Vec<&Layer> {
-    state.iter_current_layers().filter(|layer| !layer.is_claimed && layer.is_flushed() == is_flushed).collect()
+    state.iter_open_layers().filter(|layer| !layer.is_claimed && layer.is_flushed() == is_flushed).collect()
 }
 
 fn count_rows<'a>(layers: impl IntoIterator<Item = &'a Layer>) -> usize {
     layers.into_iter().map(Layer::estimate_visible_rows).sum()
 }
 
+fn count_recent_rows(state: &State, options: &StoreOptions) -> usize {
+    count_rows(filter_recent_layers(state.iter_current_layers(), &options.window_layout))
+}
+
 /// Adds the scans since the last call to the overhead of each layer, and returns whether there were any.
-pub(super) fn charge_scans(state: &mut State) -> bool {
+pub(super) fn charge_scans(state: &mut State, options: &StoreOptions) -> bool {
     let scan_count = std::mem::take(&mut state.uncharged_scan_count);
     if scan_count == 0 {
         return false;
     }
-    let opening_cost = count_rows(state.iter_current_layers()) / STORE_ROWS_PER_SCANNED_USER;
-    let mut layers: Vec<&mut Layer> = state.layers.iter_mut().filter(|layer| layer.is_current()).collect();
+    let opening_cost = count_recent_rows(state, options) / STORE_ROWS_PER_SCANNED_USER;
+    let mut layers: Vec<&mut Layer> =
+        state.layers.iter_mut().filter(|layer| layer.is_current() && layer.is_open()).collect();
     layers.sort_by_cached_key(|layer| layer.estimate_visible_rows());
     // Flushed and unflushed layers never merge with each other.
     let mut smaller_layer_costs = [0, 0];
@@ -98,20 +106,41 @@ pub(super) fn choose_memory_merge(state: &State, options: &StoreOptions) -> Opti
     Some(MergeChoice::new(&inputs, if fits_memory(&inputs) { Destination::Memory } else { Destination::Disk }))
 }
 
-/// Returns the merge of all flushed layers, if so many rows are hidden that it is worth its cost.
-pub(super) fn choose_swap(state: &State, _: &StoreOptions) -> Option<MergeChoice> {
-    let layers = list_candidates(state, true);
-    let hidden_rows: usize = layers.iter().map(|layer| layer.estimate_hidden_rows()).sum();
-    let is_due = hidden_rows * SWAP_HIDDEN_DIVISOR > count_rows(state.iter_current_layers());
-    is_due.then(|| MergeChoice::new(&layers, Destination::Disk))
+/// Returns whether `layers` hide so many rows that a rewrite of `row_count` rows is worth its cost.
+fn exceeds_hidden_share<'a>(layers: impl IntoIterator<Item = &'a Layer>, row_count: usize) -> bool {
+    layers.into_iter().map(Layer::estimate_hidden_rows).sum::<usize>() * SWAP_HIDDEN_DIVISOR > row_count
 }
 
-/// Returns the trimming, the format upgrade or the merge of flushed layers that is due.
+/// Returns whether the flushed open layers are due for a swap.
+pub(super) fn is_open_swap_due(state: &State) -> bool {
+    exceeds_hidden_share(list_candidates(state, true), count_rows(state.iter_open_layers()))
+}
+
+/// Like [`is_open_swap_due`], for one sealed layer.
+pub(super) fn has_many_hidden_rows(layer: &Layer) -> bool {
+    exceeds_hidden_share([layer], layer.estimate_visible_rows())
+}
+
+/// Like both of those, including the layers that are unflushed or being merged.
+pub(super) fn has_pending_swap(state: &State) -> bool {
+    exceeds_hidden_share(state.iter_open_layers(), count_rows(state.iter_open_layers()))
+        || state.iter_sealed_layers().any(|(_, layer)| has_many_hidden_rows(layer))
+}
+
+/// Returns whether the flushed open layers may have rows to seal that the last attempt did not see.
+pub(super) fn is_sealing_due(state: &State, options: &StoreOptions) -> bool {
+    let (layers, old_row_count) = (list_candidates(state, true), state.unsealable_row_count);
+    count_rows(layers.iter().copied()) > old_row_count + old_row_count / SEALING_GROWTH_DIVISOR
+        && options.window_layout.may_seal(&layers, state.has_windows())
+}
+
+/// Returns the trimming, the format upgrade or the merge of flushed open layers that is due.
 pub(super) fn choose_disk_merge(state: &State, options: &StoreOptions) -> Option<MergeChoice> {
-    let (layers, store_rows) = (list_candidates(state, true), count_rows(state.iter_current_layers()));
-    if let Some(layer) = layers.iter().find(|layer| needs_trimming(layer) || layer.has_legacy_runs()) {
+    let mut unclaimed_layers = state.iter_current_layers().filter(|layer| !layer.is_claimed && layer.is_flushed());
+    if let Some(layer) = unclaimed_layers.find(|layer| needs_trimming(layer) || layer.has_legacy_runs()) {
         return Some(MergeChoice::new(&[layer], Destination::Disk));
     }
+    let (layers, store_rows) = (list_candidates(state, true), count_recent_rows(state, options));
     let floor = state.sequences.floor();
     let has_many_files = |layer: &&&Layer| choose_backing_layers(layer, floor).count() >= MAX_BACKING_LAYER_COUNT;
     if let Some(layer) = layers.iter().find(has_many_files) {

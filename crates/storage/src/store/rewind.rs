@@ -62,6 +62,7 @@ impl Layer {
     /// Makes the snapshot `sequence`, which must not precede the layer, its last change.
     fn undo_commits_after(&mut self, sequence: Sequence) -> Result<()> {
         self.retired_at.take_if(|retired_at| *retired_at > sequence);
+        self.narrowed_at = self.narrowed_at.map(|narrowed_at| narrowed_at.min(sequence));
         let kept_origin_count = self.sequences.partition_point(|&first_sequence| first_sequence <= sequence);
         for run in &mut self.runs {
             run.masks.retain(|(first_sequence, _)| *first_sequence <= sequence);
@@ -84,6 +85,7 @@ impl Layer {
     /// Makes the rows that are visible in the newest snapshot visible from sequence 0 on.
     fn reset_sequences(&mut self) {
         self.sequences.fill(Sequence::ZERO);
+        self.narrowed_at = self.narrowed_at.map(|_| Sequence::ZERO);
         for run in &mut self.runs {
             run.masks = Vec::from_iter(run.masks.pop().map(|(_, mask)| (Sequence::ZERO, mask)));
         }

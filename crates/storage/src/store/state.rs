@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{DeclaredKey, DeletionFilter, LiveDuplicates, Sequence};
+use userseq_model::{DeclaredKey, DeletionFilter, LiveDuplicates, Sequence, Timestamp};
 
 use super::kept_columns::ChangeQueue;
 use super::layer::Layer;
@@ -110,6 +110,10 @@ pub(super) struct State {
     /// The number of full compactions that wait for the running merges to end.
     pub waiting_compaction_count: usize,
     pub next_layer_id: u64,
+    /// The open rows that the last attempt to seal some has left open.
+    pub unsealable_row_count: usize,
+    /// The cutoff of the last expiry since the store was opened.
+    pub expiry_cutoff: Option<Timestamp>,
     /// The snapshots that were taken since the layers' scan overhead was last updated.
     pub uncharged_scan_count: usize,
     /// The most bytes of a cached layer, if there is a limit.
@@ -126,7 +130,7 @@ impl State {
         self.next_layer_id - 1
     }
 
-    pub fn iter_current_layers(&self) -> impl DoubleEndedIterator<Item = &Layer> {
+    pub fn iter_current_layers(&self) -> impl DoubleEndedIterator<Item = &Layer> + Clone {
         self.layers.iter().filter(|layer| layer.is_current())
     }
 

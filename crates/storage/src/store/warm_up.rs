@@ -7,6 +7,7 @@ use userseq_model::HashRange;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layer::{Layer, LayerRun};
+use super::windows::filter_recent_layers;
 use super::{PreparedLoad, Store};
 use crate::cache::Demand;
 use crate::format::{PropertyDescriptor, Retention};
@@ -39,7 +40,7 @@ pub struct WarmUpBudget {
     pub max_cache_bytes: usize,
 }
 
-/// The cached parts of a store's largest layer.
+/// The cached parts of a store's largest open layer.
 #[derive(Default)]
 struct CacheProfile {
     ranges: Vec<HashRange>,
@@ -50,7 +51,11 @@ impl CacheProfile {
     /// Includes the columns that were used at `min_use_time` of the cache's clock or later; with 0, all cached ones.
     fn new(store: &Store, min_use_time: u64) -> Self {
         let mut profile = Self::default();
-        let layer = store.list_stored_layers().into_iter().max_by_key(|layer| layer.estimate_visible_rows());
+        let layer = store
+            .list_stored_layers()
+            .into_iter()
+            .filter(Layer::is_open)
+            .max_by_key(|layer| layer.estimate_visible_rows());
         for LayerRun { run, .. } in layer.iter().flat_map(|layer| &layer.runs) {
             for (info, block) in run.blocks().iter().zip(&run.footer.blocks) {
                 let is_used = |section: &&SectionDescriptor| section.user_offsets.slot.was_used_since(min_use_time);
@@ -117,9 +122,11 @@ impl Store {
         WarmUpBudget { priority: 0, max_cache_bytes: capacity_bytes / 100 * MAX_SPARE_PERCENTAGE }
     }
 
+    /// Leaves out the old windows, which stay on disk until a query reads them.
     fn list_stored_layers(&self) -> Vec<Layer> {
         let state = self.state.lock();
-        state.iter_current_layers().filter(|layer| layer.is_flushed() && !layer.is_cached()).cloned().collect()
+        let layers = filter_recent_layers(state.iter_current_layers(), &self.options.window_layout);
+        layers.filter(|layer| layer.is_flushed() && !layer.is_cached()).cloned().collect()
     }
 
     /// Reads the columns that pass `is_needed` in the blocks that intersect `ranges`. Without a `budget`, they displace

@@ -110,6 +110,7 @@ fn check_sample(version: u32) -> Result<()> {
     let exported = export_events(&store)?;
 
     while store.merge_deltas()? {}
+    assert!(store.statistics().sealed_layer_count > 0, "format {version} was not divided into windows");
     assert_eq!(describe_store(&store, version, slice)?, expected);
     store.set_floor(Sequence::MAX);
     for (name, file) in store.export()?.files {

@@ -77,6 +77,7 @@ fn base_swap_survives_a_crash_at_every_step() -> Result<()> {
     check_every_failure(&[false], |_, store, model| {
         model.replay(store)?;
         store.compact()?;
+        assert!(store.statistics().sealed_layer_count > 1);
         store.set_floor(Sequence(model.last_sequence()));
         store.flush().map(drop)
     })

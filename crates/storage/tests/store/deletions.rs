@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use rand::Rng;
+use rand::seq::IndexedRandom;
 use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId, Sequence};
 use userseq_storage::{Disk, MemoryDisk, Slice, Store};
 
-use crate::model::{DIRECTORY, create_schema, open_store};
+use crate::model::{DIRECTORY, create_rng, create_schema, open_store};
 
 const ERASED_USER: &str = "secret-user";
 
@@ -106,5 +108,59 @@ fn purge_removes_the_bytes_of_a_user_outside_the_range_of_the_store() -> Result<
     store.purge(Sequence(3))?;
     assert!(store.purged_sequence() == Sequence(3) && !contains_secret(&disk));
     assert_eq!(store.snapshot(Sequence(3))?.count_events()?, event_count);
+    Ok(())
+}
+
+/// A purge skips the files that seem to lack deleted events, so this looks for the strings of each erased user in all of them.
+#[test]
+fn no_file_has_a_user_who_was_erased_up_to_the_purged_sequence() -> Result<()> {
+    let (schema, format_page) = (create_schema(1), |user: u64| format!("<page-{user}>"));
+    let mut checked_count = 0;
+    for seed in 0..40 {
+        let (disk, mut rng, mut directory) = (MemoryDisk::new(), create_rng(seed), DIRECTORY.to_owned());
+        let (mut store, mut users, mut erasures) = (open_store(&disk, &directory)?, Vec::from_iter(0..40), Vec::new());
+        for step in 0..70 {
+            let create_event = |_| {
+                let user = *users.choose(&mut rng).unwrap();
+                Event {
+                    user_id: OwnedId::Integer(user),
+                    timestamp: rng.random_range(0..12) * 1000,
+                    event_type: "click".into(),
+                    event_id: OwnedId::Integer(0),
+                    properties: [("page".to_owned(), format_page(user).as_str().into())].into(),
+                }
+            };
+            let batch = EventBatch::from_events(&schema, &Vec::from_iter((0..8).map(create_event)));
+            let (slices, sequence) = ([Slice::from_batches(&[batch])?], store.applied_sequence().next());
+            match rng.random_range(0..16) {
+                0..3 => store.apply_live(sequence, &schema, &slices)?,
+                3 | 4 => store.apply_load(sequence, store.prepare_load(&schema, &slices)?)?,
+                5..8 => {
+                    let user = users.swap_remove(rng.random_range(0..users.len()));
+                    store.apply_deletion(sequence, &Arc::new(DeletionFilter::Users([user.to_string()].into())))?;
+                    erasures.push((sequence, format_page(user)));
+                }
+                8 | 9 => while store.merge_deltas()? {},
+                10 => store.compact()?,
+                11 => store.purge(Sequence(rng.random_range(0..=sequence.0)))?,
+                12..15 => store.set_floor(Sequence(sequence.0.saturating_sub(rng.random_range(1..4)))),
+                _ => {
+                    let (range, old_directory) = (HashRange::new(0, store.hash_range().last / 4 * 3), directory);
+                    directory = format!("stores/{step}");
+                    store = Store::derive(&[&store], &directory, range)?;
+                    Store::destroy(&disk, &old_directory)?;
+                }
+            }
+            store.flush()?;
+            let files =
+                disk.list_all_files().iter().map(|path| disk.read(path)).collect::<Result<Vec<_>, _>>()?.concat();
+            for (sequence, page) in erasures.iter().filter(|(sequence, _)| *sequence <= store.purged_sequence()) {
+                let is_stored = memchr::memmem::find(&files, page.as_bytes()).is_some();
+                assert!(!is_stored, "seed {seed}, step {step}: {page} was erased at {sequence}");
+                checked_count += 1;
+            }
+        }
+    }
+    assert!(checked_count > 1000, "only {checked_count} erasures were purged");
     Ok(())
 }

@@ -144,7 +144,7 @@ impl History {
         Ok(Store::destroy(&self.disk, &std::mem::replace(&mut self.directory, directory))?)
     }
 
-    /// Checks that compaction leaves one layer and no other file, and that earlier snapshots stay readable.
+    /// Checks that compaction leaves one open layer and no unlisted file, and that earlier snapshots stay readable.
     fn check_final_compaction(mut self) -> Result<()> {
         self.pending_load = None;
         let sequence = self.model.last_sequence();
@@ -152,7 +152,7 @@ impl History {
         self.store.set_floor(Sequence(sequence));
         self.store.compact()?;
         let statistics = self.store.statistics();
-        assert!(statistics.layer_count <= 1);
+        assert!(statistics.layer_count <= 1 + statistics.sealed_layer_count && statistics.delta_event_count == 0);
         assert_eq!(statistics.event_count, pinned_snapshot.count_events()?);
         assert_eq!(self.disk.list(&self.directory)?.len(), statistics.run_count + 1);
         self.store.scrub()?;

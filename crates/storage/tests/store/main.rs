@@ -22,3 +22,4 @@ mod scan;
 mod slices;
 mod wide;
 mod wide_events;
+mod windows;

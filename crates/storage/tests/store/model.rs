@@ -14,6 +14,7 @@ use userseq_model::{
 };
 use userseq_storage::{
     ColumnCache, MemoryDisk, MergeInput, Origins, PreparedLoad, Result, Slice, Snapshot, Store, StoreOptions,
+    WindowLayout,
 };
 
 use crate::scan::scan_snapshot;
@@ -42,7 +43,7 @@ pub fn create_rng(seed: u64) -> ChaCha8Rng {
     ChaCha8Rng::seed_from_u64(seed)
 }
 
-/// Returns sizes at which a few dozen events span several blocks, time slices and runs.
+/// Returns sizes at which a few dozen events span several blocks, time slices, runs and windows.
 pub fn create_small_options() -> StoreOptions {
     StoreOptions {
         indexes_all_properties: true,
@@ -51,6 +52,14 @@ pub fn create_small_options() -> StoreOptions {
         run_rows: 50,
         max_memory_layer_rows: 100,
         min_cached_rows: 80,
+        window_layout: WindowLayout {
+            unit_micros: 1000,
+            window_length: 2,
+            step_length: 1,
+            open_length: 0,
+            min_history_length: 2,
+            min_rows: 6,
+        },
         column_cache: Arc::new(ColumnCache::new(8 << 10)),
     }
 }
