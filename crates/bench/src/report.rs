@@ -118,7 +118,7 @@ pub struct LoadReport {
     pub commit_seconds: f64,
     /// The sequence of the expiry that followed it, if one did.
     pub expiry_sequence: Option<u64>,
-    /// The time that the base swap after it took, if one was requested.
+    /// The time until the nodes had swapped their bases, after a nightly load.
     pub compaction_seconds: Option<f64>,
 }
 

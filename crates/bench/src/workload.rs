@@ -8,6 +8,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::Instant;
+use userseq_client::Client;
 use userseq_formats::Format;
 use userseq_model::query::QueryType;
 use userseq_model::{QueryResponse, format_timestamp};
@@ -26,6 +27,7 @@ use crate::{
     BenchDataset, BenchError, CriticalPathReport, FeedReport, LoadReport, QueryReport, Report, Result, start_phase,
 };
 
+const SWAP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A feed without a schedule reserves this many batches for each one in flight.
 const RESERVED_BATCHES_PER_REQUEST: u64 = 16;
 
@@ -238,9 +240,8 @@ impl Run<'_> {
                 (QueryLog::default(), self.ingest_formats(&formats, event_count, concurrency, progress).await?, None)
             }
             Workload::Nightly { event_count, has_expiry } => {
-                let load = self
-                    .finish_after(self.load_and_compact(event_count, has_expiry, progress))
-                    .map(|load| load.map(Some));
+                let load =
+                    self.finish_after(self.run_night(event_count, has_expiry, progress)).map(|load| load.map(Some));
                 try_join!(self.run_background_queries(), self.run_background_feed(), load)?
             }
         };
@@ -316,7 +317,7 @@ impl Run<'_> {
         Ok(feeds)
     }
 
-    async fn load_and_compact(&self, event_count: u64, has_expiry: bool, progress: &ProgressBar) -> Result<LoadReport> {
+    async fn run_night(&self, event_count: u64, has_expiry: bool, progress: &ProgressBar) -> Result<LoadReport> {
         let BenchDataset { name, generator, writers, .. } = self.dataset;
         self.dataset.reserve(|extent| extent.nightly_event_counts.push(event_count)).await?;
         let mut load = load_nightly_file(&writers[0], name, generator, event_count, progress).await?;
@@ -326,9 +327,20 @@ impl Run<'_> {
             self.dataset.reserve(|extent| extent.expired_day_count = day_count).await?;
             load.expiry_sequence = Some(writers[0].delete_events(name, &filter).await?.sequence);
         }
-        progress.set_prefix("Compacting");
-        let start_time = Instant::now();
-        writers[0].compact(name).await?;
+        progress.set_prefix("Swapping");
+        let (start_time, sequence) = (Instant::now(), load.expiry_sequence.unwrap_or(load.sequence));
+        for client in &self.dataset.readers {
+            while is_swap_pending(client, sequence).await {
+                tokio::time::sleep(SWAP_POLL_INTERVAL).await;
+            }
+        }
         Ok(LoadReport { compaction_seconds: Some(start_time.elapsed().as_secs_f64()), ..load })
     }
+}
+
+/// Returns whether the node of `client` has yet to see the commit `sequence`, or to swap a base. One that is down has not.
+async fn is_swap_pending(client: &Client, sequence: u64) -> bool {
+    let read_gauge = async |name| client.read_gauge(name).await.ok().flatten();
+    read_gauge("userseq_snapshot").await.is_some_and(|snapshot| snapshot < sequence as f64)
+        || read_gauge("userseq_pending_swaps").await.is_some_and(|store_count| store_count > 0.0)
 }

@@ -268,7 +268,8 @@ impl Connection {
 
     fn build_request(&self, base_url: &Url, (method, segments): &Route<'_>) -> RequestBuilder {
         let mut url = base_url.clone();
-        url.path_segments_mut().expect("HTTP URLs have a path").pop_if_empty().push("v1").extend(*segments);
+        let version = (*segments != ["metrics"]).then_some("v1");
+        url.path_segments_mut().expect("HTTP URLs have a path").pop_if_empty().extend(version).extend(*segments);
         let request = self.http.request(method.clone(), url);
         match &self.token {
             Some(token) => request.bearer_auth(token),

@@ -8,6 +8,7 @@ mod connection;
 mod deletions;
 mod error;
 mod export;
+mod metrics;
 mod parse_settings;
 mod reports;
 mod revocations;

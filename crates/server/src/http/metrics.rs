@@ -146,9 +146,11 @@ async fn collect_gauges(api: &Api) -> Registry {
 
     let stores = api.node.list_store_statistics();
     let delta_event_count: u64 = stores.iter().map(|store| store.delta_event_count).sum();
-    let max_layer_count = stores.iter().map(|store| store.layer_count).max().unwrap_or(0);
+    let max_layer_count = stores.iter().map(|store| store.layer_count - store.sealed_layer_count).max().unwrap_or(0);
     add("delta_events", "Stored events that no compaction has folded into a base", delta_event_count as f64);
-    add("max_store_layers", "The most layers that a scan of one store reads", max_layer_count as f64);
+    add("max_store_layers", "The most layers in one store, apart from its sealed windows", max_layer_count as f64);
+    let pending_swap_count = stores.iter().filter(|store| store.has_pending_swap).count();
+    add("pending_swaps", "Stores whose base swap is due or running", pending_swap_count as f64);
 
     // Until then the catalog's state may be empty or stale, and a missing series is better than a wrong one.
     if api.node.catalog().is_ready() {
