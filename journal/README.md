@@ -52,6 +52,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Searching for many users at once](search-kernels.md)
 - [Searching compressed dictionaries](text-search.md)
 - [Queries with any options, on decoded lists](decoded-lists.md)
+- [Counting distinct users without visiting them](projections.md)
 - [Counting in the codes of a run](counting-by-run.md)
 - [Counting every impression by campaign](group-counters.md)
 - [Grouping by millions of values](top-groups.md)

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use userseq_model::{Query, QueryResult, Result, Timestamp, query};
 
+use crate::dictionary::DictionaryCache;
 use crate::lookups::sample::{keep_selected_groups, sample_users};
 use crate::partial::Aggregate;
 use crate::pool::Pool;
+use crate::projection::{ProjectedCount, ProjectionCache};
 use crate::request::Round;
 use crate::scan::{BatchScanner, GroupSums, Plan, Reads};
 use crate::scan_output::ScanOutput;
@@ -98,6 +100,8 @@ pub(crate) struct Scan<'a> {
     pub plan: &'a Arc<Plan>,
     pub pool: &'a Pool,
     pub control: &'a ScanControl,
+    pub dictionaries: &'a DictionaryCache,
+    pub projections: &'a Arc<ProjectionCache>,
     /// Drops the cached outputs of the queries that have probably had their last round.
     pub evict_finished_outputs: &'a dyn Fn(),
 }
@@ -113,9 +117,27 @@ impl Scan<'_> {
 
     /// Runs `scanner` on every user.
     pub fn collect_groups(&self, scanner: impl BatchScanner<Output = GroupSums>) -> Result<GroupOutput, ScanError> {
-        let rows = GroupRows::scan(Tasks { pool: self.pool, control: self.control }, self.plan, scanner)?;
+        Ok(self.create_output(GroupRows::scan(self.get_tasks(), self.plan, scanner)?))
+    }
+
+    /// Adds `count` to the `sums` of an earlier pass, if there was one.
+    pub fn collect_projected_groups(
+        &self,
+        mut sums: Vec<GroupSums>,
+        count: ProjectedCount,
+    ) -> Result<ScanOutput, ScanError> {
+        sums.push(count.count_groups(self.get_tasks())?);
+        let rows = self.get_tasks().run_charged(|| Arc::new(GroupRows::new(self.plan, sums)))?;
+        Ok(ScanOutput::Groups(self.create_output(rows)))
+    }
+
+    pub fn get_tasks(&self) -> Tasks<'_> {
+        Tasks { pool: self.pool, control: self.control }
+    }
+
+    fn create_output(&self, rows: Arc<GroupRows>) -> GroupOutput {
         let last_kept_hash = self.control.lock_tail().last_kept_hash;
         let has_all_users = self.plan.has_all_users() && last_kept_hash.is_none();
-        Ok(GroupOutput::new(self.request.create_group_search(), rows, has_all_users, last_kept_hash))
+        GroupOutput::new(self.request.create_group_search(), rows, has_all_users, last_kept_hash)
     }
 }

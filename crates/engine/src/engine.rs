@@ -11,6 +11,7 @@ use crate::derived::derive_fields;
 use crate::dictionary::DictionaryCache;
 use crate::partial::ScanSummary;
 use crate::pool::Pool;
+use crate::projection::{Inputs, ProjectionCache, build_projection};
 use crate::request::Round;
 use crate::round_cache::RoundCache;
 use crate::scan::Plan;
@@ -18,7 +19,10 @@ use crate::scan_output::ScanOutput;
 use crate::tasks::Tasks;
 use crate::top_groups::GroupRound;
 use crate::warnings::Observations;
-use crate::{Evictor, MemoryPool, Partial, Reservation, ScanControl, ScanError, ScanRequest};
+use crate::{
+    BuildPriority, Evictor, MemoryPool, Partial, ProjectionDefinition, ProjectionStatistics, Reservation, ScanControl,
+    ScanError, ScanRequest,
+};
 
 /// The scan threads and caches of one node.
 pub struct Engine {
@@ -26,7 +30,8 @@ pub struct Engine {
     pub(crate) program_loader: Option<Arc<dyn crate::ProgramLoader>>,
     dictionaries: DictionaryCache,
     outputs: Arc<RoundCache<KeptOutput>>,
-    _output_evictor: Option<Arc<Evictor>>,
+    projections: Arc<ProjectionCache>,
+    _evictor: Option<Arc<Evictor>>,
     memory: MemoryPool,
     max_dictionary_bytes: usize,
     dictionary_memory: Mutex<Reservation>,
@@ -46,7 +51,8 @@ impl Engine {
             program_loader: None,
             dictionaries: DictionaryCache::default(),
             outputs: Arc::new(RoundCache::new(usize::MAX)),
-            _output_evictor: None,
+            projections: Arc::new(ProjectionCache::new(MemoryPool::default(), usize::MAX, None)),
+            _evictor: None,
             memory: MemoryPool::default(),
             max_dictionary_bytes: usize::MAX,
             dictionary_memory: Mutex::default(),
@@ -54,12 +60,15 @@ impl Engine {
     }
 
     /// Limits the memory of all queries together. The dictionaries may keep a quarter of it, and so may the scan
-    /// outputs for later rounds, though the newest is kept until a query needs its memory.
+    /// outputs for later rounds, though the newest is kept until a query needs its memory. Projections may
+    /// keep half of it, until a query needs that.
     pub fn with_memory_limit(self, byte_count: usize) -> Self {
         let (outputs, memory) = (Arc::new(RoundCache::new(byte_count / 4)), MemoryPool::new(byte_count));
-        let evicted_outputs = Arc::clone(&outputs);
-        let _output_evictor = Some(memory.register_evictor(move || evicted_outputs.evict_oldest_entry()));
-        Self { outputs, _output_evictor, memory, max_dictionary_bytes: byte_count / 4, ..self }
+        let projections = Arc::new(ProjectionCache::new(memory.clone(), byte_count / 2, None));
+        let (evicted_outputs, evicted_projections) = (Arc::clone(&outputs), Arc::clone(&projections));
+        let evict = move || evicted_outputs.evict_oldest_entry() || evicted_projections.evict_parts();
+        let _evictor = Some(memory.register_evictor(evict));
+        Self { outputs, projections, _evictor, memory, max_dictionary_bytes: byte_count / 4, ..self }
     }
 
     /// Returns the memory that scans, aggregates and results share.
@@ -73,8 +82,59 @@ impl Engine {
         self
     }
 
-    /// Drops the scan outputs that no round has used since the previous call.
+    /// Makes every query that can use a projection build one, in cells of about `cell_rows`, and keeps at most
+    /// `capacity_bytes` of them. No answer depends on it.
+    pub fn with_forced_projections(self, cell_rows: usize, capacity_bytes: usize) -> Self {
+        Self {
+            projections: Arc::new(ProjectionCache::new(self.memory.clone(), capacity_bytes, Some(cell_rows))),
+            ..self
+        }
+    }
+
+    /// Returns the definitions of the projections that queries have caused.
+    pub fn list_projections(&self) -> Vec<ProjectionDefinition> {
+        self.projections.list_definitions()
+    }
+
+    /// Builds for `next` the projections that `current`, an earlier state of the same store, has. It runs on this thread.
+    pub fn prepare_projections(&self, current: &Snapshot, next: &Snapshot) -> Result<(), ScanError> {
+        self.projections.list_projections_of(current).into_iter().try_for_each(|(definition, ranges)| {
+            let ranges = ranges.into_iter().filter_map(|range| range.intersect(next.hash_range()));
+            self.build_projection(
+                &definition,
+                &Vec::from_iter(ranges.map(|range| (next.clone(), range))),
+                BuildPriority::Upcoming,
+            )
+        })
+    }
+
+    /// Builds what is missing of a projection for `inputs`, unless others need its memory more.
+    pub fn build_projection(
+        &self,
+        definition: &ProjectionDefinition,
+        inputs: &[(Snapshot, HashRange)],
+        priority: BuildPriority,
+    ) -> Result<(), ScanError> {
+        let (tasks, thread_count) =
+            (Tasks { pool: &self.pool, control: &ScanControl::new(usize::MAX) }, self.pool.worker_count());
+        *tasks.control.lock_reservation() = self.memory.reserve(0)?;
+        let Some(inputs) = Inputs::new(inputs, &self.dictionaries, &self.projections, thread_count) else {
+            return Ok(());
+        };
+        let outcome = catch_panic(|| build_projection(tasks, &inputs, definition, priority))?;
+        tasks.control.lock_reservation().shrink_to(0);
+        self.trim_dictionaries();
+        outcome
+    }
+
+    /// Returns the counters of the projections.
+    pub fn get_projection_statistics(&self) -> ProjectionStatistics {
+        self.projections.get_statistics()
+    }
+
+    /// Drops the scan outputs that no round has used since the previous call, and the projections of removed runs.
     pub fn evict_idle_outputs(&self) {
+        self.projections.collect_garbage();
         self.outputs.evict_idle_entries();
     }
 
@@ -151,6 +211,7 @@ impl Engine {
         inputs: &[(Snapshot, HashRange)],
         control: &ScanControl,
     ) -> Result<(ScanOutput, ScanSummary), ScanError> {
+        self.projections.advance_clock();
         let query = request.parse_query()?;
         let analysis = get_analysis(query);
         let reads = analysis.describe_reads(query);
@@ -159,8 +220,9 @@ impl Engine {
             .run_charged(|| Plan::new(query, &request.schema, reads, inputs, &self.dictionaries));
         let plan = Arc::new(plan??);
         let evict_finished_outputs = &|| self.outputs.evict_finished_entries();
+        let (Self { pool, dictionaries, projections, .. }, plan) = (self, &plan);
         let output =
-            analysis.scan(&Scan { request, plan: &plan, pool: &self.pool, control, evict_finished_outputs })?;
+            analysis.scan(&Scan { request, plan, pool, control, dictionaries, projections, evict_finished_outputs })?;
         let inputs = control.list_kept_inputs(inputs);
         let observations = Observations::collect(query, &inputs, |name| plan.event_types.contains(name))?;
         let mut summary = ScanSummary { observations, ..ScanSummary::default() };

@@ -1,5 +1,6 @@
 //! The request that travels to the nodes, and how the aggregate of a round becomes a result or the next request.
 
+use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,9 @@ pub struct ScanRequest {
     /// Indexed like `tables`. Each node adds its own.
     #[serde(skip)]
     pub(crate) table_rows: Arc<[TableRows]>,
+    /// Tells a node's caches which requests concern the same data. Each node adds it.
+    #[serde(skip)]
+    dataset_id: Option<u64>,
     /// Known to the coordinator alone.
     #[serde(skip)]
     pub(crate) path_search: Option<Arc<paths::Search>>,
@@ -87,6 +91,7 @@ impl ScanRequest {
         };
         Ok(Self {
             query_id,
+            dataset_id: None,
             query_json: query_json.into(),
             schema: Arc::new(scope.schema.clone()),
             tables: scope.tables.iter().filter(is_used).cloned().collect(),
@@ -128,6 +133,16 @@ impl ScanRequest {
     /// Supplies the rows of each of [`Self::tables`], without which the request cannot be scanned.
     pub fn with_table_rows(&self, table_rows: Vec<TableRows>) -> Self {
         Self { table_rows: table_rows.into(), ..self.clone() }
+    }
+
+    /// Names the dataset, so that its queries choose its projections and no others.
+    pub fn with_dataset_id(&self, dataset_id: u64) -> Self {
+        Self { dataset_id: Some(dataset_id), ..self.clone() }
+    }
+
+    /// Requests that name no dataset count as one if they have the same properties.
+    pub(crate) fn get_dataset_id(&self) -> u64 {
+        self.dataset_id.unwrap_or_else(|| foldhash::fast::FixedState::default().hash_one(&self.schema.properties))
     }
 
     /// Sets the approximate limit on the memory of a [`Partial`]. A query with more groups or paths takes more rounds.

@@ -38,6 +38,8 @@ pub use run::{
     Block, BlockInfo, Candidates, Dictionary, EntryDictionaries, Run, RunReader, Section, StoredValue, UserLinks,
 };
 pub use slice::{MAX_SLICE_ROWS, Slice};
-pub use snapshot::{RunView, Snapshot};
-pub use store::{ColumnId, Export, Installer, PreparedLoad, Store, StoreStatistics, WarmUpBudget, WindowLayout};
+pub use snapshot::{RunView, Snapshot, WeakRunView};
+pub use store::{
+    ColumnId, Export, Installer, PreparedLoad, RunObserver, Store, StoreStatistics, WarmUpBudget, WindowLayout,
+};
 pub use userseq_disk::{Disk, DiskCounters, DiskFile, DiskReader, LocalDisk, MemoryDisk, OperationCounter};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{ColumnCache, WindowLayout};
+use crate::{ColumnCache, RunObserver, WindowLayout};
 
 /// Settings of a [`Store`](crate::Store). They never change what a snapshot contains.
 #[derive(Clone, Debug)]
@@ -25,6 +25,8 @@ pub struct StoreOptions {
     pub window_layout: WindowLayout,
     /// Where the columns of the run files are kept once they are read. Clones of the options share it.
     pub column_cache: Arc<ColumnCache>,
+    /// Is told of large runs before they serve. Clones of the options share it.
+    pub run_observer: RunObserver,
 }
 
 impl Default for StoreOptions {
@@ -38,6 +40,7 @@ impl Default for StoreOptions {
             min_cached_rows: 1 << 16,
             window_layout: WindowLayout::default(),
             column_cache: Arc::default(),
+            run_observer: RunObserver::default(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The runs that make up one dataset at one sequence.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use userseq_model::{EventBatch, HashRange, Id, IdentityRules, Property, Schema, Sequence};
 
@@ -16,7 +16,39 @@ pub struct RunView {
     pub(crate) mask: Option<Arc<Mask>>,
 }
 
+/// Identifies a [`RunView`] without keeping its run or its mask.
+#[derive(Debug)]
+pub struct WeakRunView {
+    run: Weak<Run>,
+    hash_range: HashRange,
+    mask: Option<Weak<Mask>>,
+}
+
+impl WeakRunView {
+    /// Returns whether it is a view of `run`.
+    pub fn has_run(&self, run: &Arc<Run>) -> bool {
+        self.run.as_ptr() == Arc::as_ptr(run)
+    }
+
+    /// Returns whether some snapshot may still have the view.
+    pub fn is_alive(&self) -> bool {
+        self.run.strong_count() > 0 && self.mask.as_ref().is_none_or(|mask| mask.strong_count() > 0)
+    }
+}
+
 impl RunView {
+    /// Returns the identity of the view.
+    pub fn downgrade(&self) -> WeakRunView {
+        let mask = self.mask.as_ref().map(Arc::downgrade);
+        WeakRunView { run: Arc::downgrade(&self.run), hash_range: self.hash_range, mask }
+    }
+
+    /// Returns whether `other` identifies this view, which then has the same visible rows.
+    pub fn is_referred_by(&self, other: &WeakRunView) -> bool {
+        (Arc::as_ptr(&self.run), self.hash_range, self.mask.as_ref().map(Arc::as_ptr))
+            == (other.run.as_ptr(), other.hash_range, other.mask.as_ref().map(Weak::as_ptr))
+    }
+
     /// Returns the run.
     #[inline]
     pub fn run(&self) -> &Arc<Run> {

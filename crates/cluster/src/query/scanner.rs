@@ -51,6 +51,7 @@ impl Scanner {
         let memory_bytes = context.config.get_scan_byte_limit() as usize;
         let engine = Engine::new(context.config.thread_count).with_memory_limit(memory_bytes);
         let engine = Arc::new(engine.with_program_loader(context.config.program_loader.clone()));
+        replicas.projection_builder.set_engine(context, &engine);
         context.environment().spawn(evict_idle_outputs(Arc::clone(&engine)));
         if context.config.thread_count > 0 {
             context.environment().spawn(report_load(context.environment().clone()));
@@ -209,7 +210,8 @@ impl Scanner {
         match &round.work {
             Work::Analysis(request) => {
                 let sources = self.pin_sources(round.dataset_id, request.schema(), round.sequence, ranges).await?;
-                let request = self.tables.add_rows(request, round.sequence, &sources, CATCH_UP_TIMEOUT).await?;
+                let request = Arc::new(request.with_dataset_id(round.dataset_id.0));
+                let request = self.tables.add_rows(&request, round.sequence, &sources, CATCH_UP_TIMEOUT).await?;
                 Ok((Work::Analysis(request), sources.into()))
             }
             Work::Program { request, .. } => {

@@ -96,7 +96,8 @@ impl Follower {
                     self.apply_lost_replacement(state, dataset, store, sequence, replacement).await?
                 }
                 Some(Action::Deletions { sequence, filters }) => {
-                    self.apply_deletions(state, store, sequence, filters).await?
+                    self.apply_deletions(state, store, sequence, filters).await?;
+                    self.replicas.warm_up_requests.add_dataset(dataset.id);
                 }
                 None => {
                     drop(state);

@@ -22,6 +22,7 @@ mod maintenance;
 mod pin_table;
 mod placement;
 mod preparation;
+mod projections;
 mod purge;
 mod recovery;
 mod report;
@@ -55,6 +56,7 @@ use self::pin_table::PinTable;
 use self::placement::Reconciler;
 use self::preparation::LoadPreparer;
 pub(crate) use self::preparation::PollLoad;
+use self::projections::ProjectionBuilder;
 pub(crate) use self::purge::find_unpurged_files;
 use self::recovery::Recovery;
 use self::report::StoreTotals;
@@ -108,6 +110,7 @@ pub(crate) struct Replicas {
     /// Notifies of every change of the table or of a replica's store, sequences or prepared loads.
     changes: Notify,
     pub warm_up_requests: WarmUpRequests,
+    pub projection_builder: ProjectionBuilder,
     pub log_reader: Arc<LogReader>,
     /// As of the last progress report.
     totals: Mutex<StoreTotals>,
@@ -127,6 +130,7 @@ impl Replicas {
             table: Mutex::default(),
             changes: Notify::new(),
             warm_up_requests: WarmUpRequests::default(),
+            projection_builder: ProjectionBuilder::default(),
             log_reader: LogReader::start(context, files.clone()),
             totals: Mutex::default(),
             pins: Mutex::default(),

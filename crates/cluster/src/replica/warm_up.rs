@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use userseq_catalog::DatasetId;
+use userseq_engine::BuildPriority;
 use userseq_model::{HashRange, MICROS_PER_DAY};
 use userseq_runtime::{JobPriority, frame};
 use userseq_storage::{ColumnId, StorageError, WarmUpBudget};
@@ -139,10 +140,26 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
         if !targets.is_empty() {
             let run_pass = move || {
                 update_used_columns(&owner.context, &targets, &mut used_columns);
+                let build_projections = |target: &Target, ranges: &[HashRange], priority| {
+                    owner.projection_builder.build_projections(
+                        &owner.context,
+                        (target.dataset_id, &target.stores),
+                        ranges,
+                        priority,
+                    );
+                };
+                targets.iter().for_each(|target| build_projections(target, &target.share, BuildPriority::Needed));
+                owner.projection_builder.store_definitions(&owner.context);
                 let max_cache_bytes = capacity_bytes - capacity_bytes / FREE_CACHE_DIVISOR;
                 match warm_up_targets(&targets, &used_columns, pass_number, max_cache_bytes) {
                     Ok(step_count) => {
                         tracing::debug!(step_count, max_cache_bytes, "warmed up the cache");
+                        for target in &targets {
+                            let cold_ranges = subtract_ranges(&[HashRange::FULL], &target.list_ranges(step_count));
+                            let ranges =
+                                subtract_ranges(&[HashRange::FULL], &[cold_ranges, target.share.clone()].concat());
+                            build_projections(target, &ranges, BuildPriority::Speculative);
+                        }
                         // If not even the shares fit, other users are no more costly to scan than those.
                         let step_count = if step_count == 0 { usize::MAX } else { step_count };
                         let ranges = targets.iter().map(|target| (target.dataset_id, target.list_ranges(step_count)));

@@ -174,6 +174,11 @@ impl Plan {
         })
     }
 
+    /// Returns the snapshots, each with the users to read from it.
+    pub fn inputs(&self) -> &[(Snapshot, HashRange)] {
+        &self.inputs
+    }
+
     /// Iterates over the fields in the order in which a source holds them.
     pub(super) fn iter_fields(&self) -> impl Iterator<Item = &FieldPlan> {
         self.breakdown.iter().chain(&self.key).chain(&self.measures).chain(&self.operand)
@@ -192,6 +197,15 @@ impl Plan {
     /// Returns the number of rows of the scanned runs, which bounds the number of events.
     pub fn count_rows(&self) -> usize {
         self.runs.iter().map(|run| run.view.run().event_count()).sum()
+    }
+
+    /// Returns the number of rows of the scanned runs that have a type of the selection `selection_index`.
+    pub fn count_selected_rows(&self, selection_index: usize) -> usize {
+        let count_run_rows = |run: &RunPlan| {
+            let type_codes = (0..).zip(&run.type_ids).filter(|(_, id)| self.accepts_type(selection_index, **id));
+            type_codes.map(|(code, _)| run.view.run().count_type_rows(code)).sum::<usize>()
+        };
+        self.runs.iter().map(count_run_rows).sum()
     }
 
     /// Returns whether the scan covers the whole hash space.

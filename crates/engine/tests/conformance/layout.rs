@@ -18,7 +18,7 @@ pub struct Layout {
     /// Whether stores are merged, split and reopened between commits.
     is_maintained: bool,
     disk: Arc<MemoryDisk>,
-    options: StoreOptions,
+    pub options: StoreOptions,
     stores: Vec<Store>,
     /// The live commits that have not been applied yet, and the sequence and schema of the last.
     pending_slices: Vec<Slice>,

@@ -10,6 +10,7 @@ mod layout;
 mod lookups;
 mod memory_budget;
 mod packed_widths;
+mod projections;
 mod rare_groups;
 mod run_codes;
 mod scatter;

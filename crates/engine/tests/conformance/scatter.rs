@@ -21,8 +21,14 @@ const MAX_ROUND_COUNT: usize = 40;
 const SMALL_PARTIAL_BYTES: [usize; 3] = [200, 800, 4000];
 const MEMORY_BUDGET_BYTES: usize = 1 << 30;
 
-static ENGINES: LazyLock<[Engine; 3]> = LazyLock::new(|| {
-    [Engine::new(0), Engine::new(0).with_max_eager_code_count(2), Engine::new(3).with_max_eager_code_count(8)]
+static ENGINES: LazyLock<[Engine; 4]> = LazyLock::new(|| {
+    [
+        // It has room for few projections, so it keeps evicting them.
+        Engine::new(0).with_forced_projections(50, 200 << 10),
+        Engine::new(0).with_max_eager_code_count(2),
+        Engine::new(3).with_max_eager_code_count(8),
+        Engine::new(2).with_forced_projections(300, 64 << 20),
+    ]
 });
 static NEXT_QUERY_ID: AtomicU64 = AtomicU64::new(0);
 

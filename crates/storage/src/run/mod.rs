@@ -255,8 +255,13 @@ impl Run {
 
     /// Returns the number of rows of a section, or `None` if the run has no such section.
     #[inline]
-    pub(crate) fn count_section_rows(&self, block_index: usize, type_code: u32) -> Option<usize> {
+    pub fn count_section_rows(&self, block_index: usize, type_code: u32) -> Option<usize> {
         self.footer.blocks.get(block_index)?.sections.count_rows(type_code)
+    }
+
+    /// Returns the number of rows of an event type, hidden ones included.
+    pub fn count_type_rows(&self, type_code: u32) -> usize {
+        self.footer.blocks.iter().filter_map(|block| block.sections.count_rows(type_code)).sum()
     }
 
     /// Estimates the number of rows in `range`. It is exact if no block straddles an end of the range. Otherwise it

@@ -119,8 +119,12 @@ impl<'a> Merge<'a> {
             }
         }
         outputs.retain(|output| !output.runs.is_empty());
+        let recent_runs = self.list_recent_runs(&outputs);
         if destination == Destination::Disk {
-            self.store.warm_up_runs(&self.list_recent_runs(&outputs))?;
+            self.store.warm_up_runs(&recent_runs)?;
+        }
+        if destination != Destination::Memory {
+            self.store.announce_runs(&self.inputs, &recent_runs);
         }
         if let (Destination::Cache, [output]) = (destination, &mut outputs[..]) {
             output.backing_layers = self.inputs.iter().flat_map(Layer::list_durable_layers).cloned().collect();

@@ -89,6 +89,7 @@ impl Store {
     pub fn warm_up_load(&self, load: &PreparedLoad, expected_ranges: &[HashRange]) -> Result<()> {
         let runs = load.list_runs();
         if self.warm_up_runs(&runs)? {
+            self.announce_runs(&[], &runs);
             return Ok(());
         }
         self.read_columns(&runs, expected_ranges, Some(self.get_spare_budget()), |_| true).map(drop)

@@ -61,6 +61,7 @@ pub fn create_small_options() -> StoreOptions {
             min_rows: 6,
         },
         column_cache: Arc::new(ColumnCache::new(8 << 10)),
+        run_observer: Default::default(),
     }
 }
 

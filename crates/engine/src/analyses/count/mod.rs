@@ -18,6 +18,7 @@ use self::overflow::has_overflowed;
 use super::{describe_large_sum, name_period, to_amount};
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
+use crate::projection::{Counted, ProjectedCount};
 use crate::scan::{BatchScanner, GroupSums, MemoryCheck, Plan, Reads, Selection, Source, UserBatch, UserSet};
 use crate::scan_output::ScanOutput;
 use crate::top_groups::{GroupFilter, GroupPartial, GroupRows, Ranking};
@@ -110,6 +111,11 @@ impl GroupedAnalysis for Count {
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
         if self.is_first_only || !self.measures.is_empty() {
             return scan.scan_groups(MeasureScanner::new(scan.plan, self));
+        }
+        if self.sum.is_none()
+            && let Some(count) = ProjectedCount::new(scan, Counted::Events(&self.events))?
+        {
+            return scan.collect_projected_groups(Vec::new(), count);
         }
         let scanner = CountScanner::new(scan.plan, None);
         if self.interval.is_none() || scan.request.query().sample.is_some() {

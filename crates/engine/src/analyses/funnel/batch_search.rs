@@ -33,15 +33,18 @@ pub(crate) struct BatchFunnelScanner {
     grouper: Grouper,
     /// Indexed by step, then group: the users who reach it.
     user_counts: Vec<[u64; IdSet::BITS as usize]>,
+    /// Whether the users of the first step are left to another counter.
+    omits_first_step: bool,
 }
 
 impl BatchFunnelScanner {
-    pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Self {
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, omits_first_step: bool) -> Self {
         let steps = Steps::new(plan, funnel);
         Self {
             grouper: Grouper::for_breakdown(plan, steps.count * size_of::<u64>()),
             user_counts: vec![[0; _]; steps.count],
             steps: Arc::new(steps),
+            omits_first_step,
         }
     }
 
@@ -136,12 +139,16 @@ impl BatchScanner for BatchFunnelScanner {
         0
     }
 
-    fn finish(self, output: &mut GroupSums) {
+    fn finish(mut self, output: &mut GroupSums) {
+        if self.omits_first_step {
+            self.user_counts[0].fill(0);
+        }
         let count_users = |group: usize, step| self.user_counts.get(step).map_or(0, |counts: &[u64; _]| counts[group]);
-        let depth_counts = (0..self.grouper.group_count()).flat_map(|group| {
-            (0..self.steps.count).map(move |step| count_users(group, step) - count_users(group, step + 1))
-        });
-        self.grouper.add_rows_to_sums(&depth_counts.collect::<Vec<_>>(), self.steps.count, output);
+        for group in (0..self.grouper.group_count()).filter(|group| count_users(*group, 0) + count_users(*group, 1) > 0)
+        {
+            let count_at_depth = |step| i128::from(count_users(group, step)) - i128::from(count_users(group, step + 1));
+            self.grouper.add_to_sums(group, &Vec::from_iter((0..self.steps.count).map(count_at_depth)), output);
+        }
     }
 }
 

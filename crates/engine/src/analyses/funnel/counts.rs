@@ -293,6 +293,9 @@ impl FunnelCounts {
             if self.omits_first_step {
                 // The users who get further were counted at depth 1 too.
                 counters[0] = -counters[1..].iter().sum::<i128>();
+                if counters[0] == 0 {
+                    continue;
+                }
             }
             if let Some(durations) = self.durations.as_ref().filter(|_| counters.len() == self.step_count) {
                 counters.extend(durations.iter_counters(group));

@@ -9,9 +9,12 @@ use userseq_model::query::{Attempts, Funnel, StepOrder};
 use super::super::count::EventCounter;
 use super::super::grow_to;
 use super::Steps;
+use super::steps::list_selections;
 use crate::ScanError;
+use crate::analysis::Scan;
 use crate::control::get_heap_bytes;
-use crate::scan::{BatchScanner, GroupSums, Grouper, MemoryCheck, Plan, UserBatch, UserSet};
+use crate::projection::{Counted, ProjectedCount};
+use crate::scan::{BatchScanner, GroupSums, Grouper, MAX_SMALL_USER_ROWS, MemoryCheck, Plan, UserBatch, UserSet};
 
 /// Passes the other users to the scanner `S`.
 #[derive(Clone)]
@@ -21,8 +24,50 @@ pub(super) struct FirstStepScanner<S> {
     /// may not count despite a start.
     counter: Option<StartCounter>,
     chains: S,
-    /// Whether `chains` leaves the starts of its users to `counter` too.
-    counts_all_starts: bool,
+    start_counting: StartCounting,
+}
+
+/// Who counts the first step.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum StartCounting {
+    /// The scanner of chains counts it for its users, and the [`FirstStepScanner`] for the others.
+    UsersWithoutChains,
+    /// Like that, but the scanner of chains is the faster one for users with many starts.
+    SmallUsersWithoutChains,
+    /// The [`FirstStepScanner`] counts it for all.
+    AllUsers,
+    /// A projection counts it, in a pass of its own.
+    Projection,
+}
+
+/// Returns whether exactly the users with a start count, and only those with an event of another selection get further.
+fn has_separate_starts(steps: &Steps) -> bool {
+    steps.order != StepOrder::Any
+        && steps.breakdown_step == 0
+        && steps.selections[1] != 0
+        && steps.first_time_selection.is_none()
+}
+
+fn has_large_users(steps: &Steps, users: &UserSet) -> bool {
+    let section = users.find_main_source(0, &steps.start_times).map(|(source, _)| source.section);
+    section.is_some_and(|section| section.row_count() > MAX_SMALL_USER_ROWS * section.entry_count())
+}
+
+/// Returns the count of the first step of `funnel`, if a projection can answer it. With `has_user_visits`, the scanner of
+/// chains would count its own users.
+pub(super) fn project_starts(
+    scan: &Scan,
+    funnel: &Funnel,
+    has_user_visits: bool,
+) -> Result<Option<ProjectedCount>, ScanError> {
+    let counts_each_start = funnel.attempts == Attempts::All || scan.plan.breakdown.is_empty();
+    if !counts_each_start || funnel.is_first_time || !has_separate_starts(&Steps::new(scan.plan, funnel)) {
+        return Ok(None);
+    }
+    ProjectedCount::new(
+        scan,
+        Counted::Users { matcher: &list_selections(funnel)[0].0, visited_selection: has_user_visits.then_some(1) },
+    )
 }
 
 #[derive(Clone)]
@@ -34,17 +79,14 @@ enum StartCounter {
 }
 
 impl<S> FirstStepScanner<S> {
-    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, chains: S, counts_all_starts: bool) -> Self {
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, chains: S, start_counting: StartCounting) -> Self {
         let (steps, grouper) = (Arc::new(Steps::new(plan, funnel)), Grouper::for_breakdown(plan, size_of::<u64>()));
-        let is_applicable = steps.order != StepOrder::Any
-            && steps.breakdown_step == 0
-            && steps.selections[1] != 0
-            && steps.first_time_selection.is_none();
+        let is_applicable = has_separate_starts(&steps) && start_counting != StartCounting::Projection;
         let counter = is_applicable.then(|| match grouper.is_trivial() || funnel.attempts == Attempts::First {
             true => StartCounter::First { grouper: grouper.into(), user_counts: Vec::new() },
             false => StartCounter::Each(EventCounter::for_users(plan).into()),
         });
-        Self { steps, counter, chains, counts_all_starts }
+        Self { steps, counter, chains, start_counting }
     }
 }
 
@@ -97,12 +139,15 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
     type Output = GroupSums;
 
     fn scan_set(&mut self, mut users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
-        if let Some(counter) = &mut self.counter {
+        if self.start_counting == StartCounting::Projection {
+            users.retain_users_with(self.steps.selections[1])?;
+        } else if let Some(counter) = &mut self.counter {
             let second_selection = self.steps.selections[1];
-            if self.counts_all_starts {
+            if self.start_counting == StartCounting::AllUsers {
                 counter.add_users(&self.steps, users.clone())?;
                 users.retain_users_with(second_selection)?;
-            } else {
+            } else if self.start_counting == StartCounting::UsersWithoutChains || !has_large_users(&self.steps, &users)
+            {
                 let mut chain_users = users.clone();
                 let other_users = chain_users.split_off_users_without(second_selection)?;
                 // A minority is not worth a pass and a table of groups of its own.
@@ -117,7 +162,7 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
     }
 
     fn scan_batch(&mut self, mut batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError> {
-        if let Some(counter) = self.counter.as_mut().filter(|_| self.counts_all_starts) {
+        if let Some(counter) = self.counter.as_mut().filter(|_| self.start_counting == StartCounting::AllUsers) {
             counter.add_batch(&self.steps, &mut batch);
         }
         self.find_chains(batch, check_memory)

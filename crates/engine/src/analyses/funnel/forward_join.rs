@@ -101,7 +101,7 @@ impl Scanner for ForwardJoinScanner {
 
     fn scan_user(&mut self, user: User) {
         if user.get_union(1..self.steps.held.end).count_rows() > MAX_LISTED_ROWS {
-            let create_scanner = || Box::new(FunnelScanner::new(&self.plan, &self.funnel, Strategy::General));
+            let create_scanner = || Box::new(FunnelScanner::new(&self.plan, &self.funnel, Strategy::General, false));
             return self.sweep_scanner.get_or_insert_with(create_scanner).scan_user(user);
         }
         let (starts, start_times) = (user.get_series(0), self.steps.start_times.clone());

@@ -42,10 +42,14 @@ pub(crate) struct FunnelScanner<const N: usize, const M: usize = N> {
 }
 
 impl<const N: usize, const M: usize> FunnelScanner<N, M> {
-    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, strategy: Strategy) -> Self {
-        let omits_first_step = strategy == Strategy::HeldStarts;
+    /// With `omits_first_step`, the users of the first step are left to another counter. [`Strategy::HeldStarts`] needs that.
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, strategy: Strategy, omits_first_step: bool) -> Self {
         let (uses_lists, counts) = (strategy != Strategy::General, FunnelCounts::new(plan, funnel, omits_first_step));
-        let steps = Arc::new(Steps { omits_first_step, uses_lists, ..Steps::new(plan, funnel) });
+        let steps = Arc::new(Steps {
+            omits_first_step: strategy == Strategy::HeldStarts,
+            uses_lists,
+            ..Steps::new(plan, funnel)
+        });
         let has_lists = |order| uses_lists && funnel.order == order;
         // Before the first held step a later event can beat an earlier one, so an exclusion needs both.
         let has_passes = !(1..=steps.held.start).any(|step| steps.restricts_entry(step));

@@ -178,7 +178,7 @@ impl BatchScanner for StartSearchScanner {
         if search.rejected_users.is_empty() {
             return Ok(());
         }
-        let create_scanner = || Box::new(FunnelScanner::new(&self.plan, &self.funnel, Strategy::HeldStarts));
+        let create_scanner = || Box::new(FunnelScanner::new(&self.plan, &self.funnel, Strategy::HeldStarts, true));
         let batch = UserBatch { users: search.rejected_users.list_indexes(), ..batch };
         self.general_scanner.get_or_insert_with(create_scanner).scan_batch(batch, check_memory)
     }

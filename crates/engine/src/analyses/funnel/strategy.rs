@@ -4,16 +4,22 @@ use userseq_model::query::{Attempts, Funnel, MAX_FUNNEL_STEPS, StepOrder};
 
 use super::Steps;
 use super::batch_search::BatchFunnelScanner;
-use super::first_step::FirstStepScanner;
+use super::first_step::{FirstStepScanner, StartCounting, project_starts};
 use super::forward_join::ForwardJoinScanner;
 use super::held_chains;
 use super::list_search::MAX_GROUPS;
 use super::scanner::FunnelScanner;
 use super::start_search::StartSearchScanner;
+use super::steps::{get_shared_hold, list_selections};
 use crate::ScanError;
 use crate::analysis::Scan;
+use crate::projection::{Counted, ProjectedCount};
 use crate::scan::{BatchScanner, GroupSums, Plan};
 use crate::scan_output::ScanOutput;
+use crate::top_groups::GroupRows;
+
+/// Searching for the start of one event costs as much as reading this many.
+const STARTS_PER_SEARCH: usize = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Strategy {
@@ -64,55 +70,114 @@ impl Strategy {
             && steps.continues_hold(1)
             && !steps.overlaps_other[0]
             && plan.key.as_ref().is_some_and(|key| plan.breakdown.iter().all(|field| field.is_same_field(key)));
-        // Their numbers are at hand, so reading every start costs less than searching for some.
-        let has_few_held_values = plan.key.as_ref().is_some_and(|key| key.id_count().is_some());
+        // With few held values their numbers are at hand, so reading every start can cost less than searching for some.
+        let reads_all_starts = plan.key.as_ref().is_some_and(|key| key.id_count().is_some())
+            && plan.count_selected_rows(0) < STARTS_PER_SEARCH * plan.count_selected_rows(steps.selections[1]);
         let is_held_chains = is_held_starts
             && has_only_time_rules
             && steps.count <= held_chains::MAX_STEPS
             && step_limits.iter().all(Option::is_none);
-        let is_forward_join = is_held_chains && has_few_held_values && !plan.breakdown.is_empty();
+        let is_forward_join = is_held_chains
+            && plan.key.as_ref().is_some_and(|key| key.id_count().is_some())
+            && !plan.breakdown.is_empty();
         // The join reads every start, which pays only if each counts in a group of its own.
         let has_many_groups =
             plan.breakdown.iter().any(|field| field.id_count().is_none_or(|count| count > MAX_GROUPS));
         let strategies = [
             (Self::BatchSearch, is_batch_search),
             (Self::ForwardJoin, is_forward_join && has_many_groups),
-            (Self::StartSearch, is_held_chains && !has_few_held_values),
-            (Self::HeldStarts, is_held_starts && !has_few_held_values),
+            (Self::StartSearch, is_held_chains && !reads_all_starts),
+            (Self::HeldStarts, is_held_starts && !reads_all_starts),
             (Self::ListSearch, true),
             (Self::FlatPasses, true),
             (Self::ForwardJoin, is_forward_join && !has_many_groups),
-            (Self::StartSearch, is_held_chains && has_few_held_values),
-            (Self::HeldStarts, is_held_starts && has_few_held_values),
+            (Self::StartSearch, is_held_chains && reads_all_starts),
+            (Self::HeldStarts, is_held_starts && reads_all_starts),
             (Self::General, true),
         ];
         strategies.into_iter().filter_map(|(strategy, is_applicable)| is_applicable.then_some(strategy)).collect()
     }
 
-    pub fn scan(self, funnel: &Funnel, scan: &Scan) -> Result<ScanOutput, ScanError> {
-        let plan = scan.plan;
-        match (self, funnel.steps.len()) {
-            (Self::BatchSearch, _) => self.run_scanner(funnel, scan, BatchFunnelScanner::new(plan, funnel)),
-            (Self::ForwardJoin, _) => self.run_scanner(funnel, scan, ForwardJoinScanner::new(plan, funnel)),
-            (Self::StartSearch, _) => self.run_scanner(funnel, scan, StartSearchScanner::new(plan, funnel)),
-            (_, ..=4) => self.run_scanner(funnel, scan, FunnelScanner::<4>::new(plan, funnel, self)),
-            (_, 5) => self.run_scanner(funnel, scan, FunnelScanner::<8, 4>::new(plan, funnel, self)),
-            (_, 6..=8) => self.run_scanner(funnel, scan, FunnelScanner::<8>::new(plan, funnel, self)),
-            _ => self.run_scanner(funnel, scan, FunnelScanner::<MAX_FUNNEL_STEPS>::new(plan, funnel, self)),
+    /// Returns the count of the first step, if a projection can answer it in place of the strategy.
+    pub fn project_starts(self, scan: &Scan, funnel: &Funnel) -> Result<Option<ProjectedCount>, ScanError> {
+        match self {
+            Self::ForwardJoin => Ok(None),
+            _ => project_starts(scan, funnel, !matches!(self, Self::StartSearch | Self::HeldStarts)),
         }
     }
 
-    fn run_scanner(
-        self,
-        funnel: &Funnel,
-        scan: &Scan,
-        scanner: impl BatchScanner<Output = GroupSums>,
-    ) -> Result<ScanOutput, ScanError> {
-        scan.scan_groups(FirstStepScanner::new(
-            scan.plan,
-            funnel,
-            scanner,
-            matches!(self, Self::StartSearch | Self::HeldStarts),
-        ))
+    /// `starts` is the result of [`Self::project_starts`], or nothing.
+    pub fn scan(self, funnel: &Funnel, scan: &Scan, starts: Option<ProjectedCount>) -> Result<ScanOutput, ScanError> {
+        let plan = scan.plan;
+        let start_counting = match (&starts, self) {
+            (Some(_), _) => StartCounting::Projection,
+            (None, Self::StartSearch | Self::HeldStarts) => StartCounting::AllUsers,
+            (None, Self::BatchSearch) if !plan.breakdown.is_empty() => StartCounting::SmallUsersWithoutChains,
+            (None, _) => StartCounting::UsersWithoutChains,
+        };
+        let (pass, omits_first_step) = (
+            ChainPass { funnel, scan, starts, start_counting },
+            matches!(start_counting, StartCounting::AllUsers | StartCounting::Projection),
+        );
+        match (self, funnel.steps.len()) {
+            (Self::BatchSearch, _) => pass.run(BatchFunnelScanner::new(plan, funnel, omits_first_step)),
+            (Self::ForwardJoin, _) => pass.run(ForwardJoinScanner::new(plan, funnel)),
+            (Self::StartSearch, _) => pass.run(StartSearchScanner::new(plan, funnel)),
+            (_, ..=4) => pass.run(FunnelScanner::<4>::new(plan, funnel, self, omits_first_step)),
+            (_, 5) => pass.run(FunnelScanner::<8, 4>::new(plan, funnel, self, omits_first_step)),
+            (_, 6..=8) => pass.run(FunnelScanner::<8>::new(plan, funnel, self, omits_first_step)),
+            _ => pass.run(FunnelScanner::<MAX_FUNNEL_STEPS>::new(plan, funnel, self, omits_first_step)),
+        }
+    }
+}
+
+/// Returns the count of all steps of `funnel`, if projections can answer it without any strategy.
+pub(super) fn project_depths(scan: &Scan, funnel: &Funnel) -> Result<Option<ProjectedCount>, ScanError> {
+    let Funnel {
+        steps: _,
+        window,
+        interval: None,
+        exclusions,
+        hold_constant: _,
+        step_limits,
+        order: StepOrder::Sequential,
+        attempts: Attempts::All,
+        is_first_time: false,
+        breakdown_step_index: 0,
+        time_to_convert: None,
+    } = funnel
+    else {
+        return Ok(None);
+    };
+    let hold = get_shared_hold(funnel);
+    if hold.is_some_and(|hold| hold.step_indexes.start > 0)
+        || !exclusions.is_empty()
+        || step_limits.iter().any(Option::is_some)
+        || Steps::new(scan.plan, funnel).overlaps_other.contains(&true)
+    {
+        return Ok(None);
+    }
+    let steps = &Vec::from_iter(list_selections(funnel).into_iter().map(|(matcher, _)| matcher));
+    ProjectedCount::new(scan, Counted::Depths { steps, window: *window, hold })
+}
+
+/// A scan that lacks only the scanner of its strategy.
+struct ChainPass<'a> {
+    funnel: &'a Funnel,
+    scan: &'a Scan<'a>,
+    starts: Option<ProjectedCount>,
+    start_counting: StartCounting,
+}
+
+impl ChainPass<'_> {
+    fn run(self, scanner: impl BatchScanner<Output = GroupSums>) -> Result<ScanOutput, ScanError> {
+        let Self { funnel, scan, starts, start_counting } = self;
+        let scanner = FirstStepScanner::new(scan.plan, funnel, scanner, start_counting);
+        match starts {
+            Some(starts) => {
+                scan.collect_projected_groups(GroupRows::sum_threads(scan.get_tasks(), scan.plan, scanner)?, starts)
+            }
+            None => scan.scan_groups(scanner),
+        }
     }
 }

@@ -9,39 +9,54 @@ use userseq_model::{EventBatch, HashRange, QueryResult};
 use userseq_storage::Snapshot;
 use userseq_testkit::random::{Domain, DomainSize, create_random, pick};
 
-use super::strategy::Strategy;
+use super::strategy::{Strategy, project_depths};
 use crate::analysis::{Conclusion, Scan, get_analysis};
 use crate::derived::derive_fields;
 use crate::dictionary::DictionaryCache;
 use crate::pool::Pool;
+use crate::projection::ProjectionCache;
 use crate::scan::Plan;
+use crate::scan_output::ScanOutput;
 use crate::tasks::Tasks;
-use crate::{ScanControl, ScanRequest};
+use crate::{MemoryPool, ScanControl, ScanRequest};
+
+/// A strategy, or none if projections follow the chains, and whether a projection counts the first step.
+type Method = (Option<Strategy>, bool);
 
 /// Returns the answer of each strategy that can answer the funnel of `request`. The general one is the last.
-fn run_strategies(request: &ScanRequest, snapshot: &Snapshot) -> Vec<(Strategy, QueryResult)> {
+fn run_strategies(request: &ScanRequest, snapshot: &Snapshot) -> Vec<(Method, QueryResult)> {
     let (query, inputs) = (request.query(), [(snapshot.clone(), HashRange::FULL)]);
     let (Analysis::Funnel(funnel), analysis) = (&query.analysis, get_analysis(query)) else { return Vec::new() };
     let (pool, control) = (&Pool::new(0), &ScanControl::new(usize::MAX));
     let (inputs, _) = derive_fields(Tasks { pool, control }, request, &inputs).unwrap();
-    let plan = Plan::new(query, &request.schema, analysis.describe_reads(query), &inputs, &DictionaryCache::default());
+    let dictionaries = &DictionaryCache::default();
+    let projections = &Arc::new(ProjectionCache::new(MemoryPool::default(), usize::MAX, Some(500)));
+    let plan = Plan::new(query, &request.schema, analysis.describe_reads(query), &inputs, dictionaries);
     let plan = &Arc::new(plan.unwrap());
-    let scan = Scan { request, plan, pool, control, evict_finished_outputs: &|| {} };
-    let run_strategy = |strategy: Strategy| {
-        let output = strategy.scan(funnel, &scan).unwrap();
-        let aggregate = output.answer_round(Tasks { pool, control }, &request.round).unwrap();
+    let scan = Scan { request, plan, pool, control, dictionaries, projections, evict_finished_outputs: &|| {} };
+    let conclude = |output: Result<ScanOutput, _>| {
+        let aggregate = output.unwrap().answer_round(Tasks { pool, control }, &request.round).unwrap();
         match analysis.conclude_round(request, aggregate, 0).unwrap() {
-            Conclusion::Done(result) => (strategy, result),
+            Conclusion::Done(result) => result,
             Conclusion::NextRound(_) => panic!("expected one round for {query:?}"),
         }
     };
-    Strategy::list_applicable(plan, funnel).into_iter().map(run_strategy).collect()
+    let depths = project_depths(&scan, funnel).unwrap();
+    let mut answers = Vec::from_iter(
+        depths.map(|depths| ((None, true), conclude(scan.collect_projected_groups(Vec::new(), depths)))),
+    );
+    for strategy in Strategy::list_applicable(plan, funnel) {
+        for starts in strategy.project_starts(&scan, funnel).unwrap().map(Some).into_iter().chain([None]) {
+            answers.push(((Some(strategy), starts.is_some()), conclude(strategy.scan(funnel, &scan, starts))));
+        }
+    }
+    answers
 }
 
 #[test]
 fn every_strategy_agrees_with_the_general_one() {
     const OPTIONS: [&str; 6] = ["interval", "exclude", "attempts", "order", "time_to_convert", "breakdown_step"];
-    let mut answer_counts = BTreeMap::<Strategy, usize>::new();
+    let mut answer_counts = BTreeMap::<Method, usize>::new();
     for seed in 0..60 {
         let random = &mut create_random(seed);
         // With many ticks, most users have no tied events.
@@ -69,5 +84,5 @@ fn every_strategy_agrees_with_the_general_one() {
             }
         }
     }
-    assert!(answer_counts.len() == 7 && answer_counts.values().all(|count| *count >= 20), "{answer_counts:?}");
+    assert!(answer_counts.len() == 14 && answer_counts.values().all(|count| *count >= 20), "{answer_counts:?}");
 }

@@ -5,4 +5,4 @@ pub(super) mod filter;
 pub(super) mod long_gaps;
 pub(super) mod matcher;
 mod numbers;
-mod texts;
+pub(super) mod texts;

@@ -43,7 +43,7 @@ pub(super) struct AcceptedCodes {
 }
 
 /// Returns whether `text` passes `predicate`.
-pub(super) fn is_text_match(predicate: &Predicate, text: &str) -> bool {
+pub(crate) fn is_text_match(predicate: &Predicate, text: &str) -> bool {
     let is_listed = |operands: &[Value]| operands.iter().any(|operand| get_text(operand) == text);
     match predicate {
         Predicate::In(operands) => is_listed(operands),

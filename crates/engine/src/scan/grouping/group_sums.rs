@@ -72,7 +72,7 @@ impl GroupSums {
 
     /// Adds `counters` to those of `key`, which is one of `group_count` groups that are being added.
     #[inline]
-    pub(super) fn add_row(&mut self, plan: &Plan, key: &LocalKey, group_count: usize, counters: &[i128]) {
+    pub fn add_row(&mut self, plan: &Plan, key: &LocalKey, group_count: usize, counters: &[i128]) {
         let (start, words) = (self.pending_words.len(), &mut self.pending_words);
         words.extend([0, 0, key.period]);
         key.write_values(plan, words);

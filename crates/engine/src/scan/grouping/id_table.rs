@@ -11,8 +11,8 @@ use crate::memory::charge_shared_growth;
 use crate::scan::IdLayout;
 use crate::scan::simd::{prefetch_address, vectorize};
 
-/// A thread adds to a table for about a quarter of its time.
-const MAX_TABLE_COUNT: usize = 4;
+/// A thread adds to a table for up to a quarter of its time.
+const MAX_TABLE_COUNT: usize = 8;
 /// Threads wait for a table rather than clear another, once the tables have this many ids together.
 const MAX_TOTAL_ID_COUNT: usize = 4 << 20;
 /// How many ids ahead their counters are prefetched.
@@ -39,6 +39,12 @@ pub(crate) struct IdTable {
 impl SharedIdTables {
     pub fn new(layout: IdLayout) -> Self {
         Self { layout, ..Self::default() }
+    }
+
+    pub fn from_table(table: IdTable) -> Self {
+        let tables = Self::new(table.layout);
+        *tables.tables[0].lock() = table;
+        tables
     }
 
     /// Returns a table with rows of `width` counters for at least `id_count` ids.
@@ -104,11 +110,22 @@ impl IdTable {
     /// Adds each of `rows` to the first counters of its element of `ids`.
     #[inline]
     pub fn add_rows<const LEN: usize>(&mut self, ids: &[u32], rows: impl Iterator<Item = [u32; LEN]>) {
+        self.add_rows_at(0, ids, rows);
+    }
+
+    /// Like [`Self::add_rows`], for the counters from `first_offset` on.
+    #[inline]
+    pub fn add_rows_at<const LEN: usize>(
+        &mut self,
+        first_offset: usize,
+        ids: &[u32],
+        rows: impl Iterator<Item = [u32; LEN]>,
+    ) {
         let (width, mut carry_indexes, narrow) = (self.width, Vec::new(), &mut self.narrow[..]);
         for (position, (id, row)) in ids.iter().zip(rows).enumerate() {
             let later_id = *ids.get(position + PREFETCH_DISTANCE).unwrap_or(id);
             prefetch_address(narrow.as_ptr().wrapping_add(later_id as usize * width).cast());
-            let start = *id as usize * width;
+            let start = *id as usize * width + first_offset;
             for (offset, (counter, addend)) in narrow[start..start + LEN].iter_mut().zip(row).enumerate() {
                 let has_carry;
                 (*counter, has_carry) = counter.overflowing_add(addend);
@@ -180,6 +197,16 @@ impl IdTable {
             row.extend((0..self.width).map(|offset| self.get_counter(id, offset)));
         }
         row.iter().any(|counter| *counter != 0)
+    }
+
+    /// Subtracts from each counter the next one of its row, which must not be larger.
+    pub fn subtract_next_counters(&mut self) {
+        for row in self.narrow.chunks_exact_mut(self.width.max(1)).filter(|_| self.wide.is_empty()) {
+            (1..row.len()).for_each(|offset| row[offset - 1] -= row[offset]);
+        }
+        for index in (1..self.wide.len()).filter(|index| index % self.width > 0) {
+            self.wide[index - 1] -= self.wide[index] + i128::from(self.narrow[index]);
+        }
     }
 
     pub fn remove_row(&mut self, id: usize) {

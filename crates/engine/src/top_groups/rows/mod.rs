@@ -60,6 +60,16 @@ impl GroupRows {
         plan: &Arc<Plan>,
         empty_scanner: S,
     ) -> Result<Arc<Self>, ScanError> {
+        let threads = Self::sum_threads(tasks, plan, empty_scanner)?;
+        tasks.run_charged(|| Arc::new(Self::new(plan, threads)))
+    }
+
+    /// Like [`Self::scan`], but returns the arguments for [`Self::new`].
+    pub fn sum_threads<S: BatchScanner<Output = GroupSums>>(
+        tasks: Tasks,
+        plan: &Arc<Plan>,
+        empty_scanner: S,
+    ) -> Result<Vec<GroupSums>, ScanError> {
         let scanners = run_scanners(tasks.pool, plan, tasks.control, empty_scanner)?;
         let state_bytes: usize = scanners.iter().map(S::memory_bytes).sum();
         let task_count = state_bytes.div_ceil(TASK_STATE_BYTES).clamp(1, scanners.len().max(1));
@@ -72,7 +82,7 @@ impl GroupRows {
         };
         let threads = tasks.map_indexes(0..task_count, task_count > 1, finish_scanners)?;
         tasks.control.release_memory(state_bytes);
-        tasks.run_charged(|| Arc::new(Self::new(plan, threads)))
+        Ok(threads)
     }
 
     pub fn from_sums(plan: &Arc<Plan>, mut sums: GroupSums) -> Self {
@@ -80,7 +90,8 @@ impl GroupRows {
         Self::new(plan, vec![sums])
     }
 
-    fn new(plan: &Arc<Plan>, threads: Vec<GroupSums>) -> Self {
+    /// Each of `threads` must be flushed.
+    pub fn new(plan: &Arc<Plan>, threads: Vec<GroupSums>) -> Self {
         let id_tables = threads.iter().find_map(|sums| sums.id_tables.as_ref());
         let mut id_table = id_tables.map(|tables| tables.take_sum()).unwrap_or_default();
         let mut rows = Self { plan: plan.clone(), threads, id_table: IdTable::default() };

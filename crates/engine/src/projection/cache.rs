@@ -1,0 +1,386 @@
+//! Decides from the queries that arrive which projections a node has, and keeps them within its memory.
+//!
+//! A build costs about ten scans of the same rows. So a projection is admitted once that many queries have asked for it,
+//! or sooner if they are a large share of all. It displaces only those that save half as much or less.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use userseq_model::query::Field;
+use userseq_model::{HashRange, Timestamp};
+
+use super::cell::Cell;
+use super::columns::IdSpace;
+use super::part::Part;
+use crate::MemoryPool;
+
+/// A request weighs half as much after this many scans.
+const HALF_LIFE_SCAN_COUNT: f64 = 4000.0;
+const MIN_ADMITTED_SCORE: f64 = 10.0;
+/// A projection is also admitted after the first number of requests within the second number of scans.
+const ADMITTED_BURST: (usize, u64) = (3, 30);
+/// Two requests reach it, unless a half-life lies between them. That is enough to add an attribute or a funnel's step.
+const MIN_EXTENSION_SCORE: f64 = 1.5;
+const DISPLACEMENT_FACTOR: f64 = 2.0;
+/// A query with many groups gains about this many times as much from a projection as one that needs no key.
+const KEYED_BENEFIT_FACTOR: f64 = 8.0;
+const MAX_DEMAND_COUNT: usize = 256;
+const MAX_ATTRIBUTE_DEMAND_COUNT: usize = 16;
+/// A warm-up covers the time ranges of this many requests.
+const REMEMBERED_RANGE_COUNT: usize = 32;
+/// The estimate for a projection that was never built.
+const DEFAULT_BYTES_PER_ROW: f64 = 3.5;
+const DEFAULT_BYTES_PER_EXACT_ROW: f64 = 20.0;
+/// Fewer rows say little about the bytes per row.
+const MIN_MEASURED_ROW_COUNT: usize = 1 << 16;
+/// Cells are kept while their number is off by less than these factors: too few, and too many.
+const CELL_COUNT_TOLERANCES: (usize, usize) = (2, 16);
+
+/// What a projection holds, apart from its attributes.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Subject {
+    pub dataset_id: u64,
+    /// Sorted.
+    pub event_types: Vec<String>,
+    pub key: Option<Field>,
+    /// For the second step of a funnel, its first step. For a later one, its second.
+    pub parent: Option<Box<Subject>>,
+}
+
+pub(super) struct Projection {
+    pub key_ids: Option<IdSpace>,
+    /// The field, the ids and the number of planes of each.
+    pub attributes: Vec<(Field, IdSpace, usize)>,
+    /// By the hash range of a store.
+    cells: Mutex<BTreeMap<HashRange, Arc<[Arc<Cell>]>>>,
+}
+
+impl Projection {
+    pub fn new(key_ids: Option<IdSpace>, attributes: Vec<(Field, IdSpace, usize)>) -> Self {
+        Self { key_ids, attributes, cells: Mutex::default() }
+    }
+
+    /// Returns the cells of the store with `hash_range`, of which there should be `cell_count`, or about as many.
+    pub fn get_cells(&self, hash_range: HashRange, cell_count: usize, is_exact: bool) -> Arc<[Arc<Cell>]> {
+        let (mut grids, (too_few, too_many)) =
+            (self.cells.lock(), if is_exact { (1, 1) } else { CELL_COUNT_TOLERANCES });
+        let is_suitable = |cells: &&Arc<[_]>| (cell_count / too_few..=cell_count * too_many).contains(&cells.len());
+        grids.get(&hash_range).filter(is_suitable).cloned().unwrap_or_else(|| {
+            let cells: Arc<[_]> = hash_range.split(cell_count).map(|range| Arc::new(Cell::new(range))).collect();
+            grids.insert(hash_range, cells.clone());
+            cells
+        })
+    }
+
+    pub fn list_cells(&self) -> Vec<Arc<Cell>> {
+        self.cells.lock().values().flat_map(|cells| cells.iter().cloned()).collect()
+    }
+}
+
+/// A count that decays as other requests arrive.
+#[derive(Clone, Copy, Default)]
+struct Score {
+    value: f64,
+    time: u64,
+}
+
+impl Score {
+    fn get_value(self, now: u64) -> f64 {
+        self.value * (-(now.saturating_sub(self.time) as f64) / HALF_LIFE_SCAN_COUNT).exp2()
+    }
+
+    fn add(&mut self, now: u64, weight: f64) {
+        *self = Self { value: self.get_value(now) + weight, time: now };
+    }
+}
+
+struct Demand {
+    subject: Subject,
+    score: Score,
+    attribute_scores: Vec<(Field, Score)>,
+    /// The clock and the start of the time range of the latest requests, the last first.
+    requests: VecDeque<(u64, Timestamp)>,
+    bytes_per_row: f64,
+    /// What the rows of the latest requests take.
+    expected_bytes: usize,
+    projection: Option<Arc<Projection>>,
+}
+
+/// A request for the rows of a [`Subject`].
+pub(super) struct Request<'a> {
+    pub subject: &'a Subject,
+    pub attributes: &'a [Field],
+    pub start_time: Timestamp,
+    pub row_count: usize,
+    pub origin: Origin,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Query,
+    /// It restores a projection that the cache does not know, and otherwise does not count.
+    WarmUp,
+}
+
+/// What the cache knows about an admitted request.
+pub(super) struct Admission {
+    /// It may lack attributes of the request.
+    pub projection: Option<Arc<Projection>>,
+    /// The attributes that queries of the same events have used, with whether they are worth a new build. The most
+    /// requested come first.
+    pub attributes: Vec<(Field, bool)>,
+}
+
+/// The counters of the projections of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProjectionStatistics {
+    /// The memory that they take.
+    pub byte_count: usize,
+    /// The scans that have used one.
+    pub scan_count: u64,
+    /// Those of them that have followed the chains of a funnel.
+    pub chain_scan_count: u64,
+    /// The rows that were added to them, evicted ones included.
+    pub built_row_count: u64,
+}
+
+pub(crate) struct ProjectionCache {
+    demands: Mutex<Vec<Demand>>,
+    memory: MemoryPool,
+    pub(super) capacity_bytes: usize,
+    /// Overrides the rows of a cell, and admits every request.
+    pub(super) forced_cell_rows: Option<usize>,
+    /// Counts the scans of all queries.
+    clock: AtomicU64,
+    scan_count: AtomicU64,
+    chain_scan_count: AtomicU64,
+    pub(super) built_row_count: AtomicU64,
+}
+
+impl ProjectionCache {
+    pub fn new(memory: MemoryPool, capacity_bytes: usize, forced_cell_rows: Option<usize>) -> Self {
+        let (demands, clock, scan_count, chain_scan_count, built_row_count) = Default::default();
+        Self { demands, memory, capacity_bytes, forced_cell_rows, clock, scan_count, chain_scan_count, built_row_count }
+    }
+
+    /// Must be called for each scan.
+    pub fn advance_clock(&self) {
+        self.clock.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(super) fn get_time(&self) -> u64 {
+        self.clock.load(Ordering::Relaxed)
+    }
+
+    /// Records `request`. Returns nothing if it should be answered without a projection.
+    pub(super) fn admit_request(&self, request: &Request) -> Option<Admission> {
+        let (now, mut demands) = (self.get_time(), self.demands.lock());
+        let mut demand = take_demand(&mut demands, request.subject, now);
+        match request.origin {
+            // A funnel asks for its starts again if its later steps are refused.
+            Origin::Query if demand.requests.front().is_some_and(|(time, _)| *time == now) => {}
+            Origin::Query if self.forced_cell_rows.is_none() => demand.record_request(request, now, 1.0),
+            Origin::WarmUp if !demand.requests.is_empty() => {}
+            _ => demand.record_request(request, now, MIN_ADMITTED_SCORE),
+        }
+
+        let is_displaceable = |other: &Demand| other.get_benefit(now) * DISPLACEMENT_FACTOR <= demand.get_benefit(now);
+        let sum_bytes = |demands: &[Demand]| {
+            demands.iter().filter(|other| other.projection.is_some()).map(|other| other.expected_bytes).sum::<usize>()
+        };
+        let kept_count = demands.partition_point(|other| !is_displaceable(other));
+        let is_admitted = (demand.is_worth_build(now) || demand.projection.is_some())
+            && sum_bytes(&demands[..kept_count]) + demand.expected_bytes <= self.capacity_bytes;
+        let mut end = demands.len();
+        while is_admitted && sum_bytes(&demands) + demand.expected_bytes > self.capacity_bytes {
+            end -= 1;
+            demands[end].projection = None;
+        }
+        let projection = demand.projection.clone();
+        demands.push(demand);
+
+        let mut attributes: Vec<(Field, f64)> = Vec::new();
+        let Subject { dataset_id, event_types, .. } = request.subject;
+        let has_same_events =
+            |other: &&Demand| (&other.subject.dataset_id, &other.subject.event_types) == (dataset_id, event_types);
+        for (field, score) in demands.iter().filter(has_same_events).flat_map(|other| &other.attribute_scores) {
+            match attributes.iter_mut().find(|(known, _)| known == field) {
+                Some((_, sum)) => *sum += score.get_value(now),
+                None => attributes.push((field.clone(), score.get_value(now))),
+            }
+        }
+        attributes.sort_by(|left, right| right.1.total_cmp(&left.1));
+        let attributes = attributes.into_iter().map(|(field, score)| (field, score >= MIN_EXTENSION_SCORE)).collect();
+        is_admitted.then_some(Admission { projection, attributes })
+    }
+
+    /// Records that a query of `subject` has used the attributes `fields`, without asking for a projection.
+    pub(super) fn record_attributes<'a>(&self, subject: &Subject, fields: impl Iterator<Item = &'a Field>) {
+        let (now, mut demands) = (self.get_time(), self.demands.lock());
+        let mut demand = take_demand(&mut demands, subject, now);
+        demand.record_attributes(fields, now, 1.0);
+        demands.push(demand);
+    }
+
+    /// Makes `projection` that of `subject`, unless another scan has replaced `previous` first. Returns whether it did.
+    pub(super) fn replace_projection(
+        &self,
+        subject: &Subject,
+        previous: Option<&Arc<Projection>>,
+        projection: &Arc<Projection>,
+    ) -> bool {
+        let mut demands = self.demands.lock();
+        let is_unchanged =
+            |demand: &&mut Demand| demand.projection.as_ref().map(Arc::as_ptr) == previous.map(Arc::as_ptr);
+        let demand = demands.iter_mut().find(|demand| demand.subject == *subject).filter(is_unchanged);
+        demand.map(|demand| demand.projection = Some(projection.clone())).is_some()
+    }
+
+    /// Records that `row_count` rows of `subject` have taken `byte_count` bytes.
+    pub(super) fn record_size(&self, subject: &Subject, row_count: usize, byte_count: usize) {
+        if row_count >= MIN_MEASURED_ROW_COUNT
+            && let Some(demand) = self.demands.lock().iter_mut().find(|demand| demand.subject == *subject)
+        {
+            demand.bytes_per_row = byte_count as f64 / row_count as f64;
+        }
+    }
+
+    pub(super) fn record_scan(&self, has_chains: bool) {
+        self.scan_count.fetch_add(1, Ordering::Relaxed);
+        self.chain_scan_count.fetch_add(has_chains.into(), Ordering::Relaxed);
+    }
+
+    pub(super) fn has_spare_room(&self) -> bool {
+        self.trim(usize::MAX) <= self.capacity_bytes / 4 * 3
+    }
+
+    pub(super) fn evict_excess(&self) {
+        self.trim(self.capacity_bytes);
+    }
+
+    /// Makes the reservation of `part` cover it, and returns whether there was room.
+    pub(super) fn charge_part(&self, part: &Part) -> bool {
+        let (byte_count, reserved_bytes) = (part.memory_bytes(), part.memory.lock().byte_count());
+        let Ok(growth) = self.memory.reserve(byte_count.saturating_sub(reserved_bytes)) else { return false };
+        let mut memory = part.memory.lock();
+        memory.merge(growth);
+        memory.shrink_to(byte_count);
+        true
+    }
+
+    fn list_cells(&self) -> Vec<Arc<Cell>> {
+        let projections = Vec::from_iter(self.demands.lock().iter().filter_map(|demand| demand.projection.clone()));
+        projections.iter().flat_map(|projection| projection.list_cells()).collect()
+    }
+
+    /// Drops the parts that no snapshot can use any more.
+    pub fn collect_garbage(&self) {
+        self.list_cells().iter().for_each(|cell| cell.collect_garbage());
+        let projections = Vec::from_iter(self.demands.lock().iter().filter_map(|demand| demand.projection.clone()));
+        for projection in projections {
+            let is_in_use = |cells: &Arc<[Arc<Cell>]>| {
+                cells.iter().any(|cell| Arc::strong_count(cell) > 1 || !cell.parts.lock().is_empty())
+            };
+            projection.cells.lock().retain(|_, cells| Arc::strong_count(cells) > 1 || is_in_use(cells));
+        }
+    }
+
+    /// Drops dead parts, and then the least recently used ones until the others take at most `max_bytes`. Returns what
+    /// they take.
+    fn trim(&self, max_bytes: usize) -> usize {
+        let (cells, mut parts) = (self.list_cells(), Vec::new());
+        for cell in &cells {
+            cell.collect_garbage();
+            parts.extend(
+                cell.parts.lock().iter().map(|part| (part.last_use_time.load(Ordering::Relaxed), part.clone(), cell)),
+            );
+        }
+        let mut byte_count: usize = parts.iter().map(|(_, part, _)| part.memory.lock().byte_count()).sum();
+        if byte_count > max_bytes {
+            parts.sort_by_key(|(time, ..)| *time);
+            for (_, part, cell) in parts {
+                if byte_count > max_bytes {
+                    cell.parts.lock().retain(|other| !Arc::ptr_eq(other, &part));
+                    byte_count = byte_count.saturating_sub(part.memory.lock().byte_count());
+                }
+            }
+        }
+        byte_count
+    }
+
+    /// Drops the least recently used eighth of the parts. Returns whether there was any.
+    pub fn evict_parts(&self) -> bool {
+        let byte_count = self.trim(usize::MAX);
+        self.trim(byte_count / 8 * 7) < byte_count
+    }
+
+    pub fn get_statistics(&self) -> ProjectionStatistics {
+        ProjectionStatistics {
+            byte_count: self.trim(usize::MAX),
+            scan_count: self.scan_count.load(Ordering::Relaxed),
+            chain_scan_count: self.chain_scan_count.load(Ordering::Relaxed),
+            built_row_count: self.built_row_count.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Returns each projection with its subject and the earliest time that was recently requested.
+    pub(super) fn list_projections(&self) -> Vec<(Subject, Arc<Projection>, Timestamp)> {
+        let describe = |demand: &Demand| {
+            Some((
+                demand.subject.clone(),
+                demand.projection.clone()?,
+                demand.requests.iter().map(|(_, time)| *time).min()?,
+            ))
+        };
+        self.demands.lock().iter().filter_map(describe).collect()
+    }
+}
+
+/// Removes and returns the demand for `subject`, which may be new. Sorts the others by benefit, and leaves room for it.
+fn take_demand(demands: &mut Vec<Demand>, subject: &Subject, now: u64) -> Demand {
+    let index = demands.iter().position(|demand| demand.subject == *subject);
+    let demand = index.map_or_else(|| Demand::new(subject), |index| demands.remove(index));
+    demands.sort_by(|left, right| right.get_benefit(now).total_cmp(&left.get_benefit(now)));
+    demands.truncate(MAX_DEMAND_COUNT - 1);
+    demand
+}
+
+impl Demand {
+    fn new(subject: &Subject) -> Self {
+        let (score, attribute_scores, requests, expected_bytes, projection) = Default::default();
+        let bytes_per_row = if subject.parent.is_some() { DEFAULT_BYTES_PER_EXACT_ROW } else { DEFAULT_BYTES_PER_ROW };
+        Self { subject: subject.clone(), score, attribute_scores, requests, bytes_per_row, expected_bytes, projection }
+    }
+
+    fn get_benefit(&self, now: u64) -> f64 {
+        let has_key = self.subject.parent.as_deref().unwrap_or(&self.subject).key.is_some();
+        self.score.get_value(now) * if has_key { KEYED_BENEFIT_FACTOR } else { 1.0 }
+    }
+
+    fn is_worth_build(&self, now: u64) -> bool {
+        let (score, (request_count, scan_count)) = (self.score.get_value(now), ADMITTED_BURST);
+        score >= if self.subject.parent.is_some() { MIN_EXTENSION_SCORE } else { MIN_ADMITTED_SCORE }
+            || self.requests.get(request_count - 1).is_some_and(|(time, _)| now.saturating_sub(*time) < scan_count)
+    }
+
+    fn record_request(&mut self, request: &Request, now: u64, weight: f64) {
+        self.expected_bytes = (request.row_count as f64 * self.bytes_per_row) as usize;
+        self.score.add(now, weight);
+        self.requests.truncate(REMEMBERED_RANGE_COUNT - 1);
+        self.requests.push_front((now, request.start_time));
+        self.record_attributes(request.attributes.iter(), now, weight);
+    }
+
+    fn record_attributes<'a>(&mut self, fields: impl Iterator<Item = &'a Field>, now: u64, weight: f64) {
+        for field in fields {
+            let index = self.attribute_scores.iter().position(|(known, _)| known == field);
+            let mut entry =
+                index.map_or((field.clone(), Score::default()), |index| self.attribute_scores.remove(index));
+            entry.1.add(now, weight);
+            self.attribute_scores.truncate(MAX_ATTRIBUTE_DEMAND_COUNT - 1);
+            self.attribute_scores.insert(0, entry);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Finds the exact times of the few rows whose buckets do not decide a comparison.
+//!
+//! A segment is sorted by exact time. So its `n`th row in a bucket has the `n`th of the times that the runs have for
+//! that user, key and bucket.
+
+use std::ops::Range;
+
+use userseq_model::Timestamp;
+use userseq_storage::StorageError;
+
+use super::cell::BoundPart;
+use super::kernels::match_buckets;
+use super::part::{WORD_BITS, gallop};
+use super::rows::{RowChunk, RowSource};
+use crate::memory::{TemporaryCharge, abort_if_cancelled, push_charged};
+use crate::scan::simd;
+
+/// A visible row of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ExactRow {
+    pub user: u32,
+    pub key: u32,
+    pub time: Timestamp,
+}
+
+/// Sets `mask` to the rows of `bound` in `times`, which must overlap those of the part.
+pub(super) fn match_times(
+    source: &RowSource,
+    bound: &BoundPart,
+    times: &Range<Timestamp>,
+    mask: &mut [u64],
+) -> Result<(), StorageError> {
+    let (part, mut boundary_rows, _charge) = (&*bound.part, Vec::new(), TemporaryCharge::begin());
+    let times = times.start.max(part.times.start)..times.end.min(part.times.end);
+    if times == part.times {
+        part.select_all_rows(mask);
+        return Ok(());
+    }
+    let (first_bucket, last_bucket) = (part.scale.get_bucket(times.start), part.scale.get_bucket(times.end - 1));
+    let cuts_first = times.start > part.scale.get_times(first_bucket).start.max(part.times.start);
+    let cuts_last = times.end < part.scale.get_times(last_bucket).end.min(part.times.end);
+    let inner = u32::from(first_bucket) + u32::from(cuts_first)..u32::from(last_bucket) + u32::from(!cuts_last);
+    match_buckets(part, inner, first_bucket..=last_bucket, mask, &mut boundary_rows);
+    mask[part.row_count / WORD_BITS] &= (1 << (part.row_count % WORD_BITS)) - 1;
+
+    let mut rows = Vec::new();
+    boundary_rows.into_iter().for_each(|row| push_charged(&mut rows, (part.get_user(row as usize), row)));
+    rows.sort_unstable();
+    let requests = rows.iter().map(|(user, row)| (*user, part.buckets[*row as usize]));
+    let exact_rows = read_buckets(source, bound, requests.collect())?;
+    assert_eq!(exact_rows.len(), rows.len(), "a projection and its runs have different rows in a bucket");
+    for ((_, row), exact) in rows.into_iter().zip(exact_rows) {
+        mask[row as usize / WORD_BITS] |= u64::from(times.contains(&exact.time)) << (row as usize % WORD_BITS);
+    }
+    Ok(())
+}
+
+/// Returns the sorted rows that the runs of a part have for `requests`, each a user and a bucket. They stay charged.
+pub(super) fn read_buckets(
+    source: &RowSource,
+    BoundPart { part, run_indexes }: &BoundPart,
+    mut requests: Vec<(u32, u16)>,
+) -> Result<Vec<ExactRow>, StorageError> {
+    requests.sort_unstable();
+    requests.dedup();
+    let (mut exact_rows, mut chunk, mut lookups) = (Vec::new(), None, Vec::new());
+    for own in part.sections.iter().filter(|_| !requests.is_empty()) {
+        let [first_bucket, last_bucket] = [own.time_range.0, own.time_range.1].map(|time| part.scale.get_bucket(time));
+        let (requests, mut index) = (&requests[requests.partition_point(|(user, _)| *user < own.users[0])..], 0);
+        for &(user, bucket) in requests.iter().take_while(|(user, _)| *user <= own.users[own.users.len() - 1]) {
+            if (first_bucket..=last_bucket).contains(&bucket) {
+                index = gallop(index..own.users.len(), |index| own.users[index] < user);
+                lookups.extend((own.users[index] == user).then_some((user, bucket, own.first_entry + index)));
+            }
+        }
+        if lookups.is_empty() {
+            continue;
+        }
+        abort_if_cancelled();
+        let reader = source.views[run_indexes[own.view_index]].run().open_reader();
+        let (block, section) = own.open(&reader)?;
+        let section = source.open_section(run_indexes[own.view_index], (block, section), &[])?;
+        let (timestamps, chunk) = (&section.timestamps, chunk.get_or_insert_with(RowChunk::new));
+        for (user, bucket, entry) in lookups.drain(..) {
+            let (rows, times) = (section.row_offsets.get_offset_range(entry..entry + 1), part.scale.get_times(bucket));
+            let section_times = own.time_range.0..own.time_range.1 + 1;
+            let start = simd::search_rows(timestamps, rows.clone(), section_times, times.start.max(own.time_range.0));
+            let end = timestamps.gallop(start..rows.end, |time| time < times.end);
+            section.visit_chunks(start..end, chunk, |rows, chunk| {
+                for offset in (0..rows.len()).filter(|offset| section.is_visible(rows.start + offset)) {
+                    push_charged(
+                        &mut exact_rows,
+                        ExactRow { user, key: chunk.keys[offset], time: chunk.times[offset] },
+                    );
+                }
+            });
+        }
+    }
+    exact_rows.sort_unstable();
+    Ok(exact_rows)
+}

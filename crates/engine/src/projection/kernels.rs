@@ -1,0 +1,241 @@
+//! The loops over the bitmaps of a part.
+
+use std::ops::{Range, RangeInclusive};
+
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, mask64x8, u16x32, u64x8};
+
+use super::part::{Part, WORD_BITS};
+use crate::scan::simd::{prefetch_address, vectorize};
+
+/// The words that a filter processes together, which fit the first-level cache.
+const BLOCK_WORD_COUNT: usize = 128;
+const PREFETCH_BYTES: usize = 4096;
+
+/// Sets `mask` to the rows of `part` whose bucket lies in `inner`. Lists in `boundary_rows` the others in `outer`.
+pub(super) fn match_buckets(
+    part: &Part,
+    inner: Range<u32>,
+    outer: RangeInclusive<u16>,
+    mask: &mut [u64],
+    boundary_rows: &mut Vec<u32>,
+) {
+    let (outer_start, outer_span) = (*outer.start(), outer.end() - outer.start());
+    let (inner_start, inner_span) = (inner.start as u16, inner.len().saturating_sub(1) as u16);
+    let inner_bits = if inner.is_empty() { 0 } else { u64::MAX };
+    dispatch!(Level::new(), simd => {
+        for (word_index, (word, buckets)) in mask.iter_mut().zip(part.buckets.as_chunks::<WORD_BITS>().0).enumerate() {
+            let (mut is_inner, mut is_outer) = (0, 0);
+            for (half, buckets) in buckets.as_chunks::<32>().0.iter().enumerate() {
+                prefetch_address(buckets.as_ptr().cast::<u8>().wrapping_add(PREFETCH_BYTES));
+                let buckets = u16x32::load_array_ref(simd, buckets);
+                is_inner |= (buckets - inner_start).simd_le(inner_span).to_bitmask() << (32 * half);
+                is_outer |= (buckets - outer_start).simd_le(outer_span).to_bitmask() << (32 * half);
+            }
+            *word = is_inner & inner_bits;
+            let mut is_boundary = is_outer & !*word;
+            while is_boundary != 0 {
+                std::hint::cold_path();
+                let row = word_index * WORD_BITS + is_boundary.trailing_zeros() as usize;
+                boundary_rows.extend((row < part.row_count).then_some(row as u32));
+                is_boundary &= is_boundary - 1;
+            }
+        }
+    });
+}
+
+/// The ids of an attribute whose bits in `planes` equal `value`.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct IdPrefix {
+    pub planes: Range<usize>,
+    pub value: usize,
+}
+
+impl IdPrefix {
+    /// Clears in `words`, those of `part` from `start` on, the rows that lack the prefix.
+    #[inline(always)]
+    fn retain_rows(&self, part: &Part, start: usize, words: &mut [u64]) {
+        for (plane, bit) in part.planes[self.planes.clone()].iter().zip(0..) {
+            let inversion = ((self.value >> bit & 1) as u64).wrapping_sub(1);
+            words.iter_mut().zip(&plane[start..]).for_each(|(word, bits)| *word &= bits ^ inversion);
+        }
+    }
+}
+
+/// Returns the fewest prefixes that cover exactly the `accepted` ids of an attribute with `planes`. They may also cover
+/// ids beyond `accepted`, which no row has.
+pub(super) fn list_prefixes(accepted: &[bool], planes: Range<usize>) -> Vec<IdPrefix> {
+    let (mut prefixes, mut open_prefixes) = (Vec::new(), vec![(planes.len(), 0)]);
+    while let Some((free_bits, value)) = open_prefixes.pop() {
+        let mut flags = accepted.iter().skip(value << free_bits).take(1 << free_bits);
+        if !flags.clone().any(|flag| *flag) {
+            continue;
+        }
+        match flags.all(|flag| *flag) {
+            true => prefixes.push(IdPrefix { planes: planes.start + free_bits..planes.end, value }),
+            false => open_prefixes.extend([2 * value, 2 * value + 1].map(|value| (free_bits - 1, value))),
+        }
+    }
+    prefixes
+}
+
+/// Clears in `mask` the rows of `part` that have none of `prefixes`.
+pub(super) fn retain_prefixes(part: &Part, prefixes: &[IdPrefix], mask: &mut [u64]) {
+    vectorize(
+        #[inline(always)]
+        || {
+            let [mut matches, mut prefix_matches] = [[0; BLOCK_WORD_COUNT]; 2];
+            for (mask, start) in mask.chunks_mut(BLOCK_WORD_COUNT).zip((0..).step_by(BLOCK_WORD_COUNT)) {
+                let (matches, prefix_matches) = (&mut matches[..mask.len()], &mut prefix_matches[..mask.len()]);
+                matches.fill(0);
+                for prefix in prefixes {
+                    prefix_matches.copy_from_slice(mask);
+                    prefix.retain_rows(part, start, prefix_matches);
+                    matches.iter_mut().zip(&*prefix_matches).for_each(|(word, bits)| *word |= bits);
+                }
+                mask.copy_from_slice(matches);
+            }
+        },
+    );
+}
+
+/// Sets `output` to the rows in `mask` of `part` that have all of `prefixes`.
+pub(super) fn select_prefixes(part: &Part, prefixes: &[IdPrefix], mask: &[u64], output: &mut [u64]) {
+    vectorize(
+        #[inline(always)]
+        || {
+            for (output, start) in output.chunks_mut(BLOCK_WORD_COUNT).zip((0..).step_by(BLOCK_WORD_COUNT)) {
+                output.copy_from_slice(&mask[start..][..output.len()]);
+                prefixes.iter().for_each(|prefix| prefix.retain_rows(part, start, output));
+            }
+        },
+    );
+}
+
+/// Clears in `mask` the rows of `part` whose user is not in `users`.
+pub(super) fn retain_users(part: &Part, users: Range<u32>, mask: &mut [u64]) {
+    let (mut segment, mut is_open_selected) = (0, false);
+    let is_selected = |segment: usize| users.contains(&part.segment_users.get(segment));
+    for (word, ends) in mask.iter_mut().zip(&part.segment_ends) {
+        // Each segment that starts in this word toggles the bits from its start on, if it differs from the one before.
+        let (mut rows, mut remaining_ends, mut later_rows) =
+            (u64::from(is_open_selected).wrapping_neg(), *ends, u64::MAX);
+        loop {
+            let is_next_selected = is_selected(segment);
+            rows ^= later_rows & u64::from(is_next_selected != is_open_selected).wrapping_neg();
+            is_open_selected = is_next_selected;
+            if remaining_ends == 0 {
+                break;
+            }
+            later_rows = !(remaining_ends ^ (remaining_ends - 1));
+            (segment, remaining_ends) = (segment + 1, remaining_ends & (remaining_ends - 1));
+        }
+        *word &= rows;
+    }
+}
+
+/// Sets `segments` to the last row of each segment of `part` that has a row in `mask`. Returns whether there is any.
+pub(super) fn find_segments(part: &Part, mask: &[u64], segments: &mut [u64]) -> bool {
+    if mask.iter().all(|rows| *rows == 0) {
+        segments.fill(0);
+        return false;
+    }
+    // The carry of a row runs through the ones of `!ends` to the last row of its segment. Each word is first added
+    // alone, and the carries between the words of a block are then the carries of one more addition.
+    dispatch!(Level::new(), simd => {
+        let ((segment_blocks, last_segments), (row_blocks, last_rows)) = (segments.as_chunks_mut::<8>(), mask.as_chunks::<8>());
+        let ((end_blocks, last_ends), mut carry) = (part.segment_ends.as_chunks::<8>(), 0);
+        for (segments, (rows, ends)) in segment_blocks.iter_mut().zip(row_blocks.iter().zip(end_blocks)) {
+            prefetch_address(ends.as_ptr().cast::<u8>().wrapping_add(PREFETCH_BYTES));
+            let (rows, ends) = (u64x8::load_array_ref(simd, rows), u64x8::load_array_ref(simd, ends));
+            let sums = (rows & !ends) + !ends;
+            let (generated, propagated) = (sums.simd_lt(!ends).to_bitmask(), sums.simd_eq(u64::MAX).to_bitmask());
+            let carries = ((generated << 1 | carry) + propagated) ^ propagated;
+            let sums = mask64x8::from_bitmask(simd, carries & 0xff).select(sums + 1, sums);
+            ((sums | rows) & ends).store_array(segments);
+            carry = carries >> 8;
+        }
+        let mut carry = carry != 0;
+        for (segments, (rows, ends)) in last_segments.iter_mut().zip(last_rows.iter().zip(last_ends)) {
+            let sum;
+            (sum, carry) = (rows & !ends).carrying_add(!ends, carry);
+            *segments = (sum | rows) & ends;
+        }
+    });
+    true
+}
+
+/// Rows of one or two counts, each with its key. A key may have several.
+#[derive(Default)]
+pub(super) struct GroupCounts {
+    /// Per word: the bits before it.
+    ranks: Vec<u64>,
+    /// Only the first `len` of both are in use.
+    keys: Vec<u32>,
+    /// The second count is in the high half.
+    counts: Vec<u64>,
+    len: usize,
+}
+
+impl GroupCounts {
+    /// Removes and returns the keys and their counts.
+    pub fn take_rows(&mut self) -> (&mut [u32], impl Iterator<Item = [u32; 2]>) {
+        let len = std::mem::take(&mut self.len);
+        (&mut self.keys[..len], self.counts[..len].iter().map(|counts| [*counts as u32, (counts >> u32::BITS) as u32]))
+    }
+
+    /// Adds a row for each group of `part` that has a bit in one of `bitmaps`, with its number of bits in each.
+    pub fn add_part<const COUNT: usize>(&mut self, part: &Part, bitmaps: [&[u64]; COUNT]) {
+        let (word_count, end) = (part.word_count(), self.len + part.group_keys.len());
+        let (first, last) = (&bitmaps[0][..word_count], &bitmaps[COUNT - 1][..word_count]);
+        let ranks = &mut grow_buffer(&mut self.ranks, word_count)[..word_count];
+        let (keys, counts) = (
+            &mut grow_buffer(&mut self.keys, end)[self.len..end],
+            &mut grow_buffer(&mut self.counts, end)[self.len..end],
+        );
+        let (group_keys, group_ends) = (&part.group_keys[..], &part.group_ends[..]);
+        self.len += vectorize(
+            #[inline(always)]
+            move || {
+                let count_bits = |first: u64, last: u64| {
+                    u64::from(first.count_ones())
+                        | if COUNT > 1 { u64::from(last.count_ones()) << u32::BITS } else { 0 }
+                };
+                let (mut sum, mut previous_rank, mut len) = (0, 0, 0);
+                for (rank, (first, last)) in ranks.iter_mut().zip(first.iter().zip(last)) {
+                    (*rank, sum) = (sum, sum + count_bits(*first, *last));
+                }
+                let (first, last, counts) = (&first[..ranks.len()], &last[..ranks.len()], &mut counts[..keys.len()]);
+                for (key, end) in group_keys.iter().zip(group_ends) {
+                    let (index, low_bits) = (*end as usize / WORD_BITS, (1u64 << (*end as usize % WORD_BITS)) - 1);
+                    let rank = ranks[index] + count_bits(first[index] & low_bits, last[index] & low_bits);
+                    (keys[len], counts[len]) = (*key, rank - previous_rank);
+                    (len, previous_rank) = (len + usize::from(rank != previous_rank), rank);
+                }
+                len
+            },
+        );
+    }
+}
+
+/// Returns `buffer` with at least `len` elements.
+pub(super) fn grow_buffer<T: Clone + Default>(buffer: &mut Vec<T>, len: usize) -> &mut [T] {
+    buffer.resize(len.max(buffer.len()), T::default());
+    buffer
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefixes_cover_exactly_the_accepted_ids() {
+        for bits in 0..1u32 << 7 {
+            let accepted = Vec::from_iter((0..7).map(|id| bits >> id & 1 != 0));
+            let prefixes = list_prefixes(&accepted, 2..5);
+            let has_id = |id: usize| prefixes.iter().any(|prefix| id >> (prefix.planes.start - 2) == prefix.value);
+            assert_eq!(Vec::from_iter((0..7).map(has_id)), accepted);
+        }
+        assert_eq!(list_prefixes(&[true; 7], 2..5), [IdPrefix { planes: 5..5, value: 0 }]);
+    }
+}

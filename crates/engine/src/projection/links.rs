@@ -1,0 +1,68 @@
+//! For each event of the second step of a funnel, the rows of another step that can precede or follow it.
+
+use std::ops::Range;
+
+use userseq_storage::StorageError;
+
+use super::cell::BoundPart;
+use super::exact_times::{ExactRow, read_buckets};
+use super::overlap::visit_matching_segments;
+use super::part::gallop;
+use super::rows::RowSource;
+use crate::memory::{TemporaryCharge, push_charged};
+
+/// A row of the second step, and the rows `start..end` of another part. Those have its user, its key unless that part
+/// has none, and are either all that are not later or all that are not earlier. There is at least one.
+#[derive(Clone, Copy)]
+pub(super) struct Link {
+    pub row: u32,
+    pub start: u32,
+    pub end: u32,
+}
+
+/// Returns the ascending links from `second` to `other`: backward if that has starts, and otherwise forward.
+pub(super) fn list_links(
+    second: (&RowSource, &BoundPart),
+    other: (&RowSource, &BoundPart),
+) -> Result<Vec<Link>, StorageError> {
+    let (part, other_part, _charge) = (&*second.1.part, &*other.1.part, TemporaryCharge::begin());
+    let (mut links, mut tied_links) = (Vec::new(), Vec::new());
+    let (mut rank_hint, mut other_rank_hint) = (0, 0);
+    let (earlier, later) = if other.0.has_exact_times { (part, other_part) } else { (other_part, part) };
+    if later.times.end <= earlier.times.start {
+        return Ok(links);
+    }
+    visit_matching_segments(second, other, |key, segment, other_segment| {
+        let Range { start, end } = other_part.find_rows(other_segment, &mut other_rank_hint);
+        let mut position = start;
+        for row in part.find_rows(segment, &mut rank_hint) {
+            let time = part.exact_times[row];
+            if other.0.has_exact_times {
+                position = gallop(position..end, |row| other_part.exact_times[row] < time);
+                if position < end {
+                    push_charged(&mut links, Link { row: row as u32, start: position as u32, end: end as u32 });
+                }
+                continue;
+            }
+            let bucket = other_part.scale.get_bucket(time);
+            position = gallop(position..end, |row| other_part.buckets[row] < bucket);
+            if position < end && other_part.buckets[position] == bucket {
+                let user = other_part.segment_users.get(other_segment);
+                push_charged(&mut tied_links, (ExactRow { user, key, time }, links.len()));
+            }
+            push_charged(&mut links, Link { row: row as u32, start: start as u32, end: position as u32 });
+        }
+    })?;
+    // The stable sort leaves the links of a user in the order of their keys and times, like the rows.
+    tied_links.sort_by_key(|(last, _)| last.user);
+    let requests = tied_links.iter().map(|(last, _)| (last.user, other_part.scale.get_bucket(last.time)));
+    let (exact_rows, mut start) = (read_buckets(other.0, other.1, requests.collect())?, 0);
+    for (last, index) in tied_links {
+        let first = ExactRow { time: other_part.scale.get_times(other_part.scale.get_bucket(last.time)).start, ..last };
+        start = gallop(start..exact_rows.len(), |index| exact_rows[index] < first);
+        links[index].end += (gallop(start..exact_rows.len(), |index| exact_rows[index] <= last) - start) as u32;
+    }
+    links.retain(|link| link.start < link.end);
+    links.shrink_to_fit();
+    Ok(links)
+}

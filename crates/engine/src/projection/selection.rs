@@ -1,0 +1,145 @@
+//! The rows of a projection that pass a matcher.
+
+use std::ops::Range;
+
+use userseq_model::Timestamp;
+use userseq_model::query::{Condition, Field, Matcher, Predicate};
+use userseq_storage::StorageError;
+
+use super::binding::{BoundCell, BoundProjection, Inputs};
+use super::cache::{Origin, ProjectionCache, Subject};
+use super::cell::BoundPart;
+use super::chains::StepParts;
+use super::columns::{BoundColumn, is_projectable};
+use super::exact_times::match_times;
+use super::kernels::{IdPrefix, list_prefixes, retain_prefixes, retain_users};
+use super::part::WORD_BITS;
+use crate::analysis::Scan;
+
+/// A matcher in the terms of a projection, before the cache is asked for that.
+pub(super) struct SelectionRequest {
+    pub subject: Subject,
+    key: Option<BoundColumn>,
+    attributes: Vec<BoundColumn>,
+    /// For each condition: its attribute, and whether each id passes.
+    conditions: Vec<(Field, Vec<bool>)>,
+    skips_null_key: bool,
+}
+
+pub(super) struct ProjectedSelection {
+    pub projection: BoundProjection,
+    times: Range<Timestamp>,
+    /// A row must have one prefix of each.
+    conditions: Vec<Vec<IdPrefix>>,
+    skips_null_key: bool,
+}
+
+impl SelectionRequest {
+    /// `matcher` is that of the selection `selection_index` of `scan`. The projection will have at least `attributes`.
+    /// Returns nothing if no projection can evaluate the matcher.
+    pub fn new(
+        (scan, inputs): (&Scan, &Inputs),
+        (selection_index, matcher): (usize, &Matcher),
+        key: Option<BoundColumn>,
+        mut attributes: Vec<BoundColumn>,
+    ) -> Result<Option<Self>, StorageError> {
+        let property_conditions =
+            matcher.conditions.iter().filter(|condition| condition.field.property_index.is_some());
+        if !matcher.alternatives.is_empty()
+            || !property_conditions.clone().all(|condition| is_projectable(&condition.field))
+        {
+            return Ok(None);
+        }
+        let (mut skips_null_key, mut conditions) = (false, Vec::new());
+        for Condition { field, predicate } in property_conditions {
+            if key.as_ref().is_some_and(|key| key.field == *field) {
+                skips_null_key = matches!(predicate, Predicate::IsNotNull);
+                if skips_null_key {
+                    continue;
+                }
+                return Ok(None);
+            }
+            if attributes.iter().all(|column| column.field != *field) {
+                let Some(column) = inputs.bind_attribute(field)? else { return Ok(None) };
+                attributes.push(column);
+            }
+            let column = attributes.iter().find(|column| column.field == *field).expect("it was added above");
+            let Some(accepted) = column.list_accepted_ids(predicate) else { return Ok(None) };
+            conditions.push((field.clone(), accepted));
+        }
+        let names =
+            scan.plan.event_types.iter().zip(1..).filter(|(_, id)| scan.plan.accepts_type(selection_index, *id));
+        let mut event_types = Vec::from_iter(names.map(|(name, _)| name.clone()));
+        event_types.sort_unstable();
+        let key_field = key.as_ref().map(|key| key.field.clone());
+        let subject = Subject { dataset_id: scan.request.get_dataset_id(), event_types, key: key_field, parent: None };
+        Ok(Some(Self { subject, key, attributes, conditions, skips_null_key }))
+    }
+
+    pub fn has_attributes(&self) -> bool {
+        !self.attributes.is_empty()
+    }
+
+    /// Tells the cache of a request that is answered otherwise, so that projections of its events get its attributes.
+    pub fn decline(self, cache: &ProjectionCache) {
+        if self.has_attributes() {
+            cache.record_attributes(&self.subject, self.attributes.iter().map(|column| &column.field));
+        }
+    }
+
+    /// Returns the selection in `times`, if the cache admits its projection. That of a later step needs its `starts`.
+    pub fn bind(
+        self,
+        inputs: &Inputs,
+        times: Range<Timestamp>,
+        starts: Option<&BoundProjection>,
+    ) -> Result<Option<ProjectedSelection>, StorageError> {
+        let Self { subject, key, attributes, conditions, skips_null_key } = self;
+        let projection = inputs.bind_projection(subject, (key, attributes), (&times, starts), Origin::Query)?;
+        Ok(projection.map(|projection| {
+            let conditions =
+                conditions.iter().map(|(field, accepted)| list_prefixes(accepted, projection.source.get_planes(field)));
+            ProjectedSelection { conditions: conditions.collect(), projection, times, skips_null_key }
+        }))
+    }
+}
+
+impl ProjectedSelection {
+    /// Returns the parts of the cell at `cell_index` with their matches. Those of a later step of a funnel may also have
+    /// other times and users, which its chains never reach.
+    pub fn match_cell(&self, cell_index: usize, cache: &ProjectionCache) -> Result<StepParts<'_>, StorageError> {
+        let (source, cell) = (&self.projection.source, &self.projection.cells[cell_index]);
+        let cell_parts = cell.cell.get_parts((source, cell.run_indexes.clone()), &self.times, cache, true)?;
+        let masks = cell_parts.parts.iter().map(|bound| self.match_rows(cell, bound)).collect::<Result<_, _>>()?;
+        Ok(StepParts { source, cell_parts, masks })
+    }
+
+    fn match_rows(&self, cell: &BoundCell, bound: &BoundPart) -> Result<Vec<u64>, StorageError> {
+        let (source, part) = (&self.projection.source, &*bound.part);
+        let mut mask = vec![0; part.word_count()];
+        if source.has_exact_times {
+            part.select_all_rows(&mut mask);
+        } else {
+            match_times(source, bound, &self.times, &mut mask)?;
+        }
+        self.conditions.iter().for_each(|prefixes| retain_prefixes(part, prefixes, &mut mask));
+        if self.skips_null_key && part.group_keys[0] == 0 {
+            let null_count = part.group_ends[0] as usize;
+            mask[..null_count / WORD_BITS].fill(0);
+            mask[null_count / WORD_BITS] &= u64::MAX << (null_count % WORD_BITS);
+        }
+        if cell.hash_range != cell.cell.hash_range && !source.has_exact_times {
+            let (mut first_user, mut end_user) = (u32::MAX, 0);
+            for own in part.sections.iter().filter(|own| own.hash_range.intersect(cell.hash_range).is_some()) {
+                let reader = source.views[bound.run_indexes[own.view_index]].run().open_reader();
+                let (block, section) = own.open(&reader)?;
+                let users = &own.users[own.find_entries(block, section, cell.hash_range)?];
+                if let Some((first, last)) = users.first().zip(users.last()) {
+                    (first_user, end_user) = (first_user.min(*first), end_user.max(last + 1));
+                }
+            }
+            retain_users(part, first_user..end_user, &mut mask);
+        }
+        Ok(mask)
+    }
+}

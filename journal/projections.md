@@ -1,0 +1,91 @@
+# Counting distinct users without visiting them
+
+## Problem
+
+With a day of live events in the delta and ranges that end now, reach and the held funnel by campaign were 48% of the CPU time of the analyst
+mix on narrow data, and 78% on wide logs with 667 events per user. Both count distinct users per group. The scan did that user by user: it decoded every
+impression, translated the delta's codes to those of the base, and updated a stamped counter for each.
+
+## Method
+
+100 million events in the base and 10.8 million in the delta, on a machine whose other cores ran compilers. The same query varied by up to 1.8 times
+between minutes, so each comparison below alternates the two versions, query by query, on one core. Figures are nanoseconds of CPU per stored event.
+
+## Roofline
+
+A core streams about 22 GB/s. A count reads 2 bytes of time and 1 bit of segment ends for each impression, 0.82 of the events: 0.08 ns. A
+filter adds 2 to 4 bits. Each group of each cell costs about 3 ns, which is under 0.01 ns per event for 5,000 campaigns and 0.06 for 200,000. A held funnel on narrow data
+also reads 12 bytes of links and 8 of time for each click, 0.03 ns, and spends about 10 ns of dependent instructions on it, 0.2 ns.
+
+## The layout
+
+| option | verdict |
+|---|---|
+| One projection for each run, in its codes, with the users of each pair of runs subtracted | Every run pays for every group, and time windows would multiply that. Kept only for deltas. |
+| One projection for all runs | A rebuild takes 12 ns per event, and the delta's largest run is replaced every minute or two. |
+| **Parts of one or more runs, in the node's ids, with cached overlaps** | The base's windows share a part, and each delta has its own. Chosen. |
+| For each row, the time of the previous row of its user and group | One comparison per row and no carries, but any filter changes which row is the previous one. |
+| The distinct values of each user, in user order | Already built for unfiltered, whole-range counts. A range or a delta falls back to rows. |
+
+The other options were estimated, not built.
+
+- **Overlaps.** Two parts order their shared segments alike, so `pext` and `pdep` carry a bitmap from one to the other. That is 0.02 to 0.04 ns
+  per event for a day's delta. Its first design, a list of pairs of indexes, would have cost 1 ns per segment.
+- **No exact times.** A source row or the low bits of the time would take 3 to 4 bytes per row, and double the memory. Rows in a cut bucket are one in 30,000, so
+  they are looked up in the runs. Handing their *users* to the old scan looked simpler, but on wide logs a third of all events belong to users who have an event in any given minute.
+- **Cells** are hash ranges of their own, since the blocks of different runs do not line up and shares cut anywhere.
+
+## Held funnels
+
+The first version counted only step 1 from the projection, and searched back from each click in the runs. On narrow data that took **8.2 ns against 1.8
+before**: live clicks often have no start, so the search read the whole window, across dictionaries, row by row. On wide logs it took 3.0 against 6.0.
+
+So clicks and purchases got projections too, with exact times, and each click a cached range of rows in the other steps. The latest start is then the last set bit of the
+filter's bitmap in that range. Caching the start's time instead would have been faster, but is wrong under a filter or a `to`.
+
+A funnel that holds nothing is the same algorithm without a key. It pays only for small users: with hundreds of events each, searching a user ends early and costs
+the same 0.3 ns.
+
+## Results
+
+Each row switches one mechanism on, for the queries of the analyst mix that it concerns.
+
+| mechanism | data | without | with |
+|---|---|--:|--:|
+| Reach from a projection | narrow | 1.52 | 0.27 |
+| | wide, 667 events per user | 6.38 | 0.61 |
+| The held funnel from projections | narrow | 2.43 | 0.59 |
+| | wide, 667 | 7.09 | 0.46 |
+| Step 1 of the other funnels from a projection without a key | wide, 20 | 2.29 | 1.01 |
+| Those funnels wholly from such projections | wide, 20 | 2.21 | 0.69 |
+| Step 1 from bitmaps over the stored columns, where no projection has room | wide, 20 | 2.21 | 1.29 |
+| A grouped batch search counts its own large users, rather than splitting off those who lack step 2 | narrow; wide, 667 | 1.06; 0.63 | 0.92; 0.46 |
+
+The last two rows come from consecutive runs. Whole nodes with production's memory, 2.1 GB, against release 0.4.0 and without other changes:
+
+| analyst mix | 0.4.0 | with projections | their memory per event, with 12 GB | the query that builds them |
+|---|--:|--:|--:|--:|
+| narrow | 0.80 | 0.44 | 3.7 bytes | 35 ns |
+| wide, 667 | 1.65 | 0.41 | 2.9 | 27 |
+| wide, 20 | 6.01 | 1.45 | 4.1 | 42 |
+
+Reach is thus about three times its roofline, and the narrow held funnel 1.5 times. The first pass over the times runs at the memory's speed. The rest is
+the passes over bitmaps in the second-level cache, the groups and, on wide logs, ranking 200,000 groups, which does not grow with the events.
+
+With 20 events per user, the projection takes memory that the column cache needs at this limit, and the other queries were up to 1.6 times slower in that run.
+
+One more attempt failed. Streaming the pieces of small users who also have a delta, and sorting their events by user, gained 9% on a count by a small property, and was removed.
+
+## Admission
+
+Building on the second request was a loss in the random mix: 140 queries built 394 million rows for 15 uses. A projection now needs ten requests, or three in 30 scans.
+A projection without a key saves about an eighth of what one with a key does, and under production's memory only one of the two fits a node that scans all that it stores. So
+displacement weighs them.
+
+Adding an attribute rebuilds the projection, since a part cannot find its source rows. So a build includes the attributes of all recent queries of the same events, also of
+those that no projection answers.
+
+## What is left
+
+User filters, periods, sums and conditions on large or numeric properties still scan the runs. Hidden rows rebuild a part, where a patch would do for an erasure.
+Each value of a second breakdown property is another pass, so campaign and device cost 2.5 times campaign alone.
