@@ -10,10 +10,11 @@ use super::cache::ProjectionCache;
 use super::cell::{BoundPart, CellParts};
 use super::chains::Chains;
 use super::columns::BoundColumn;
-use super::kernels::{GroupCounts, IdPrefix, find_segments, grow_buffer, select_prefixes};
+use super::kernels::{GroupCounts, IdPrefix, grow_buffer, select_prefixes};
 use super::selection::ProjectedSelection;
 use crate::ScanError;
 use crate::memory::{TemporaryCharge, abort_if_cancelled, abort_scan, charge_growth};
+use crate::scan::simd::find_segments;
 use crate::scan::{GroupSums, LocalKey, Plan, SharedIdTables};
 use crate::tasks::Tasks;
 
@@ -50,7 +51,7 @@ impl UserCounter {
         grow_buffer(&mut self.segments, parts.len());
         let (part, (earlier_segments, segments)) = (&parts[index].part, self.segments.split_at_mut(index));
         let segments = &mut grow_buffer(&mut segments[0], part.word_count())[..part.word_count()];
-        if find_segments(part, mask, segments) {
+        if find_segments(&part.segment_ends, mask, segments) {
             for (overlap, earlier) in overlaps[index].iter().zip(&*earlier_segments) {
                 overlap.subtract_segments(segments, earlier, &mut self.shared_bits);
             }

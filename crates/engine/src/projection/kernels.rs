@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, mask64x8, u16x32, u64x8};
+use fearless_simd::{Level, dispatch, u16x32};
 
 use super::part::{Part, WORD_BITS};
 use crate::scan::simd::{prefetch_address, vectorize};
@@ -132,37 +132,6 @@ pub(super) fn retain_users(part: &Part, users: Range<u32>, mask: &mut [u64]) {
         }
         *word &= rows;
     }
-}
-
-/// Sets `segments` to the last row of each segment of `part` that has a row in `mask`. Returns whether there is any.
-pub(super) fn find_segments(part: &Part, mask: &[u64], segments: &mut [u64]) -> bool {
-    if mask.iter().all(|rows| *rows == 0) {
-        segments.fill(0);
-        return false;
-    }
-    // The carry of a row runs through the ones of `!ends` to the last row of its segment. Each word is first added
-    // alone, and the carries between the words of a block are then the carries of one more addition.
-    dispatch!(Level::new(), simd => {
-        let ((segment_blocks, last_segments), (row_blocks, last_rows)) = (segments.as_chunks_mut::<8>(), mask.as_chunks::<8>());
-        let ((end_blocks, last_ends), mut carry) = (part.segment_ends.as_chunks::<8>(), 0);
-        for (segments, (rows, ends)) in segment_blocks.iter_mut().zip(row_blocks.iter().zip(end_blocks)) {
-            prefetch_address(ends.as_ptr().cast::<u8>().wrapping_add(PREFETCH_BYTES));
-            let (rows, ends) = (u64x8::load_array_ref(simd, rows), u64x8::load_array_ref(simd, ends));
-            let sums = (rows & !ends) + !ends;
-            let (generated, propagated) = (sums.simd_lt(!ends).to_bitmask(), sums.simd_eq(u64::MAX).to_bitmask());
-            let carries = ((generated << 1 | carry) + propagated) ^ propagated;
-            let sums = mask64x8::from_bitmask(simd, carries & 0xff).select(sums + 1, sums);
-            ((sums | rows) & ends).store_array(segments);
-            carry = carries >> 8;
-        }
-        let mut carry = carry != 0;
-        for (segments, (rows, ends)) in last_segments.iter_mut().zip(last_rows.iter().zip(last_ends)) {
-            let sum;
-            (sum, carry) = (rows & !ends).carrying_add(!ends, carry);
-            *segments = (sum | rows) & ends;
-        }
-    });
-    true
 }
 
 /// Rows of one or two counts, each with its key. A key may have several.

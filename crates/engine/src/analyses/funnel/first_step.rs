@@ -14,7 +14,9 @@ use crate::ScanError;
 use crate::analysis::Scan;
 use crate::control::get_heap_bytes;
 use crate::projection::{Counted, ProjectedCount};
-use crate::scan::{BatchScanner, GroupSums, Grouper, MAX_SMALL_USER_ROWS, MemoryCheck, Plan, UserBatch, UserSet};
+use crate::scan::{
+    BatchScanner, GroupSums, Grouper, IdSet, MAX_SMALL_USER_ROWS, MemoryCheck, Plan, UserBatch, UserSet,
+};
 
 /// Passes the other users to the scanner `S`.
 #[derive(Clone)]
@@ -23,8 +25,17 @@ pub(super) struct FirstStepScanner<S> {
     /// `None` if a user can count without an event of the first step, cannot without one of the second, or
     /// may not count despite a start.
     counter: Option<StartCounter>,
+    /// Replaces `counter` for small users, if there are few groups and each start counts.
+    bitmap_counter: Option<BitmapCounter>,
     chains: S,
     start_counting: StartCounting,
+}
+
+#[derive(Clone)]
+struct BitmapCounter {
+    grouper: Box<Grouper>,
+    /// Indexed by group.
+    user_counts: [u64; IdSet::BITS as usize],
 }
 
 /// Who counts the first step.
@@ -82,11 +93,19 @@ impl<S> FirstStepScanner<S> {
     pub fn new(plan: &Arc<Plan>, funnel: &Funnel, chains: S, start_counting: StartCounting) -> Self {
         let (steps, grouper) = (Arc::new(Steps::new(plan, funnel)), Grouper::for_breakdown(plan, size_of::<u64>()));
         let is_applicable = has_separate_starts(&steps) && start_counting != StartCounting::Projection;
+        let has_few_groups = plan.calendar.is_none()
+            && match &plan.breakdown[..] {
+                [] => true,
+                [field] => field.fits_id_set() && funnel.attempts == Attempts::All,
+                _ => false,
+            };
+        let bitmap_counter =
+            has_few_groups.then(|| BitmapCounter { grouper: grouper.clone().into(), user_counts: [0; _] });
         let counter = is_applicable.then(|| match grouper.is_trivial() || funnel.attempts == Attempts::First {
             true => StartCounter::First { grouper: grouper.into(), user_counts: Vec::new() },
             false => StartCounter::Each(EventCounter::for_users(plan).into()),
         });
-        Self { steps, counter, chains, start_counting }
+        Self { steps, counter, bitmap_counter, chains, start_counting }
     }
 }
 
@@ -98,7 +117,20 @@ impl StartCounter {
         }
     }
 
-    fn add_users(&mut self, steps: &Steps, mut users: UserSet) -> Result<(), ScanError> {
+    fn add_users(
+        &mut self,
+        steps: &Steps,
+        mut users: UserSet,
+        bitmap_counter: Option<&mut BitmapCounter>,
+    ) -> Result<(), ScanError> {
+        if let Some(BitmapCounter { grouper, user_counts }) = bitmap_counter
+&& let Some((source, _)) = users.find_main_source(0, &steps.start_times)
+&& source.section.row_count() <= MAX_SMALL_USER_ROWS * users.len()
+// The entries alone decide most users if there are no groups and no conditions.
+&& !(grouper.is_trivial() && source.test.accepts_all())
+        {
+            return Ok(users.count_users_by_id(&steps.start_times, user_counts)?);
+        }
         match self {
             Self::First { grouper, user_counts } if grouper.is_trivial() => {
                 users.retain_by_count(0, &steps.start_times, &(1..=u64::MAX))?;
@@ -144,7 +176,7 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
         } else if let Some(counter) = &mut self.counter {
             let second_selection = self.steps.selections[1];
             if self.start_counting == StartCounting::AllUsers {
-                counter.add_users(&self.steps, users.clone())?;
+                counter.add_users(&self.steps, users.clone(), self.bitmap_counter.as_mut())?;
                 users.retain_users_with(second_selection)?;
             } else if self.start_counting == StartCounting::UsersWithoutChains || !has_large_users(&self.steps, &users)
             {
@@ -152,7 +184,7 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
                 let other_users = chain_users.split_off_users_without(second_selection)?;
                 // A minority is not worth a pass and a table of groups of its own.
                 if other_users.len() > chain_users.len() {
-                    counter.add_users(&self.steps, other_users)?;
+                    counter.add_users(&self.steps, other_users, self.bitmap_counter.as_mut())?;
                     users = chain_users;
                 }
             }
@@ -174,6 +206,9 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
 
     fn finish(self, output: &mut GroupSums) {
         self.chains.finish(output);
+        if let Some(BitmapCounter { grouper, user_counts }) = self.bitmap_counter {
+            grouper.add_rows_to_sums(&user_counts[..grouper.group_count()], 1, output);
+        }
         match self.counter {
             Some(StartCounter::First { grouper, user_counts }) => grouper.add_rows_to_sums(&user_counts, 1, output),
             Some(StartCounter::Each(counter)) => counter.finish(output),

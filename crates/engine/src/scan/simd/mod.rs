@@ -4,6 +4,7 @@ mod bits;
 mod cache;
 mod compare;
 mod periods;
+mod segments;
 mod unpack;
 
 use fearless_simd::{Level, dispatch};
@@ -14,6 +15,7 @@ pub(crate) use self::cache::{
 };
 pub(crate) use self::compare::{add_range_matches, interpolate_row, search_rows};
 pub(crate) use self::periods::{MAX_EQUAL_PERIODS, build_period_finder, find_occupied_periods, find_packed_periods};
+pub(crate) use self::segments::find_segments;
 pub(crate) use self::unpack::{
     OUTPUT_SLACK, compress_values, list_set_bits, mark_nonzero, number_rows, unpack_codes, unpack_numbers,
     unpack_raw_values,

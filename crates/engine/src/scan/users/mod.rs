@@ -4,6 +4,7 @@ pub(super) mod batch;
 mod candidates;
 mod entries;
 mod numbering;
+mod row_bitmaps;
 pub(super) mod single_entries;
 pub(super) mod small_users;
 pub(super) mod sources;
