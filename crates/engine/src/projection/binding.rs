@@ -169,7 +169,7 @@ impl<'a> Inputs<'a> {
                 (cell_count > 0).then(|| projection.get_cells(snapshot.hash_range(), cell_count, starts.is_some()));
             run_indexes = run_indexes.end..run_indexes.end + snapshot.runs().len();
             let bind_cell = |cell: &Arc<Cell>| {
-                let hash_range = cell.hash_range.intersect(*range)?;
+                let hash_range = cell.hash_range.intersect(*range).filter(|range| may_have_users(snapshot, *range))?;
                 Some(BoundCell { cell: cell.clone(), hash_range, run_indexes: run_indexes.clone() })
             };
             cells.extend(grid.iter().flat_map(|grid| grid.iter()).filter_map(bind_cell));
@@ -259,6 +259,15 @@ impl<'a> Inputs<'a> {
         }
         Ok(Some(attributes))
     }
+}
+
+fn may_have_users(snapshot: &Snapshot, hash_range: HashRange) -> bool {
+    let has_block = |view: &RunView| {
+        view.hash_range()
+            .intersect(hash_range)
+            .is_some_and(|range| view.run().open_reader().find_blocks(range).next().is_some())
+    };
+    snapshot.runs().iter().any(has_block)
 }
 
 fn count_planes(attribute: &BoundColumn) -> usize {
