@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use userseq_model::HashRange;
 use userseq_storage::StorageError;
-use userseq_storage::sync::yield_before_scan;
 
 use super::cache::ProjectionCache;
 use super::cell::{BoundPart, CellParts};
@@ -13,7 +12,7 @@ use super::columns::BoundColumn;
 use super::kernels::{GroupCounts, IdPrefix, grow_buffer, select_prefixes};
 use super::selection::ProjectedSelection;
 use crate::ScanError;
-use crate::memory::{TemporaryCharge, abort_if_cancelled, abort_scan, charge_growth};
+use crate::memory::{TemporaryCharge, abort_if_cancelled, charge_growth};
 use crate::scan::simd::find_segments;
 use crate::scan::{GroupSums, LocalKey, Plan, SharedIdTables};
 use crate::tasks::Tasks;
@@ -74,19 +73,12 @@ impl ProjectedCount {
             });
         }
         let count = Arc::new(self);
-        let (cells, shared_count, control) = (&count.steps[0].projection.cells, count.clone(), tasks.control.clone());
-        control.lock_tail().start_pass(cells.iter().map(|cell| cell.hash_range));
-        let outcome = tasks.map_indexes(0..cells.len(), true, move |index| {
-            yield_before_scan();
-            let is_kept = control.lock_tail().claim_unit(shared_count.steps[0].projection.cells[index].hash_range);
-            is_kept.then(|| shared_count.count_cell(index).unwrap_or_else(|error| abort_scan(error.into())))
-        });
-        tasks.control.lock_tail().end_pass();
+        let (units, shared_count) = (count.steps[0].projection.cells.iter().map(|cell| cell.hash_range), count.clone());
+        let outcome = tasks.map_units(units.collect(), move |index| Ok(shared_count.count_cell(index)?));
         count.cache.evict_excess();
         let cell_sizes = outcome?;
         for (index, ProjectedSelection { projection, .. }) in count.steps.iter().enumerate() {
-            let [row_count, byte_count] =
-                [0, 1].map(|size| cell_sizes.iter().flatten().map(|sizes| sizes[index][size]).sum());
+            let [row_count, byte_count] = [0, 1].map(|size| cell_sizes.iter().map(|sizes| sizes[index][size]).sum());
             count.cache.record_size(&projection.subject, row_count, byte_count + projection.id_bytes);
         }
         count.cache.record_scan(count.steps.len() > 1);
