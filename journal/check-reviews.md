@@ -214,3 +214,13 @@ For the 67 parsing cases that moved into `formats`, it read only the mapping.
 | Two tests of a voter's copy cut their links one failure timeout later. | Yes. | The copy now calls its paused original first. The assertions are unchanged. |
 | The history check accepts a 410 between a drop and the first write of the new dataset. | Yes. | The dataset did not exist in that snapshot. |
 | The expected failure of an erasure that `override-quorum` loses became a test of its warning. | No; accepted. | Only the lost voters knew the erasure. The test requires that it can be repeated. |
+| A test that a live row never matches a migrated one now requires a match, and the checker avoids such rows after an upgrade. | For storage, yes. | The first asserted a double count. The reference compares only ids, so the checker does not cover that rule. |
+| The tests of the ring became tests of scattered placement. | Mostly stricter. | The bound on a node's load fell from 1.4 to 1.15 times the mean, except in a small zone. A death may now move distant shares. The campaign draws two more settings, so its seeds give other runs. |
+| A bot's three queries, one expected failure, became two cases. | Stricter. | Those that were fixed must pass. |
+| A compaction may leave sealed windows beside one open layer. | Yes. | It must also leave no delta event. |
+
+The reviewer made two changes itself. The history check also accepts a 410 below every write and answer of a dataset's first creation. The simulation
+accepts a refused variance only where the reference refuses it too.
+
+It also compared about 58,000 answers of local clusters with the reference of 0.4.0, between loads, late events, erasures, restarts, repairs and restores,
+and found no wrong one. The first runs with time windows proved nothing, because a store seals none below 524,288 rows; a build with 400 replaced them.
