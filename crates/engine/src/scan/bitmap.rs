@@ -57,11 +57,6 @@ impl Bitmap {
         self.words.get(index / WORD_BITS).is_some_and(|word| word >> (index % WORD_BITS) & 1 != 0)
     }
 
-    /// Returns whether every index is below `bound`.
-    pub fn is_below(&self, bound: usize) -> bool {
-        iter_bits(self.words.get(bound / WORD_BITS..).unwrap_or_default()).all(|index| index < bound % WORD_BITS)
-    }
-
     #[inline]
     pub fn insert(&mut self, index: usize) {
         if index / WORD_BITS >= self.words.len() {
@@ -92,6 +87,12 @@ impl Bitmap {
         Self { words: self.words.iter().zip(words).map(|(word, other)| word & other).collect() }
     }
 
+    /// Adds the indexes that are set in `words`.
+    pub fn insert_all(&mut self, words: &[u64]) {
+        self.words.resize(self.words.len().max(words.len()), 0);
+        self.words.iter_mut().zip(words).for_each(|(word, other)| *word |= other);
+    }
+
     pub fn subtract(&mut self, other: &Self) {
         self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word &= !other);
     }
@@ -119,10 +120,15 @@ impl Bitmap {
 
     /// Returns the rank among `positions` of each index that is also one of those.
     pub fn extract(&self, positions: &[u64]) -> Self {
+        self.extract_from(0, positions)
+    }
+
+    /// Like [`Self::extract`], with ranks that start at `first_rank`.
+    pub fn extract_from(&self, first_rank: usize, positions: &[u64]) -> Self {
         let words = &self.words[..self.words.len().min(positions.len())];
-        let mut ranks = vec![0; words.len() + 1];
+        let mut ranks = vec![0; first_rank / WORD_BITS + words.len() + 2];
         let end_rank = dispatch!(Level::new(), simd => {
-            let mut rank = 0;
+            let mut rank = first_rank;
             for (words, positions) in words.chunks(BLOCK_WORD_COUNT).zip(positions.chunks(BLOCK_WORD_COUNT)) {
                 if let (Some(words), Some(positions)) = (words.as_array(), positions.as_array::<BLOCK_WORD_COUNT>())
                     && is_zero_block(words)
@@ -145,13 +151,18 @@ impl Bitmap {
 
     /// Returns those of `positions` whose rank is in the set. It is the inverse of [`Self::extract`].
     pub fn deposit(&self, positions: &[u64]) -> Self {
+        self.deposit_from(0, positions)
+    }
+
+    /// Like [`Self::deposit`], with ranks that start at `first_rank`.
+    pub fn deposit_from(&self, first_rank: usize, positions: &[u64]) -> Self {
         if self.is_empty() {
             return Self::default();
         }
         let get_word = |index: usize| u128::from(self.words.get(index).copied().unwrap_or(0));
         let mut words = vec![0; positions.len()];
         dispatch!(Level::new(), simd => {
-            let mut rank = 0;
+            let mut rank = first_rank;
             for (word, positions) in words.iter_mut().zip(positions) {
                 let bits = get_word(rank / WORD_BITS + 1) << WORD_BITS | get_word(rank / WORD_BITS);
                 *word = deposit_bits(simd, (bits >> (rank % WORD_BITS)) as u64, *positions);
@@ -180,47 +191,6 @@ impl Bitmap {
             (start, remaining_len) = (end, remaining_len - len);
             (len > 0).then_some(Self { words })
         })
-    }
-
-    /// Returns a table for finding the ranks of the indexes.
-    pub fn build_ranks(&self) -> Ranks<'_> {
-        let first_word_index = self.words.iter().position(|word| *word != 0).unwrap_or(0);
-        let words = &self.words[first_word_index..];
-        let mut word_ranks = vec![0; words.len()];
-        vectorize(
-            #[inline(always)]
-            || {
-                let mut rank = 0;
-                for (word_rank, word) in word_ranks.iter_mut().zip(words) {
-                    (*word_rank, rank) = (rank, rank + word.count_ones());
-                }
-            },
-        );
-        Ranks { first_word_index, words, word_ranks }
-    }
-}
-
-/// The *rank* of an index of a set is the number of smaller ones.
-pub(crate) struct Ranks<'a> {
-    first_word_index: usize,
-    words: &'a [u64],
-    word_ranks: Vec<u32>,
-}
-
-impl Ranks<'_> {
-    /// Replaces each of `indexes`, which must be in the set, by its rank.
-    pub fn replace_indexes(&self, indexes: &mut [u32]) {
-        let (words, word_ranks) = (self.words, &self.word_ranks[..self.words.len()]);
-        vectorize(
-            #[inline(always)]
-            || {
-                for index in indexes {
-                    let word_index = *index as usize / WORD_BITS - self.first_word_index;
-                    *index =
-                        word_ranks[word_index] + (words[word_index] & ((1 << (*index % u64::BITS)) - 1)).count_ones();
-                }
-            },
-        );
     }
 }
 
@@ -268,6 +238,10 @@ mod tests {
             let position_bitmap = Bitmap::from_iter(positions.iter().copied());
             let ranks = Bitmap::from_iter(indexes.iter().copied()).extract(position_bitmap.words());
             assert_eq!(Vec::from_iter(ranks.iter()), expected_ranks);
+            let later_ranks = Bitmap::from_iter(indexes.iter().copied()).extract_from(100, position_bitmap.words());
+            assert!(later_ranks.iter().eq(ranks.iter().map(|rank| rank + 100)));
+            let position_words = position_bitmap.words();
+            assert!(later_ranks.deposit_from(100, position_words).iter().eq(ranks.deposit(position_words).iter()));
             assert!(
                 ranks.deposit(position_bitmap.words()).iter().eq(expected_ranks.iter().map(|rank| positions[*rank]))
             );
@@ -280,9 +254,8 @@ mod tests {
             let parts = Vec::from_iter(Bitmap::from_iter(indexes.iter().copied()).split(100));
             assert!(parts.iter().flat_map(Bitmap::iter).eq(indexes));
             for part in parts {
-                let mut ranks = part.list_indexes();
-                assert!(ranks.iter().map(|index| *index as usize).eq(part.iter()));
-                part.build_ranks().replace_indexes(&mut ranks);
+                assert!(part.list_indexes().iter().map(|index| *index as usize).eq(part.iter()));
+                let ranks = part.extract(part.words()).list_indexes();
                 assert!((1..100 + WORD_BITS).contains(&ranks.len()));
                 assert!(ranks.iter().copied().eq(0..ranks.len() as u32));
             }

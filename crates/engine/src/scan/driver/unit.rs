@@ -3,17 +3,21 @@
 use std::cmp::Reverse;
 
 use userseq_model::HashRange;
-use userseq_storage::BlockInfo;
+use userseq_storage::{BlockInfo, RunView};
 
 use crate::scan::Plan;
 
 /// A unit ends at the first block boundary after this many events.
 const UNIT_EVENT_COUNT: u64 = 400_000;
+/// A run is *minor* if another one of its hashes has this many times its events. Its blocks end no unit.
+const MINOR_RUN_DIVISOR: usize = 8;
 
 /// The users of a hash range, and the blocks that may hold their events.
 pub(crate) struct Unit {
     pub hash_range: HashRange,
-    /// The largest block comes first.
+    /// The unit before it was cut to the scanned range. It stays the same while minor runs come and go.
+    pub numbered_range: HashRange,
+    /// Those of the major runs come first, the earliest first. Minor runs follow, the largest first.
     pub blocks: Vec<BlockAddress>,
     event_count: u64,
     /// Counts a user once per block.
@@ -26,23 +30,25 @@ pub(crate) struct BlockAddress {
     pub block_index: usize,
 }
 
-/// Returns units that tile the scanned ranges. With several threads the largest come first, so that a bot does not start
+/// Returns disjoint units with all scanned users. With several threads the largest come first, so that a bot does not start
 /// last. Otherwise they are in hash order, which leaves the most for another replica to take over.
 pub(crate) fn plan_units(plan: &Plan, thread_count: usize) -> Vec<Unit> {
     let mut units = Vec::new();
-    for (input_index, (_, input_range)) in plan.inputs.iter().enumerate() {
-        let mut blocks = list_blocks(plan, input_index);
-        blocks.sort_by_key(|block| block.hash_range.last);
-        let mut input_units = cut_units(*input_range, &blocks);
-        blocks.sort_by_key(|block| Reverse(block.density));
-        for block in blocks {
+    for (input_index, (snapshot, input_range)) in plan.inputs.iter().enumerate() {
+        let blocks = list_blocks(plan, input_index);
+        let mut input_units = cut_units(snapshot.hash_range(), &blocks);
+        input_units
+            .retain_mut(|unit| unit.hash_range.intersect(*input_range).map(|range| unit.hash_range = range).is_some());
+        for block in &blocks {
             let first_index = input_units.partition_point(|unit| unit.hash_range.last < block.hash_range.first);
-            let later_units = input_units[first_index..].iter_mut();
-            later_units
-                .take_while(|unit| unit.hash_range.first <= block.hash_range.last)
-                .for_each(|unit| unit.blocks.push(block.address));
+            for unit in &mut input_units[first_index..] {
+                let Some(overlap) = unit.hash_range.intersect(block.hash_range) else { break };
+                unit.blocks.push(block.address);
+                unit.user_count +=
+                    (block.info.user_count as u128 * overlap.width() / block.info.hash_range().width()) as usize;
+            }
         }
-        units.append(&mut input_units);
+        units.extend(input_units.into_iter().filter(|unit| !unit.blocks.is_empty()));
     }
     if thread_count > 1 {
         units.sort_by_key(|unit| Reverse(unit.event_count / (4 * UNIT_EVENT_COUNT)));
@@ -52,60 +58,61 @@ pub(crate) fn plan_units(plan: &Plan, thread_count: usize) -> Vec<Unit> {
 
 struct ScannedBlock {
     address: BlockAddress,
-    /// The part of the block to read.
+    info: BlockInfo,
+    /// The part of the block that is valid.
     hash_range: HashRange,
-    event_count: u64,
-    user_count: usize,
-    /// Events per hash, scaled up; the base's blocks have the most.
-    density: u128,
+    is_major: bool,
 }
 
+/// Returns the blocks of the runs that have times which the scan reads, in the order of [`Unit::blocks`].
 fn list_blocks(plan: &Plan, input_index: usize) -> Vec<ScannedBlock> {
+    let is_read = |view: &RunView| {
+        let (first_time, last_time) = view.run().time_range();
+        plan.selections.iter().any(|selection| first_time < selection.times.end && last_time >= selection.times.start)
+    };
+    let runs = plan.runs.iter().enumerate().filter(|(_, run)| run.input_index == input_index && is_read(&run.view));
+    let mut runs = Vec::from_iter(runs.map(|(run_index, run)| (run_index, &run.view)));
+    let all_runs = runs.clone();
+    let is_major = |view: &RunView| {
+        let mut others = all_runs.iter().filter(|(_, other)| other.hash_range().intersect(view.hash_range()).is_some());
+        others.all(|(_, other)| other.run().event_count() < MINOR_RUN_DIVISOR * view.run().event_count())
+    };
+    // Searches skip the later pieces of a user, if those come later. The order also keeps the time slices of a user.
+    runs.sort_by_cached_key(|(_, view)| match is_major(view) {
+        true => (false, view.run().time_range().0),
+        false => (true, -(view.run().event_count() as i64)),
+    });
     let mut blocks = Vec::new();
-    for (run_index, run) in plan.runs.iter().enumerate().filter(|(_, run)| run.input_index == input_index) {
-        for (block_index, info) in run.view.run().blocks().iter().enumerate() {
-            let &BlockInfo { first_hash, last_hash, .. } = info;
-            let (block_range, event_count) = (HashRange::new(first_hash, last_hash), info.event_count as u64);
-            if let Some(hash_range) = block_range.intersect(run.hash_range) {
-                // Equal densities keep the time slices of a user in order, which lets searches skip the later ones.
-                let density = match info.user_count {
-                    1 => u128::MAX,
-                    _ => (u128::from(event_count) << 64) / block_range.width(),
-                };
-                blocks.push(ScannedBlock {
-                    address: BlockAddress { run_index, block_index },
-                    hash_range,
-                    event_count,
-                    user_count: (info.user_count as u128 * hash_range.width() / block_range.width()) as usize,
-                    density,
-                });
-            }
-        }
+    for (run_index, view) in runs {
+        let is_major = is_major(view);
+        blocks.extend(view.run().blocks().iter().enumerate().filter_map(|(block_index, info)| {
+            let (address, hash_range) = (BlockAddress { run_index, block_index }, view.hash_range());
+            Some(ScannedBlock { address, info: *info, hash_range: hash_range.intersect(info.hash_range())?, is_major })
+        }));
     }
     blocks
 }
 
-/// Cuts `input_range` at the ends of `blocks`, which are sorted by their last hash.
-fn cut_units(input_range: HashRange, blocks: &[ScannedBlock]) -> Vec<Unit> {
-    let mut units: Vec<Unit> = Vec::new();
+/// Tiles `hash_range` with units that end where major `blocks` do.
+fn cut_units(hash_range: HashRange, blocks: &[ScannedBlock]) -> Vec<Unit> {
+    let mut blocks = Vec::from_iter(blocks.iter().filter(|block| block.is_major));
+    blocks.sort_by_key(|block| block.hash_range.last);
+    // The last hash and the events of each unit.
+    let mut ends: Vec<(u64, u64)> = Vec::new();
     for block in blocks {
-        let last = block.hash_range.last;
-        match units.last_mut() {
-            Some(unit) if unit.event_count < UNIT_EVENT_COUNT || unit.hash_range.last == last => {
-                unit.hash_range.last = last;
-                unit.event_count += block.event_count;
-                unit.user_count += block.user_count;
-            }
-            previous => {
-                let first = previous.map_or(input_range.first, |unit| unit.hash_range.last + 1);
-                units.push(Unit {
-                    hash_range: HashRange::new(first, last),
-                    blocks: Vec::new(),
-                    event_count: block.event_count,
-                    user_count: block.user_count,
-                });
-            }
+        let (last, event_count) = (block.hash_range.last, block.info.event_count as u64);
+        match ends.last_mut() {
+            Some(end) if end.1 < UNIT_EVENT_COUNT || end.0 == last => *end = (last, end.1 + event_count),
+            _ => ends.push((last, event_count)),
         }
     }
-    units
+    // After a split, the major runs may have no valid block.
+    let last_event_count = ends.pop().map_or(0, |end| end.1);
+    ends.push((hash_range.last, last_event_count));
+    let mut first = hash_range.first;
+    let create_unit = |(last, event_count): (u64, u64)| {
+        let hash_range = HashRange::new(std::mem::replace(&mut first, last.wrapping_add(1)), last);
+        Unit { hash_range, numbered_range: hash_range, blocks: Vec::new(), event_count, user_count: 0 }
+    };
+    ends.into_iter().map(create_unit).collect()
 }

@@ -6,6 +6,7 @@ use std::cell::OnceCell;
 use userseq_model::HashRange;
 use userseq_storage::{Block, PackedColumn, RunReader, StorageError};
 
+use super::numbering::{BlockNumbers, number_users};
 use super::user_set::BATCH_USER_COUNT;
 use crate::scan::Plan;
 use crate::scan::bitmap::Bitmap;
@@ -16,23 +17,30 @@ use crate::{ScanControl, ScanError};
 
 pub(crate) struct UnitSources<'a> {
     pub plan: &'a Plan,
-    /// The blocks that have a source.
+    /// Those of the unit, up to the last that has a source.
     pub(super) blocks: Vec<UnitBlock<'a>>,
+    /// The users who have numbers. It may exceed the unit.
+    numbered_range: HashRange,
     /// Indexed by selection.
     pub(super) selections: Vec<Vec<BoundSource<'a>>>,
 }
 
 pub(super) struct UnitBlock<'a> {
     pub block: Block<'a>,
-    /// The users to read from it.
+    /// The users for whom the block is valid, within [`Unit::numbered_range`].
     pub hash_range: HashRange,
+    pub numbers: BlockNumbers,
+    pub has_source: bool,
 }
 
 pub(super) struct BoundSource<'a> {
     pub source: Source<'a>,
-    /// The source is valid only for the entries of these users of the block. The others have no match.
+    /// The source is valid only for the entries of the users with these numbers. The others have no match.
     pub users: Cow<'a, [u64]>,
-    /// The number of those entries.
+    /// The numbers of the users of all entries from `first_entry` on.
+    pub entry_users: Cow<'a, [u64]>,
+    pub first_entry: usize,
+    /// The number of the section's entries for which the source is valid, with those of other units.
     pub entry_count: usize,
     /// Whether each of them has a visible row that passes the test.
     pub has_match_in_each_entry: bool,
@@ -46,6 +54,17 @@ pub(super) struct BoundSource<'a> {
     pub outer_times: [PackedColumn<'a>; 2],
 }
 
+impl BoundSource<'_> {
+    /// Replaces the indexes in the block by the numbers in the unit.
+    fn renumber_users(&mut self, numbers: &BlockNumbers) {
+        self.first_entry = Bitmap::from_range(0..numbers.first_index).select(&self.entry_users).count_indexes();
+        let renumber = |users: &[u64]| Cow::Owned(numbers.find_numbers(users.to_vec().into()).into_words());
+        self.entry_users = renumber(&self.entry_users);
+        let has_all_entries = self.entry_count == self.source.section.entry_count();
+        self.users = if has_all_entries { self.entry_users.clone() } else { renumber(&self.users) };
+    }
+}
+
 impl<'a> UnitSources<'a> {
     /// `readers` has one reader for each block of `unit`.
     pub fn new(
@@ -55,13 +74,15 @@ impl<'a> UnitSources<'a> {
         control: &'a ScanControl,
         error: &'a OnceCell<StorageError>,
     ) -> Result<Self, ScanError> {
-        let mut sources = Self { plan, blocks: Vec::new(), selections: Vec::new() };
+        let mut sources =
+            Self { plan, blocks: Vec::new(), numbered_range: unit.numbered_range, selections: Vec::new() };
         sources.selections.resize_with(plan.selections.len(), Vec::new);
         let mut section_id = 0;
         for (&address, reader) in unit.blocks.iter().zip(readers) {
             let (run_index, run) = (address.run_index, &plan.runs[address.run_index]);
             let (block, block_index) = (reader.read_block(address.block_index)?, sources.blocks.len());
-            let hash_range = unit.hash_range.intersect(run.hash_range).expect("the unit lists blocks that overlap it");
+            let hash_range = unit.numbered_range.intersect(run.view.hash_range()).expect("the block overlaps the unit");
+            let mut has_source = false;
             for section in block.sections() {
                 section_id += 1;
                 let input = SectionInput {
@@ -86,9 +107,12 @@ impl<'a> UnitSources<'a> {
                     let users =
                         entries.map_or(all_users.into(), |entries| entries.deposit(all_users).into_words().into());
                     let has_match_in_each_entry = has_matches && unmasked.is_none();
+                    has_source = true;
                     bound_sources.push(BoundSource {
                         source,
                         users,
+                        entry_users: all_users.into(),
+                        first_entry: 0,
                         row_offsets: section.user_offsets()?,
                         outer_times: [section.first_timestamps()?, section.last_timestamps()?],
                         entry_count,
@@ -98,30 +122,41 @@ impl<'a> UnitSources<'a> {
                     });
                 }
             }
-            if sources.iter_block_sources(block_index).next().is_some() {
-                sources.blocks.push(UnitBlock { block, hash_range });
-            }
+            sources.blocks.push(UnitBlock { block, hash_range, numbers: BlockNumbers::default(), has_source });
+        }
+        sources.blocks.truncate(sources.blocks.iter().rposition(|block| block.has_source).map_or(0, |index| index + 1));
+        // Blocks without a source stay in the list, so that all queries of these times find the same merges cached.
+        if sources.iter_read_blocks().count() > 1 && sources.count_batches(unit) > 0 {
+            let numbers = number_users(&sources.blocks)?;
+            sources.selections.iter_mut().flatten().for_each(|bound| bound.renumber_users(&numbers[bound.block_index]));
+            sources.blocks.iter_mut().zip(numbers).for_each(|(block, numbers)| block.numbers = numbers);
         }
         Ok(sources)
     }
 
-    fn iter_block_sources(&self, block_index: usize) -> impl Iterator<Item = &BoundSource<'a>> {
-        self.selections.iter().flat_map(move |sources| {
-            let later_sources = &sources[sources.partition_point(|bound| bound.block_index < block_index)..];
-            later_sources.iter().take_while(move |bound| bound.block_index == block_index)
-        })
+    /// Iterates over the blocks that have a source.
+    pub(super) fn iter_read_blocks(&self) -> impl Iterator<Item = &UnitBlock<'a>> {
+        self.blocks.iter().filter(|block| block.has_source)
     }
 
-    /// Returns the indexes of those users of the block `block_index` for whose entries some source is valid.
-    pub(super) fn find_users_with_entries(&self, block_index: usize) -> Bitmap {
-        let mut users = Bitmap::default();
-        self.iter_block_sources(block_index).for_each(|bound| users.unite(bound.users.to_vec().into()));
-        users
+    /// Returns the numbers of the users of `hash_range` for whom some source is valid.
+    pub(super) fn find_users(&self, hash_range: HashRange) -> Result<Bitmap, StorageError> {
+        let (mut users, mut range_users) = (Bitmap::default(), Bitmap::default());
+        self.selections.iter().flatten().for_each(|bound| users.insert_all(&bound.users));
+        for UnitBlock { block, hash_range: block_range, numbers, .. } in self.iter_read_blocks() {
+            if numbers.numbers.is_some() && hash_range == self.numbered_range {
+                return Ok(users);
+            }
+            let indexes = block_range.intersect(hash_range).map_or(Ok(0..0), |range| block.find_users(range))?;
+            range_users.unite(numbers.find_numbers(Bitmap::from_range(indexes)));
+        }
+        users.intersect(&range_users);
+        Ok(users)
     }
 
     /// Counts the users of the blocks, each once per block.
     pub(super) fn count_users(&self) -> usize {
-        self.blocks.iter().map(|unit_block| unit_block.block.info().user_count).sum()
+        self.iter_read_blocks().map(|unit_block| unit_block.block.info().user_count).sum()
     }
 
     /// Returns a bound on the users who have an event of the selection `selection_index`.

@@ -49,12 +49,10 @@ impl UserSet<'_> {
         times: &Range<Timestamp>,
         accepted: &RangeInclusive<u64>,
     ) -> Result<Vec<u64>, StorageError> {
-        let ranks = self.members.build_ranks();
         // The entries decide most small users. The rows of the other entries go to `cursors`.
         let (mut counts, mut cursors) = (vec![0u64; self.len()], None);
         self.visit_entries(selection_index, |bound, chunk| {
             let (is_unfiltered, counts) = (bound.source.test.accepts_all(), &mut counts[..]);
-            ranks.replace_indexes(&mut chunk.users[..chunk.len]);
             chunk.read_rows(bound, times);
             if is_unfiltered || chunk.count_matches(bound) {
                 let mut indexes = std::mem::take(&mut chunk.indexes);

@@ -11,8 +11,7 @@ use userseq_model::{HashRange, Timestamp};
 use userseq_storage::{StorageError, StoredId};
 
 use super::entries::EntryChunk;
-use super::numbering::{BlockNumbers, number_users};
-use super::sources::{BoundSource, UnitSources};
+use super::sources::{BoundSource, UnitBlock, UnitSources};
 use crate::scan::bitmap::Bitmap;
 use crate::scan::{Cursors, UserBatch};
 
@@ -23,8 +22,6 @@ pub(in crate::scan) const BATCH_USER_COUNT: usize = 4096;
 #[derive(Clone)]
 pub(crate) struct UserSet<'a> {
     pub(super) sources: &'a UnitSources<'a>,
-    /// Indexed like [`UnitSources::blocks`].
-    blocks: Rc<[BlockNumbers]>,
     /// The numbers of the users.
     pub(super) members: Bitmap,
     pub(super) chunk: Rc<RefCell<EntryChunk>>,
@@ -33,8 +30,7 @@ pub(crate) struct UserSet<'a> {
 impl<'a> UserSet<'a> {
     /// Returns the users of `hash_range` who pass the user filters, and may have events of the required selections.
     pub fn new(sources: &'a UnitSources<'a>, hash_range: HashRange) -> Result<Self, StorageError> {
-        let (blocks, members) = number_users(sources, hash_range)?;
-        let mut users = Self { sources, blocks: blocks.into(), members, chunk: Rc::default() };
+        let mut users = Self { sources, members: sources.find_users(hash_range)?, chunk: Rc::default() };
         let mut required_selections = sources.plan.required_selections.clone();
         required_selections.sort_by_key(|index| sources.count_entries(*index));
         for selection_index in required_selections {
@@ -57,7 +53,7 @@ impl<'a> UserSet<'a> {
 
     /// Returns the set of `members`, which must be among those of this one.
     pub(super) fn with_members(&self, members: Bitmap) -> Self {
-        Self { sources: self.sources, blocks: self.blocks.clone(), members, chunk: self.chunk.clone() }
+        Self { sources: self.sources, members, chunk: self.chunk.clone() }
     }
 
     /// Divides the members into sets that each make one [batch](Self::read_batch). None is empty.
@@ -85,25 +81,21 @@ impl<'a> UserSet<'a> {
 
     /// Returns the entries of the members for which `bound` is valid.
     pub(super) fn select_entries(&self, bound: &BoundSource) -> Result<Bitmap, StorageError> {
-        Ok(self.select_block_users(bound).extract(bound.source.section.user_bitmap()?))
-    }
-
-    /// Returns the indexes in its block of the members for whom `bound` is valid.
-    fn select_block_users(&self, bound: &BoundSource) -> Bitmap {
-        self.blocks[bound.block_index].find_indexes(&self.members).select(&bound.users)
+        Ok(self.select_users(bound).extract_from(bound.first_entry, &bound.entry_users))
     }
 
     /// Returns the numbers of the members for whom `bound` is valid.
     pub(super) fn select_users(&self, bound: &BoundSource) -> Bitmap {
-        self.blocks[bound.block_index].find_numbers(self.select_block_users(bound))
+        self.members.select(&bound.users)
     }
 
     /// Returns the numbers of the users of `entries`, which are members' entries of `bound`.
     pub(super) fn find_users(&self, bound: &BoundSource, entries: &Bitmap) -> Result<Bitmap, StorageError> {
-        Ok(self.blocks[bound.block_index].find_numbers(entries.deposit(bound.source.section.user_bitmap()?)))
+        Ok(entries.deposit_from(bound.first_entry, &bound.entry_users))
     }
 
-    /// Passes the members' entries in the selection `selection_index` to `visit`, with the numbers of their users.
+    /// Passes the members' entries in the selection `selection_index` to `visit`, with the ranks of their users
+    /// among the members.
     /// The source of the earliest events comes last.
     #[inline]
     pub(super) fn visit_entries(
@@ -112,13 +104,12 @@ impl<'a> UserSet<'a> {
         mut visit: impl FnMut(&'a BoundSource<'a>, &mut EntryChunk) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         for bound in self.sources.selections[selection_index].iter().rev() {
-            let block_users = self.select_block_users(bound);
-            if block_users.is_empty() {
+            let users = self.select_users(bound);
+            if users.is_empty() {
                 continue;
             }
-            let (entries, mut numbers) =
-                (block_users.extract(bound.source.section.user_bitmap()?), block_users.list_indexes());
-            self.blocks[bound.block_index].replace_indexes(&mut numbers);
+            let entries = users.extract_from(bound.first_entry, &bound.entry_users);
+            let numbers = users.extract(self.members.words()).list_indexes();
             let mut numbers = &numbers[..];
             self.chunk.borrow_mut().visit_chunks(&entries, |chunk| {
                 chunk.users[..chunk.len]
@@ -131,15 +122,12 @@ impl<'a> UserSet<'a> {
 
     /// Returns the hash and id of each user of [`Self::read_batch`].
     pub fn list_user_ids(&self) -> Result<Vec<(u64, StoredId<'a>)>, StorageError> {
-        let (mut users, ranks) = (vec![None; self.len()], self.members.build_ranks());
-        for (unit_block, numbers) in self.sources.blocks.iter().zip(&*self.blocks) {
-            let (hashes, ids) = (unit_block.block.user_hashes()?, unit_block.block.user_ids()?);
-            let indexes = numbers.find_indexes(&self.members).list_indexes();
-            let mut batch_numbers = indexes.clone();
-            numbers.replace_indexes(&mut batch_numbers);
-            ranks.replace_indexes(&mut batch_numbers);
-            for (index, number) in indexes.into_iter().zip(batch_numbers) {
-                users[number as usize] = Some((hashes.get(index as usize) as u64, ids.get(index as usize)));
+        let mut users = vec![None; self.len()];
+        for UnitBlock { block, numbers, .. } in self.sources.iter_read_blocks() {
+            let (hashes, ids, indexes) = (block.user_hashes()?, block.user_ids()?, numbers.find_indexes(&self.members));
+            let ranks = numbers.find_numbers(indexes.clone()).extract(self.members.words());
+            for (index, rank) in indexes.iter().zip(ranks.iter()) {
+                users[rank] = Some((hashes.get(index) as u64, ids.get(index)));
             }
         }
         Ok(users.into_iter().flatten().collect())
@@ -154,12 +142,11 @@ impl<'a> UserSet<'a> {
 
     /// Returns the members, numbered in their order from 0, with their rows in `selections`.
     pub fn read_selections(&self, selections: Range<usize>) -> Result<UserBatch<'a>, StorageError> {
-        let (member_count, ranks) = (self.len(), self.members.build_ranks());
+        let member_count = self.len();
         let read_selection = |selection_index| {
             let capacity = self.sources.count_entries(selection_index).min(2 * member_count);
             let mut cursors = Cursors::new(member_count, capacity);
             self.visit_entries(selection_index, |bound, chunk| {
-                ranks.replace_indexes(&mut chunk.users[..chunk.len]);
                 chunk.read_rows(bound, self.get_times(selection_index));
                 if !bound.source.test.accepts_all() {
                     chunk.count_matches(bound);
