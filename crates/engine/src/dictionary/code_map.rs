@@ -138,7 +138,11 @@ impl CodeMap {
     #[inline]
     pub fn translate_codes(&self, codes: &mut [u32]) {
         match &self.ids {
-            Ids::Eager(ids) => codes.iter_mut().for_each(|code| *code = ids[*code as usize]),
+            Ids::Eager(ids) => replace_codes(codes, |code| ids[code]),
+            Ids::Lazy(LazyCodeMap { entries, is_complete, .. }) if is_complete.load(Ordering::Acquire) => {
+                let entries = &entries[..];
+                replace_codes(codes, |code| entries[code].load(Ordering::Relaxed) - 1);
+            }
             Ids::Lazy(map) => {
                 let entries = &map.entries[..];
                 for index in 0..codes.len() {
@@ -207,6 +211,16 @@ impl LazyCodeMap {
             Codes::Scattered(codes) => codes.into_iter().zip(ids).for_each(store_id),
         }
     }
+}
+
+/// The control of a loop costs as much as a look-up, so each iteration takes several.
+#[inline(always)]
+fn replace_codes(codes: &mut [u32], get_id: impl Fn(usize) -> u32) {
+    let (blocks, other_codes) = codes.as_chunks_mut::<8>();
+    for block in blocks {
+        block.iter_mut().for_each(|code| *code = get_id(*code as usize));
+    }
+    other_codes.iter_mut().for_each(|code| *code = get_id(*code as usize));
 }
 
 #[inline]

@@ -183,6 +183,49 @@ fn shapley_over_one_timestamp_needs_no_memory_per_touch() -> Result<()> {
 }
 
 #[test]
+fn markov_over_one_timestamp_needs_no_memory_per_touch() -> Result<()> {
+    let mut events = Vec::from_iter((0..EVENT_COUNT).map(|index| create_event(index, 0, "view", index as i64 % 4)));
+    events.push(create_event(0, 1, "purchase", 0));
+    let query = json!({"type": "attribution", "conversion": {"event": "purchase"}, "touches": [{"event": "view"}],
+                       "breakdown": ["page"], "models": ["markov"]});
+    let Ok(QueryResult::Attribution { rows, .. }) = run_query(&events, query)? else { panic!("markov was refused") };
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.conversions.to_string())), ["0.25"; 4]);
+    Ok(())
+}
+
+#[test]
+fn conversions_in_a_large_tie_of_several_runs_match_the_reference() -> Result<()> {
+    let mut random = create_random(0);
+    let create_tied_event = |index: u64| {
+        let time = [0, 2_000_000, 1_000_000][(index % 100).min(2) as usize];
+        create_event(
+            index,
+            time,
+            if index % 50 == 7 { "view" } else { "click" },
+            random.random_range(1..200u32).ilog2().into(),
+        )
+    };
+    let (live_events, events) = (0..2_900).map(create_tied_event).partition(
+        |event| matches!(event.event_id, OwnedId::Integer(id) if id % 9 == 0 && !(1_000..2_000).contains(&id)),
+    );
+    let mut operations =
+        vec![Operation::Commit(CommitKind::Bulk, events), Operation::Commit(CommitKind::Live, live_events)];
+    let rare_pages = json!({"where": [{"property": "page", "op": "le", "value": 2}]});
+    for (touches, resets) in
+        [(json!([{}]), false), (json!([{}]), true), (json!([{"event": "view"}, rare_pages]), false)]
+    {
+        for models in
+            [json!(["first_touch", "last_touch", "linear", "time_decay", "position_based"]), json!(["markov"])]
+        {
+            let query = json!({"type": "attribution", "conversion": rare_pages, "touches": touches, "models": models,
+                               "breakdown": ["page"], "reset_on_conversion": resets});
+            operations.push(Operation::Query(query, 0));
+        }
+    }
+    Scenario { schema: create_schema(), operations }.check(&mut StoredDataset::with_large_blocks(0)?)
+}
+
+#[test]
 fn attribution_over_large_ties_matches_the_reference() -> Result<()> {
     let mut random = create_random(0);
     // The first and the last event of a tie are conversions, and some pages have only one touch.

@@ -55,6 +55,8 @@ fn list_queries(random: &mut Random) -> Vec<Operation> {
         json!({"type": "frequency", "events": impression, "max_frequency": 5}),
         json!({"type": "funnel", "steps": [impression, {"event": "click"}], "window": "1d",
                "hold_constant": {"property": "campaign"}}),
+        json!({"type": "attribution", "conversion": {"event": "click"}, "touches": [{"event": "impression", "lookback": "2h"}],
+               "models": ["last_touch", "time_decay"]}),
     ];
     let breakdowns = [&["campaign"][..], &["placement"], &["device", "campaign"], &["campaign", "event_type"], &[]];
     let mut queries = Vec::new();

@@ -4,7 +4,7 @@
 //! journey is one range of each of the lists "first class", "first two classes" and so on. One pass over each list
 //! counts the transitions inside ranges for all conversions at once, by how many ranges cover them.
 
-use std::cmp::Ordering;
+use std::iter::Peekable;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,10 +14,11 @@ use userseq_model::Timestamp;
 
 use super::super::grow_to;
 use super::super::lists::{Columns, EventList, ListReader};
+use super::own_touches::OwnTouches;
 use super::tier::ConversionBatch;
 use crate::control::get_heap_bytes;
 use crate::memory::get_or_insert_charged;
-use crate::scan::{GroupSums, Grouper, NEVER, Plan, Series};
+use crate::scan::{EventRef, GroupSums, Grouper, NEVER, Plan};
 
 /// The journeys that start in a group, that convert after it, and that end after it without converting.
 pub(super) type JourneyEnds = [u64; 3];
@@ -94,15 +95,13 @@ struct Pass {
     open_journeys: Range<usize>,
     /// The one of them whose conversion the event is. A conversion does not serve itself.
     own_journey: Option<usize>,
-    /// The first conversion after the event, if a touch can be one.
-    next_conversion: usize,
 }
 
 impl Pass {
     /// Moves on to the `next` event.
     #[inline]
     fn advance(&mut self, next: Self, counts: &mut Counts) {
-        let Self { group, open_journeys, own_journey, .. } = std::mem::replace(self, next);
+        let Self { group, open_journeys, own_journey } = std::mem::replace(self, next);
         let ended_journeys = open_journeys.start..open_journeys.end.min(self.open_journeys.start);
         for journey in ended_journeys.filter(|journey| Some(*journey) != own_journey) {
             counts.last_groups[journey] = Some(group);
@@ -162,69 +161,65 @@ impl Journeys {
         get_times: impl Fn(usize) -> Range<Timestamp>,
     ) {
         let (series, journey_count) = (batch.get_touches(0..class_count), self.counts.last_groups.len());
-        let has_type =
-            |type_id: u32| batch.conversion_series.pieces.iter().any(|piece| piece.source.type_id == type_id);
-        let may_convert =
-            !batch.conversions.is_empty() && series.pieces.iter().any(|piece| has_type(piece.source.type_id));
+        let own_touches = OwnTouches::new(batch, 0..class_count);
+        let own_conversions =
+            batch.conversions.iter().enumerate().filter(|(_, conversion)| own_touches.contains(conversion));
+        let own_events =
+            &mut own_conversions.map(|(journey, conversion)| (journey, batch.get_event(conversion))).peekable();
         let (mut pass, mut times) = (Pass::default(), get_times(0).start..get_times(journey_count - 1).end);
-        while !times.is_empty() {
-            let part_times = times.start..series.find_part_end(times.clone());
+        while !times.is_empty() && pass.open_journeys.start < journey_count {
+            let ([listed_times, tie_times], may_convert) =
+                (series.split_off_part(&mut times), own_events.peek().is_some());
             self.reader.read_ordered_list(series, &mut self.touches, |reader, piece, has_ids| {
                 let columns = Columns { has_ids: has_ids || may_convert, grouper: Some(grouper), ..Columns::default() };
-                reader.add_rows(piece, piece.find_rows(&part_times), &mut { columns });
+                reader.add_rows(piece, piece.find_rows(&listed_times), &mut { columns });
             });
-            let (batch, group_count) = (may_convert.then_some((batch, series)), grouper.group_count());
-            dispatch!(Level::new(), simd => self.add_touches(simd, &mut pass, batch, group_count, &get_times));
-            times.start = part_times.end;
-            if pass.open_journeys.start == journey_count {
-                break;
-            }
+            let mut add_touches = |journeys: &mut Self, group_count| {
+                dispatch!(Level::new(), simd => journeys.add_touches(simd, &mut pass, own_events, group_count, &get_times));
+            };
+            add_touches(self, grouper.group_count());
+            series.visit_tie(&tie_times, |index, rows| {
+                let columns = Columns { has_ids: may_convert, grouper: Some(grouper), ..Columns::default() };
+                self.reader.add_rows(&series.pieces[index], rows, &mut { columns });
+                self.reader.finish_list(&mut self.touches);
+                add_touches(self, grouper.group_count());
+            });
         }
         pass.advance(Pass { open_journeys: journey_count..journey_count, ..Pass::default() }, &mut self.counts);
     }
 
-    /// Advances `pass` over `touches`. If one of them can be a conversion, `batch` is given, with their series.
+    /// Advances `pass` over `touches`. `own_events` has the journeys whose conversions match the touches, in event order.
     #[inline(always)]
-    fn add_touches<S: Simd>(
+    fn add_touches<'a, S: Simd>(
         &mut self,
         simd: S,
         pass: &mut Pass,
-        batch: Option<(ConversionBatch, Series)>,
+        own_events: &mut Peekable<impl Iterator<Item = (usize, EventRef<'a>)>>,
         group_count: usize,
         get_times: impl Fn(usize) -> Range<Timestamp>,
     ) {
         let (Self { counts, touches, .. }, mut index) = (self, 0);
-        let (conversions, journey_count) =
-            (batch.map_or(&[][..], |(batch, _)| batch.conversions), counts.last_groups.len());
+        let journey_count = counts.last_groups.len();
         while let Some(&time) = touches.times.get(index) {
             let Range { mut start, mut end } = pass.open_journeys.clone();
             start += (start..journey_count).take_while(|journey| get_times(*journey).end <= time).count();
             end = end.max(start);
             end += (end..journey_count).take_while(|journey| get_times(*journey).start <= time).count();
-            let (mut own_journey, mut next_conversion) = (None, pass.next_conversion);
-            for conversion in conversions[next_conversion..].iter().take_while(|next| next.time() <= time) {
-                let tied_batch = batch.filter(|_| conversion.time() == time);
-                let compare_touch = |(batch, series): (ConversionBatch, Series)| match batch.get_event(conversion) {
-                    // Finding the touch takes time in proportion to the pieces.
-                    event if event.id() as i64 == touches.ids[index] => Ordering::Equal,
-                    event => event.compare(&touches.get_event(index, series)),
-                };
-                match tied_batch.map(compare_touch) {
-                    None | Some(Ordering::Less) => {}
-                    Some(Ordering::Equal) => own_journey = Some(next_conversion),
-                    Some(Ordering::Greater) => break,
+            while own_events.next_if(|(_, event)| event.time < time).is_some() {}
+            let own_journey = own_events.next_if(|(_, event)| event.id() as i64 == touches.ids[index]).map(|own| own.0);
+            pass.advance(Pass { group: touches.groups[index], open_journeys: start..end, own_journey }, counts);
+            // Until then, no journey starts or ends.
+            let change_time = (if start < journey_count { get_times(start).end } else { NEVER })
+                .min(if end < journey_count { get_times(end).start } else { NEVER });
+            let next_index = match own_events.peek() {
+                _ if own_journey.is_some() => index + 1,
+                Some((_, event)) if event.time < change_time => {
+                    let start = touches.seek(simd, index + 1, event.time);
+                    start + touches.ids[start..].iter().take_while(|id| **id != event.id() as i64).count()
                 }
-                next_conversion += 1;
-            }
-            let next = Pass { group: touches.groups[index], open_journeys: start..end, own_journey, next_conversion };
-            pass.advance(next, counts);
-            // Until then, no journey starts or ends and no conversion happens.
-            let change_time = (own_journey.map_or(NEVER, |_| time))
-                .min(if start < journey_count { get_times(start).end } else { NEVER })
-                .min(if end < journey_count { get_times(end).start } else { NEVER })
-                .min(conversions.get(next_conversion).map_or(NEVER, |conversion| conversion.time()));
-            let next_index = touches.seek(simd, index + 1, change_time);
-            if start < end {
+                _ => touches.seek(simd, index + 1, change_time),
+            };
+            if start < end && next_index > index + 1 {
                 counts.add_sequence(&touches.groups[index..next_index], group_count, (end - start) as u64);
             }
             (pass.group, index) = (touches.groups[next_index - 1], next_index);

@@ -7,7 +7,7 @@ use userseq_model::query::{Attribution, AttributionModel};
 use super::credit::{FixedCredit, Totals};
 use super::credit_table::CreditTable;
 use super::journeys::Journeys;
-use super::nearby_touches::{NearbyTouches, TouchLookup};
+use super::outer_touches::OuterTouches;
 use super::shapley::Shapley;
 use super::shares::Shares;
 use super::tier::{Conversion, ConversionBatch, Tier};
@@ -18,8 +18,6 @@ use crate::scan::{EventRef, Grouper, Plan};
 
 /// How many conversions ahead touches are prefetched.
 pub(super) const PREFETCHED_CONVERSION_COUNT: usize = 4;
-/// More conversions lie so close together that their touches are in the cache already.
-const MAX_PREFETCHED_BATCH_LEN: usize = 1024;
 
 /// The state of all models.
 #[derive(Clone)]
@@ -47,7 +45,8 @@ impl Models {
 
     pub fn new(plan: &Arc<Plan>, attribution: &Attribution) -> Self {
         Self {
-            grouper: Grouper::for_breakdown(plan, attribution.models.len() * size_of::<FixedCredit>()),
+            grouper: Grouper::for_breakdown(plan, attribution.models.len() * size_of::<FixedCredit>())
+                .with_packed_ids(),
             shares: Shares::new(attribution),
             time_decay: TimeDecay::new(attribution.half_life),
             shapley: Shapley::new(plan),
@@ -81,7 +80,7 @@ impl Models {
             unattributed.splice(.., batch.conversions.iter().copied());
             for (previous_tier, tier) in tiers.iter().zip(&tiers[1..]) {
                 let previous_batch = ConversionBatch { conversions: &unattributed, tier: previous_tier, ..batch };
-                let mut touches = NearbyTouches::new(previous_batch, TouchLookup::Last);
+                let mut touches = OuterTouches::new(previous_batch, false);
                 self.has_touch.splice(.., (0..unattributed.len()).map(|index| touches.find_touch(index).is_some()));
                 drop(touches);
                 let mut has_touch = self.has_touch.iter();
@@ -134,10 +133,9 @@ fn credit_one_touch(
     mut add_credit: impl FnMut(&EventRef, FixedCredit),
 ) -> FixedCredit {
     let mut attributed = FixedCredit::default();
-    let lookup = if model == AttributionModel::FirstTouch { TouchLookup::First } else { TouchLookup::Last };
-    let mut touches = NearbyTouches::new(batch, lookup);
+    let mut touches = OuterTouches::new(batch, model == AttributionModel::FirstTouch);
     for (index, conversion) in batch.conversions.iter().enumerate() {
-        if batch.conversions.len() <= MAX_PREFETCHED_BATCH_LEN
+        if touches.is_searching()
             && let Some(later) = batch.conversions.get(index + PREFETCHED_CONVERSION_COUNT)
         {
             batch.prefetch_touch(model, later.time());

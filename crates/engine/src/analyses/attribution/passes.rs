@@ -3,33 +3,32 @@
 
 use std::hint::select_unpredictable;
 
+use super::super::grow_to;
 use super::credit::Rate;
 use super::decay::Decay;
 use super::touches::Touches;
-use super::windows::{SLAB_LEN, Slab, SlabStart, Windows};
+use super::windows::{Slab, SlabStart, Windows};
 use crate::control::get_heap_bytes;
 use crate::scan::{Grouper, Series};
 
 /// Up to this many touches stay decoded between the passes.
-const MAX_CACHED_TOUCHES: usize = 1 << 15;
+const MAX_CACHED_TOUCHES: usize = 1 << 17;
 /// More are decoded twice, about this many at a time.
 const STREAMED_TOUCHES: usize = 256;
+/// The most segments of a slab: of one that fits the first-level cache, and of a long one.
+const SLAB_LENS: [usize; 2] = [512, 16_384];
+/// Each slab visits every piece, so more pieces get long slabs.
+const MAX_SHORT_SLAB_PIECE_COUNT: usize = 64;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct ClassPasses {
     slab: Slab,
+    slab_len: usize,
     slab_starts: Vec<SlabStart>,
     touches: Touches,
     is_cached: bool,
-    segment_sums: [i128; SLAB_LEN],
-    segment_rates: [Rate; SLAB_LEN],
-}
-
-impl Default for ClassPasses {
-    fn default() -> Self {
-        let (slab, slab_starts, touches) = Default::default();
-        Self { slab, slab_starts, touches, is_cached: false, segment_sums: [0; _], segment_rates: [[0.0; 2]; _] }
-    }
+    segment_sums: Vec<i128>,
+    segment_rates: Vec<Rate>,
 }
 
 impl ClassPasses {
@@ -42,17 +41,17 @@ impl ClassPasses {
         grouper: &mut Grouper,
         weight_sums: &mut [i128],
     ) -> usize {
-        let Self { slab, slab_starts, touches, is_cached, segment_sums, .. } = self;
-        *is_cached = 2 * weight_sums.len() <= SLAB_LEN && series.count_rows() <= MAX_CACHED_TOUCHES;
+        let Self { slab, slab_len, slab_starts, touches, is_cached, segment_sums, .. } = self;
+        *is_cached = 2 * weight_sums.len() <= SLAB_LENS[1] && series.count_rows() <= MAX_CACHED_TOUCHES;
+        *slab_len = SLAB_LENS[usize::from(*is_cached || series.pieces.len() > MAX_SHORT_SLAB_PIECE_COUNT)];
         let max_len = if *is_cached { MAX_CACHED_TOUCHES } else { STREAMED_TOUCHES };
         let (mut start, mut total_weight, mut touch_count) = (SlabStart::default(), 0, 0);
         slab_starts.clear();
         while start.served.start < weight_sums.len() && !series.has_no_rows() {
-            let next_start = slab.cut(windows, &start);
-            segment_sums[..slab.len].fill(0);
+            let next_start = slab.cut(windows, &start, *slab_len);
+            grow_to(segment_sums, slab.len)[..slab.len].fill(0);
             touches.read((series, slab), decay, is_cached.then_some(grouper), max_len, |touches| {
-                touch_count += touches.len;
-                touches.add_to_segments(decay.is_some(), segment_sums);
+                touch_count += touches.add_to_segments(decay.is_some(), segment_sums);
             });
             if touch_count > 0 {
                 for (index, segment_sum) in segment_sums[..slab.len].iter().enumerate() {
@@ -76,16 +75,16 @@ impl ClassPasses {
         decay: Option<Decay>,
         grouper: &mut Grouper,
         get_rate: impl Fn(usize) -> Rate,
-        mut visit: impl FnMut(&Touches, &Slab, &[Rate; SLAB_LEN]),
+        mut visit: impl FnMut(&Touches, &Slab, &[Rate]),
     ) {
-        let Self { slab, slab_starts, touches, is_cached, segment_rates, .. } = self;
+        let Self { slab, slab_len, slab_starts, touches, is_cached, segment_rates, .. } = self;
         // Decay gives earlier conversions larger rates. Going backward, the rates that leave the sum are the small ones.
         let mut rate_sum = CompensatedSum::default();
         for start in slab_starts.iter().rev() {
             if !*is_cached {
-                slab.cut(windows, start);
+                slab.cut(windows, start, *slab_len);
             }
-            for (index, segment_rate) in segment_rates[..slab.len].iter_mut().enumerate().rev() {
+            for (index, segment_rate) in grow_to(segment_rates, slab.len)[..slab.len].iter_mut().enumerate().rev() {
                 let (conversion, is_end) = slab.get_edge(index);
                 let sign = f64::from(2 * i32::from(is_end) - 1);
                 *segment_rate = rate_sum.add(get_rate(conversion).map(|rate| sign * rate));
@@ -100,7 +99,12 @@ impl ClassPasses {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + get_heap_bytes(&self.slab_starts) + self.touches.memory_bytes()
+        size_of::<Self>()
+            + self.slab.memory_bytes()
+            + get_heap_bytes(&self.segment_sums)
+            + get_heap_bytes(&self.segment_rates)
+            + get_heap_bytes(&self.slab_starts)
+            + self.touches.memory_bytes()
     }
 }
 

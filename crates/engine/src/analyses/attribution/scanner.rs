@@ -164,13 +164,14 @@ impl Scanner for AttributionScanner {
 
     fn scan_user(&mut self, user: User) {
         // Journeys hold groups that cannot be swapped.
-        if self.models.has_fractional_model()
-            && let Models { grouper, tables, journeys: None, .. } = &mut self.models
-        {
+        let has_fractional_model = self.models.has_fractional_model();
+        if let Models { grouper, tables, journeys: None, .. } = &mut self.models {
             let touches = user.get_union(CONVERSION + 1..CONVERSION + 1 + self.tiers[0].lookbacks.len());
-            grouper.align_direct_codes(touches, |left, right| {
-                tables.iter_mut().for_each(|(_, table)| table.swap_groups(left, right))
-            });
+            let swap_groups = |left, right| tables.iter_mut().for_each(|(_, table)| table.swap_groups(left, right));
+            match has_fractional_model {
+                true => grouper.align_codes(touches, swap_groups),
+                false => grouper.renumber_dense_groups(swap_groups),
+            }
         }
         let last_time = self.attribute_conversions(user);
         if let Models { grouper, journeys: Some(journeys), .. } = &mut self.models {

@@ -14,13 +14,10 @@ use super::super::grow_to;
 use super::super::lists::{Column, Columns, EventList, ListReader};
 use super::credit::FixedCredit;
 use super::credit_table::CreditTable;
-use super::nearby_touches::{NearbyTouches, TouchLookup};
+use super::own_touches::OwnTouches;
 use super::tier::ConversionBatch;
 use crate::control::get_heap_bytes;
 use crate::scan::{Grouper, Groups, NEVER, Plan, Series};
-
-/// More touches of one timestamp are counted by group instead of listed.
-const MAX_LISTED_TIE_LEN: usize = 4096;
 
 #[derive(Clone)]
 pub(super) struct Shapley {
@@ -47,20 +44,15 @@ type TouchSource<'a, 'b> = (Series<'a>, &'b mut ListReader, &'b mut Grouper);
 
 impl TouchQueue {
     fn read_part(&mut self, (series, reader, grouper): &mut TouchSource) {
-        let times = self.unread_times.start..series.find_part_end(self.unread_times.clone());
-        (self.removed_count, self.unread_times.start) = (0, times.end);
-        let tie_times = times.end - 1..times.end;
-        let has_large_tie = !times.is_empty()
-            && series.count_rows() > MAX_LISTED_TIE_LEN
-            && series.count_events(&tie_times) > MAX_LISTED_TIE_LEN;
-        let listed_times = times.start..times.end - i64::from(has_large_tie);
+        let [listed_times, tie_times] = series.split_off_part(&mut self.unread_times);
+        self.removed_count = 0;
         reader.read_list(
             *series,
             &listed_times,
             Columns { grouper: Some(grouper), ..Columns::default() },
             &mut self.part,
         );
-        if has_large_tie {
+        if !tie_times.is_empty() {
             // They enter and leave together. Two keep a group in the window even while one is the conversion itself.
             let counts = &mut self.tie_counts;
             series.for_each_chunk(&tie_times, |chunk| {
@@ -163,13 +155,9 @@ impl Shapley {
         table: &mut CreditTable,
     ) -> FixedCredit {
         let (Self { reader, classes, window }, mut attributed) = (self, FixedCredit::default());
-        let mut tied_touches = NearbyTouches::new(batch, TouchLookup::Tied);
-        for (index, conversion) in batch.conversions.iter().enumerate() {
-            let (event, mut own_group, tied_batch) =
-                (batch.get_event(conversion), None, tied_touches.narrow_batch(index));
-            for (class, ([entering, leaving], (series, lookback))) in
-                classes.iter_mut().zip(batch.iter_classes()).enumerate()
-            {
+        let own_touches = OwnTouches::new(batch, 0..batch.tier.lookbacks.len());
+        for conversion in batch.conversions {
+            for ([entering, leaving], (series, lookback)) in classes.iter_mut().zip(batch.iter_classes()) {
                 let (times, source) = (conversion.get_window(lookback), &mut (series, &mut *reader, &mut *grouper));
                 // Touches that are older than the window never enter it.
                 if entering.get_next_time() < times.start {
@@ -180,11 +168,10 @@ impl Shapley {
                 }
                 entering.remove_before(simd, times.end, source, |groups| window.move_touches::<true>(groups, table));
                 leaving.remove_before(simd, times.start, source, |groups| window.move_touches::<false>(groups, table));
-                if !times.is_empty() && tied_batch.get_touches(class..class + 1).contains(&event) {
-                    own_group = Some([grouper.get_group(&event) as u32]);
-                }
             }
             // A conversion does not serve itself.
+            let is_own = conversion.min_touch_time <= conversion.time() && own_touches.contains(conversion);
+            let own_group = is_own.then(|| [grouper.get_group(&batch.get_event(conversion)) as u32]);
             let own_groups = own_group.as_ref().map(|groups| Groups::new(groups, grouper.group_count()));
             own_groups.inspect(|groups| window.move_touches::<false>(*groups, table));
             if window.group_count > 0 {

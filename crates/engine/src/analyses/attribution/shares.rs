@@ -13,11 +13,13 @@ use super::super::grow_to;
 use super::credit::{FixedCredit, Rate};
 use super::credit_table::CreditTable;
 use super::decay::{Decay, UNIT_WEIGHT, to_fixed_weight};
-use super::nearby_touches::{NearbyTouches, TouchLookup};
+use super::outer_touches::OuterTouches;
+use super::own_touches::OwnTouches;
 use super::passes::ClassPasses;
 use super::tier::{Conversion, ConversionBatch};
 use super::windows::Windows;
 use crate::control::get_heap_bytes;
+use crate::memory::push_charged;
 use crate::scan::{Grouper, Groups, Series};
 
 /// With more touches per conversion, their credits are too small for the narrow sums of a [`CreditTable`].
@@ -45,7 +47,7 @@ pub(super) struct Shares {
 }
 
 /// Runs the passes over all classes of a tier.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct TierPasses {
     classes: Vec<ClassPasses>,
     /// Whether a conversion can match a touch's matcher. It must not serve itself, so the touches at its own time are
@@ -53,8 +55,11 @@ struct TierPasses {
     has_own_touches: bool,
     /// The touches that the latest first pass found.
     touch_count: usize,
-    /// The conversions of that pass, by time, that other touches at their own time serve.
-    ties: Vec<Range<usize>>,
+    /// The passes over the touches at the conversions' own times, and the number of those for each conversion.
+    tied_classes: Vec<ClassPasses>,
+    tied_counts: Vec<i128>,
+    /// For each time at which other touches serve conversions: the first of those, and the credit of one touch.
+    tied_credits: Vec<(usize, FixedCredit)>,
 }
 
 impl Shares {
@@ -66,7 +71,7 @@ impl Shares {
             }
         });
         Self {
-            passes: TierPasses { classes: Vec::new(), has_own_touches, touch_count: 0, ties: Vec::new() },
+            passes: TierPasses { has_own_touches, ..TierPasses::default() },
             position_weights: attribution.position_weights,
             weight_sums: Vec::new(),
             fixed_rate_sums: Vec::new(),
@@ -81,9 +86,8 @@ impl Shares {
         passes.touch_count = (passes.iter_classes(batch, weighting))
             .map(|(class, series, windows)| class.sum_weights((series, &windows), weighting.decay, grouper, sums))
             .sum();
-        passes.ties.clear();
         if passes.has_own_touches {
-            passes.add_tied_weights(batch, weighting, sums);
+            passes.add_tied_weights(batch, weighting, grouper, sums);
         }
         sums
     }
@@ -129,8 +133,7 @@ impl Shares {
         let get_shares = |index: usize| get_position_shares(*position_weights, touch_counts[index] as u64);
         let split_rate = |index| FixedCredit::split_rate(get_rate(&batch.conversions[index], get_shares(index).1));
         let fixed_rate_sums = grow_to(fixed_rate_sums, batch.conversions.len() + 1);
-        let [mut first_touches, mut last_touches] =
-            [TouchLookup::First, TouchLookup::Last].map(|lookup| NearbyTouches::new(batch, lookup));
+        let [mut first_touches, mut last_touches] = [true, false].map(|is_first| OuterTouches::new(batch, is_first));
         for (index, conversion) in batch.conversions.iter().enumerate() {
             let (fixed_rate, _) = split_rate(index);
             fixed_rate_sums[index + 1] = fixed_rate_sums[index];
@@ -158,8 +161,9 @@ impl Shares {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.passes.classes.iter().map(ClassPasses::memory_bytes).sum::<usize>()
-            + get_heap_bytes(&self.passes.ties)
+        self.passes.classes.iter().chain(&self.passes.tied_classes).map(ClassPasses::memory_bytes).sum::<usize>()
+            + get_heap_bytes(&self.passes.tied_counts)
+            + get_heap_bytes(&self.passes.tied_credits)
             + get_heap_bytes(&self.weight_sums)
             + get_heap_bytes(&self.fixed_rate_sums)
     }
@@ -178,26 +182,29 @@ impl TierPasses {
         })
     }
 
-    /// Adds to `sums` the weights of the touches at each conversion's own time, and lists the `ties`.
-    fn add_tied_weights(&mut self, batch: ConversionBatch, weighting: &Weighting, sums: &mut [i128]) {
-        let (mut tied_touches, mut start) = (NearbyTouches::new(batch, TouchLookup::Tied), 0);
-        for tied in batch.conversions.chunk_by(|left, right| left.time() == right.time()) {
-            let time = tied[0].time();
-            let served_count = tied.partition_point(|conversion| conversion.min_touch_time <= time);
-            if served_count > 0 && weighting.times.contains(&time) {
-                let touches = tied_touches.narrow_batch(start).get_touches(0..batch.tier.lookbacks.len());
-                let (indexes, touch_count) = (start..start + served_count, touches.iter_events_at(time).count());
-                let weight = 1 + weighting.decay.map_or(0, |decay| to_fixed_weight(decay.get_weight(time)));
-                let mut has_other_touch = false;
-                for index in indexes.clone() {
-                    let other_count =
-                        touch_count - usize::from(touches.contains(&batch.get_event(&batch.conversions[index])));
-                    sums[index] += weight * other_count as i128;
-                    has_other_touch |= other_count > 0;
-                }
-                self.ties.extend(has_other_touch.then_some(indexes));
+    /// Adds to `sums` the weights of the other touches at each conversion's own time, and sets `tied_counts` to their
+    /// numbers.
+    fn add_tied_weights(
+        &mut self,
+        batch: ConversionBatch,
+        weighting: &Weighting,
+        grouper: &mut Grouper,
+        sums: &mut [i128],
+    ) {
+        let (windows, class_count) =
+            (Windows::at_conversions(batch.conversions, &weighting.times), batch.tier.lookbacks.len());
+        self.tied_counts.clear();
+        let counts = grow_to(&mut self.tied_counts, sums.len());
+        for (class, (series, _)) in grow_to(&mut self.tied_classes, class_count).iter_mut().zip(batch.iter_classes()) {
+            class.sum_weights((series, &windows), None, grouper, counts);
+        }
+        let own_touches = OwnTouches::new(batch, 0..class_count);
+        for ((conversion, count), sum) in batch.conversions.iter().zip(counts).zip(sums) {
+            *count -= i128::from(*count > 0 && own_touches.contains(conversion));
+            if *count > 0 {
+                *sum += *count
+                    * (1 + weighting.decay.map_or(0, |decay| to_fixed_weight(decay.get_weight(conversion.time()))));
             }
-            start += tied.len();
         }
     }
 
@@ -225,21 +232,59 @@ impl TierPasses {
                 }
             });
         }
-        // Fixed point lets the share of a conversion that is among the touches be taken back exactly.
-        let mut tied_touches = NearbyTouches::new(batch, TouchLookup::Tied);
-        for indexes in self.ties.drain(..) {
-            let touches = tied_touches.narrow_batch(indexes.start).get_touches(0..batch.tier.lookbacks.len());
-            let time = batch.conversions[indexes.start].time();
-            let (weight, mut credit_sum) = (decay.map_or(1.0, |decay| decay.get_weight(time)), FixedCredit::default());
-            for index in indexes {
-                let credit = join_rate(fixed_rate_sums, index..index + 1, get_rate(index).map(|rate| rate * weight));
-                let event = batch.get_event(&batch.conversions[index]);
+        if self.has_own_touches && self.tied_counts.iter().any(|count| *count > 0) {
+            let get_credit = |index: usize| {
+                let weight = decay.map_or(1.0, |decay| decay.get_weight(batch.conversions[index].time()));
+                join_rate(fixed_rate_sums, index..index + 1, get_rate(index).map(|rate| rate * weight))
+            };
+            self.add_tied_credits(batch, weighting, get_credit, grouper, table);
+        }
+    }
+
+    /// Gives the touches at the time of each conversion the result of `get_credit` for it. Fixed point lets the share of
+    /// a conversion that is among them be taken back exactly.
+    fn add_tied_credits(
+        &mut self,
+        batch: ConversionBatch,
+        weighting: &Weighting,
+        get_credit: impl Fn(usize) -> FixedCredit,
+        grouper: &mut Grouper,
+        table: &mut CreditTable,
+    ) {
+        let (Self { tied_classes, tied_counts, tied_credits, .. }, conversions) = (self, batch.conversions);
+        let (own_touches, mut start) = (OwnTouches::new(batch, 0..batch.tier.lookbacks.len()), 0);
+        tied_credits.clear();
+        for tied in conversions.chunk_by(|left, right| left.time() == right.time()) {
+            let mut credit_sum = FixedCredit::default();
+            for index in (start..start + tied.len()).filter(|index| tied_counts[*index] > 0) {
+                let credit = get_credit(index);
                 credit_sum += credit;
-                if touches.contains(&event) {
-                    table.add(grouper.get_group(&event), -credit);
+                if own_touches.contains(&conversions[index]) {
+                    table.add(grouper.get_group(&batch.get_event(&conversions[index])), -credit);
                 }
             }
-            touches.for_each_chunk(&(time..time + 1), |chunk| table.add_equal(grouper.read_groups(chunk), credit_sum));
+            if credit_sum != FixedCredit::default() {
+                push_charged(tied_credits, (start, credit_sum));
+            }
+            start += tied.len();
+        }
+        let windows = Windows::at_conversions(conversions, &weighting.times);
+        for (class, (series, _)) in tied_classes.iter_mut().zip(batch.iter_classes()) {
+            class.sum_rates(
+                (series, &windows),
+                None,
+                grouper,
+                |_| [0.0; 2],
+                |touches, slab, _| {
+                    for span in touches.get_spans() {
+                        let start = slab.get_served(span.segment as usize).start;
+                        if let Ok(index) = tied_credits.binary_search_by_key(&start, |(start, _)| *start) {
+                            let groups = Groups::new(&touches.groups[span.get_indexes()], touches.group_count);
+                            table.add_equal(groups, tied_credits[index].1);
+                        }
+                    }
+                },
+            );
         }
     }
 }

@@ -105,26 +105,16 @@ impl<'a> ConversionBatch<'a> {
 
     #[inline]
     pub fn find_first_touch(self, conversion: &Conversion) -> Option<EventRef<'a>> {
-        self.find_first_except(conversion, Some(&self.get_event(conversion)))
-    }
-
-    #[inline]
-    pub fn find_last_touch(self, conversion: &Conversion) -> Option<EventRef<'a>> {
-        self.find_last_except(conversion, Some(&self.get_event(conversion)))
-    }
-
-    /// Returns the first touch in the windows of `conversion` other than `skipped`.
-    #[inline]
-    pub fn find_first_except(self, conversion: &Conversion, skipped: Option<&EventRef>) -> Option<EventRef<'a>> {
+        let skipped = Some(&self.get_event(conversion));
         self.iter_classes().fold(None, |first: Option<EventRef>, (series, lookback)| {
             let times = conversion.get_window(lookback).start..first.map_or(conversion.time(), |first| first.time) + 1;
             first.into_iter().chain(series.find_first_except(times, skipped)).min_by(EventRef::compare)
         })
     }
 
-    /// Returns the last touch in the windows of `conversion` other than `skipped`.
     #[inline]
-    pub fn find_last_except(self, conversion: &Conversion, skipped: Option<&EventRef>) -> Option<EventRef<'a>> {
+    pub fn find_last_touch(self, conversion: &Conversion) -> Option<EventRef<'a>> {
+        let skipped = Some(&self.get_event(conversion));
         self.iter_classes().fold(None, |last: Option<EventRef>, (series, lookback)| {
             let window = conversion.get_window(lookback);
             let times = last.map_or(window.start, |last| last.time.max(window.start))..window.end;

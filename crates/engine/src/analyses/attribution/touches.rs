@@ -7,9 +7,12 @@ use userseq_model::Timestamp;
 
 use super::super::grow_to;
 use super::decay::{Decay, WEIGHT_LANES, sum_weights};
-use super::windows::{SLAB_LEN, Slab};
+use super::windows::Slab;
 use crate::control::get_heap_bytes;
 use crate::scan::{ChunkBuffer, Grouper, RawTimes, Series, rank_times};
+
+/// Decoding this many rows between two windows costs less than searching for the second.
+const MAX_GAP_ROWS: usize = 16;
 
 /// Consecutive touches of one chunk in one segment, in time order.
 #[derive(Clone, Copy, Default)]
@@ -27,24 +30,17 @@ impl Span {
 }
 
 /// Decoded touches. The lists keep their longest length, so that they are not filled before they are written.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Touches {
-    pub len: usize,
+    len: usize,
     pub groups: Vec<u32>,
     /// Every group is below this.
     pub group_count: usize,
     pub weights: Vec<f64>,
     spans: Vec<Span>,
     span_count: usize,
-    ranks: [u32; SLAB_LEN + 1],
+    ranks: Vec<u32>,
     chunk_times: ChunkBuffer<Timestamp>,
-}
-
-impl Default for Touches {
-    fn default() -> Self {
-        let (groups, weights, spans, chunk_times) = Default::default();
-        Self { len: 0, groups, group_count: 0, weights, spans, span_count: 0, ranks: [0; _], chunk_times }
-    }
 }
 
 impl Touches {
@@ -66,9 +62,14 @@ impl Touches {
     ) {
         (self.len, self.span_count) = (0, 0);
         for piece in series.pieces {
-            let covered_times = slab.covered_times.iter().skip_while(|times| times.end <= piece.first_time);
-            for times in covered_times.take_while(|times| times.start <= piece.last_time) {
-                piece.for_each_chunk(piece.find_rows(times), |chunk| {
+            let covered_times = &slab.covered_times[..];
+            let covered_times = &covered_times[covered_times.partition_point(|times| times.end <= piece.first_time)..];
+            let covered_times = &covered_times[..covered_times.partition_point(|times| times.start <= piece.last_time)];
+            let (Some(first), Some(last)) = (covered_times.first(), covered_times.last()) else { continue };
+            let all_rows = piece.find_rows(&(first.start..last.end));
+            let has_gaps = covered_times.len() > 1 && all_rows.len() > MAX_GAP_ROWS * covered_times.len();
+            for times in &covered_times[..if has_gaps { covered_times.len() } else { 1 }] {
+                piece.for_each_chunk(if has_gaps { piece.find_rows(times) } else { all_rows.clone() }, |chunk| {
                     if self.len >= max_len {
                         visit(self);
                         (self.len, self.span_count) = (0, 0);
@@ -84,7 +85,8 @@ impl Touches {
                         decay.compute_weights(times, &mut grow_to(&mut self.weights, end + WEIGHT_LANES)[self.len..]);
                     }
                     let spans = &mut grow_to(&mut self.spans, self.span_count + chunk.len() + 1)[self.span_count..];
-                    self.span_count += cut_spans(times, self.len as u32, slab, &mut self.ranks, spans);
+                    self.span_count +=
+                        cut_spans(times, self.len as u32, slab, grow_to(&mut self.ranks, chunk.len() + 1), spans);
                     self.len = end;
                 });
             }
@@ -94,16 +96,20 @@ impl Touches {
         }
     }
 
-    /// Adds 1 for each touch to the sum of its segment, and also its fixed-point weight if `has_weights`.
+    /// Adds 1 for each touch to the sum of its segment, and also its fixed-point weight if `has_weights`. Returns
+    /// their number.
     #[inline]
-    pub fn add_to_segments(&self, has_weights: bool, segment_sums: &mut [i128; SLAB_LEN]) {
+    pub fn add_to_segments(&self, has_weights: bool, segment_sums: &mut [i128]) -> usize {
         dispatch!(Level::new(), simd => {
+            let mut touch_count = 0;
             for span in self.get_spans() {
                 let (start, len) = (span.start as usize, span.get_indexes().len());
                 let weight_sum = if has_weights { sum_weights(simd, &self.weights[start..], len) } else { 0 };
                 segment_sums[span.segment as usize] += weight_sum + len as i128;
+                touch_count += len;
             }
-        });
+            touch_count
+        })
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -112,26 +118,29 @@ impl Touches {
 }
 
 /// Writes the spans of touches at the sorted `times`, which are numbered from `first_index`, and returns their count.
+/// Touches that serve no conversion get none.
 #[inline]
 fn cut_spans(times: RawTimes, first_index: u32, slab: &Slab, ranks: &mut [u32], spans: &mut [Span]) -> usize {
     let (edge_times, len) = (&slab.edge_times[..slab.len], times.values.len());
     rank_times(edge_times, &[times.values[0], times.values[len - 1]], |value| times.to_time(*value) + 1, ranks);
     let (first_segment, edge_times) = (ranks[0], &edge_times[ranks[0] as usize..ranks[1] as usize]);
+    let (mut span_count, is_covered) = (0, |segment: u32| !slab.get_served(segment as usize).is_empty());
     // The elements of the shorter list are searched for in the longer one.
     if len < edge_times.len() {
         rank_times(edge_times, times.values, |value| times.to_time(*value) + 1, ranks);
-        for ((span, rank), start) in spans.iter_mut().zip(&ranks[..len]).zip(first_index..) {
-            *span = Span { segment: first_segment + rank, start, end: start + 1 };
+        for (rank, start) in ranks[..len].iter().zip(first_index..) {
+            spans[span_count] = Span { segment: first_segment + rank, start, end: start + 1 };
+            span_count += usize::from(is_covered(first_segment + rank));
         }
-        return len;
+        return span_count;
     }
     times.count_until(edge_times, |time| time - 1, ranks);
     ranks[edge_times.len()] = len as u32;
-    let (mut span_count, mut start) = (0, first_index);
+    let mut start = first_index;
     for (rank, segment) in ranks[..=edge_times.len()].iter().zip(first_segment..) {
         let end = first_index + rank;
         spans[span_count] = Span { segment, start, end };
-        span_count += usize::from(start < end);
+        span_count += usize::from((start < end) & is_covered(segment));
         start = end;
     }
     span_count

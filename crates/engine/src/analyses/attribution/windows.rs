@@ -8,10 +8,9 @@ use std::ops::Range;
 
 use userseq_model::Timestamp;
 
+use super::super::grow_to;
 use super::tier::Conversion;
-
-/// The most segments of a slab.
-pub(super) const SLAB_LEN: usize = 512;
+use crate::control::get_heap_bytes;
 
 /// The windows of conversions for one class of touches. Neither their starts nor their ends decrease.
 pub(super) struct Windows<'a> {
@@ -23,7 +22,12 @@ pub(super) struct Windows<'a> {
     pub times: Range<Timestamp>,
 }
 
-impl Windows<'_> {
+impl<'a> Windows<'a> {
+    /// Returns windows that hold only the time of each conversion.
+    pub fn at_conversions(conversions: &'a [Conversion], times: &Range<Timestamp>) -> Self {
+        Self { conversions, lookback: 0, includes_end: true, times: times.clone() }
+    }
+
     #[inline(always)]
     fn get_end(&self, conversion: &Conversion) -> Timestamp {
         (conversion.time() + i64::from(self.includes_end)).min(self.times.end)
@@ -45,29 +49,24 @@ pub(super) struct SlabStart {
 }
 
 /// Consecutive segments. Segment `i` ends at edge `i`.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Slab {
     pub len: usize,
-    pub edge_times: [Timestamp; SLAB_LEN],
+    pub edge_times: Vec<Timestamp>,
     /// Per segment, and for the one after the last: the conversions that it serves.
-    served: [(u32, u32); SLAB_LEN + 1],
+    served: Vec<(u32, u32)>,
     /// The times of the segments that serve a conversion.
     pub covered_times: Vec<Range<Timestamp>>,
 }
 
-impl Default for Slab {
-    fn default() -> Self {
-        Self { len: 0, edge_times: [0; _], served: [(0, 0); _], covered_times: Vec::new() }
-    }
-}
-
 impl Slab {
-    /// Becomes the slab at `start`, which must precede the end of a window. Returns the start of the next one.
+    /// Becomes the slab of up to `max_len` segments at `start`, which must precede the end of a window. Returns the start of the next one.
     #[inline]
-    pub fn cut(&mut self, windows: &Windows, start: &SlabStart) -> SlabStart {
+    pub fn cut(&mut self, windows: &Windows, start: &SlabStart, max_len: usize) -> SlabStart {
         let (conversions, Range { start: mut closed, end: mut opened }) = (windows.conversions, start.served.clone());
         let (mut covered_start, mut time) = (start.time, start.time);
-        self.len = (2 * conversions.len() - closed - opened).min(SLAB_LEN);
+        self.len = (2 * conversions.len() - closed - opened).min(max_len);
+        let (edge_times, served) = (grow_to(&mut self.edge_times, self.len), grow_to(&mut self.served, self.len + 1));
         self.covered_times.clear();
         for index in 0..self.len {
             let start_time = conversions.get(opened).map_or(Timestamp::MAX, |next| windows.get_start(next));
@@ -77,11 +76,11 @@ impl Slab {
             }
             let end_time = windows.get_end(&conversions[closed]);
             time = start_time.min(end_time);
-            (self.edge_times[index], self.served[index]) = (time, (closed as u32, opened as u32));
+            (edge_times[index], served[index]) = (time, (closed as u32, opened as u32));
             opened += usize::from(start_time <= end_time);
             closed += usize::from(start_time > end_time);
         }
-        self.served[self.len] = (closed as u32, opened as u32);
+        served[self.len] = (closed as u32, opened as u32);
         self.covered_times.extend(Some(covered_start..time).filter(|times| !times.is_empty()));
         SlabStart { served: closed..opened, time }
     }
@@ -97,5 +96,9 @@ impl Slab {
     pub fn get_edge(&self, index: usize) -> (usize, bool) {
         let (served, is_end) = (self.get_served(index), self.served[index + 1].0 > self.served[index].0);
         (select_unpredictable(is_end, served.start, served.end), is_end)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        get_heap_bytes(&self.edge_times) + get_heap_bytes(&self.served) + get_heap_bytes(&self.covered_times)
     }
 }

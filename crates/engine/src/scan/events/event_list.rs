@@ -5,7 +5,10 @@ use std::ops::Range;
 use userseq_model::Timestamp;
 
 use crate::memory::sort_charged;
-use crate::scan::{EventRef, Series, SortedRuns};
+use crate::scan::{EventRef, Piece, Series, SortedRuns};
+
+/// The rows of each piece that are listed at a time.
+const PART_ROWS: usize = 2048;
 
 /// An event of a series that borrows nothing, so that buffers of them outlive a user.
 #[derive(Clone, Copy)]
@@ -16,6 +19,12 @@ pub(crate) struct ListedEvent {
 }
 
 impl ListedEvent {
+    /// Returns the index of its piece in the series that it was listed from.
+    #[inline]
+    pub fn piece_index(&self) -> usize {
+        self.piece_index as usize
+    }
+
     /// Returns the event, given the `series` that it was listed from.
     #[inline]
     pub fn resolve<'a>(&self, series: Series<'a>) -> EventRef<'a> {
@@ -24,15 +33,47 @@ impl ListedEvent {
 }
 
 impl Series<'_> {
-    /// Returns the end of a first part of `times` that holds a bounded number of rows, apart from ties at its end.
+    /// Removes a first part from `times`. Returns times that hold a bounded number of rows, and those of one more
+    /// timestamp that has too many rows to list, which are usually empty.
     #[inline]
-    pub fn find_part_end(self, times: Range<Timestamp>) -> Timestamp {
-        const PART_ROWS: usize = 2048;
+    pub fn split_off_part(self, times: &mut Range<Timestamp>) -> [Range<Timestamp>; 2] {
         let limits = self.pieces.iter().filter(|piece| piece.rows().len() > PART_ROWS).filter_map(|piece| {
             let row = piece.seek(times.start) + PART_ROWS;
             (row < piece.rows().end).then(|| piece.get_event(row).time + 1)
         });
-        limits.fold(times.end, Timestamp::min)
+        let (start, end) = (times.start, limits.fold(times.end, Timestamp::min));
+        let has_large_tie =
+            |piece: &Piece| piece.rows().len() > PART_ROWS && piece.find_rows(&(end - 1..end)).len() > PART_ROWS;
+        let tie_start = end - i64::from(start < end && self.pieces.iter().any(has_large_tie));
+        times.start = end;
+        [start..tie_start, tie_start..end]
+    }
+
+    /// Passes the rows in `times`, which span one timestamp at most, to `visit` in event order and in bounded ranges.
+    /// Each comes with the index of its piece.
+    pub fn visit_tie(self, times: &Range<Timestamp>, mut visit: impl FnMut(usize, Range<usize>)) {
+        // The next match of each piece, the first of them last.
+        let mut heads: Vec<(EventRef, usize)> = Vec::new();
+        let insert_head = |heads: &mut Vec<_>, index: usize, row: usize| {
+            if let Some(event) = self.pieces[index].find_next(row).filter(|event| times.contains(&event.time)) {
+                let position = heads.partition_point(|(other, _): &(EventRef, _)| other.compare(&event).is_gt());
+                heads.insert(position, (event, index));
+            }
+        };
+        for (index, piece) in self.pieces.iter().enumerate().filter(|_| !times.is_empty()) {
+            insert_head(&mut heads, index, piece.seek(times.start));
+        }
+        while let Some((event, index)) = heads.pop() {
+            let (piece, mut step) = (&self.pieces[index], 1);
+            let max_end = piece.seek(times.end).min(event.row + PART_ROWS);
+            let is_next = |row| heads.last().is_none_or(|(other, _)| piece.get_event(row).compare(other).is_lt());
+            let mut end = if is_next(max_end - 1) { max_end } else { event.row + 1 };
+            while end + step <= max_end && is_next(end + step - 1) {
+                (end, step) = (end + step, 2 * step);
+            }
+            visit(index, event.row..end);
+            insert_head(&mut heads, index, end);
+        }
     }
 }
 
@@ -40,17 +81,24 @@ impl SortedRuns<ListedEvent> {
     /// Visits the events of `series` in `times` in event order, listing a part of them at a time.
     #[inline]
     pub fn for_each_event(&mut self, series: Series, times: &Range<Timestamp>, mut visit: impl FnMut(ListedEvent)) {
-        let mut start = times.start;
-        while start < times.end {
-            let end = series.find_part_end(start..times.end);
-            self.list_events(series, &(start..end)).iter().copied().for_each(&mut visit);
-            start = end;
+        let mut times = times.clone();
+        while !times.is_empty() {
+            let [listed_times, tie_times] = series.split_off_part(&mut times);
+            self.list_events(series, &listed_times).iter().copied().for_each(&mut visit);
+            if !tie_times.is_empty() {
+                series.visit_tie(&tie_times, |index, rows| {
+                    let (time, piece_index) = (tie_times.start, index as u32);
+                    series.pieces[index].for_each_chunk(rows, |chunk| {
+                        chunk.iter_rows().for_each(|row| visit(ListedEvent { time, piece_index, row: row as u32 }));
+                    });
+                });
+            }
         }
     }
 
     /// Returns the events of `series` in `times`, in event order.
     #[inline]
-    pub fn list_events(&mut self, series: Series, times: &Range<Timestamp>) -> &[ListedEvent] {
+    fn list_events(&mut self, series: Series, times: &Range<Timestamp>) -> &[ListedEvent] {
         self.clear();
         for (piece, piece_index) in series.pieces.iter().zip(0..) {
             piece.for_each_chunk(piece.find_rows(times), |chunk| {

@@ -6,7 +6,9 @@
 
 use userseq_model::query::MAX_BREAKDOWN_FIELDS;
 
-use crate::scan::Plan;
+use super::code_order::CodeOrder;
+use crate::scan::events::source::FieldColumn;
+use crate::scan::{Chunk, ChunkBuffer, Plan, simd};
 
 /// The most counters that a thread keeps for the codes of one run, unless there is only one field.
 const MAX_RUN_INDEX_COUNT: usize = 4 << 20;
@@ -48,6 +50,23 @@ impl IdLayout {
     pub fn pack_ids(&self, get_id: impl Fn(usize) -> u32) -> u32 {
         let minor_fields = self.radixes.iter().enumerate().filter(|(_, radix)| **radix > 1);
         minor_fields.fold(get_id(self.main_index), |index, (field_index, radix)| index * radix + get_id(field_index))
+    }
+
+    /// Turns the numbers of the main field in `groups` into indexes, with the other `fields` of the events of `chunk`.
+    #[inline]
+    pub(super) fn append_minor_ids(
+        &self,
+        fields: &[FieldColumn],
+        chunk: &Chunk,
+        [groups, ids]: [&mut ChunkBuffer<u32>; 2],
+    ) {
+        for (field, radix) in fields.iter().zip(self.radixes).filter(|(_, radix)| *radix > 1) {
+            let pairs = groups.get_slice(chunk).iter_mut().zip(&*chunk.read_digits(field, &CodeOrder::default(), ids));
+            simd::vectorize(
+                #[inline(always)]
+                || pairs.for_each(|(group, id)| *group = *group * radix + *id),
+            );
+        }
     }
 
     /// Returns the id of each field.

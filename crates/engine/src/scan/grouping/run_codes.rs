@@ -4,11 +4,10 @@
 
 use std::sync::Arc;
 
-use super::code_order::CodeOrder;
 use super::key_table::KeyTable;
 use crate::dictionary::CodeMap;
 use crate::scan::events::source::FieldColumn;
-use crate::scan::{Chunk, ChunkBuffer, IdLayout, simd};
+use crate::scan::{Chunk, ChunkBuffer, IdLayout};
 
 #[derive(Clone)]
 pub(super) struct RunCodes {
@@ -48,13 +47,7 @@ impl RunCodes {
             FieldColumn::ConstantText(id) => groups.get_slice(chunk).fill(self.get_code(*id)),
             field => chunk.read_ids(field, groups).iter_mut().for_each(|id| *id = self.get_code(*id)),
         }
-        for (field, radix) in fields.iter().zip(self.layout.radixes).filter(|(_, radix)| *radix > 1) {
-            let pairs = groups.get_slice(chunk).iter_mut().zip(&*chunk.read_digits(field, &CodeOrder::default(), ids));
-            simd::vectorize(
-                #[inline(always)]
-                || pairs.for_each(|(group, id)| *group = *group * radix + *id),
-            );
-        }
+        self.layout.append_minor_ids(fields, chunk, [groups, ids]);
     }
 
     /// Replaces each of `groups` by its index.

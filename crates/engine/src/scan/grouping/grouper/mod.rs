@@ -16,7 +16,7 @@ use super::run_codes::RunCodes;
 use crate::calendar::Calendar;
 use crate::memory::abort_scan;
 use crate::scan::events::source::{FieldColumn, Source};
-use crate::scan::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Piece, Plan, SlotBuffers, Slots, simd};
+use crate::scan::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, IdLayout, Piece, Plan, SlotBuffers, Slots, simd};
 
 /// The most memory that one thread spends on counters for groups that may never occur.
 const MAX_DIRECT_BYTES: usize = 4 << 20;
@@ -51,8 +51,9 @@ enum Numbering {
     Direct { radixes: Vec<u32>, group_count: usize, order: CodeOrder },
     /// Groups are numbered as they occur.
     Hashed(HashedGroups),
-    /// The group is the id of the only field, whose dictionary may grow. It replaces `Hashed` once many ids occur.
-    Ids { group_count: usize },
+    /// The group is the id of the only field, whose dictionary may grow, or else the index of the ids in `layout`. It
+    /// replaces `Hashed` once many groups occur.
+    Ids { group_count: usize, layout: Option<IdLayout> },
     /// The group is made of the codes of one run. It replaces `Hashed` on request.
     Codes(RunCodes),
 }
@@ -94,6 +95,11 @@ impl Grouper {
         }
     }
 
+    /// Lets [`Self::renumber_dense_groups`] also renumber a breakdown by several fields.
+    pub fn with_packed_ids(self) -> Self {
+        if self.has_period { self } else { Self { next_density_check: FIRST_DENSITY_CHECK, ..self } }
+    }
+
     /// Says that about `event_count` events are next. If no group has occurred yet, that may pay for numbering more
     /// groups in advance.
     pub fn expect_events(&mut self, event_count: usize) {
@@ -120,7 +126,7 @@ impl Grouper {
     #[inline]
     pub fn group_count(&self) -> usize {
         match &self.numbering {
-            Numbering::Direct { group_count, .. } | Numbering::Ids { group_count } => *group_count,
+            Numbering::Direct { group_count, .. } | Numbering::Ids { group_count, .. } => *group_count,
             Numbering::Hashed(groups) => groups.group_count(),
             Numbering::Codes(codes) => codes.group_count(),
         }
@@ -190,8 +196,10 @@ impl Grouper {
             (Numbering::Direct { order, .. }, [field]) if !self.has_period => {
                 _ = chunk.read_digits(field, order, &mut self.groups)
             }
-            (Numbering::Ids { group_count }, [field]) => {
-                cover_ids(group_count, chunk.read_ids(field, &mut self.groups));
+            (Numbering::Ids { group_count, layout }, fields) => {
+                chunk.read_ids(&fields[layout.map_or(0, |layout| layout.main_index)], &mut self.groups);
+                layout.inspect(|layout| layout.append_minor_ids(fields, chunk, [&mut self.groups, &mut self.ids]));
+                cover_ids(group_count, self.groups.get_slice(chunk));
             }
             (Numbering::Codes(codes), fields) => codes.read_groups(fields, chunk, [&mut self.groups, &mut self.ids]),
             _ => self.combine_fields(chunk),
@@ -208,7 +216,7 @@ impl Grouper {
         rows: Range<usize>,
         mut visit: impl FnMut(Groups, &[u32]),
     ) -> bool {
-        if !matches!(self.numbering, Numbering::Ids { .. })
+        if !matches!(self.numbering, Numbering::Ids { layout: None, .. })
             || self.fields.start > 0
             || rows.len() < Slots::MIN_PIECE_ROWS
         {
@@ -292,7 +300,12 @@ impl Grouper {
     pub(super) fn get_key(&self, group: usize) -> LocalKey {
         match &self.numbering {
             Numbering::Hashed(groups) => groups.get_key(group),
-            Numbering::Ids { .. } => LocalKey::from_id(group as u32),
+            Numbering::Ids { layout: None, .. } => LocalKey::from_id(group as u32),
+            Numbering::Ids { layout: Some(layout), .. } => {
+                let (mut key, ids) = (LocalKey::default(), layout.unpack_ids(group as u32).into_iter().enumerate());
+                ids.filter(|(_, id)| *id != 0).for_each(|(index, id)| key.set_value(index, id.into()));
+                key
+            }
             Numbering::Codes(_) => unreachable!("groups of codes are translated in bulk"),
             Numbering::Direct { radixes, .. } => {
                 LocalKey::from_digits(self.restore_id_order(group), radixes, self.fields.len())
@@ -350,8 +363,9 @@ impl Numbering {
             }
             Self::Hashed(groups) => groups.get_group(fields, row, period),
             Self::Codes(codes) => codes.get_group(fields, row),
-            Self::Ids { group_count } => {
-                let id = fields[0].get_id(row);
+            Self::Ids { group_count, layout } => {
+                let get_id = |index: usize| fields[index].get_id(row);
+                let id = layout.map_or_else(|| get_id(0), |layout| layout.pack_ids(get_id));
                 *group_count = (*group_count).max(id as usize + 1);
                 id
             }

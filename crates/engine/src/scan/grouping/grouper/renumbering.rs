@@ -1,8 +1,8 @@
 //! Renumbers the groups during a scan, once the data has shown that other numbers are cheaper to read.
 
 use super::{Grouper, Numbering};
-use crate::scan::Series;
 use crate::scan::events::source::FieldColumn;
+use crate::scan::{IdLayout, Series};
 
 /// Groups are renumbered to ids once one id in this many has occurred, if their counters then take at most so many bytes.
 const MAX_IDS_PER_GROUP: usize = 32;
@@ -51,14 +51,25 @@ impl Grouper {
         let group_count = self.group_count();
         self.next_density_check = 2 * group_count;
         let max_id_count = (MAX_IDS_PER_GROUP * group_count).min(MAX_ID_NUMBERING_BYTES / self.bytes_per_group);
-        let Some(id_count) = self.count_ids(self.fields.start).filter(|id_count| *id_count <= max_id_count) else {
+        let layout = (self.fields.len() > 1).then(|| IdLayout::new(&self.plan));
+        let id_count = match layout {
+            None => self.count_ids(self.fields.start),
+            // The dictionary may still lack most values, and each of them would take many states.
+            Some(layout) => layout
+                .filter(|layout| 2 * layout.max_run_index_count <= max_id_count)
+                .and_then(|layout| Some(self.count_ids(layout.main_index)? * layout.minor_count as usize)),
+        };
+        let (Some(id_count), layout) = (id_count.filter(|id_count| *id_count <= max_id_count), layout.flatten()) else {
             return;
         };
         // This gives the states their final size at once.
         swap_groups(id_count - 1, id_count - 1);
         // The id whose state is at each of the old numbers, if any.
-        let mut ids = Vec::from_iter((0..group_count).map(|group| Some(self.get_key(group).values[0] as usize)));
-        self.numbering = Numbering::Ids { group_count: id_count };
+        let mut ids = Vec::from_iter((0..group_count).map(|group| {
+            let values = self.get_key(group).values;
+            Some(layout.map_or(values[0] as u32, |layout| layout.pack_ids(|index| values[index] as u32)) as usize)
+        }));
+        self.numbering = Numbering::Ids { group_count: id_count, layout };
         for group in 0..group_count {
             while let Some(id) = ids[group].filter(|id| *id != group) {
                 swap_groups(group, id);
