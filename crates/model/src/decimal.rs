@@ -189,18 +189,38 @@ impl Amount {
     }
 }
 
+impl Amount {
+    /// Writes the shortest exact form into `buffer`, which has room for the sign, the point and the digits of any amount.
+    fn spell(self, buffer: &mut [u8; 48]) -> &str {
+        const POINT: usize = 35;
+        let (magnitude, scale) = (self.0.unsigned_abs(), Self::SCALE as u128);
+        let (mut whole, mut fraction) = (magnitude / scale, (magnitude % scale) as u64);
+        let (mut start, mut end) = (POINT, POINT);
+        for index in (POINT + 1..if fraction == 0 { 0 } else { buffer.len() }).rev() {
+            end = end.max(if fraction.is_multiple_of(10) { 0 } else { index + 1 });
+            (buffer[index], fraction) = (b'0' + (fraction % 10) as u8, fraction / 10);
+        }
+        buffer[POINT] = b'.';
+        while whole > 0 || start == POINT {
+            start -= 1;
+            (buffer[start], whole) = (b'0' + (whole % 10) as u8, whole / 10);
+        }
+        buffer[start - 1] = b'-';
+        str::from_utf8(&buffer[start - usize::from(self.0 < 0)..end]).expect("the digits are ASCII")
+    }
+}
+
 impl fmt::Display for Amount {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let sign = if self.0 < 0 { "-" } else { "" };
-        let (whole, fraction) = (self.0.abs() / Self::SCALE, self.0.abs() % Self::SCALE);
-        let text = format!("{sign}{whole}.{fraction:012}");
-        formatter.pad(text.trim_end_matches('0').trim_end_matches('.'))
+        formatter.pad(self.spell(&mut [0; _]))
     }
 }
 
 impl Serialize for Amount {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        RawValue::from_string(self.to_string()).map_err(serde::ser::Error::custom)?.serialize(serializer)
+        RawValue::from_string(self.spell(&mut [0; _]).to_owned())
+            .map_err(serde::ser::Error::custom)?
+            .serialize(serializer)
     }
 }
 
@@ -214,6 +234,14 @@ impl<'de> Deserialize<'de> for Amount {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn amounts_are_spelled_in_their_shortest_form() {
+        for text in ["0", "-1", "100", "0.000000000001", "-0.5", "10.05", "1234567.123456789012"] {
+            assert_eq!(Amount::parse(text).unwrap().to_string(), text);
+        }
+        assert_eq!(Amount(i128::MIN).to_string(), "-170141183460469231731687303.715884105728");
+    }
 
     #[test]
     fn parses_and_rounds_decimals() {
