@@ -4,6 +4,8 @@
 
 use std::hint::select_unpredictable;
 
+use userseq_model::Timestamp;
+
 use super::heads::Heads;
 use crate::scan::{Cursor, Cursors, EventRef, NEVER, Source};
 
@@ -34,29 +36,29 @@ impl<'a, const IS_FORWARD: bool> PlainWalk<'a, IS_FORWARD> {
     #[inline(always)]
     pub fn walk_path(&mut self, user: u32, anchor: &EventRef, path: &mut [u32]) -> Option<usize> {
         self.readers.clear();
-        for (_, cursor) in self.events.enumerate_user(user, anchor.time + if IS_FORWARD { self.window } else { 0 }) {
-            let event @ EventRef { source, row, time } = cursor.get_outer_row::<IS_FORWARD>();
-            let has_head = IS_FORWARD || cursor.first_time <= anchor.time;
-            let position = select_unpredictable(has_head, Heads::<IS_FORWARD>::get_position(time), NEVER);
-            let is_constant = self.collapse_repeats && source.has_constant_operand();
-            let constant_label = if is_constant { get_label(self.type_labels, source, row) } else { 0 };
-            let reader = self.readers.push_mut(Reader { cursor, position, row, constant_label });
-            if !is_constant && event.id() == anchor.id() && position < NEVER {
-                Self::advance_reader(reader, position, &mut 1)?;
-            }
+        // Later runs are opened only once the path reaches their times.
+        let (mut next_index, mut rest_time) =
+            self.events.find_first_index(user).map_or((0, Timestamp::MAX), |index| (index, Timestamp::MIN));
+        while rest_time <= anchor.time {
+            (next_index, rest_time) = self.add_reader(next_index, anchor)?;
         }
-        let (readers, mut row_budget) = (&mut self.readers[..], MAX_PASSED_ROWS);
+        let mut row_budget = MAX_PASSED_ROWS;
         let mut last_position = Heads::<IS_FORWARD>::get_position(anchor.time);
         let (window_end, mut passed_index) = (last_position + self.window, usize::MAX);
         let (mut last_label, mut len) = (get_label(self.type_labels, anchor.source, anchor.row), 1);
         path[0] = last_label;
         while len < path.len() {
+            let readers = &mut self.readers[..];
             let (mut index, mut position, mut tied_position) = (0, NEVER, NEVER);
             for (other_index, reader) in readers.iter().enumerate() {
                 let other_position = select_unpredictable(reader.constant_label == last_label, NEVER, reader.position);
                 tied_position = select_unpredictable(other_position == position, position, tied_position);
                 index = select_unpredictable(other_position < position, other_index, index);
                 position = position.min(other_position);
+            }
+            if IS_FORWARD && rest_time <= position.min(window_end) {
+                (next_index, rest_time) = self.add_reader(next_index, anchor)?;
+                continue;
             }
             if position > window_end {
                 break;
@@ -85,6 +87,24 @@ impl<'a, const IS_FORWARD: bool> PlainWalk<'a, IS_FORWARD> {
             }
         }
         Some(len)
+    }
+
+    /// Adds a reader for the cursor `index` if it has a head. Returns the index of the next one, and a time that none of
+    /// the later ones precedes.
+    #[inline(always)]
+    fn add_reader(&mut self, index: u32, anchor: &EventRef) -> Option<(u32, Timestamp)> {
+        let cursor = &self.events.as_slice()[index as usize];
+        let event @ EventRef { source, row, time } = cursor.get_outer_row::<IS_FORWARD>();
+        if cursor.first_time < if IS_FORWARD { NEVER } else { anchor.time + 1 } {
+            let is_constant = self.collapse_repeats && source.has_constant_operand();
+            let constant_label = if is_constant { get_label(self.type_labels, source, row) } else { 0 };
+            let position = Heads::<IS_FORWARD>::get_position(time);
+            let reader = self.readers.push_mut(Reader { cursor, position, row, constant_label });
+            if !is_constant && event.id() == anchor.id() {
+                Self::advance_reader(reader, position, &mut 1)?;
+            }
+        }
+        Some((cursor.next_index, cursor.rest_time))
     }
 
     /// Moves `reader` by at least one row, to the first that is not before `position`. Fails if `row_budget` runs out.

@@ -20,6 +20,8 @@ use crate::scan::{BatchScanner, Cursor, Cursors, EventRef, MemoryCheck, Plan, Pr
 
 /// The number of paths that are followed together; their state fits the second-level cache.
 const WALK_COUNT: usize = 256;
+/// How many users ahead the rows of a plain path are prefetched.
+const PREFETCH_DISTANCE: usize = 4;
 /// After this many repeats in a row, the end of the run is searched for.
 const MAX_VISITED_REPEATS: u32 = 8;
 
@@ -179,9 +181,12 @@ impl PathScanner {
         simd::vectorize(
             #[inline(always)]
             || {
-                anchors.iter().for_each(|anchor| simd::prefetch_row(&anchor.source.timestamps, anchor.row));
-                events.as_slice().iter().for_each(|cursor| cursor.prefetch_outer_rows::<IS_FORWARD>(max_len));
                 for ((probe, anchor), path) in probes.iter().zip(anchors).zip(paths.chunks_exact_mut(max_len)) {
+                    if let Some(later) = anchors.get(lens.len() + PREFETCH_DISTANCE) {
+                        simd::prefetch_row(&later.source.timestamps, later.row);
+                        let cursors = events.enumerate_user(probes[lens.len() + PREFETCH_DISTANCE].user, later.time);
+                        cursors.for_each(|(_, cursor)| cursor.prefetch_outer_rows::<IS_FORWARD>(max_len));
+                    }
                     lens.push(walk.walk_path(probe.user, anchor, path));
                 }
             },

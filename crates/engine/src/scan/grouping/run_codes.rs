@@ -5,9 +5,14 @@
 use std::sync::Arc;
 
 use super::key_table::KeyTable;
+use crate::control::get_heap_bytes;
 use crate::dictionary::CodeMap;
+use crate::memory::charge_growth;
 use crate::scan::events::source::FieldColumn;
 use crate::scan::{Chunk, ChunkBuffer, IdLayout};
+
+/// The codes of another run get a table unless it has this many times more.
+const MAX_OTHER_CODE_RATIO: usize = 4;
 
 #[derive(Clone)]
 pub(super) struct RunCodes {
@@ -15,11 +20,14 @@ pub(super) struct RunCodes {
     layout: IdLayout,
     /// The values that only other runs have. Their codes follow those of the run.
     other_ids: KeyTable,
+    /// Per other run: the address of its code map, and for each of its codes that has occurred the own one plus 1. The
+    /// plan keeps all code maps alive.
+    other_runs: Vec<(usize, Vec<u32>)>,
 }
 
 impl RunCodes {
     pub fn new(code_map: Arc<CodeMap>, layout: IdLayout) -> Self {
-        Self { code_map, layout, other_ids: KeyTable::default() }
+        Self { code_map, layout, other_ids: KeyTable::default(), other_runs: Vec::new() }
     }
 
     #[inline]
@@ -44,10 +52,34 @@ impl RunCodes {
             FieldColumn::Text { codes, ids } if std::ptr::eq(*ids, &*self.code_map) => {
                 chunk.read_codes(codes, groups);
             }
+            FieldColumn::Text { codes, ids }
+                if ids.code_count() <= MAX_OTHER_CODE_RATIO * self.code_map.code_count() =>
+            {
+                self.translate_other_codes(ids, chunk.read_codes(codes, groups));
+            }
             FieldColumn::ConstantText(id) => groups.get_slice(chunk).fill(self.get_code(*id)),
             field => chunk.read_ids(field, groups).iter_mut().for_each(|id| *id = self.get_code(*id)),
         }
         self.layout.append_minor_ids(fields, chunk, [groups, ids]);
+    }
+
+    /// Replaces each of `codes`, which are those of `code_map`, by the own one.
+    fn translate_other_codes(&mut self, code_map: &CodeMap, codes: &mut [u32]) {
+        let address = std::ptr::from_ref(code_map).addr();
+        let index = self.other_runs.iter().position(|run| run.0 == address).unwrap_or_else(|| {
+            charge_growth(code_map.code_count() * size_of::<u32>());
+            self.other_runs.push((address, vec![0; code_map.code_count()]));
+            self.other_runs.len() - 1
+        });
+        let mut own_codes = std::mem::take(&mut self.other_runs[index].1);
+        for code in codes {
+            let own_code = &mut own_codes[*code as usize];
+            if *own_code == 0 {
+                *own_code = self.get_code(code_map.get_id(*code as usize)) + 1;
+            }
+            *code = *own_code - 1;
+        }
+        self.other_runs[index].1 = own_codes;
     }
 
     /// Replaces each of `groups` by its index.
@@ -67,6 +99,6 @@ impl RunCodes {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.other_ids.memory_bytes()
+        self.other_ids.memory_bytes() + self.other_runs.iter().map(|run| get_heap_bytes(&run.1)).sum::<usize>()
     }
 }

@@ -15,7 +15,8 @@ const END_INDEX: u32 = 0;
 #[derive(Default)]
 pub(crate) struct Cursors<'a> {
     cursors: Vec<Cursor<'a>>,
-    /// Per user: the index of the first cursor.
+    /// Per user: the index of the first cursor. Searches move it past those that they exhaust, such as the cursors of
+    /// earlier time windows.
     head_indexes: Vec<u32>,
     /// Per user: the time of the earliest row that was added.
     min_times: Vec<Timestamp>,
@@ -27,6 +28,12 @@ pub(crate) struct Cursors<'a> {
     seeks: Vec<Seek>,
     /// The index and the previous first row of the cursors that a search has advanced.
     moves: Vec<(u32, u32)>,
+}
+
+pub(crate) struct Positions {
+    /// The first row of each cursor and its time.
+    first_rows: Vec<(u32, Timestamp)>,
+    head_indexes: Vec<u32>,
 }
 
 impl<'a> Cursors<'a> {
@@ -91,14 +98,18 @@ impl<'a> Cursors<'a> {
         self.is_filtered
     }
 
-    /// Returns the first row of each cursor and its time.
-    pub fn save_positions(&self) -> Vec<(u32, Timestamp)> {
-        self.cursors.iter().map(|cursor| (cursor.start, cursor.first_time)).collect()
+    pub fn save_positions(&self) -> Positions {
+        let first_rows = self.cursors.iter().map(|cursor| (cursor.start, cursor.first_time)).collect();
+        Positions { first_rows, head_indexes: self.head_indexes.clone() }
     }
 
     /// Takes back the rows that were skipped since [`Self::save_positions`] returned `positions`.
-    pub fn restore_positions(&mut self, positions: &[(u32, Timestamp)]) {
-        self.cursors.iter_mut().zip(positions).for_each(|(cursor, saved)| (cursor.start, cursor.first_time) = *saved);
+    pub fn restore_positions(&mut self, positions: &Positions) {
+        self.head_indexes.clone_from(&positions.head_indexes);
+        self.cursors
+            .iter_mut()
+            .zip(&positions.first_rows)
+            .for_each(|(cursor, saved)| (cursor.start, cursor.first_time) = *saved);
     }
 
     /// Returns the cursors of all users, in the order in which they were added. Some have no rows.
@@ -122,7 +133,7 @@ impl<'a> Cursors<'a> {
         self.find_first_index(user).is_some()
     }
 
-    /// Iterates over the cursors of `user`, including those that have no rows left.
+    /// Iterates over the cursors of `user`, of which some may have no rows left.
     #[inline]
     pub fn iter_user(&self, user: u32) -> impl Iterator<Item = &Cursor<'a>> {
         self.enumerate_user(user, NEVER).map(|(_, cursor)| cursor)

@@ -119,7 +119,7 @@ impl<'a> Cursors<'a> {
         if self.time_span.is_none_or(|(_, last_time)| probes.iter().all(|probe| last_time < probe.time)) {
             return;
         }
-        self.seek_probes(probes, |_, _, _| {});
+        self.seek_probes::<false>(probes, |_, _, _| {});
         let cursors = &mut self.cursors[..];
         for seek in &self.seeks {
             let cursor = &mut cursors[seek.cursor_index as usize];
@@ -149,7 +149,7 @@ impl<'a> Cursors<'a> {
     /// Skips the rows before each probe. `inspect` first sees every cursor that has such rows, and some others.
     #[inline]
     fn advance_cursors(&mut self, probes: &[Probe], mut inspect: impl FnMut(u32, &Cursor, Timestamp)) {
-        self.seek_probes(probes, |index, cursor, time| {
+        self.seek_probes::<true>(probes, |index, cursor, time| {
             inspect(index, cursor, time);
             cursor.start = select_unpredictable(time > cursor.last_time, cursor.end, cursor.start);
             cursor.first_time = select_unpredictable(time > cursor.last_time, NEVER, cursor.first_time);
@@ -163,10 +163,15 @@ impl<'a> Cursors<'a> {
 
     /// Sets `self.seeks` to the row of each probe in those cursors that have rows on both sides of it. `visit` gets
     /// the index of every cursor with a row before the probe, and of some others, that cursor, and the probe's time.
+    /// If `IS_SKIPPING`, the cursors at the front of a list that end before the probe leave it.
     #[inline]
-    fn seek_probes(&mut self, probes: &[Probe], mut visit: impl FnMut(u32, &mut Cursor, Timestamp)) {
+    fn seek_probes<const IS_SKIPPING: bool>(
+        &mut self,
+        probes: &[Probe],
+        mut visit: impl FnMut(u32, &mut Cursor, Timestamp),
+    ) {
         let Self { cursors, head_indexes, visits, seeks, .. } = self;
-        let (cursors, head_indexes) = (&mut cursors[..], &head_indexes[..]);
+        let (cursors, head_indexes) = (&mut cursors[..], &mut head_indexes[..]);
         let probes = if cursors.is_empty() { &[] } else { probes };
         let mut build_seek = |cursor_index: u32, cursor: &mut Cursor, time: Timestamp| {
             let is_inside = cursor.has_rows_around(time);
@@ -181,7 +186,10 @@ impl<'a> Cursors<'a> {
         }));
         if has_later_cursors {
             visits.assign_selected(probes.iter().enumerate().map(|(probe_index, probe)| {
-                let cursor = &cursors[head_indexes[probe.user as usize] as usize];
+                let head_index = &mut head_indexes[probe.user as usize];
+                let cursor = &cursors[*head_index as usize];
+                let is_passed = IS_SKIPPING & (cursor.last_time < probe.time) & (cursor.rest_time < probe.time);
+                *head_index = select_unpredictable(is_passed, cursor.next_index, *head_index);
                 (
                     cursor.rest_time < probe.time,
                     Visit { probe_index: probe_index as u32, cursor_index: cursor.next_index },
@@ -190,8 +198,15 @@ impl<'a> Cursors<'a> {
         }
         while !visits.is_empty() {
             visits.update_and_retain(|visit| {
-                let (cursor, time) =
-                    (&mut cursors[visit.cursor_index as usize], probes[visit.probe_index as usize].time);
+                let (cursor, Probe { user, time }) =
+                    (&mut cursors[visit.cursor_index as usize], probes[visit.probe_index as usize]);
+                let head_index = &mut head_indexes[user as usize];
+                let is_passed = IS_SKIPPING & (cursor.last_time < time) & (cursor.rest_time < time);
+                *head_index = select_unpredictable(
+                    is_passed & (*head_index == visit.cursor_index),
+                    cursor.next_index,
+                    *head_index,
+                );
                 let (is_inside, seek) = build_seek(visit.cursor_index, cursor, time);
                 seeks.push_if(is_inside, seek);
                 visit.cursor_index = cursor.next_index;
