@@ -163,7 +163,7 @@ fn attribution_over_many_pieces_matches_the_reference() -> Result<()> {
 #[test]
 fn a_funnel_over_one_timestamp_needs_no_memory_per_event() -> Result<()> {
     let events = Vec::from_iter((0..3 * EVENT_COUNT).map(|index| create_event(index, 0, "view", index as i64 % 3)));
-    for order in ["sequential", "any"] {
+    for order in ["sequential", "any", "adjacent"] {
         let query = json!({"type": "funnel", "steps": [{}, {}, {}], "order": order, "breakdown": ["page"]});
         let Ok(QueryResult::Funnel { rows, .. }) = run_query(&events, query)? else { panic!("{order} was refused") };
         assert_eq!(Vec::from_iter(rows.iter().map(|row| &row.users[..])), [[1; 3]; 3]);
@@ -223,6 +223,29 @@ fn conversions_in_a_large_tie_of_several_runs_match_the_reference() -> Result<()
         }
     }
     Scenario { schema: create_schema(), operations }.check(&mut StoredDataset::with_large_blocks(0)?)
+}
+
+#[test]
+fn adjacent_steps_in_and_around_a_large_tie_match_the_reference() -> Result<()> {
+    const LEN: u64 = 400_000;
+    // The events at both ends of the tie, beside them and at the end of its first part have pages of their own.
+    let create_tied_event = |index: u64| {
+        let time = i64::from(index >= 3) + i64::from(index >= LEN - 3);
+        let is_rare = !(5..LEN - 5).contains(&index) || (2_046..2_052).contains(&index);
+        create_event(index, time, "view", if is_rare { 10 + index as i64 } else { index as i64 % 3 })
+    };
+    let (live_events, events) = (0..LEN)
+        .map(create_tied_event)
+        .partition(|event| matches!(event.event_id, OwnedId::Integer(id) if id % 2_049 == 0));
+    let rare_step = json!({"where": [{"property": "page", "op": "ge", "value": 10}]});
+    let query =
+        json!({"type": "funnel", "order": "adjacent", "steps": [{}, {}, rare_step, rare_step], "breakdown": ["page"]});
+    let operations = vec![
+        Operation::Commit(CommitKind::Bulk, events),
+        Operation::Commit(CommitKind::Live, live_events),
+        Operation::Query(query, 0),
+    ];
+    Scenario { schema: create_schema(), operations }.check(&mut StoredDataset::with_min_block_rows(1, 30_000)?)
 }
 
 #[test]

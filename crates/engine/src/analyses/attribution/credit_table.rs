@@ -29,9 +29,7 @@ pub(super) struct CreditTable {
 
 impl CreditTable {
     pub fn get(&self, group: usize) -> FixedCredit {
-        let narrow = self.narrow.get(group).copied().unwrap_or_default();
-        let mut credit =
-            FixedCredit::from_counters(&[0, 1].map(|index| i128::from(narrow[index]) << DROPPED_BITS[index]));
+        let mut credit = widen_credit(self.narrow.get(group).copied().unwrap_or_default());
         credit += self.wide.get(group).copied().unwrap_or_default();
         credit
     }
@@ -91,16 +89,26 @@ impl CreditTable {
         }
     }
 
+    /// Moves the large narrow sums to the wide ones. Most tables have none, and so never allocate those.
     #[cold]
     fn widen_sums(&mut self) {
-        self.wide = (0..self.wide.len().max(self.narrow.len())).map(|group| self.get(group)).collect();
-        self.narrow.fill([0; 2]);
-        self.narrow_bound = 0.0;
+        const MAX_KEPT_SUM: u64 = NARROW_CAPACITY as u64 / 2;
+        for (group, sums) in self.narrow.iter_mut().enumerate() {
+            if sums.iter().any(|sum| sum.unsigned_abs() > MAX_KEPT_SUM) {
+                grow_to(&mut self.wide, group + 1)[group] += widen_credit(std::mem::take(sums));
+            }
+        }
+        self.narrow_bound = MAX_KEPT_SUM as f64;
     }
 
     pub fn memory_bytes(&self) -> usize {
         get_heap_bytes(&self.wide) + get_heap_bytes(&self.narrow)
     }
+}
+
+#[inline]
+fn widen_credit(narrow: [i64; 2]) -> FixedCredit {
+    FixedCredit::from_counters(&[0, 1].map(|index| i128::from(narrow[index]) << DROPPED_BITS[index]))
 }
 
 #[inline(always)]

@@ -168,8 +168,8 @@ impl Journeys {
             &mut own_conversions.map(|(journey, conversion)| (journey, batch.get_event(conversion))).peekable();
         let (mut pass, mut times) = (Pass::default(), get_times(0).start..get_times(journey_count - 1).end);
         while !times.is_empty() && pass.open_journeys.start < journey_count {
-            let ([listed_times, tie_times], may_convert) =
-                (series.split_off_part(&mut times), own_events.peek().is_some());
+            let [listed_times, tie_times] = series.split_off_part(&mut times);
+            let may_convert = own_events.peek().is_some_and(|(_, event)| event.time < tie_times.end);
             self.reader.read_ordered_list(series, &mut self.touches, |reader, piece, has_ids| {
                 let columns = Columns { has_ids: has_ids || may_convert, grouper: Some(grouper), ..Columns::default() };
                 reader.add_rows(piece, piece.find_rows(&listed_times), &mut { columns });
@@ -206,7 +206,9 @@ impl Journeys {
             end = end.max(start);
             end += (end..journey_count).take_while(|journey| get_times(*journey).start <= time).count();
             while own_events.next_if(|(_, event)| event.time < time).is_some() {}
-            let own_journey = own_events.next_if(|(_, event)| event.id() as i64 == touches.ids[index]).map(|own| own.0);
+            let own_journey = own_events
+                .next_if(|(_, event)| event.time == time && event.id() as i64 == touches.ids[index])
+                .map(|own| own.0);
             pass.advance(Pass { group: touches.groups[index], open_journeys: start..end, own_journey }, counts);
             // Until then, no journey starts or ends.
             let change_time = (if start < journey_count { get_times(start).end } else { NEVER })
@@ -215,7 +217,14 @@ impl Journeys {
                 _ if own_journey.is_some() => index + 1,
                 Some((_, event)) if event.time < change_time => {
                     let start = touches.seek(simd, index + 1, event.time);
-                    start + touches.ids[start..].iter().take_while(|id| **id != event.id() as i64).count()
+                    start
+                        + touches
+                            .ids
+                            .get(start..)
+                            .unwrap_or_default()
+                            .iter()
+                            .take_while(|id| **id != event.id() as i64)
+                            .count()
                 }
                 _ => touches.seek(simd, index + 1, change_time),
             };

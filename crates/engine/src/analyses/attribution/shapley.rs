@@ -35,8 +35,6 @@ struct TouchQueue {
     removed_count: usize,
     /// The times after `part`.
     unread_times: Range<Timestamp>,
-    /// Per group, while a large tie is read.
-    tie_counts: Vec<u8>,
 }
 
 /// What decodes the touches of one class.
@@ -44,28 +42,9 @@ type TouchSource<'a, 'b> = (Series<'a>, &'b mut ListReader, &'b mut Grouper);
 
 impl TouchQueue {
     fn read_part(&mut self, (series, reader, grouper): &mut TouchSource) {
-        let [listed_times, tie_times] = series.split_off_part(&mut self.unread_times);
-        self.removed_count = 0;
-        reader.read_list(
-            *series,
-            &listed_times,
-            Columns { grouper: Some(grouper), ..Columns::default() },
-            &mut self.part,
-        );
-        if !tie_times.is_empty() {
-            // They enter and leave together. Two keep a group in the window even while one is the conversion itself.
-            let counts = &mut self.tie_counts;
-            series.for_each_chunk(&tie_times, |chunk| {
-                let groups = grouper.read_groups(chunk);
-                let counts = grow_to(counts, groups.group_count);
-                groups
-                    .as_slice()
-                    .iter()
-                    .for_each(|group| counts[*group as usize] = (counts[*group as usize] + 1).min(2));
-            });
-            let groups = counts.drain(..).zip(0..).flat_map(|(count, group)| std::iter::repeat_n(group, count.into()));
-            self.part.append_tie(tie_times.start, groups);
-        }
+        let [times, _] = series.split_off_part(&mut self.unread_times.clone());
+        (self.removed_count, self.unread_times.start) = (0, times.end);
+        reader.read_list(*series, &times, Columns { grouper: Some(grouper), ..Columns::default() }, &mut self.part);
     }
 
     /// Returns a time that is after all removed touches and not after any other.
@@ -83,15 +62,16 @@ impl TouchQueue {
         source: &mut TouchSource,
         mut visit: impl FnMut(Groups),
     ) {
-        loop {
-            let indexes = self.removed_count..self.part.seek(simd, self.removed_count, time);
-            if !indexes.is_empty() {
-                self.removed_count = indexes.end;
-                visit(Groups::new(&self.part.groups[indexes], source.2.group_count()));
-            }
-            if self.unread_times.start >= time.min(self.unread_times.end) {
-                return;
-            }
+        let indexes = self.removed_count..self.part.seek(simd, self.removed_count, time);
+        if !indexes.is_empty() {
+            self.removed_count = indexes.end;
+            visit(Groups::new(&self.part.groups[indexes], source.2.group_count()));
+        }
+        // These move together, so they need no order.
+        let unlisted_times = self.unread_times.start..time.min(self.unread_times.end);
+        if !unlisted_times.is_empty() {
+            source.0.for_each_chunk(&unlisted_times, |chunk| visit(source.2.read_groups(chunk)));
+            self.unread_times.start = unlisted_times.end;
             self.read_part(source);
         }
     }
@@ -199,11 +179,7 @@ impl Shapley {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.classes
-            .iter()
-            .flatten()
-            .map(|queue| queue.part.memory_bytes() + get_heap_bytes(&queue.tie_counts))
-            .sum::<usize>()
+        self.classes.iter().flatten().map(|queue| queue.part.memory_bytes()).sum::<usize>()
             + self.reader.memory_bytes()
             + get_heap_bytes(&self.window.touch_counts)
             + self.window.moved_groups.memory_bytes()

@@ -13,6 +13,8 @@ use crate::scan::{ChunkBuffer, Grouper, RawTimes, Series, rank_times};
 
 /// Decoding this many rows between two windows costs less than searching for the second.
 const MAX_GAP_ROWS: usize = 16;
+/// Later rows are requested after this many weights, so that they arrive while the processor has work.
+const WEIGHT_BLOCK_LEN: usize = 128;
 
 /// Consecutive touches of one chunk in one segment, in time order.
 #[derive(Clone, Copy, Default)]
@@ -82,7 +84,13 @@ impl Touches {
                     }
                     let times = chunk.read_raw_times(&mut self.chunk_times);
                     if let Some(decay) = decay {
-                        decay.compute_weights(times, &mut grow_to(&mut self.weights, end + WEIGHT_LANES)[self.len..]);
+                        let weights = &mut grow_to(&mut self.weights, end + WEIGHT_LANES)[self.len..];
+                        for (values, start) in
+                            times.values.chunks(WEIGHT_BLOCK_LEN).zip((0..).step_by(WEIGHT_BLOCK_LEN))
+                        {
+                            chunk.prefetch_later_rows(start..start + WEIGHT_BLOCK_LEN, all_rows.end);
+                            decay.compute_weights(times.with_values(values), &mut weights[start..]);
+                        }
                     }
                     let spans = &mut grow_to(&mut self.spans, self.span_count + chunk.len() + 1)[self.span_count..];
                     self.span_count +=

@@ -3,6 +3,8 @@
 //! If the first or the second step is rare, the events around each of its matches are searched for. Otherwise all
 //! events are read in order.
 
+use std::ops::Range;
+
 use super::Steps;
 use super::adjacent_pass::AdjacentPass;
 use super::costs::{estimate_read_cost, estimate_search_cost};
@@ -128,31 +130,53 @@ fn search_chain<'a>(
 fn read_all_chains(steps: &Steps, user: User, slabs: &mut SlabReader, counts: &mut FunnelCounts) {
     let (mut times, mut later_items) = (steps.find_chain_times(user), Vec::new());
     slabs.begin_user(user, |_, roles| Some(roles));
-    while let Some(slab_times) = slabs.split_last_slab(user, &mut times) {
-        slabs.read_slab(user, &slab_times, &mut counts.grouper);
+    let events = steps.get_all_events(user);
+    while let Some(Range { start, end }) = slabs.split_last_slab(user, &mut times) {
+        let tie_times = start..start + i64::from(events.has_large_tie(start));
+        slabs.read_slab(user, &(tie_times.end..end), &mut counts.grouper);
         let (item_count, items) = (slabs.items.len(), &mut slabs.items);
         for tied_items in items.chunk_by_mut(|left, right| left.time == right.time).filter(|items| items.len() > 1) {
-            sort_tied_items(tied_items, steps.get_all_events(user));
+            sort_tied_items(tied_items, events);
         }
         reserve_exact_charged(items, item_count + later_items.len());
         items.append(&mut later_items);
-        for first_index in (0..item_count).step_by(u64::BITS as usize) {
-            let pairs = items[first_index..].windows(2).take((item_count - first_index).min(u64::BITS as usize));
-            let mut start_bits =
-                pairs.rfold(0, |bits, pair| bits << 1 | u64::from(pair[0].roles.steps & pair[1].roles.steps >> 1 & 1));
-            while start_bits != 0 {
-                let items = &items[first_index + start_bits.trailing_zeros() as usize..];
-                let find_next = |step: usize| items.get(step).copied().filter(|item| item.roles.has_step(step));
-                if let Some((group, chain)) = follow_chain(steps, items[0], find_next) {
-                    counts.add_chain(group, chain);
-                }
-                start_bits &= start_bits - 1;
-            }
+        add_listed_chains(steps, items, item_count, counts);
+        later_items.extend(items.drain(..).take(steps.count));
+        if !tie_times.is_empty() {
+            let mut first_items = Vec::new();
+            events.visit_tie(&tie_times, |index, rows| {
+                let kept_count = slabs.items.len();
+                slabs.append_tied_rows(user, &events.pieces[index], rows, &mut counts.grouper);
+                first_items.extend(slabs.items[kept_count..].iter().take(steps.count - first_items.len()));
+                let start_count = slabs.items.len().saturating_sub(steps.count);
+                add_listed_chains(steps, &slabs.items, start_count, counts);
+                slabs.items.drain(..start_count);
+            });
+            let start_count = slabs.items.len();
+            slabs.items.extend(&later_items);
+            add_listed_chains(steps, &slabs.items, start_count, counts);
+            later_items.splice(..0, first_items);
         }
         if times.is_empty() || counts.is_user_final(steps, user, steps.find_max_depth(user)) {
             return;
         }
-        later_items.extend(items.iter().take(steps.count));
+    }
+}
+
+/// Records the chains from the first `start_count` of `items`, which are consecutive events.
+fn add_listed_chains(steps: &Steps, items: &[Item], start_count: usize, counts: &mut FunnelCounts) {
+    for first_index in (0..start_count).step_by(u64::BITS as usize) {
+        let pairs = items[first_index..].windows(2).take((start_count - first_index).min(u64::BITS as usize));
+        let mut start_bits =
+            pairs.rfold(0, |bits, pair| bits << 1 | u64::from(pair[0].roles.steps & pair[1].roles.steps >> 1 & 1));
+        while start_bits != 0 {
+            let items = &items[first_index + start_bits.trailing_zeros() as usize..];
+            let find_next = |step: usize| items.get(step).copied().filter(|item| item.roles.has_step(step));
+            if let Some((group, chain)) = follow_chain(steps, items[0], find_next) {
+                counts.add_chain(group, chain);
+            }
+            start_bits &= start_bits - 1;
+        }
     }
 }
 

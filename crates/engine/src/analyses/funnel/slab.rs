@@ -176,6 +176,26 @@ impl SlabReader {
         }
     }
 
+    /// Appends to [`Self::items`] one item for each selected event among `rows` of the section of `piece`. They must share a
+    /// timestamp.
+    pub fn append_tied_rows(&mut self, user: User, piece: &Piece, rows: Range<usize>, grouper: &mut Grouper) {
+        let (user_pieces, first_event) = (self.get_pieces(user), piece.get_event(rows.start));
+        let Self { steps, item_reader, pieces, row_items, items, .. } = self;
+        row_items.resize(rows.len(), Item { event: NO_EVENT, ..Item::default() });
+        for selected in
+            pieces.iter().filter(|selected| selected.first_event >> u32::BITS == first_event.id() >> u32::BITS)
+        {
+            let mut roles = selected.roles;
+            roles.steps &= !StepSet::from(first_event.time >= steps.start_times.end);
+            let other = &user_pieces[selected.index];
+            other.for_each_chunk(rows.start.max(other.rows().start)..rows.end.min(other.rows().end), |chunk| {
+                let items = item_reader.read_chunk(chunk, roles, grouper);
+                items.for_each(|item| row_items[(item.event - first_event.id()) as usize].merge_roles(&item));
+            });
+        }
+        items.extend(row_items.drain(..).filter(|item| item.event != NO_EVENT));
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.item_reader.memory_bytes()
             + self.runs.memory_bytes()

@@ -65,14 +65,6 @@ impl EventList {
         self.pad_times();
     }
 
-    /// Appends an event at `time` for each of `groups`, to a list that has only times and groups.
-    pub fn append_tie(&mut self, time: Timestamp, groups: impl Iterator<Item = u32>) {
-        for group in groups {
-            (self.times.append(1)[0], self.groups.append(1)[0]) = (time, group);
-        }
-        self.pad_times();
-    }
-
     #[inline]
     fn clear(&mut self) {
         let Self { times, ids, values, groups, tags } = self;

@@ -156,6 +156,17 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
         buffer.get_slice(self)
     }
 
+    /// Starts loading the rows at `offsets` in the chunk after the next, as far as they precede `end_row`.
+    #[inline]
+    pub fn prefetch_later_rows(&self, offsets: Range<usize>, end_row: usize) {
+        let first_row = self.rows.start + 2 * CHUNK_ROWS;
+        let rows = first_row + offsets.start..end_row.min(first_row + offsets.end);
+        if !rows.is_empty() {
+            simd::prefetch_rows(&self.source.timestamps, rows.clone());
+            self.source.prefetch_values(rows);
+        }
+    }
+
     /// Returns the number of matches.
     #[inline]
     pub fn len(&self) -> usize {

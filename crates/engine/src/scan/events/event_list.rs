@@ -5,7 +5,7 @@ use std::ops::Range;
 use userseq_model::Timestamp;
 
 use crate::memory::sort_charged;
-use crate::scan::{EventRef, Piece, Series, SortedRuns};
+use crate::scan::{EventRef, Series, SortedRuns};
 
 /// The rows of each piece that are listed at a time.
 const PART_ROWS: usize = 2048;
@@ -42,11 +42,16 @@ impl Series<'_> {
             (row < piece.rows().end).then(|| piece.get_event(row).time + 1)
         });
         let (start, end) = (times.start, limits.fold(times.end, Timestamp::min));
-        let has_large_tie =
-            |piece: &Piece| piece.rows().len() > PART_ROWS && piece.find_rows(&(end - 1..end)).len() > PART_ROWS;
-        let tie_start = end - i64::from(start < end && self.pieces.iter().any(has_large_tie));
+        let tie_start = end - i64::from(start < end && self.has_large_tie(end - 1));
         times.start = end;
         [start..tie_start, tie_start..end]
+    }
+
+    /// Returns whether `time` has too many rows to list.
+    #[inline]
+    pub fn has_large_tie(self, time: Timestamp) -> bool {
+        let mut long_pieces = self.pieces.iter().filter(|piece| piece.rows().len() > PART_ROWS);
+        long_pieces.any(|piece| piece.find_rows(&(time..time + 1)).len() > PART_ROWS)
     }
 
     /// Passes the rows in `times`, which span one timestamp at most, to `visit` in event order and in bounded ranges.

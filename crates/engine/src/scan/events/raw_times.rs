@@ -20,6 +20,12 @@ impl<'a> RawTimes<'a> {
         Self { values, scale: column.scale() as i64, base: column.base() }
     }
 
+    /// `values` must be some of the same column's.
+    #[inline]
+    pub fn with_values(self, values: &'a [i64]) -> Self {
+        Self { values, ..self }
+    }
+
     #[inline]
     pub fn to_time(self, value: i64) -> Timestamp {
         self.base + value * self.scale

@@ -38,6 +38,9 @@ pub(crate) struct Grouper {
     bytes_per_group: usize,
     /// The number of hashed groups at which they are next compared with the number of ids.
     next_density_check: usize,
+    /// The rows that [`Self::align_codes`] has seen, and the number at which they are next compared with the ids.
+    row_count: usize,
+    next_row_check: usize,
     slot_buffers: Option<SlotBuffers>,
     groups: ChunkBuffer<u32>,
     ids: ChunkBuffer<u32>,
@@ -84,6 +87,8 @@ impl Grouper {
             plan: plan.clone(),
             bytes_per_group,
             next_density_check,
+            row_count: 0,
+            next_row_check: usize::MAX,
             fields,
             has_period,
             fixed_period: None,
@@ -95,9 +100,9 @@ impl Grouper {
         }
     }
 
-    /// Lets [`Self::renumber_dense_groups`] also renumber a breakdown by several fields.
+    /// Lets [`Self::align_codes`] also renumber a breakdown by several fields, and do so once many rows were read.
     pub fn with_packed_ids(self) -> Self {
-        if self.has_period { self } else { Self { next_density_check: FIRST_DENSITY_CHECK, ..self } }
+        if self.has_period { self } else { Self { next_density_check: FIRST_DENSITY_CHECK, next_row_check: 0, ..self } }
     }
 
     /// Says that about `event_count` events are next. If no group has occurred yet, that may pay for numbering more

@@ -16,6 +16,13 @@ impl Grouper {
     /// translation. It passes each pair of groups that exchange their numbers to `swap_groups`.
     #[inline]
     pub fn align_codes(&mut self, series: Series, mut swap_groups: impl FnMut(usize, usize)) {
+        if self.next_row_check < usize::MAX && self.count_hashed_groups() > 0 {
+            self.row_count += series.count_rows();
+            if self.row_count >= self.next_row_check {
+                self.next_row_check = 2 * self.row_count;
+                self.try_numbering_by_id(&mut swap_groups);
+            }
+        }
         self.renumber_dense_groups(&mut swap_groups);
         self.align_direct_codes(series, swap_groups);
     }
@@ -50,7 +57,9 @@ impl Grouper {
     fn try_numbering_by_id(&mut self, mut swap_groups: impl FnMut(usize, usize)) {
         let group_count = self.group_count();
         self.next_density_check = 2 * group_count;
-        let max_id_count = (MAX_IDS_PER_GROUP * group_count).min(MAX_ID_NUMBERING_BYTES / self.bytes_per_group);
+        // Hashing the group of one row costs about as much as clearing and finishing the state of one id.
+        let max_id_count =
+            (MAX_IDS_PER_GROUP * group_count).max(self.row_count).min(MAX_ID_NUMBERING_BYTES / self.bytes_per_group);
         let layout = (self.fields.len() > 1).then(|| IdLayout::new(&self.plan));
         let id_count = match layout {
             None => self.count_ids(self.fields.start),
