@@ -1,6 +1,7 @@
 //! Counts users by their number of events in each group, and the converters among them.
 
 use std::cmp::Ordering;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,7 +14,10 @@ use crate::analysis::{GroupedAnalysis, Scan};
 use crate::control::get_heap_bytes;
 use crate::memory::charge_growth;
 use crate::scan::simd::prefetch_address;
-use crate::scan::{GroupSums, Grouper, Groups, Piece, Plan, Reads, Scanner, Selection, User, UserBatch};
+use crate::scan::{
+    BatchScanner, ChunkBuffer, GroupSums, Grouper, Groups, MemoryCheck, Piece, Plan, Reads, Scanner, Selection, User,
+    UserBatch,
+};
 use crate::scan_output::ScanOutput;
 use crate::top_groups::{GroupPartial, Ranking};
 
@@ -168,6 +172,87 @@ impl Scanner for FrequencyScanner {
     }
 }
 
+/// Counts most users in flat passes over a batch, and leaves the converters and large grouped users to `scanner`.
+#[derive(Clone)]
+struct BatchFrequencyScanner {
+    scanner: FrequencyScanner,
+    /// Per group: the serial number of the latest small user who has events in it, and the number of those.
+    latest_users: Vec<(u32, u32)>,
+    /// The users of earlier batches.
+    user_count: u32,
+    users: ChunkBuffer<u32>,
+}
+
+impl BatchFrequencyScanner {
+    fn add_ungrouped_users(&mut self, batch: &UserBatch) {
+        let FrequencyScanner { plan, max_frequency, bucket_count, user_counts, excess_events, .. } = &mut self.scanner;
+        let mut frequencies = vec![0; batch.user_count];
+        for cursor in batch.selections[EVENTS].as_slice().iter().filter(|cursor| cursor.first_time < plan.range.end) {
+            frequencies[cursor.user as usize] += cursor.to_piece().count_matches(cursor.rows());
+        }
+        let (user_counts, excess_events) = (grow_to(user_counts, *bucket_count), grow_to(excess_events, 1));
+        for frequency in batch.users.iter().map(|user| frequencies[*user as usize]) {
+            user_counts[frequency.clamp(1, *max_frequency) - 1] += u32::from(frequency > 0);
+            excess_events[0] += frequency.saturating_sub(*max_frequency) as u64;
+        }
+    }
+
+    /// Moves a small user up by one bucket with each event. Returns the other users.
+    fn add_small_users(&mut self, batch: &UserBatch) -> Vec<u32> {
+        let FrequencyScanner { plan, max_frequency, bucket_count, grouper, user_counts, excess_events, .. } =
+            &mut self.scanner;
+        let (first_serial, max_frequency, width) = (self.user_count + 1, *max_frequency, *bucket_count);
+        self.user_count += batch.user_count as u32;
+        batch.visit_small_users(EVENTS, &plan.range, |chunk, row_users| {
+            let groups = grouper.read_groups(chunk);
+            let latest_users = grow_to(&mut self.latest_users, groups.group_count);
+            let (user_counts, excess_events) =
+                (grow_to(user_counts, groups.group_count * width), grow_to(excess_events, groups.group_count));
+            groups.update_states(
+                latest_users,
+                chunk.select_values(row_users, &mut self.users),
+                |latest, group, user| {
+                    let old_frequency = select_unpredictable(latest.0 == first_serial + user, latest.1, 0) as usize;
+                    *latest = (first_serial + user, old_frequency as u32 + 1);
+                    if old_frequency < max_frequency {
+                        user_counts[group * width + old_frequency] += 1;
+                        user_counts[group * width + old_frequency.saturating_sub(1)] -= u32::from(old_frequency > 0);
+                    } else {
+                        excess_events[group] += 1;
+                    }
+                },
+            );
+        })
+    }
+}
+
+impl BatchScanner for BatchFrequencyScanner {
+    type Output = GroupSums;
+
+    fn scan_batch(&mut self, mut batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        self.scanner.narrow_batch(&mut batch);
+        let may_convert =
+            |user: &mut u32| batch.selections.get(CONVERSION).is_some_and(|cursors| cursors.has_user(*user));
+        let mut other_users = Vec::from_iter(batch.users.extract_if(.., may_convert));
+        match self.scanner.grouper.is_trivial() {
+            true => self.add_ungrouped_users(&batch),
+            false => other_users.extend(self.add_small_users(&batch)),
+        }
+        other_users.sort_unstable();
+        batch.users = other_users;
+        let own_bytes = get_heap_bytes(&self.latest_users);
+        self.scanner.scan_batch(batch, &|byte_count| check_memory(byte_count + own_bytes))
+    }
+
+    fn memory_bytes(&self) -> usize {
+        Scanner::memory_bytes(&self.scanner) + get_heap_bytes(&self.latest_users)
+    }
+
+    fn finish(self, output: &mut GroupSums) {
+        Scanner::finish(self.scanner, output);
+    }
+}
+
 impl GroupedAnalysis for Frequency {
     fn describe_reads(&self, query: &Query) -> Reads {
         let conversions = self.conversion.iter().map(|matcher| Selection::new(matcher, query.range.clone()));
@@ -176,7 +261,13 @@ impl GroupedAnalysis for Frequency {
     }
 
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
-        scan.scan_groups(FrequencyScanner::new(scan.plan, self))
+        let (latest_users, user_count, users) = Default::default();
+        scan.scan_groups(BatchFrequencyScanner {
+            scanner: FrequencyScanner::new(scan.plan, self),
+            latest_users,
+            user_count,
+            users,
+        })
     }
 
     fn list_rankings(&self) -> Vec<Ranking> {
