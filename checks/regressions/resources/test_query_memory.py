@@ -92,29 +92,34 @@ def test_idle_lookup_tables_are_evicted_for_query():
             time.sleep(0)
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="Three kinds of valid query keep state for each event or value of a bot, and so get 413 on a small node",
+TIED_ATTRIBUTION = {"type": "attribution", "touches": [{"event": "click"}], "breakdown": ["campaign"]}
+TIED_BOT_QUERIES = {
+    "markov": TIED_ATTRIBUTION | {"conversion": {"event": "purchase"}, "models": ["markov"]},
+    "conversions": TIED_ATTRIBUTION | {"conversion": {}, "models": ["last_touch", "linear"]},
+    "adjacent": {"type": "funnel", "order": "adjacent", "steps": [{}, {}, {"event": "purchase"}]},
+}
+UNIQUE_BREAKDOWN_FAILURE = pytest.mark.xfail(
+    raises=pytest.fail.Exception, reason="A count keeps state for each value of a bot, and so gets 413 on a small node"
 )
-def test_queries_with_state_for_each_event_of_bot_are_answered():
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(
+    "queries",
+    [
+        pytest.param(TIED_BOT_QUERIES, id="ties"),
+        pytest.param(
+            {"count": {"type": "count", "breakdown": ["click_id"]}}, id="values", marks=UNIQUE_BREAKDOWN_FAILURE
+        ),
+    ],
+)
+def test_queries_with_state_for_each_event_of_bot_are_answered(queries):
     """Queries with state for each event of a bot are answered.
 
     Steps: one node with `--memory-limit 1GB`. Load one bot whose ten million events share a timestamp and have a unique
-    `click_id`. Run a `markov` attribution, a funnel with adjacent steps, and a count by `click_id`.
+    `click_id`. Run attributions and a funnel with adjacent steps, or a count by `click_id`.
     """
     event_count = 10_000_000
-    queries = {
-        "markov": {
-            "type": "attribution",
-            "conversion": {"event": "purchase"},
-            "touches": [{"event": "click"}],
-            "breakdown": ["campaign"],
-            "models": ["markov"],
-        },
-        "adjacent": {"type": "funnel", "order": "adjacent", "steps": [{}, {}, {"event": "purchase"}]},
-        "unique_breakdown": {"type": "count", "breakdown": ["click_id"]},
-    }
 
     def write_events(path):
         rows = numpy.arange(event_count)
@@ -140,6 +145,40 @@ def test_queries_with_state_for_each_event_of_bot_are_answered():
         statuses = {name: cluster.query("ads", query, timeout=90)[0] for name, query in queries.items()}
         if set(statuses.values()) != {200}:
             pytest.fail(f"statuses: {statuses}")
+
+
+@pytest.mark.extended
+def test_threads_that_share_the_conversions_of_bot_give_the_answer_of_one():
+    """Threads that share the conversions of a bot give the answer of one thread.
+
+    Steps: load a bot with 3.3 million events beside 1,000 small users, on nodes with one and with four threads. Attribute
+    every event to those of the ten seconds before it.
+    """
+    rows = numpy.arange(3_310_000)
+    columns = {
+        "user_id": numpy.maximum(rows - 3_300_000, 0) // 10,
+        "timestamp": 1_780_000_000 + rows // 2,
+        "event_type": pyarrow.DictionaryArray.from_arrays((rows % 3 == 0).astype("int32"), ["click", "view"]),
+        "event_id": rows,
+        "campaign": rows * rows % 11,
+    }
+    query = {
+        "type": "attribution",
+        "conversion": {},
+        "touches": [{"lookback": "10s"}],
+        "breakdown": ["campaign"],
+        "models": ["last_touch", "time_decay", "markov"],
+    }
+    answers = []
+    for thread_count in (1, 4):
+        with Cluster(1, ["--memory-limit", "8GB"], thread_count=thread_count) as cluster:
+            pyarrow.parquet.write_table(pyarrow.table(columns), cluster.directory / "events.parquet")
+            cluster.run_checked_command("load", "ads", cluster.directory / "events.parquet")
+            status, answer = cluster.query("ads", query, timeout=300)
+            assert status == 200, answer
+            answers.append((answer["rows"], answer["total"]["conversions"], answer["unattributed"]["conversions"]))
+    assert answers[0] == answers[1]
+    assert answers[0][1:] == (len(rows), 0)
 
 
 @pytest.mark.extended

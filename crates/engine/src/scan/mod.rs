@@ -25,6 +25,7 @@ pub(crate) use conditions::byte_codes::IdSet;
 pub(crate) use conditions::filter::MASK_ROWS;
 pub(crate) use conditions::texts::is_text_match;
 pub(crate) use driver::scanner::{BatchScanner, MemoryCheck, Scanner};
+pub(crate) use driver::unit::UnitPart;
 pub(crate) use driver::{IdentifiedUser, OpenUnit, run_scanners, scan_users, visit_units};
 pub(crate) use events::chunk::{Chunk, ChunkBuffer, split_rows};
 pub(crate) use events::event_list::ListedEvent;

@@ -10,7 +10,7 @@ use super::models::{Models, PREFETCHED_CONVERSION_COUNT};
 use super::tier::{Conversion, ConversionBatch, Tier};
 use crate::control::get_heap_bytes;
 use crate::memory::reserve_exact_charged;
-use crate::scan::{self, GroupSums, KeySplit, ListedEvent, Plan, Probe, Scanner, SortedRuns, User};
+use crate::scan::{self, GroupSums, KeySplit, ListedEvent, Plan, Probe, Scanner, SortedRuns, UnitPart, User};
 
 /// The models need up to 150 bytes per conversion of a batch, and each batch reads a lookback of touches again.
 const MAX_BATCH_CONVERSIONS: usize = (40 << 20) / size_of::<Conversion>();
@@ -20,6 +20,8 @@ pub(crate) struct AttributionScanner {
     plan: Arc<Plan>,
     tiers: Vec<Tier>,
     reset_on_conversion: bool,
+    /// The parts take turns with a user's batches of conversions. The first part also does all that no batch does.
+    part: UnitPart,
     listed_conversions: SortedRuns<ListedEvent>,
     conversions: Vec<Conversion>,
     key_split: KeySplit,
@@ -35,6 +37,7 @@ impl AttributionScanner {
             plan: plan.clone(),
             tiers: Tier::list(attribution),
             reset_on_conversion: attribution.reset_on_conversion,
+            part: UnitPart::WHOLE,
             listed_conversions: SortedRuns::default(),
             conversions: Vec::new(),
             key_split: KeySplit::new(plan),
@@ -50,11 +53,15 @@ impl AttributionScanner {
         let earlier = self.reset_on_conversion.then(|| series.find_last(UNBOUNDED_RANGE.start..range.start)).flatten();
         let mut next_min_time = earlier.map_or(UNBOUNDED_RANGE.start, |event| event.time + 1);
         self.conversions.clear();
+        let (UnitPart { index: part_index, count: part_count }, mut batch_index) = (self.part, 0);
         let mut listed_conversions = std::mem::take(&mut self.listed_conversions);
         listed_conversions.for_each_event(series, &range, |event| {
             if self.conversions.len() == MAX_BATCH_CONVERSIONS {
-                self.attribute_batch(user);
+                if batch_index % part_count == part_index {
+                    self.attribute_batch(user);
+                }
                 self.conversions.clear();
+                batch_index += 1;
             }
             if self.conversions.len() == self.conversions.capacity() {
                 let capacity = (2 * self.conversions.len()).clamp(1, MAX_BATCH_CONVERSIONS);
@@ -63,14 +70,18 @@ impl AttributionScanner {
             let addend = self.plan.operand.as_ref().map_or(0, |_| event.resolve(series).get_addend());
             let value = self.models.totals.read_value(&self.plan, addend);
             self.conversions.push(Conversion { event, min_touch_time: next_min_time, value });
-            self.models.totals.add_conversion(value);
+            if part_index == 0 {
+                self.models.totals.add_conversion(value);
+            }
             if self.reset_on_conversion {
                 next_min_time = event.time + 1;
             }
         });
         self.listed_conversions = listed_conversions;
         let last_time = self.conversions.last()?.time();
-        self.attribute_batch(user);
+        if batch_index % part_count == part_index {
+            self.attribute_batch(user);
+        }
         Some(last_time)
     }
 
@@ -121,7 +132,19 @@ impl AttributionScanner {
 impl Scanner for AttributionScanner {
     type Output = GroupSums;
 
+    const HAS_PARTS: bool = true;
+
+    fn select_part(&mut self, part: UnitPart) {
+        self.part = part;
+    }
+
     fn narrow_batch(&self, batch: &mut scan::UserBatch) {
+        if self.part.index > 0 {
+            let count_rows = |user: u32| {
+                batch.selections[CONVERSION].iter_user(user).map(|cursor| cursor.rows().len()).sum::<usize>()
+            };
+            batch.users.retain(|user| count_rows(*user) > self.part.index * MAX_BATCH_CONVERSIONS);
+        }
         // Journeys that end without a conversion count too.
         if self.models.journeys.is_some() {
             return;
@@ -174,7 +197,9 @@ impl Scanner for AttributionScanner {
             }
         }
         let last_time = self.attribute_conversions(user);
-        if let Models { grouper, journeys: Some(journeys), .. } = &mut self.models {
+        if let Models { grouper, journeys: Some(journeys), .. } = &mut self.models
+            && self.part.index == 0
+        {
             let (range, conversion_series) = (&self.plan.range, user.get_series(CONVERSION));
             let batch = ConversionBatch { conversions: &[], conversion_series, tier: &self.tiers[0], user };
             journeys.add_lost_journey(batch, last_time.map_or(range.start, |time| time + 1)..range.end, grouper);

@@ -12,7 +12,7 @@ use userseq_model::HashRange;
 use userseq_storage::StoredId;
 use userseq_storage::sync::yield_before_scan;
 
-use self::unit::{Unit, plan_units};
+use self::unit::{Unit, UnitPart, plan_units};
 use self::unit_queue::UnitQueue;
 use crate::derived::UnitMappings;
 use crate::memory::MemoryAccount;
@@ -51,10 +51,12 @@ pub(crate) fn run_scanners<S: BatchScanner>(
     let scan_unit = move |unit: &OpenUnit| {
         let mut scanner = shared_scanners[unit.thread_index].lock();
         let scanner = scanner.get_or_insert_with(|| empty_scanner.clone());
+        scanner.select_part(unit.part);
         scanner.scan_set(unit.users.clone(), &|bytes| unit.scan.accounts[unit.thread_index].set_usage(bytes))?;
         Ok(scanner.memory_bytes())
     };
-    run_units(pool, plan, control, UnitDivision::Whole, |_| true, scan_unit)?;
+    let max_part_count = if S::HAS_PARTS && !control.is_sequential() { pool.worker_count() } else { 1 };
+    run_units(pool, plan, control, UnitDivision::Whole { max_part_count }, |_| true, scan_unit)?;
     Ok(scanners.iter().filter_map(|scanner| scanner.lock().take()).collect())
 }
 
@@ -73,7 +75,8 @@ pub(crate) fn visit_units(
 /// How many of the users of a unit are opened together.
 #[derive(Clone, Copy)]
 enum UnitDivision {
-    Whole,
+    /// All, in each of the unit's parts.
+    Whole { max_part_count: usize },
     /// Those of a hash range that makes about one batch.
     ByHash,
 }
@@ -86,10 +89,11 @@ fn run_units(
     is_needed: impl Fn(HashRange) -> bool + Send + Sync + 'static,
     visit: impl Fn(&OpenUnit) -> Result<usize, ScanError> + Send + Sync + 'static,
 ) -> Result<(), ScanError> {
+    let max_part_count = if let UnitDivision::Whole { max_part_count } = division { max_part_count } else { 1 };
     let scan = Arc::new(Scan {
         division,
         plan: plan.clone(),
-        units: plan_units(plan, pool.worker_count()),
+        units: plan_units(plan, pool.worker_count(), max_part_count),
         control: control.clone(),
         accounts: (0..pool.worker_count()).map(|_| MemoryAccount::new(control)).collect(),
         error: Mutex::new(None),
@@ -98,10 +102,10 @@ fn run_units(
         is_parallel: pool.has_threads(),
     });
     let shared_scan = scan.clone();
-    control.lock_tail().start_pass(scan.units.iter().map(|unit| unit.hash_range));
+    control.lock_tail().start_pass(scan.units.iter().filter(|unit| unit.part.index == 0).map(|unit| unit.hash_range));
     // A search by hash needs the units in their order.
     let get_run =
-        |unit: &Unit| Some(unit.blocks.first().filter(|_| matches!(division, UnitDivision::Whole))?.run_index);
+        |unit: &Unit| Some(unit.blocks.first().filter(|_| matches!(division, UnitDivision::Whole { .. }))?.run_index);
     let run_indexes = Vec::from_iter(scan.units.iter().map(get_run));
     let queue = Mutex::new(UnitQueue::new(&run_indexes, pool.worker_count(), !plan.has_all_users()));
     let outcome = pool.run(control, scan.units.len(), move |_, thread_index| {
@@ -158,7 +162,7 @@ impl Scan {
         let readers: Vec<_> = runs.map(|run| run.open_reader()).collect();
         let sources = UnitSources::new(&self.plan, unit, &readers, &self.control, &error)?;
         let batch_count = sources.count_batches(unit).min(match self.division {
-            UnitDivision::Whole => 1,
+            UnitDivision::Whole { .. } => 1,
             UnitDivision::ByHash => usize::try_from(unit.hash_range.width()).unwrap_or(usize::MAX),
         });
         for hash_range in (batch_count > 0).then(|| unit.hash_range.split(batch_count)).into_iter().flatten() {
@@ -166,7 +170,8 @@ impl Scan {
                 && let users = UserSet::new(&sources, hash_range)?
                 && !users.is_empty()
             {
-                let memory_bytes = visit(&OpenUnit { scan: self, users, pieces: OnceCell::new(), thread_index })?;
+                let memory_bytes =
+                    visit(&OpenUnit { scan: self, users, pieces: OnceCell::new(), part: unit.part, thread_index })?;
                 self.accounts[thread_index].set_usage(memory_bytes)?;
             }
         }
@@ -180,6 +185,7 @@ pub(crate) struct OpenUnit<'a> {
     scan: &'a Scan,
     users: UserSet<'a>,
     pieces: OnceCell<UserList<'a>>,
+    part: UnitPart,
     thread_index: usize,
 }
 

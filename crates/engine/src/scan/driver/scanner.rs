@@ -1,5 +1,6 @@
 //! The two forms of an analysis: one user at a time, or a batch of users at once.
 
+use super::unit::UnitPart;
 use crate::ScanError;
 use crate::scan::{User, UserBatch, UserSet};
 
@@ -15,6 +16,12 @@ pub(crate) type MemoryCheck<'a> = &'a dyn Fn(usize) -> Result<(), ScanError>;
 pub(crate) trait BatchScanner: Clone + Send + Sync + 'static {
     /// The sum of the scanners of all threads.
     type Output: Default;
+
+    /// Whether several threads may each scan a part of the unit of a bot.
+    const HAS_PARTS: bool = false;
+
+    /// Makes the following calls do only the work of `part`.
+    fn select_part(&mut self, _part: UnitPart) {}
 
     /// Adds the users of `batch` to the state. A state that one user can grow by much must call `check_memory`.
     fn scan_batch(&mut self, batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError>;
@@ -38,6 +45,10 @@ pub(crate) trait BatchScanner: Clone + Send + Sync + 'static {
 pub(crate) trait Scanner: Clone + Send + Sync + 'static {
     type Output: Default;
 
+    const HAS_PARTS: bool = false;
+
+    fn select_part(&mut self, _part: UnitPart) {}
+
     /// Removes from `batch` users and rows that cannot affect the result, before their pieces are built.
     fn narrow_batch(&self, _batch: &mut UserBatch) {}
 
@@ -54,6 +65,12 @@ pub(crate) trait Scanner: Clone + Send + Sync + 'static {
 
 impl<S: Scanner> BatchScanner for S {
     type Output = S::Output;
+
+    const HAS_PARTS: bool = <S as Scanner>::HAS_PARTS;
+
+    fn select_part(&mut self, part: UnitPart) {
+        Scanner::select_part(self, part);
+    }
 
     fn scan_batch(&mut self, mut batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError> {
         self.narrow_batch(&mut batch);

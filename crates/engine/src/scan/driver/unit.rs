@@ -12,7 +12,22 @@ const UNIT_EVENT_COUNT: u64 = 400_000;
 /// A run is *minor* if another one of its hashes has this many times its events. Its blocks end no unit.
 const MINOR_RUN_DIVISOR: usize = 8;
 
+/// A unit has no more parts than it has this many events, which only a bot gives it.
+const PART_EVENT_COUNT: u64 = 1 << 20;
+
+/// One of several visits of a unit, among which an analysis divides the work on a bot.
+#[derive(Clone, Copy)]
+pub(crate) struct UnitPart {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl UnitPart {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+}
+
 /// The users of a hash range, and the blocks that may hold their events.
+#[derive(Clone)]
 pub(crate) struct Unit {
     pub hash_range: HashRange,
     /// The unit before it was cut to the scanned range. It stays the same while minor runs come and go.
@@ -22,6 +37,7 @@ pub(crate) struct Unit {
     event_count: u64,
     /// Counts a user once per block.
     pub user_count: usize,
+    pub part: UnitPart,
 }
 
 #[derive(Clone, Copy)]
@@ -30,9 +46,9 @@ pub(crate) struct BlockAddress {
     pub block_index: usize,
 }
 
-/// Returns disjoint units with all scanned users. With several threads the largest come first, so that a bot does not start
+/// Returns the parts of disjoint units with all scanned users. With several threads the largest come first, so that a bot does not start
 /// last. Otherwise they are in hash order, which leaves the most for another replica to take over.
-pub(crate) fn plan_units(plan: &Plan, thread_count: usize) -> Vec<Unit> {
+pub(crate) fn plan_units(plan: &Plan, thread_count: usize, max_part_count: usize) -> Vec<Unit> {
     let mut units = Vec::new();
     for (input_index, (snapshot, input_range)) in plan.inputs.iter().enumerate() {
         let blocks = list_blocks(plan, input_index);
@@ -48,7 +64,11 @@ pub(crate) fn plan_units(plan: &Plan, thread_count: usize) -> Vec<Unit> {
                     (block.info.user_count as u128 * overlap.width() / block.info.hash_range().width()) as usize;
             }
         }
-        units.extend(input_units.into_iter().filter(|unit| !unit.blocks.is_empty()));
+        for unit in input_units.into_iter().filter(|unit| !unit.blocks.is_empty()) {
+            let count = ((unit.event_count / PART_EVENT_COUNT) as usize).clamp(1, max_part_count);
+            let parts = std::iter::repeat_n(unit, count).enumerate();
+            units.extend(parts.map(|(index, unit)| Unit { part: UnitPart { index, count }, ..unit }));
+        }
     }
     if thread_count > 1 {
         units.sort_by_key(|unit| Reverse(unit.event_count / (4 * UNIT_EVENT_COUNT)));
@@ -112,7 +132,14 @@ fn cut_units(hash_range: HashRange, blocks: &[ScannedBlock]) -> Vec<Unit> {
     let mut first = hash_range.first;
     let create_unit = |(last, event_count): (u64, u64)| {
         let hash_range = HashRange::new(std::mem::replace(&mut first, last.wrapping_add(1)), last);
-        Unit { hash_range, numbered_range: hash_range, blocks: Vec::new(), event_count, user_count: 0 }
+        Unit {
+            hash_range,
+            numbered_range: hash_range,
+            blocks: Vec::new(),
+            event_count,
+            user_count: 0,
+            part: UnitPart::WHOLE,
+        }
     };
     ends.into_iter().map(create_unit).collect()
 }
