@@ -64,6 +64,7 @@ pub(crate) struct Plan {
     pub measures: Vec<FieldPlan>,
     pub calendar: Option<Calendar>,
     pub(super) inputs: Vec<(Snapshot, HashRange)>,
+    /// Those that have times of some selection. The dictionaries of the others are never read.
     pub(super) runs: Vec<RunPlan>,
     /// The selections of the analysis, then one for each user filter.
     pub(super) selections: Vec<SelectionPlan>,
@@ -131,7 +132,21 @@ impl Plan {
         inputs: &[(Snapshot, HashRange)],
         dictionaries: &DictionaryCache,
     ) -> Result<Self, StorageError> {
-        let (event_types, runs) = plan_runs(schema, inputs);
+        let filter_selections = query.user_filters.iter().map(|filter| Selection {
+            is_required: *filter.counts.start() > 0,
+            ..Selection::new(&filter.matcher, filter.range.clone())
+        });
+        reads.selections.extend(filter_selections);
+        let (event_types, mut runs) = plan_runs(schema, inputs);
+        let last_time = runs.iter().map(|run| run.view.run().time_range().1).max().unwrap_or(0);
+        let first_time = runs.iter().map(|run| run.view.run().time_range().0).min().unwrap_or(0);
+        runs.retain(|run| {
+            let (first_time, last_time) = run.view.run().time_range();
+            reads
+                .selections
+                .iter()
+                .any(|selection| first_time < selection.times.end && last_time >= selection.times.start)
+        });
         let mut planner = Planner {
             runs: &runs,
             event_types: &event_types,
@@ -139,15 +154,8 @@ impl Plan {
             fields: Vec::new(),
             conditions: Vec::new(),
         };
-        let filter_selections = query.user_filters.iter().map(|filter| Selection {
-            is_required: *filter.counts.start() > 0,
-            ..Selection::new(&filter.matcher, filter.range.clone())
-        });
-        reads.selections.extend(filter_selections);
         let build_calendar = |interval| {
             let occupied_times = find_occupied_times(&runs, &query.range)?;
-            let last_time = runs.iter().map(|run| run.view.run().time_range().1).max().unwrap_or(0);
-            let first_time = runs.iter().map(|run| run.view.run().time_range().0).min().unwrap_or(0);
             Ok::<_, StorageError>(Calendar::new(
                 interval,
                 &query.timezone,

@@ -84,13 +84,9 @@ struct ScannedBlock {
     is_major: bool,
 }
 
-/// Returns the blocks of the runs that have times which the scan reads, in the order of [`Unit::blocks`].
+/// Returns the blocks of one input, in the order of [`Unit::blocks`].
 fn list_blocks(plan: &Plan, input_index: usize) -> Vec<ScannedBlock> {
-    let is_read = |view: &RunView| {
-        let (first_time, last_time) = view.run().time_range();
-        plan.selections.iter().any(|selection| first_time < selection.times.end && last_time >= selection.times.start)
-    };
-    let runs = plan.runs.iter().enumerate().filter(|(_, run)| run.input_index == input_index && is_read(&run.view));
+    let runs = plan.runs.iter().enumerate().filter(|(_, run)| run.input_index == input_index);
     let mut runs = Vec::from_iter(runs.map(|(run_index, run)| (run_index, &run.view)));
     let all_runs = runs.clone();
     let is_major = |view: &RunView| {

@@ -37,7 +37,9 @@ impl IdLayout {
         }
         let minor_count = radixes.into_iter().try_fold(1, u32::checked_mul)?;
         let code_counts = main_field.code_maps.iter().map(|code_map| code_map.code_count());
-        let max_run_index_count = code_counts.clone().max()? * minor_count as usize;
+        // A property has no code map if no run has the times of the query.
+        let max_code_count = code_counts.clone().max().or(main_field.property_index.map(|_| 1))?;
+        let max_run_index_count = max_code_count * minor_count as usize;
         // Other scans may add their strings to the dictionary at any time, which this leaves room for.
         let max_id_count = 4 * (main_field.dictionary()?.read().entries().len() + code_counts.sum::<usize>());
         let fits =
