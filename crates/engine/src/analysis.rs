@@ -5,7 +5,7 @@ use std::sync::Arc;
 use userseq_model::{Query, QueryResult, Result, Timestamp, query};
 
 use crate::dictionary::DictionaryCache;
-use crate::lookups::sample::{keep_selected_groups, sample_users};
+use crate::lookups::sample::sample_users;
 use crate::partial::Aggregate;
 use crate::pool::Pool;
 use crate::projection::{ProjectedCount, ProjectionCache};
@@ -110,7 +110,7 @@ impl Scan<'_> {
     /// Runs `scanner` on every user or, if the query has a `sample`, finds the users behind one of its numbers.
     pub fn scan_groups(&self, scanner: impl BatchScanner<Output = GroupSums>) -> Result<ScanOutput, ScanError> {
         match &self.request.query().sample {
-            Some(sample) => sample_users(self, sample, scanner, keep_selected_groups),
+            Some(sample) => sample_users(self, sample, scanner),
             None => Ok(ScanOutput::Groups(self.collect_groups(scanner)?)),
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use userseq_model::query::Sample;
-use userseq_model::{Amount, Error, ErrorCode, QueryResult, Value};
+use userseq_model::{Amount, ErrorCode, Value};
 
 use super::ranking::UserRanking;
 use crate::analysis::{Conclusion, Scan, get_analysis};
@@ -21,20 +21,43 @@ use crate::scan_output::ScanOutput;
 use crate::top_groups::GroupRows;
 use crate::{ScanControl, ScanError, ScanRequest};
 
-/// Turns the output of a scanner into a partial aggregate that needs no further round.
-pub(crate) type IntoPartial<S> = fn(<S as BatchScanner>::Output, &Arc<Plan>, &Sample) -> Aggregate;
+/// The most outputs whose outcomes a search remembers.
+const MAX_KNOWN_OUTPUT_COUNT: usize = 1024;
+/// Longer outputs rarely repeat.
+const MAX_KNOWN_WORD_COUNT: usize = 128;
 
-/// The [`IntoPartial`] of grouped analyses. Building the rows of the other groups would cost far more than the scan.
-pub(crate) fn keep_selected_groups(sums: GroupSums, plan: &Arc<Plan>, sample: &Sample) -> Aggregate {
-    let groups = sample.list_groups();
-    let is_selected = |reader: &KeyReader, words: &[u32]| {
-        let is_group = |values: &&[Value]| {
-            reader.iter_values(words).zip(*values).all(|(value, expected)| is_same_value(value, expected))
-        };
-        groups.as_ref().is_none_or(|groups| groups.iter().any(is_group))
-    };
-    Aggregate::Groups(GroupRows::from_sums(plan, sums).build_partial(is_selected))
+/// The output of a scanner for a few users.
+pub(crate) trait SampledOutput {
+    /// Returns a partial aggregate that needs no further round.
+    fn into_partial(self, plan: &Arc<Plan>, sample: &Sample) -> Aggregate;
+
+    /// Returns words that are equal for two outputs only if those are, or nothing if they are costly to list.
+    fn list_words(&self) -> Option<Vec<u32>> {
+        None
+    }
 }
+
+impl SampledOutput for GroupSums {
+    /// Keeps only the selected groups. Building the rows of the others would cost far more than the scan.
+    fn into_partial(self, plan: &Arc<Plan>, sample: &Sample) -> Aggregate {
+        let groups = sample.list_groups();
+        let is_selected = |reader: &KeyReader, words: &[u32]| {
+            let is_group = |values: &&[Value]| {
+                reader.iter_values(words).zip(*values).all(|(value, expected)| is_same_value(value, expected))
+            };
+            groups.as_ref().is_none_or(|groups| groups.iter().any(is_group))
+        };
+        Aggregate::Groups(GroupRows::from_sums(plan, self).build_partial(is_selected))
+    }
+
+    fn list_words(&self) -> Option<Vec<u32>> {
+        GroupSums::list_words(self)
+    }
+}
+
+/// Whether the number may be positive, by whether there is only one user and by the words of the output. Most small
+/// sets of users have one of a few outputs, and building a result costs several times more than their scan.
+type KnownOutputs = foldhash::HashMap<(bool, Vec<u32>), bool>;
 
 fn is_same_value(value: GroupValue, expected: &Value) -> bool {
     // A whole decimal is parsed as an integer.
@@ -51,15 +74,13 @@ struct Sampler<S: BatchScanner> {
     plan: Arc<Plan>,
     control: ScanControl,
     empty_scanner: S,
-    into_partial: IntoPartial<S>,
     ranking: Mutex<UserRanking>,
 }
 
-pub(crate) fn sample_users<S: BatchScanner>(
+pub(crate) fn sample_users<S: BatchScanner<Output: SampledOutput>>(
     scan: &Scan,
     sample: &Sample,
     empty_scanner: S,
-    into_partial: IntoPartial<S>,
 ) -> Result<ScanOutput, ScanError> {
     let sampler = Arc::new(Sampler {
         request: scan.request.clone(),
@@ -67,69 +88,77 @@ pub(crate) fn sample_users<S: BatchScanner>(
         plan: scan.plan.clone(),
         control: scan.control.clone(),
         empty_scanner,
-        into_partial,
         ranking: Mutex::new(UserRanking::new(sample.limit)),
     });
     let (range_sampler, unit_sampler) = (sampler.clone(), sampler.clone());
     let search_unit = move |unit: &OpenUnit| {
         let mut users = unit.identify_users()?;
         users.sort_unstable_by_key(|user| user.hash);
-        unit_sampler.search_users(&users).map(|()| 0)
+        unit_sampler.search_users(&users, &mut KnownOutputs::default()).map(|()| 0)
     };
     visit_units(scan.pool, scan.plan, scan.control, move |range| range_sampler.accepts_hash(range.first), search_unit)?;
     let users = std::mem::take(&mut *sampler.ranking.lock());
     Ok(ScanOutput::Bounded(Aggregate::Users(users)))
 }
 
-impl<S: BatchScanner> Sampler<S> {
+impl<S: BatchScanner<Output: SampledOutput>> Sampler<S> {
     fn accepts_hash(&self, hash: u64) -> bool {
         hash <= self.ranking.lock().get_max_rank()
     }
 
     /// Ranks those of `users`, which are sorted by hash, who contribute.
-    fn search_users(&self, users: &[IdentifiedUser]) -> Result<(), ScanError> {
+    fn search_users(&self, users: &[IdentifiedUser], known_outputs: &mut KnownOutputs) -> Result<(), ScanError> {
         if !users.first().is_some_and(|user| self.accepts_hash(user.hash)) {
             return Ok(());
         }
         self.control.check_cancelled()?;
-        let result = self.run_analysis(users)?;
-        if let [user] = users {
-            if self.sample.is_positive_in(&result?)? {
-                self.ranking.lock().add_user(user.hash, user.id);
-            }
-            return Ok(());
-        }
-        let may_be_positive = match result {
-            // The sum or the variance of some users can exceed a limit that those of all users and of each one meet.
-            Err(error) if error.code == ErrorCode::TooLarge => true,
-            result => self.sample.may_be_positive_for_user_in(&result?)?,
+        let account = MemoryAccount::new(&self.control);
+        let output = self.scan_users(users, &account)?;
+        let words = output.list_words().filter(|words| words.len() <= MAX_KNOWN_WORD_COUNT);
+        let key = words.map(|words| (users.len() == 1, words));
+        let may_be_positive = match key.as_ref().and_then(|key| known_outputs.get(key)) {
+            Some(may_be_positive) => *may_be_positive,
+            None => self.test_output(output, users.len() == 1, &account)?,
         };
-        if may_be_positive {
-            let (lower_half, upper_half) = users.split_at(users.len() / 2);
-            self.search_users(lower_half)?;
-            self.search_users(upper_half)?;
+        account.set_usage(0)?;
+        if known_outputs.len() < MAX_KNOWN_OUTPUT_COUNT {
+            known_outputs.extend(key.map(|key| (key, may_be_positive)));
+        }
+        match users {
+            _ if !may_be_positive => {}
+            [user] => self.ranking.lock().add_user(user.hash, user.id),
+            _ => {
+                let (lower_half, upper_half) = users.split_at(users.len() / 2);
+                self.search_users(lower_half, known_outputs)?;
+                self.search_users(upper_half, known_outputs)?;
+            }
         }
         Ok(())
     }
 
-    /// Returns the result for `users` alone. The inner error is that of building it from their aggregate.
-    fn run_analysis(&self, users: &[IdentifiedUser]) -> Result<Result<QueryResult, Error>, ScanError> {
+    /// Returns the output for `users` alone, which stays charged to `account`.
+    fn scan_users(&self, users: &[IdentifiedUser], account: &MemoryAccount) -> Result<S::Output, ScanError> {
         let (mut scanner, mut output) = (self.empty_scanner.clone(), S::Output::default());
         let batch = UserBatch::from_users(&Vec::from_iter(users.iter().map(|user| user.events)));
-        let account = MemoryAccount::new(&self.control);
         account.run_charged(|| scanner.scan_batch(batch, &|bytes| account.set_usage(bytes)))??;
         account.set_usage(scanner.memory_bytes())?;
-        let partial = account.run_charged(|| {
-            scanner.finish(&mut output);
-            (self.into_partial)(output, &self.plan, &self.sample)
-        })?;
+        account.run_charged(|| scanner.finish(&mut output))?;
+        Ok(output)
+    }
+
+    /// Returns whether the number is positive for the one user of `output`, or else may be for one of its users.
+    fn test_output(&self, output: S::Output, has_one_user: bool, account: &MemoryAccount) -> Result<bool, ScanError> {
+        let partial = account.run_charged(|| output.into_partial(&self.plan, &self.sample))?;
         account.set_usage(0)?;
-        // No count of users, events or conversions depends on `complete_until`.
         let _charge = TemporaryCharge::begin();
-        let conclusion = get_analysis(self.request.query()).conclude_round(&self.request, partial, 0);
-        Ok(conclusion.map(|conclusion| match conclusion {
-            Conclusion::Done(result) => result,
-            Conclusion::NextRound(_) => unreachable!("into_partial returns a complete aggregate"),
-        }))
+        // No count of users, events or conversions depends on `complete_until`.
+        Ok(match get_analysis(self.request.query()).conclude_round(&self.request, partial, 0) {
+            Ok(Conclusion::Done(result)) if has_one_user => self.sample.is_positive_in(&result)?,
+            Ok(Conclusion::Done(result)) => self.sample.may_be_positive_for_user_in(&result)?,
+            Ok(Conclusion::NextRound(_)) => unreachable!("into_partial returns a complete aggregate"),
+            // The sum or the variance of some users can exceed a limit that those of all users and of each one meet.
+            Err(error) if error.code == ErrorCode::TooLarge && !has_one_user => true,
+            Err(error) => return Err(error.into()),
+        })
     }
 }

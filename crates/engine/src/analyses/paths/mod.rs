@@ -17,9 +17,10 @@ mod walk;
 
 use std::sync::Arc;
 
-use userseq_model::query::{Direction, Paths};
+use userseq_model::query::{Direction, Paths, Sample};
 use userseq_model::{Query, Result, Timestamp};
 
+use self::counts::ScannedPaths;
 use self::flows::FlowSearch;
 pub(crate) use self::partial::PathPartial;
 pub(crate) use self::replies::HashedPaths;
@@ -27,7 +28,7 @@ pub(crate) use self::rounds::PathRound;
 use self::rounds::PathSearch;
 use self::walk::PathScanner;
 use crate::analysis::{Analysis, Conclusion, Scan};
-use crate::lookups::sample::sample_users;
+use crate::lookups::sample::{SampledOutput, sample_users};
 use crate::partial::Aggregate;
 use crate::request::Round;
 use crate::scan::{Plan, Reads, Selection, scan_users};
@@ -43,6 +44,12 @@ const END: usize = 2;
 pub(crate) enum Search {
     TopPaths(PathSearch),
     Flows(Box<FlowSearch>),
+}
+
+impl SampledOutput for ScannedPaths {
+    fn into_partial(self, _: &Arc<Plan>, _: &Sample) -> Aggregate {
+        Aggregate::Paths(HashedPaths::new(self).list_all_paths())
+    }
 }
 
 impl Analysis for Paths {
@@ -61,8 +68,7 @@ impl Analysis for Paths {
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
         let scanner = PathScanner::new(scan.plan, self);
         if let Some(sample) = &scan.request.query().sample {
-            let list_paths = |counts, _: &Arc<Plan>, _: &_| Aggregate::Paths(HashedPaths::new(counts).list_all_paths());
-            return sample_users(scan, sample, scanner, list_paths);
+            return sample_users(scan, sample, scanner);
         }
         // The new tables then reuse their memory, instead of faulting in new pages.
         (scan.evict_finished_outputs)();

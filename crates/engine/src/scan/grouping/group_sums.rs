@@ -121,6 +121,14 @@ impl GroupSums {
         words.clear();
     }
 
+    /// Returns words that are equal for two sums of one plan only if the sums are, unless they are too large for that.
+    pub fn list_words(&self) -> Option<Vec<u32>> {
+        let totals = self.totals.iter().flat_map(|total| [0, 32, 64, 96].map(|shift| (total >> shift) as u32));
+        let is_small = self.partitions.is_empty() && self.id_tables.is_none() && self.group_pairs.is_empty();
+        is_small
+            .then(|| self.pending_words.iter().copied().chain([0, self.has_only_sizes.into()]).chain(totals).collect())
+    }
+
     pub fn iter_partition(&self, index: usize) -> impl Iterator<Item = Row<'_>> {
         iter_rows(self.partitions.get(index).map_or(&[], Vec::as_slice), self.value_word_count)
     }
