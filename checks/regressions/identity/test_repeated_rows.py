@@ -94,6 +94,42 @@ def test_live_rows_without_ids_cannot_override_a_parse_setting(cluster):
     assert count_events(cluster) == 1
 
 
+@pytest.mark.parametrize("value", ["comma", ""])
+def test_setting_of_live_rows_without_ids_changes_only_with_allow_reread(cluster, value):
+    create_dataset(cluster)
+    command = ["dataset", "parsing", "ads", f"decimal_separator={value}"]
+    cluster.run_checked_command(*command)
+    cluster.run_checked_command("dataset", "parsing", "ads", "decimal_separator=point")
+    send_rows(cluster, "stdin", format_clicks("1.250"))
+    result = cluster.run_command(*command)
+    assert result.returncode == 1 and "--allow-reread" in result.stderr, result.stderr
+    cluster.run_checked_command("dataset", "parsing", "ads", "decimal_separator=point", "date_order=dmy")
+    send_rows(cluster, "stdin", format_clicks("1.250"))
+    assert count_events(cluster) == 1
+    cluster.run_checked_command(*command, "--allow-reread")
+    assert cluster.request("GET", "/v1/datasets/ads/parsing")[1]["decimal_separator"] == (value or None)
+
+
+def test_consumer_of_messages_without_ids_cannot_override_a_parse_setting(cluster):
+    create_dataset(cluster)
+    with KafkaBroker({"events": 1, "invalid": 1}) as broker:
+        broker.append_messages("events", 0, [{"user_id": "ann", "timestamp": "01/02/2026", "event_type": "click"}])
+        consume_until_end(cluster, broker.address, "--date-order", "mdy").check_returncode()
+        options = ["--date-order", "dmy", "--source", "other", "--dead-letter-topic", "invalid"]
+        result = consume_until_end(cluster, broker.address, *options)
+        assert result.returncode == 1 and "dataset parsing ads" in result.stderr, result.stderr
+        assert (count_events(cluster), broker.list_messages("invalid")) == (1, [])
+
+
+@pytest.mark.parametrize("options", [["--timezone", "Europe/Berlin"], ["--rename", "cost="]], ids=lambda pair: pair[0])
+def test_live_rows_with_another_timezone_or_column_option_are_other_events(cluster, options):
+    create_dataset(cluster)
+    content = format_clicks(1, timestamp="2026-03-01 10:00:00")
+    for arguments, expected_count in [([], 1), (options, 2), (options, 2), ([], 2)]:
+        cluster.run_command("ingest", "ads", *arguments, input=content, check=True)
+        assert count_events(cluster) == expected_count, arguments
+
+
 @pytest.mark.releases
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_rows_of_an_earlier_release_count_once_when_sent_again(release):

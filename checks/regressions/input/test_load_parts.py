@@ -117,3 +117,25 @@ def test_separately_added_parts_are_read_alike_or_refused():
                 if result.returncode != 0 or count_groups(cluster, dataset) != 2:
                     problems.append(f"{dataset}: {count_groups(cluster, dataset)} groups {result.stderr.strip()}")
         assert not problems, "; ".join(problems)
+
+
+def test_parts_with_null_directory_and_hive_marker_are_refused(cluster):
+    """Beside Hive's marker, `coupon=NULL` is text. A part that lacks the marker reads it as null."""
+    paths = [
+        cluster.write_file(f"coupon={value}/0.csv", f"user_id,timestamp,event_type\n{index},2026-11-02,buy\n")
+        for index, value in enumerate(["NULL", "__HIVE_DEFAULT_PARTITION__", "SUMMER"])
+    ]
+
+    def load_parts(dataset, parts):
+        cluster.run_checked_command("dataset", "put", dataset, "coupon=string")
+        cluster.run_checked_command("load-begin", dataset, "--idempotency-key", dataset)
+        for number, part in enumerate(parts):
+            cluster.run_checked_command("load-add", dataset, "--load", dataset, "--part", number, *part)
+        result = cluster.run_command("load-commit", dataset, "--load", dataset, "--parts", len(parts))
+        rows = cluster.query(dataset, {"type": "count", "breakdown": ["coupon"]})[1]["rows"]
+        return result.stderr, {row["group"][0]: row["events"] for row in rows}
+
+    error, counts = load_parts("separate", [paths[:1], paths[1:]])
+    assert "coupon=NULL" in error and not counts, (error, counts)
+    assert load_parts("together", [paths[:2], paths[2:]])[1] == {"NULL": 1, None: 1, "SUMMER": 1}
+    assert load_parts("unmarked", [paths[:1], paths[2:]])[1] == {None: 1, "SUMMER": 1}

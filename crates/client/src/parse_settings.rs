@@ -12,8 +12,12 @@ impl Client {
         &self,
         dataset: &str,
         patch: &serde_json::Value,
+        allows_reread: bool,
     ) -> Result<ParseSettings, ClientError> {
-        self.fetch((Method::PATCH, &["datasets", dataset, "parsing"]), |request| request.json(patch)).await
+        self.fetch((Method::PATCH, &["datasets", dataset, "parsing"]), |request| {
+            request.query(&[("allow_reread", allows_reread)]).json(patch)
+        })
+        .await
     }
 
     /// Records the `settings` on which the slice at `address` depends. Fails with `conflict` if the load has others.

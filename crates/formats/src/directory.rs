@@ -55,6 +55,17 @@ impl Input {
         let texts = partitions.iter().filter(|(name, value)| *value == NULL_WORD && has_marker(name));
         texts.map(|(name, _)| name.clone()).collect()
     }
+
+    /// Returns each name for which a local file is below `name=NULL` or Hive's marker, and whether `NULL` is then text.
+    pub fn list_null_directories(&self) -> Vec<(String, bool)> {
+        let path = resolve_path(Path::new(self.name()));
+        let readings = parse_partitions(&path).into_iter().filter_map(|(name, spelling)| {
+            let (_, value) = self.partition_values().iter().find(|(other, _)| *other == name)?;
+            let is_text = spelling == HIVE_NULL_PARTITION || value.is_some();
+            [NULL_WORD, HIVE_NULL_PARTITION].contains(&spelling).then_some((name, is_text))
+        });
+        readings.collect()
+    }
 }
 
 /// Returns `path`, or the files below that directory in name order. Names that start with `.` or `_` are left out,

@@ -273,6 +273,20 @@ impl ParseSettings {
         *self == Self::default()
     }
 
+    /// Returns the name of a setting that determines values, and that `other` lacks or has with another value.
+    pub fn find_changed_setting(&self, other: &Self) -> Option<&'static str> {
+        fn find_name<T: Setting>(field: &impl Field<T>, other: &ParseSettings) -> Option<&'static str> {
+            let is_changed =
+                |(column, value): (Option<&str>, T)| T::find(other, column.unwrap_or_default()) != Some(value);
+            field.iter_values().any(is_changed).then_some(T::NAME)
+        }
+        find_name(&self.decimal_separator, other)
+            .or(find_name(&self.date_order, other))
+            .or(find_name(&self.timestamp_rounding, other))
+            .or(find_name(&self.float_labels, other))
+            .or(find_name(&self.date_labels, other))
+    }
+
     /// Returns the property for which `column` is an alias.
     pub fn find_alias(&self, column: &str) -> Option<&str> {
         self.aliases.iter().find(|(alias, _)| is_same_name(alias, column)).map(|(_, property)| property.as_str())

@@ -40,6 +40,8 @@ pub struct ChangeParseSettings {
     pub previous: Box<ParseSettings>,
     /// The new settings.
     pub settings: Box<ParseSettings>,
+    /// Whether a setting may change although live rows without an id would then count twice if they were sent again.
+    pub allows_reread: bool,
 }
 
 impl Proposal for ChangeParseSettings {
@@ -51,6 +53,18 @@ impl Proposal for ChangeParseSettings {
             return Err(Rejection::Stale(format!("dataset {:?} has other parse settings", dataset.name)));
         }
         dataset.schema.add_parse_settings(&self.settings)?;
+        if let Some(name) = self.previous.find_changed_setting(&self.settings)
+            && !(self.allows_reread || dataset.identity.append)
+            && state.get_write_history(dataset.id).live.has_generated_ids()
+        {
+            let message = format!(
+                "dataset {:?} has live rows without an event_id, which would count twice if they were sent again with \
+                 another {name}. Delete their time range first or, if none will be sent again, pass --allow-reread \
+                 (allow_reread in HTTP)",
+                dataset.name
+            );
+            return Err(Error::new(ErrorCode::AmbiguousIdentity, message).into());
+        }
         let dataset = Arc::new(Dataset { is_provisional: false, ..dataset });
         state.datasets.insert(dataset.name.clone(), dataset.clone());
         Ok(dataset)

@@ -5,6 +5,7 @@
 //!   two such writes, the later one is therefore checked against the earlier one.
 //! - A load commits only if the replicas have compared it with every committed load whose rows may be among its own.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,6 +60,17 @@ impl Load {
         parts.for_each(|part_history| history.merge(part_history));
         history
     }
+}
+
+/// Fails if one part of a load has read `name=NULL` as null, and another shows that it is text.
+fn check_null_directories(readings: &BTreeSet<(String, bool)>) -> Result<(), Error> {
+    let is_conflict = |(name, is_text): &&(String, bool)| *is_text && readings.contains(&(name.clone(), false));
+    let Some((name, _)) = readings.iter().find(is_conflict) else { return Ok(()) };
+    let message = format!(
+        "one part has read the directory {name}=NULL as null, but another has {name}=__HIVE_DEFAULT_PARTITION__, beside \
+         which NULL is text; abort the load, and give both directories to one load-add"
+    );
+    Err(Error::new(ErrorCode::Conflict, message))
 }
 
 impl CatalogState {
@@ -166,6 +178,7 @@ impl CatalogState {
     pub(super) fn commit_load_history(&mut self, load_id: LoadId, check: OverlapCheck) -> Result<(), Rejection> {
         let load = self.get_load(load_id)?.clone();
         let (dataset, mut history) = (self.get_dataset_by_id(load.dataset_id)?, load.merge_part_histories());
+        check_null_directories(&std::mem::take(&mut history.null_directories))?;
         self.check_loaded_rows(&load, &history, check)?;
         let is_unprobed = |other: &&Arc<Load>| {
             other.dataset_id == dataset.id

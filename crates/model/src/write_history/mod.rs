@@ -1,11 +1,11 @@
 //! What a dataset remembers of its writes, so that it can refuse one that may count events twice.
 //!
-//! Its size is bounded, and it holds no user id, name or value.
+//! Its size is bounded, and that of a dataset holds no user id, name or value.
 
 mod coverage;
 mod intervals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,9 @@ pub struct WriteHistory {
     /// The earliest time in the loaded batches that have [such ids](EventBatch::has_float_ids).
     #[serde(default)]
     pub first_float_id_time: Option<Timestamp>,
+    /// Only in an uncommitted load: each name that has a directory `name=NULL` or Hive's marker, and whether `NULL` is text.
+    #[serde(default)]
+    pub null_directories: BTreeSet<(String, bool)>,
 }
 
 /// Summarises the rows that were read from a file.
@@ -66,6 +69,7 @@ impl WriteHistory {
         self.loaded.merge(&other.loaded);
         self.live.merge(&other.live);
         self.files.extend(other.files.clone());
+        self.null_directories.extend(other.null_directories.clone());
         self.respelled_until = self.respelled_until.max(other.respelled_until);
         self.first_float_id_time = self.first_float_id_time.into_iter().chain(other.first_float_id_time).min();
         if self.files.len() > MAX_FILE_COUNT {

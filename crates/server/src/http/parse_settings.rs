@@ -7,11 +7,12 @@ use serde_json::{Map, Value};
 use userseq_api::Empty;
 use userseq_catalog::{LoadId, PartAttempt};
 use userseq_model::ParseSettings;
+use utoipa::IntoParams;
 
 use super::ApiState;
 use super::access::DatasetAccess;
 use super::error::ApiResult;
-use super::extract::{JsonBody, Path};
+use super::extract::{JsonBody, Path, QueryString};
 
 /// Returns the parse settings and column aliases of a dataset.
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/parsing", responses((status = OK, body = ParseSettings)))]
@@ -19,19 +20,30 @@ pub(super) async fn get_parse_settings(State(api): ApiState, access: DatasetAcce
     Ok(Json(api.queries.get_dataset(&access.principal, &access.name, false).await?.parsing))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PatchParameters {
+    /// Changes a setting although live rows without an id would then count twice if they were sent again.
+    #[serde(default)]
+    allow_reread: bool,
+}
+
 /// Changes the settings and aliases that the body names, and removes those that are null in it. Stored events do not change.
 #[utoipa::path(
     patch,
     path = "/v1/datasets/{dataset}/parsing",
+    params(PatchParameters),
     request_body = ParseSettings,
     responses((status = OK, body = ParseSettings))
 )]
 pub(super) async fn patch_parse_settings(
     State(api): ApiState,
     access: DatasetAccess,
+    QueryString(PatchParameters { allow_reread }): QueryString<PatchParameters>,
     JsonBody(patch): JsonBody<Map<String, Value>>,
 ) -> ApiResult<Json<ParseSettings>> {
-    Ok(Json(api.writes.patch_parse_settings(&access.principal, &access.name, &patch.into()).await?))
+    Ok(Json(api.writes.patch_parse_settings(&access.principal, &access.name, &patch.into(), allow_reread).await?))
 }
 
 #[derive(Deserialize)]

@@ -14,6 +14,7 @@ impl WriteService {
         principal: &Principal,
         name: &str,
         patch: &Value,
+        allows_reread: bool,
     ) -> Result<ParseSettings> {
         authorize_dataset(principal, Role::Write, name)?;
         loop {
@@ -22,8 +23,8 @@ impl WriteService {
             let mut json = serde_json::json!(previous);
             json_patch::merge(&mut json, patch);
             let settings = serde_json::from_value(json).map_err(|cause| Error::invalid_request(cause.to_string()))?;
-            match self.node.catalog().propose(ChangeParseSettings { dataset_id: dataset.id, previous, settings }).await
-            {
+            let command = ChangeParseSettings { dataset_id: dataset.id, previous, settings, allows_reread };
+            match self.node.catalog().propose(command).await {
                 Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
                 outcome => return Ok(ParseSettings::clone(&outcome?.schema.parsing)),
             }

@@ -127,13 +127,19 @@ impl AddArguments {
             return print_json(&json!({"part": self.part, "already_finished": true}));
         }
         ensure!(load.committed.is_none(), "load {:?} is already committed", self.name.key);
+        let null_directories = inputs.iter().flat_map(|input| input.list_null_directories());
+        let null_directories = null_directories.filter(|(name, _)| schema.find_column(name).is_some()).collect();
         let part = self.source.read_part(inputs, &schema).await?;
-        let ReadReport { outcome: totals, rounded_value_count } =
-            part.upload(&loader, self.part, Some(fingerprint), || self.input.report_rejected_rows(&options)).await?;
+        let ReadReport { outcome: mut staged_part, rounded_value_count } =
+            part.stage(&loader, self.part, Some(fingerprint)).await?;
+        self.input.report_rejected_rows(&options)?;
+        staged_part.history.null_directories = null_directories;
+        loader.finish_part(self.part, &staged_part).await?;
         // The first attempt to finish counts, and that of another process may have had other files.
         let (_, load) = self.name.open_load(&client).await?;
         ensure!(self.is_part_finished(&load, fingerprint)?, "load {:?} was discarded and begun again", self.name.key);
-        let outcome = json!({"part": self.part, "already_finished": false, "event_count": totals.event_count});
+        let outcome =
+            json!({"part": self.part, "already_finished": false, "event_count": staged_part.totals.event_count});
         print_json(&ReadReport { outcome, rounded_value_count })
     }
 

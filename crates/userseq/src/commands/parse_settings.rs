@@ -24,6 +24,9 @@ pub struct ParsingArguments {
     /// A setting to change for later writes, or to remove if VALUE is empty
     #[arg(value_name = "SETTING=VALUE", value_parser = parse_assignment)]
     assignments: Vec<(String, String)>,
+    /// Change a setting although live rows without an id would then count twice if they were sent again
+    #[arg(long)]
+    allow_reread: bool,
 }
 
 fn parse_assignment(text: &str) -> Result<(String, String)> {
@@ -35,7 +38,12 @@ impl ParsingArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let settings = match self.assignments.is_empty() {
             true => arguments.create_reader()?.get_dataset(&self.dataset).await?.parsing,
-            false => arguments.create_writer()?.patch_parse_settings(&self.dataset, &self.build_patch()?).await?,
+            false => {
+                arguments
+                    .create_writer()?
+                    .patch_parse_settings(&self.dataset, &self.build_patch()?, self.allow_reread)
+                    .await?
+            }
         };
         match arguments.format {
             OutputFormat::Json => print_json(&settings),

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, encode_live_body};
-use userseq_model::{ErrorCode, EventBatch, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
+use userseq_model::{ErrorCode, EventBatch, IdentityDeclaration, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
 
 use super::Consumer;
 use super::decode::{InvalidMessage, decode_messages};
@@ -154,7 +154,7 @@ impl Worker {
         dead_letters: &mut DeadLetters,
     ) -> Result<bool> {
         // Fetched after the messages were read, so it has every property that was declared before they were produced.
-        let mut schema = self.fetch_schema().await?;
+        let (mut schema, identity) = self.fetch_definition().await?;
         loop {
             let pending_messages = list_pending_messages(messages, dead_letters);
             let (batches, invalid_messages) =
@@ -162,6 +162,8 @@ impl Worker {
             if messages.len() > 1 && count_cells(&batches) > MAX_CELL_COUNT {
                 return Ok(false);
             }
+            let Consumer { dataset, options, .. } = &*self.consumer;
+            options.parsing.check_live_rows((dataset, &identity), &schema.parsing, &batches)?;
             self.reject_messages(&invalid_messages, dead_letters).await?;
             let is_empty = batches.iter().all(EventBatch::is_empty);
             let Err(error) = self.commit_events(batches, ranges).await else { return Ok(true) };
@@ -171,7 +173,7 @@ impl Worker {
                 return Err(error);
             }
             // Another writer may have stored the type of a property, or a parse setting, meanwhile.
-            let current_schema = self.fetch_schema().await?;
+            let (current_schema, _) = self.fetch_definition().await?;
             match messages {
                 _ if current_schema != schema => schema = current_schema,
                 _ if code == Some(ErrorCode::Conflict) => return Err(error),
@@ -183,8 +185,9 @@ impl Worker {
         }
     }
 
-    async fn fetch_schema(&self) -> Result<Schema> {
-        Ok(self.client.get_dataset(&self.consumer.dataset).await?.to_schema())
+    async fn fetch_definition(&self) -> Result<(Schema, IdentityDeclaration)> {
+        let dataset = self.client.get_dataset(&self.consumer.dataset).await?;
+        Ok((dataset.to_schema(), dataset.identity))
     }
 
     async fn commit_events(&self, batches: Vec<EventBatch>, ranges: &[OffsetRange]) -> Result<()> {
