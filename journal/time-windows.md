@@ -52,8 +52,8 @@ wrote 132 for 1.36. So windows begin at 45 days. That limit was not tuned.
 | wide, 28/7/2 | 1,004 against 837 | 8.6 against 6.7 | 15.7 against 13.4 |
 
 The writes differ because the two histories begin at other days of a window: 35 nights do not average a cycle of 28. In the same phase
-they are equal, which a test asserts. The wide queries probably pay for the plan, which still translates the dictionaries of runs
-outside their times. These runs were not simultaneous, so their times are noisier.
+they are equal, which a test asserts. The wide queries probably paid for the plan, which then translated the dictionaries of runs
+outside their times. It no longer does, but they were not measured again. These runs were not simultaneous, so their times are noisier.
 
 ## What windows do not solve: erasure
 
