@@ -138,14 +138,16 @@ impl AdmissionQueue {
     }
 
     /// Returns the coordinator of the newest other ticket for the same query as `ticket`, unless that waits behind the
-    /// queries of another principal that has many.
+    /// many queries of another principal, or for the limit of its group.
     pub fn find_duplicate(&self, ticket: Ticket) -> Option<NodeId> {
         let is_duplicate = |entry: &&Entry| {
             let is_foreign = entry.demand.principal_hash != ticket.owner.principal_hash;
+            let is_held_up =
+                entry.demand.ticket_count > self.window as f64 || entry.ticket.owner.max_running_queries.is_some();
             entry.ticket.query_hash == ticket.query_hash
                 && entry.ticket != ticket
                 && !entry.is_expired(Instant::now())
-                && !(is_foreign && !entry.is_running() && entry.demand.ticket_count > self.window as f64)
+                && !(is_foreign && !entry.is_running() && is_held_up)
         };
         ticket.query_hash.and(self.entries.iter().rfind(is_duplicate)).map(|entry| entry.ticket.coordinator)
     }

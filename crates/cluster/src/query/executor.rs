@@ -25,7 +25,7 @@ use super::plan::Share;
 use super::protocol::{CALL_TIMEOUT, Cost, Round, Work};
 use super::reducers::gather_shards;
 use super::scan_slots::Priority;
-use super::sharing::{RecentAnswers, SharedExecutions};
+use super::sharing::{JoinScope, RecentAnswers, SharedExecutions};
 use super::tree::Tree;
 use crate::context::Context;
 
@@ -111,13 +111,15 @@ impl Executor {
 
     async fn share_execution(self: &Arc<Self>, pinned: &PinnedQuery) -> Result<Answer> {
         let (mut permit, start) = (self.create_permit(pinned, true), Instant::now());
-        if let Some(coordinator) = permit.enqueue_unless_duplicate().await?
+        let duplicate = permit.enqueue_unless_duplicate().await?;
+        if let Some(coordinator) = duplicate
             && coordinator != self.context.node_id()
             && let Some(outcome) = self.forward_query(coordinator, pinned, start.elapsed()).await
         {
             return outcome;
         }
-        self.run_shared_rounds(pinned, permit).await.and_then(Answer::unwrap_or_clone)
+        let scope = if duplicate.is_some() { JoinScope::AnyPrincipal } else { JoinScope::OwnPrincipal };
+        self.run_shared_rounds(pinned, permit, scope).await.and_then(Answer::unwrap_or_clone)
     }
 
     /// Returns `None` if `coordinator` failed in a way that this node might not.
@@ -158,19 +160,24 @@ impl Executor {
         self.context.environment().run_blocking(move || request.query().query_type()).await;
         let response = match self.recent_answers.find_answer(&pinned, age) {
             Some(response) => response,
-            None => self.run_shared_rounds(&pinned, self.create_permit(&pinned, true)).await?,
+            None => self.run_shared_rounds(&pinned, self.create_permit(&pinned, true), JoinScope::AnyPrincipal).await?,
         };
         self.context.environment().run_blocking(move || response.encode()).await
     }
 
-    async fn run_shared_rounds(self: &Arc<Self>, pinned: &PinnedQuery, permit: Permit) -> Result<Arc<Answer>> {
+    async fn run_shared_rounds(
+        self: &Arc<Self>,
+        pinned: &PinnedQuery,
+        permit: Permit,
+        scope: JoinScope,
+    ) -> Result<Arc<Answer>> {
         let (executor, query) = (Arc::clone(self), pinned.clone());
         let execution = permit.run_when_admitted(|grant| async move {
             let response = Arc::new(executor.run_rounds(&query, grant).await?);
             executor.recent_answers.add_answer(executor.context.environment(), query, Arc::clone(&response));
             Ok(response)
         });
-        self.executions.join_or_start(pinned, pinned.snapshot, Box::pin(execution)).await
+        self.executions.join_or_start(pinned, pinned.snapshot, scope, Box::pin(execution)).await
     }
 
     fn get_rotation_counter(&self) -> Arc<AtomicUsize> {

@@ -53,7 +53,7 @@ pub(crate) use self::health::HealthMonitor;
 pub(crate) use self::plan::{list_preferred_ranges, subtract_ranges};
 use self::retention::SnapshotRetainer;
 use self::scanner::Scanner;
-use self::sharing::SharedExecutions;
+use self::sharing::{JoinScope, SharedExecutions};
 use self::tree::Tree;
 pub use self::usage::Usage;
 use crate::context::Context;
@@ -270,7 +270,7 @@ impl Coordinator {
         if !pinned.first_request.query().cache {
             return execution.await;
         }
-        self.executions.join_or_start(&pinned, pinned.oldest_snapshot, execution).await
+        self.executions.join_or_start(&pinned, pinned.oldest_snapshot, JoinScope::OwnPrincipal, execution).await
     }
 
     /// A query whose snapshot has expired also finds its partitions unavailable, and so restarts at a newer one.

@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use userseq_catalog::PublishedSnapshot;
-use userseq_model::Result;
+use userseq_model::{Principal, Result};
 use userseq_runtime::Environment;
 
 use super::Answer;
@@ -22,9 +22,20 @@ const ANSWER_RETENTION: Duration = Duration::from_millis(500);
 
 type Execution = BoxFuture<'static, Result<Arc<Answer>>>;
 type Key = (QueryKey, PublishedSnapshot);
+type OwnedExecution = (Arc<Principal>, WeakShared<Execution>);
 
+/// Whose executions a query may join.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum JoinScope {
+    /// That of another principal may be waiting behind its other queries, or for a limit of its group.
+    OwnPrincipal,
+    /// The admission queue has named a duplicate.
+    AnyPrincipal,
+}
+
+/// The newest execution of each key, and the principal that it is admitted for.
 #[derive(Default)]
-pub(super) struct SharedExecutions(Mutex<BTreeMap<Key, WeakShared<Execution>>>);
+pub(super) struct SharedExecutions(Mutex<BTreeMap<Key, OwnedExecution>>);
 
 impl SharedExecutions {
     /// Returns a running execution of the same query that returns at least the oldest snapshot that `pinned`
@@ -33,18 +44,22 @@ impl SharedExecutions {
         &self,
         pinned: &PinnedQuery,
         snapshot: PublishedSnapshot,
+        scope: JoinScope,
         execution: Execution,
     ) -> Shared<Execution> {
         let query_key = pinned.get_key();
         let mut running = self.0.lock();
         let later_executions = running.range((query_key.clone(), pinned.oldest_snapshot)..);
-        let mut candidates = later_executions.take_while(|(key, _)| key.0 == query_key);
-        if let Some(joined) = candidates.find_map(|(_, execution)| execution.upgrade()) {
+        let candidates = later_executions.take_while(|(key, _)| key.0 == query_key).map(|(_, candidate)| candidate);
+        let candidates = candidates
+            .filter(|(principal, _)| scope == JoinScope::AnyPrincipal || principal.name == pinned.principal.name);
+        if let Some(joined) = candidates.filter_map(|(_, execution)| execution.upgrade()).last() {
             return joined;
         }
-        running.retain(|_, execution| execution.upgrade().is_some());
+        running.retain(|_, (_, execution)| execution.upgrade().is_some());
         let execution = execution.shared();
-        running.extend(execution.downgrade().map(|weak| ((query_key, snapshot), weak)));
+        running
+            .extend(execution.downgrade().map(|weak| ((query_key, snapshot), (Arc::clone(&pinned.principal), weak))));
         execution
     }
 }

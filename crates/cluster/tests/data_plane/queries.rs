@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
+use userseq_catalog::{ChangeGroup, Group};
 use userseq_cluster::{Answer, NodeConfig, TableDefinition};
-use userseq_model::{ErrorCode, Query, Result, compare_results};
+use userseq_model::{ErrorCode, Principal, Query, Result, compare_results};
 use userseq_reference::Dataset;
 
 use crate::harness::{Cluster, DATASET, create_batch, create_config, create_schema, wait_until};
@@ -403,4 +404,29 @@ async fn a_timeline_does_not_wait_for_running_scans() {
     }
     run_query(&cluster, 0, r#""type": "timeline", "user_id": 7, "timeout": "1s""#).await.unwrap();
     assert_eq!(run_query(&cluster, 0, &count_query).await.unwrap_err().code, ErrorCode::Timeout);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_does_not_join_an_equal_one_that_waits_for_the_limit_of_another_group() {
+    let cluster = start_cluster(3).await;
+    // This node has the admission queue, so one poll gets a query admitted.
+    let node = (0..3).map(|index| cluster.node(index)).max_by_key(|node| node.catalog().node_id()).unwrap().clone();
+    let group =
+        Group { members: vec!["robot".to_owned()], weight: 1, max_running_queries: Some(1), max_queued_queries: None };
+    node.catalog().propose(ChangeGroup { name: "robots".to_owned(), group: Some(group) }).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let [robot, analyst] =
+        ["robot", "analyst"].map(|name| Principal { name: name.to_owned(), ..Principal::for_node() });
+    let [paths_json, count_json] = [PATHS, COUNT].map(|fields| format!("{{{fields}}}"));
+    // Polled only until it has asked for admission, so it keeps the group's slot until its ticket expires.
+    let mut suspended = Box::pin(node.query_as(&robot, DATASET, &paths_json));
+    assert!(futures::poll!(&mut suspended).is_pending());
+    tokio::time::sleep(Duration::from_millis(100)).await;
+
+    let mut queued = Box::pin(node.query_as(&robot, DATASET, &count_json));
+    assert!(tokio::time::timeout(Duration::from_millis(500), &mut queued).await.is_err(), "the group is at its limit");
+    let answer = tokio::time::timeout(Duration::from_millis(500), node.query_as(&analyst, DATASET, &count_json)).await;
+    answer.expect("the analyst does not wait").unwrap();
+    drop((suspended, queued));
+    cluster.shut_down().await;
 }
