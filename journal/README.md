@@ -35,6 +35,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [How far the data reaches](completeness.md)
 - [The live feed in a large cluster](live-feed-at-scale.md)
 - [Surviving an overload of the live feed](overload.md)
+- [One budget for background work](background-budget.md)
 
 ## Query execution
 
@@ -67,6 +68,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Restart, repair, moves and splits](replica-recovery.md)
 - [Query coordination: tree, routing and failover](query-coordination.md)
 - [Admission, scheduling and sharing of queries](query-admission.md)
+- [Fair scheduling by principal and by cost](fair-scheduling.md)
 - [Balancing scans over machines of unequal speed](query-balancing.md)
 - [Takeovers by every free replica](work-stealing.md)
 - [Scattering partitions](scattered-placement.md)
