@@ -44,7 +44,7 @@ With nine nodes, the first load after the pause took 6.3 s, and takes 1.4 s sinc
 
 ## Memory
 A wide load under a limit of 400 MB took its entry node to 616 MB. The budget for uploads had a floor of 128 MB, and each slice is also copied
-into a frame for each replica. With a budget of their own for slices the peak was 416 MB; frames then stopped growing by a copy.
+into a frame for each replica. With a budget of their own for slices the peak was 416 MB, and 413 MB once frames no longer grew by a copy, which I had expected to save far more. That is still 3% over the limit. These two runs used a debug build on a loaded machine.
 
 The allocator returned memory in small units only under an explicit limit. The soak of 600 s on six nodes, with that always on:
 
