@@ -218,6 +218,7 @@ For the 67 parsing cases that moved into `formats`, it read only the mapping.
 | The tests of the ring became tests of scattered placement. | Mostly stricter. | The bound on a node's load fell from 1.4 to 1.15 times the mean, except in a small zone. A death may now move distant shares. The campaign draws two more settings, so its seeds give other runs. |
 | A bot's three queries, one expected failure, became two cases. | Stricter. | Those that were fixed must pass. |
 | A compaction may leave sealed windows beside one open layer. | Yes. | It must also leave no delta event. |
+| The expected failure that an aborted first load leaves its empty properties became a test that it does. | No; accepted. | The behaviour is unchanged, and now a rule of `docs/loading.md`: another write may already use them. No event is affected. |
 
 The reviewer made two changes itself. The history check also accepts a 410 below every write and answer of a dataset's first creation. The simulation
 accepts a refused variance only where the reference refuses it too.
