@@ -51,6 +51,8 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [The users behind a number](user-lookups.md)
 - [Pruning users before a scan](scan-pruning.md)
 - [Searching for many users at once](search-kernels.md)
+- [Scanning many runs for the price of one](many-runs.md)
+- [Attribution for a bot whose events are conversions](bot-attribution.md)
 - [Searching compressed dictionaries](text-search.md)
 - [Queries with any options, on decoded lists](decoded-lists.md)
 - [Counting distinct users without visiting them](projections.md)

@@ -1,0 +1,40 @@
+# Attribution for a bot whose events are conversions
+
+**Problem.** Attribution was linear in a bot's events, but at up to 4.7 µs for each conversion, on one thread. Ten million took most of a minute.
+A tie was listed whole, so a node with 1 GB refused it.
+
+Two bots have ten million events each, which are all both conversions and touches. *Types* spreads them over 200 event types, and so over 2,000
+pieces. *Tie* has one timestamp. CPU seconds on one core of a saturated machine, one run each; all answers equal those of release 0.4.0.
+
+| model | types: before | after | tie: before | after |
+|---|--:|--:|--:|--:|
+| first touch | 1.4 | 1.7 | 24.7 | 0.6 |
+| last touch | 8.4 | 2.5 | 23.9 | 0.5 |
+| linear | 8.0 | 2.3 | 1.9 | 2.0 |
+| time decay | 8.7 | 2.2 | 1.4 | 2.8 |
+| position based | 16.2 | 6.6 | 39.8 | 3.0 |
+| Shapley | 12.8 | 4.5 | 1.8 | 1.4 |
+| Markov | 6.6 | 7.4 | 46.7 | 1.1 |
+| a funnel of adjacent steps | | | 4.8 | 0.1 |
+
+The machine was about 1.5 times slower during the later runs.
+
+| cause | change |
+|---|---|
+| Each conversion searched up to 32 narrowed pieces. In a tie, it compared event ids across time slices. | Blocks of 4,096 conversions cut time into intervals, and each piece offers two events to those that it has any in. |
+| Whether a conversion is a touch, and how many share its time, took more searches. | A table by section answers the first. The second is one more pair of passes, over windows of one microsecond. |
+| A slab of 512 edges visited 200 pieces for one row each. | Series with many pieces get slabs of 16,384. |
+| Shapley merged each lookback in order. | Touches that enter or leave together are streamed unordered. That also replaced its counts of ties. |
+| Ties were listed and sorted. | They are merged piece by piece, with a doubling search for the end of each stretch. Markov recognises its conversions by id. |
+| One thread did everything. | The unit of a bot is visited in up to one part per million events, and the parts take turns with its batches of conversions. |
+
+All seven models together took 19 to 25 CPU seconds for *types* on one thread. The wall time on several threads is not measured yet.
+
+**Rejected on paper.** One merged list of all touches is simplest, but takes 200 MB for such a bot, and a choice between it and the passes would
+have to give the same bits on every replica. A synthetic merged piece needs a second identity for every event.
+
+**Costs.** Every part lists all conversions, and keeps a batch of up to 130 MB. A scan that exceeds its budget starts again on one thread. Up to 131,072
+touches of a user now stay decoded, in 1.5 MB per thread and class.
+
+**Left.** Markov still merges the lookback again for each batch of 870,000 conversions. A count by a value that is unique in ten million events needs
+more than a node of 1 GB gives a query.
