@@ -85,7 +85,19 @@ displacement weighs them.
 Adding an attribute rebuilds the projection, since a part cannot find its source rows. So a build includes the attributes of all recent queries of the same events, also of
 those that no projection answers.
 
+## First executions
+
+One run on wide logs with 667 events per user. Each cell has the first execution, and the next two.
+
+| state | held funnel | reach by campaign and device |
+|---|---|---|
+| 10 s after a restart | 0.49; 0.29, 0.29 | 0.44; 0.41, 0.41 |
+| at once after a compaction | 0.64; 0.46, 0.58 | 0.90; 0.45, 0.44 |
+
+A query that arrives during the build after a restart waits for it. The simulation found one bug that no answer showed: the pass was suspended with its memory account
+set, so other scans inherited a cancellation, and failed over. The same code ran outside the scan pool on a node with one thread.
+
 ## What is left
 
-User filters, periods, sums and conditions on large or numeric properties still scan the runs. Hidden rows rebuild a part, where a patch would do for an erasure.
+Funnels with other options gained little: the random mix on small users is about as slow as before, in per-user overhead and hashed groups. User filters, periods, sums and conditions on large or numeric properties still scan the runs. Hidden rows rebuild a part, where a patch would do for an erasure.
 Each value of a second breakdown property is another pass, so campaign and device cost 2.5 times campaign alone.
