@@ -1,14 +1,11 @@
 # SQL execution
 
-**State: a draft outside the product.** `experiments/sql/draft.patch` applies to commit d1206098 (`git apply --3way`; Cargo
-then updates the lock file). It compiles, but none of its answers is verified: in the last run of its 298 tests, the
-cluster's entry node refused connections from early on, and the cause is unknown. Nothing about its speed is measured.
-
 ## Problem
 
-Whatever SQL does per user must run where the user is stored, with the snapshot, failover and budgets of other queries.
+Of 30 ordinary analyst tasks, nine could be done directly, and no BI tool connected. Whatever SQL does per user must run where the
+user is stored, with the snapshot, failover and budgets of other queries.
 
-## Choices in the draft
+## Choices
 
 The rejected options were read, not built.
 
@@ -19,16 +16,46 @@ The rejected options were read, not built.
 | What a node receives | The statement and its scope. It plans again and compares a hash | A serialized plan needs another large dependency. |
 | How a fragment runs | One single-threaded plan per 500,000 events, on the scan threads, over rows sorted by user and time | DataFusion's own partitions would bypass the scan threads' priorities. |
 | `count(DISTINCT user_id)` | A count per unit, summed | The built-in partial state is a set of ids: a shuffle. |
+| Standalone tables | A table of a dataset whose key is the row number, with a marker column for each column of dates | Rows in the catalog, or a `date` property type: both need new code for backups, permissions or every format. |
+| `attributed_touches` | A generated view of joins and windows, tested against the native result | The native kernel credits ranges of touches and never lists pairs. |
 
-## Traps found in the libraries' source
+## Measured
 
-- The PostgreSQL compatibility parser replaces some subqueries by null. The draft uses it only for the system catalog.
-- Integer `+`, `-`, `*` and `sum` wrap silently. The draft checks them.
-- pgwire buffers messages of up to 1 GB, and does not watch the socket while a statement runs.
+`benchmarks/measure_sql.py --events 20e6` on an AMD EPYC with 8 threads, three runs. DuckDB has a table sorted by user and time. All rows were equal.
 
-A development build with DataFusion took 50 to 60 CPU minutes.
+| CPU seconds | userseq | DuckDB |
+|---|---|---|
+| Clicks by campaign | 1.15–1.35 | 0.83–1.02 |
+| Reach by channel | 1.12–1.34 | 1.07–1.12 |
+| Frequency | 0.44–0.49 | 0.62–0.67 |
+| Sessions | 10.0–10.8 | 14.6–15.0 |
+| Purchases after a click | 4.9–5.2 | 1.07–1.21 |
+| Overlap of channels | 2.0–2.3 | 1.43–1.68 |
 
-## Missing
+The total equals DuckDB's; the aim was half. Nothing is profiled yet. We had expected about 100 ns a row for `lag`, and it takes 500. The
+likely next steps are a window operator for short sorted partitions, a merge join by user, dictionary arrays from the scan, and plain counts
+through the native kernels.
 
-Standalone tables, `attributed_touches`, takeovers of slow scans, the workbench page and the manual. Time zones, `USING`
-in outer joins and `median` of integers are suspected to differ from PostgreSQL; the draft has tests for them.
+A native analysis takes 2 to 3 ms longer through SQL. The native queries of `benchmarks/queries.json` took 0.556–0.568 CPU seconds before and
+0.552–0.580 after.
+
+The executable grew from 121 to 313 MB with its symbols, and an optimized build on 32 cores from 190 to 490 s. An idle node took 76 MB, so it
+now unmaps its relocations. That saves 14 MB in a development build; the optimized one is not measured again. A development build leaves DataFusion unoptimized.
+
+## What was wrong
+
+A first draft lost its entry node in every test run. We suspected a stack overflow. It was a panic on an asynchronous thread, where `EXPLAIN`
+gave Arrow an iterator without a length. Parsers, encoders and plans now run under `catch_panic`.
+
+We also suspected `median` of integers, which was right. These were silently wrong, and are corrected or refused:
+
+| in | fault |
+|---|---|
+| Our scan | A waiting scan that a helper had shortened still read its whole range, so users would have counted twice. |
+| DataFusion's arithmetic | Integers and sums wrap. Quotients of decimals are cut, casts to integers truncate, and `float` has 32 bits. `percentile_cont` interpolates with six digits. |
+| Its times | A cast drops the time zone unapplied, `AT TIME ZONE` only relabels, a date plus hours stays a date, and `to_char` takes other patterns. |
+| Its relations | `USING` in an outer join yields one side's column. `EXCEPT ALL` ignores counts. `NOT IN` within `OR` ignores nulls. |
+| The compatibility parser | It replaces some subqueries by null, so it is used only for the system catalog. |
+| The decoder of parameters | It takes JSON for an array, turns `''` into `'`, and drops the zone of an instant. |
+
+The generated statements found no wrong row, but 3 of 200 failed, because the optimizer omitted a sort and then refused its own plan.

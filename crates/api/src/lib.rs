@@ -12,6 +12,7 @@ mod reports;
 mod revocations;
 mod scheduling;
 mod sources;
+mod sql;
 mod tables;
 mod token;
 
@@ -28,6 +29,7 @@ pub use self::reports::*;
 pub use self::revocations::*;
 pub use self::scheduling::*;
 pub use self::sources::*;
+pub use self::sql::*;
 pub use self::tables::*;
 pub use self::token::*;
 

@@ -174,6 +174,11 @@ impl Client {
         self.connection.send_hedged((Method::POST, &["datasets", dataset, "query"]), customize).await
     }
 
+    /// Runs SQL, and returns the result of its last statement.
+    pub async fn run_sql(&self, body: &crate::wire::SqlRequest) -> Result<crate::wire::SqlResponse> {
+        self.fetch((Method::POST, &["sql"]), |request| request.json(body)).await
+    }
+
     /// Returns the queries that one node is coordinating.
     pub async fn list_queries(&self) -> Result<Vec<RunningQuery>> {
         Ok(self.fetch::<QueryList>((Method::GET, &["queries"]), identity).await?.queries)

@@ -10,8 +10,8 @@ use userseq_catalog::{
     RequestedChange, Sequence,
 };
 use userseq_model::{
-    DictionaryColumn, Error, ErrorCode, EventBatch, Id, Principal, Property, Result, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP,
-    TABLE_ROW_TYPE, Table, USER_KEY, UserRow,
+    DictionaryColumn, Error, ErrorCode, EventBatch, Id, Principal, Property, ROW_KEY, Result, TABLE_ROW_ID,
+    TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table, USER_KEY, UserRow,
 };
 use userseq_storage::Slice;
 
@@ -37,7 +37,8 @@ pub struct TableDefinition {
 
 impl TableDefinition {
     fn into_command(self, load: BeginLoad, source_sequence: Option<Sequence>) -> BeginTableLoad {
-        BeginTableLoad { load, name: self.name, key: self.key, columns: self.columns, source_sequence }
+        let is_standalone = self.key == ROW_KEY;
+        BeginTableLoad { load, name: self.name, key: self.key, columns: self.columns, source_sequence, is_standalone }
     }
 }
 

@@ -31,7 +31,8 @@ pub fn infer_schema_with_notes(inputs: &[Input], existing_schema: &Schema) -> Re
     if let Some(input) = inputs.first().filter(|_| parts.iter().all(|part| part.is_blank))
         && let Some(key) = &input.descriptor.options.table_key
     {
-        return Err(Error::from_input(input.name(), format!("the file is empty, but a table needs the column {key}")));
+        let columns = if key.is_empty() { "a header".to_owned() } else { format!("the column {key}") };
+        return Err(Error::from_input(input.name(), format!("the file is empty, but a table needs {columns}")));
     }
     join_parts(parts, existing_schema)
 }

@@ -3,7 +3,7 @@
 //! The role of an event's column depends on its name, the options and the schema, and never on the other columns.
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, is_same_name};
+use userseq_model::{TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, is_same_name, is_standalone_metadata};
 
 use crate::ReadOptions;
 use crate::parse::Cell;
@@ -88,7 +88,7 @@ impl ColumnNames {
             drops_properties: options.drops_properties,
         };
         if let Some(key) = &options.table_key {
-            let spellings = || header.iter().map(|name| names.rename(name));
+            let spellings = || header.iter().map(|name| names.rename(name)).filter(|_| !key.is_empty());
             let spelling =
                 spellings().find(|name| name == key).or_else(|| spellings().find(|name| is_same_name(name, key)));
             return Self { table_key: Some(spelling.unwrap_or(key).to_owned()), ..names };
@@ -109,7 +109,7 @@ impl ColumnNames {
     pub(crate) fn get_role(&self, column: &str) -> Role {
         let name = self.rename(column);
         let reserved = match &self.table_key {
-            Some(key) => (name == key).then_some(Reserved::UserId),
+            Some(key) => (name == key && !key.is_empty()).then_some(Reserved::UserId),
             None => Reserved::find_exact(name).or_else(|| self.find_restyled(name)),
         };
         match reserved {
@@ -117,6 +117,7 @@ impl ColumnNames {
             None if self.drops_properties || (name.is_empty() && name != column) || name == PANDAS_INDEX_COLUMN => {
                 Role::Dropped
             }
+            None if self.table_key.as_deref() == Some("") && is_standalone_metadata(name) => Role::Dropped,
             None => Role::Property(name.to_owned()),
         }
     }
@@ -132,6 +133,7 @@ impl ColumnNames {
     #[inline]
     pub(crate) fn get_constant(&self, reserved: Reserved) -> Cell<'_> {
         match reserved {
+            Reserved::UserId if self.table_key.as_deref() == Some("") => Cell::Integer(0),
             Reserved::Timestamp if self.table_key.is_some() => Cell::Timestamp(TABLE_ROW_TIMESTAMP),
             Reserved::EventType if self.table_key.is_some() => Cell::String(TABLE_ROW_TYPE),
             Reserved::EventId if self.table_key.is_some() => Cell::Integer(TABLE_ROW_ID as i64),
@@ -197,7 +199,9 @@ pub(crate) fn find_missing_columns(header: &[String], options: &ReadOptions) -> 
     [Reserved::UserId, Reserved::Timestamp, Reserved::EventType]
         .into_iter()
         .filter(|&reserved| reserved != Reserved::EventType || names.constant_event_type.is_none())
-        .filter(|&reserved| reserved == Reserved::UserId || options.table_key.is_none())
+        .filter(|&reserved| {
+            options.table_key.as_ref().is_none_or(|key| reserved == Reserved::UserId && !key.is_empty())
+        })
         .filter(|&reserved| !names.has_column(header, reserved))
         .collect()
 }

@@ -141,6 +141,7 @@ pub struct ReadOptions {
     /// The time range that the load replaces. A row outside it is invalid.
     pub replaced_range: Option<Range<Timestamp>>,
     /// If the rows are those of a table: its key column. It becomes `user_id`, and the other reserved columns constants.
+    /// If it is empty, there is no such column, and the caller must give the rows their keys.
     pub table_key: Option<String>,
     /// The type of the property that `table_key` names. Without one, the keys are read as user ids.
     pub table_key_type: Option<PropertyType>,

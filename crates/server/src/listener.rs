@@ -1,4 +1,4 @@
-//! Accepts connections on the node's one port: HTTP/1.1 and HTTP/2, with or without TLS.
+//! Accepts connections on the node's one port: HTTP/1.1, HTTP/2 and PostgreSQL, with or without TLS.
 //!
 //! Invariant: the connections of clients take at most half of the file descriptors, so the node can always open its
 //! files. When they do, each is closed after its current request, and new ones wait for that.
@@ -19,6 +19,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::Layer;
+use userseq_postgres::PostgresServer;
 use userseq_runtime::Environment;
 
 type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
@@ -91,7 +92,7 @@ impl ConnectionLimit {
 
 /// The share of one connection in a [`ConnectionLimit`].
 struct ConnectionSlot {
-    _permit: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
     exhaustion: Arc<Notify>,
     start_time: Instant,
 }
@@ -122,6 +123,7 @@ pub(crate) async fn accept_connections(
     listener: TcpListener,
     acceptor: Option<TlsAcceptor>,
     router: Router,
+    postgres: Arc<PostgresServer>,
 ) {
     let limit = ConnectionLimit::from_descriptor_limit();
     loop {
@@ -129,8 +131,15 @@ pub(crate) async fn accept_connections(
         match listener.accept().await {
             Ok((stream, remote_address)) => {
                 let exhaustion = limit.exhaustion.clone();
-                let slot = ConnectionSlot { _permit: permit, exhaustion, start_time: Instant::now() };
-                let connection = negotiate_connection(stream, remote_address, slot, acceptor.clone(), router.clone());
+                let slot = ConnectionSlot { permit, exhaustion, start_time: Instant::now() };
+                let connection = negotiate_connection(
+                    stream,
+                    remote_address,
+                    slot,
+                    acceptor.clone(),
+                    router.clone(),
+                    postgres.clone(),
+                );
                 environment.spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%remote_address, %error, "connection ended with an error");
@@ -152,10 +161,16 @@ async fn negotiate_connection(
     slot: ConnectionSlot,
     acceptor: Option<TlsAcceptor>,
     router: Router,
+    postgres: Arc<PostgresServer>,
 ) -> Result<(), ConnectionError> {
     stream.set_nodelay(true)?;
     let mut first_bytes = [0; HTTP2_PREFACE_START.len()];
     slot.run_step(HEADER_TIMEOUT, stream.peek(&mut first_bytes)).await?;
+    if first_bytes[0] == userseq_postgres::FIRST_BYTE {
+        // It takes a second descriptor.
+        let _second_permit = slot.permit.semaphore().clone().try_acquire_owned()?;
+        return Ok(postgres.serve_connection(stream, slot.wait_until_needed()).await?);
+    }
     // Without a secret, nothing but their protocol tells the other nodes from clients.
     let is_plain_node = acceptor.is_none() && first_bytes == HTTP2_PREFACE_START;
     let Some(acceptor) = acceptor.filter(|_| first_bytes[0] == TLS_HANDSHAKE_RECORD) else {

@@ -13,9 +13,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use userseq_catalog::CatalogConfig;
 use userseq_cluster::Node;
+use userseq_postgres::PostgresServer;
 use userseq_runtime::grpc::GrpcTransport;
 use userseq_runtime::{Environment, Rpc};
 use userseq_service::Services;
+use userseq_sql::{FragmentLoader, SqlService};
 use userseq_storage::{Disk, DiskCounters, LocalDisk};
 
 use crate::NodeConfig;
@@ -157,9 +159,11 @@ impl Server {
         });
         let token_verifier = secret.map(|secret| Box::new(move |token: &str| secret.verify_token(token)) as _);
         let services = Services::start(&environment, &node, &node_config, disk.clone(), token_verifier).await;
-        let api = Api::new(environment.clone(), node.clone(), &node_config, services, host, objects);
+        let sql = SqlService::new(environment.clone(), node.clone(), &node_config, services.queries.clone());
+        let postgres = PostgresServer::new(sql.clone(), services.authenticator.clone(), acceptor.as_ref());
+        let api = Api::new(environment.clone(), node.clone(), &node_config, services, sql, host, objects);
         let router = create_router(api, rpc);
-        environment.spawn(accept_connections(environment.clone(), listener, acceptor, router));
+        environment.spawn(accept_connections(environment.clone(), listener, acceptor, router, postgres));
         tracing::info!(listen = %listen_address, advertise = server.address, zone = config.zone, "the node started");
         Ok((server, node, disk, counters))
     }
@@ -205,7 +209,7 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
         catalog,
         thread_count: config.thread_count.unwrap_or(core_count).max(1),
         memory_limit,
-        program_loader: None,
+        program_loader: Some(Arc::new(FragmentLoader)),
         settings,
     }
 }

@@ -16,6 +16,8 @@ mod local_cluster;
 mod logging;
 mod output;
 mod progress;
+#[cfg(all(target_os = "linux", not(target_feature = "crt-static")))]
+mod relocations;
 mod render;
 mod restart;
 mod row_counts;
@@ -31,6 +33,8 @@ const BLOCKING_THREADS_PER_CORE: usize = 6;
 
 fn main() -> ExitCode {
     allocator::start_heap_in_small_pages(count_cores());
+    #[cfg(all(target_os = "linux", not(target_feature = "crt-static")))]
+    relocations::release_relocations();
     abort_on_panic();
     match commands::CommandLine::parse_with_config_file().and_then(run_command) {
         Ok(()) => ExitCode::SUCCESS,

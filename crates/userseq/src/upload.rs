@@ -12,7 +12,7 @@ use userseq_client::ClientError;
 use userseq_client::wire::{CommitOptions, FinishedPart, LoadCommit, LoadCounts, ReadReport};
 use userseq_formats::Input;
 use userseq_loader::{Loader, StagedPart, draw_attempt, group_into_slices};
-use userseq_model::{ConflictPolicy, ErrorCode, EventBatch, Schema};
+use userseq_model::{ConflictPolicy, ErrorCode, EventBatch, Schema, prepare_standalone_rows};
 
 use crate::inputs::{count_cores, parse_load_inputs, start_input_bar};
 use crate::progress::start_spinner;
@@ -55,6 +55,15 @@ impl FileArguments {
         let progress = start_input_bar("Loading", &inputs);
         let batches = parse_load_inputs(inputs, schema.clone(), choose_concurrency(self.threads), progress.clone());
         Part::start(batches, self.threads, progress).await
+    }
+
+    /// Like [`Self::read_part`], but reads all rows first, since they decide the columns that it returns.
+    pub async fn read_standalone_table(&self, inputs: Vec<Input>, schema: Schema) -> Result<(Schema, Part)> {
+        let progress = start_input_bar("Loading", &inputs);
+        let batches = parse_load_inputs(inputs, schema.clone(), choose_concurrency(self.threads), progress.clone());
+        let mut batches = batches.collect::<Result<Vec<_>>>()?;
+        let schema = prepare_standalone_rows(&schema, &mut batches)?;
+        Ok((schema, Part::start(batches.into_iter().map(Ok), self.threads, progress).await?))
     }
 }
 

@@ -13,6 +13,7 @@ import { createAnalysisPage } from "./pages/analysis.js";
 import { createClusterPage } from "./pages/cluster.js";
 import { createSavedPage } from "./pages/saved.js";
 import { createSignInPage } from "./pages/sign_in.js";
+import { createSqlPage } from "./pages/sql.js";
 import { createTablesPage } from "./pages/tables.js";
 import { createUsersPage } from "./pages/users.js";
 
@@ -22,6 +23,7 @@ const PAGES = new Map([
     page,
     { title, section: "Analyses", create: createAnalysisPage, needsDataset: true },
   ]),
+  ["sql", { title: "SQL", section: "Analyses", create: createSqlPage, needsDataset: true }],
   ["users", { title: "Users", section: "Browse", create: createUsersPage, needsDataset: true }],
   ["saved", { title: "Saved", section: "Browse", create: createSavedPage, needsDataset: true }],
   ["tables", { title: "Tables", section: "Browse", create: createTablesPage, needsDataset: true }],

@@ -123,6 +123,18 @@ class Client:
             warnings.warn(message, stacklevel=2)
         return Result(fields, response)
 
+    def sql(self, text: str, parameters: Sequence[Any] = (), *, timeout_seconds: float = 60) -> pa.Table:
+        """Run SQL with `parameters` as `$1`, `$2` and so on. It sees every commit that this client has waited for."""
+        min_snapshot = max(self._written_sequences.values(), default=0)
+        variables = {"min_snapshot": str(min_snapshot), "statement_timeout": f"{timeout_seconds * 1000:.0f}"}
+        body = encode_json({"sql": text, "parameters": list(parameters), "variables": variables}).encode()
+        timeout = self._request_timeout + timeout_seconds
+        stream = self._transport.request_bytes("POST", "/v1/sql?format=arrow", body, timeout=timeout)
+        table = pa.ipc.open_stream(stream).read_all()
+        for message in json.loads((table.schema.metadata or {}).get(b"userseq.read", "{}")).get("warnings", []):
+            warnings.warn(message, stacklevel=2)
+        return table
+
     def ingest(
         self,
         dataset: str,
@@ -186,13 +198,18 @@ class Client:
         name: str,
         frame: DataFrame,
         *,
-        key: str,
+        key: str | None = None,
         on_conflict: Literal["fail", "keep-first"] = "fail",
     ) -> int:
         """Create or replace a table whose key column, `key`, is a property or `user_id`. Return its number of rows.
 
         It fails if two rows have one key and other values, unless `on_conflict` is `"keep-first"`.
+        Without `key`, the table is standalone: only SQL reads it, and its rows must fit one request.
         """
+        if key is None:
+            body = _frames.encode_table(_frames.convert_index(_frames.convert_to_table(frame), []))
+            headers = {"Content-Type": _frames.ARROW_CONTENT_TYPE, **_build_key_header(None)}
+            return self._put_rows(dataset, _get_path(dataset, "tables", name), body, headers)
         table = _frames.convert_index(_frames.convert_to_table(frame), [key])
         if not _frames.flatten_table(table).num_columns:
             raise ValueError(f"the frame has no columns; a table needs at least its key {key!r}")
@@ -203,9 +220,10 @@ class Client:
     def save_audience(self, dataset: str, name: str, query: Query | Mapping[str, Any]) -> int:
         """Create or replace an audience with all users of `Users` or of a query's `sample`. Return their number."""
         path, body = _get_path(dataset, "audiences", name), encode_json(self._convert_query(dataset, query)).encode()
-        commit = self._request(
-            "PUT", path, body, headers=_build_key_header(None), extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS
-        )
+        return self._put_rows(dataset, path, body, _build_key_header(None))
+
+    def _put_rows(self, dataset: str, path: str, body: bytes, headers: Mapping[str, str]) -> int:
+        commit = self._request("PUT", path, body, headers=headers, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
         if "warning" in commit:
             warnings.warn(commit["warning"], stacklevel=2)
         return self._record_commit(dataset, {**commit, "event_count": commit["row_count"]}).event_count

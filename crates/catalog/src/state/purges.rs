@@ -334,7 +334,17 @@ mod tests {
 
     fn begin_table_load(state: &mut CatalogState, dataset_id: DatasetId, key: &str) -> LoadId {
         let (load, name, key) = (create_begin(state, dataset_id), format!("by_{key}"), key.to_owned());
-        state.apply(&BeginTableLoad { load, name, key, columns: Vec::new(), source_sequence: None }).unwrap().id
+        state
+            .apply(&BeginTableLoad {
+                load,
+                name,
+                key,
+                columns: Vec::new(),
+                source_sequence: None,
+                is_standalone: false,
+            })
+            .unwrap()
+            .id
     }
 
     fn delete_events(state: &mut CatalogState, dataset_id: DatasetId, filter: DeletionFilter) -> Sequence {

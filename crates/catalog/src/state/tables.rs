@@ -183,6 +183,9 @@ pub struct BeginTableLoad {
     pub columns: Vec<Property>,
     /// The snapshot from which the rows were computed, if any. A later erasure fails the commit.
     pub source_sequence: Option<Sequence>,
+    /// Whether `key` needs to be no property of the owner.
+    #[serde(default)]
+    pub is_standalone: bool,
 }
 
 impl Proposal for BeginTableLoad {
@@ -221,7 +224,7 @@ impl BeginTableLoad {
             let message = format!("dataset {:?} has the limit of {MAX_TABLES_PER_DATASET} tables", owner.name);
             return Err(Error::new(ErrorCode::TooLarge, message));
         }
-        if self.key != USER_KEY && self.key != "event_type" {
+        if self.key != USER_KEY && self.key != "event_type" && !self.is_standalone {
             owner.schema.require_property(&self.key).map_err(|error| error.with_context("key"))?;
         }
         if self.key == USER_KEY && self.columns.iter().any(|column| column.name == MEMBERSHIP_COLUMN) {

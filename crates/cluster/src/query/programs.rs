@@ -13,14 +13,15 @@ use crate::Node;
 
 impl Node {
     /// Returns the outputs of `request` for all users of the snapshot `sequence`. Dropping the future cancels it.
+    /// Admission expects the cost of earlier programs with the same `description`.
     pub async fn run_program(
         &self,
         principal: &Principal,
-        request: ProgramRequest,
+        (request, description): (ProgramRequest, &str),
         sequence: Sequence,
     ) -> Result<(Partial, QueryStats)> {
         let (executor, dataset_id) = (&self.coordinator.executor, DatasetId(request.sources[0].0));
-        let profile = QueryProfile::new(dataset_id, "program", "", 0);
+        let profile = QueryProfile::new(dataset_id, "program", description, 0);
         let needs_shares = executor.tree.planner.divides_partitions(dataset_id);
         let permit = executor.admission.create_permit(principal, profile, None, needs_shares);
         let execution = permit.run_when_admitted(|grant| async move {

@@ -27,7 +27,11 @@ pub(super) fn read_header(input: &str, chunker: &mut Chunker, options: &ReadOpti
     let mut closest: Option<(_, Vec<String>)> = None;
     for _ in 0..=MAX_TITLE_LINE_COUNT {
         let Some(line) = chunker.peek_line().map_err(|cause| Error::from_read(input, cause))? else { break };
-        let (line_length, candidates) = (line.len(), Vec::from_iter(split_by_each_delimiter(line, options)));
+        let (line_length, mut candidates) = (line.len(), Vec::from_iter(split_by_each_delimiter(line, options)));
+        // A standalone table requires no column, so every delimiter fits.
+        if options.table_key.as_deref() == Some("") {
+            candidates.sort_by_key(|(_, fields)| std::cmp::Reverse(fields.len()));
+        }
         if closest.is_none() && str::from_utf8(line).is_err() {
             let message = "the header is not UTF-8 text; save the file as UTF-8 CSV, NDJSON or Parquet";
             return Err(Error::from_input(input, message));

@@ -115,6 +115,9 @@ impl Fields<'_> {
     }
 
     fn add_table_column(&self, property: &str, table: &Arc<Table>, column: &str) -> Result<Field> {
+        if table.is_standalone() {
+            return Err(Error::invalid_request(format!("table {:?} has no key, so only SQL can read it", table.name)));
+        }
         let column_index = table.columns.iter().position(|other| other.name == column);
         let property_type = column_index.map_or(PropertyType::Boolean, |index| table.columns[index].property_type);
         let derivation = match column_index {

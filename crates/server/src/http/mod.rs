@@ -27,6 +27,7 @@ mod reports;
 mod response_length;
 mod revocations;
 mod scheduling;
+mod sql;
 mod tables;
 
 use std::sync::Arc;
@@ -38,6 +39,7 @@ use tokio::sync::Semaphore;
 use userseq_cluster::{Node, NodeConfig};
 use userseq_runtime::{Environment, Rpc, grpc};
 use userseq_service::{Authenticator, QueryService, Services, WriteService};
+use userseq_sql::SqlService;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -54,6 +56,7 @@ pub(crate) struct Api {
     authenticator: Arc<Authenticator>,
     queries: Arc<QueryService>,
     writes: Arc<WriteService>,
+    sql: Arc<SqlService>,
     advertised_host: String,
     objects: ObjectReader,
     /// Bounds the objects that are downloaded or parsed at one time.
@@ -70,6 +73,7 @@ impl Api {
         node: Node,
         config: &NodeConfig,
         Services { authenticator, queries, writes }: Services,
+        sql: Arc<SqlService>,
         advertised_host: &str,
         objects: ObjectReader,
     ) -> Arc<Self> {
@@ -81,6 +85,7 @@ impl Api {
             authenticator,
             queries,
             writes,
+            sql,
             advertised_host: advertised_host.to_owned(),
             objects,
             object_slots: Semaphore::new(config.thread_count.min(max_object_count).max(1)),
@@ -174,6 +179,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(reports::revoke_link))
         .routes(routes!(reports::follow_link))
         .routes(routes!(queries::run_query))
+        .routes(routes!(sql::run_sql))
         .routes(routes!(queries::list_queries))
         .routes(routes!(queries::cancel_query))
         .routes(routes!(export::export_dataset))

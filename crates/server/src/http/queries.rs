@@ -7,8 +7,10 @@ use axum::extract::State;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use bytes::Bytes;
 use serde::Deserialize;
 use userseq_api::{Empty, QueryList};
+use userseq_cluster::MemoryPool;
 use userseq_formats::Format;
 use userseq_model::{Principal, Query, QueryResponse, Result};
 use utoipa::IntoParams;
@@ -68,8 +70,13 @@ pub(super) async fn answer_query(
     }
     let pool = response.get_memory_pool().clone();
     let json = api.environment.run_blocking(move || response.encode_json()).await?;
-    let headers = [(CONTENT_TYPE, "application/json".to_owned()), (CONTENT_LENGTH, json.len().to_string())];
-    Ok((headers, Body::from_stream(ResultBody::new(&pool, futures::stream::iter([Ok(json)])))).into_response())
+    Ok(send_result(&pool, "application/json", json))
+}
+
+/// Returns a response whose `body` counts against `pool` until it is sent.
+pub(super) fn send_result(pool: &MemoryPool, content_type: &str, body: Bytes) -> Response {
+    let headers = [(CONTENT_TYPE, content_type.to_owned()), (CONTENT_LENGTH, body.len().to_string())];
+    (headers, Body::from_stream(ResultBody::new(pool, futures::stream::iter([Ok(body)])))).into_response()
 }
 
 /// Returns the queries that this node is coordinating.

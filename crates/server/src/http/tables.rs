@@ -34,7 +34,8 @@ pub(super) struct SnapshotParameter {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct KeyParameter {
-    /// The key column: a property of the dataset, or `user_id`.
+    /// The key column: a property of the dataset, or `user_id`. Without one, the table is standalone.
+    #[serde(default)]
     key: String,
 }
 

@@ -96,13 +96,13 @@ impl SnapshotReader {
         self.service.run_query(&self.principal, dataset, &query_json).await
     }
 
-    /// Returns the outputs of a program for all users.
-    pub async fn run_program(&self, request: ProgramRequest) -> Result<(Partial, QueryStats)> {
+    /// Returns the outputs of a program for all users. Programs with one `description` should have a similar cost.
+    pub async fn run_program(&self, request: ProgramRequest, description: &str) -> Result<(Partial, QueryStats)> {
         let state = self.service.node.catalog().get_state();
         for (storage_id, _) in &request.sources {
             let dataset = state.get_dataset_by_id(state.get_owner_id(DatasetId(*storage_id)))?;
             authorize_dataset(&self.principal, Role::Read, &dataset.name)?;
         }
-        self.service.node.run_program(&self.principal, request, self.snapshot.sequence).await
+        self.service.node.run_program(&self.principal, (request, description), self.snapshot.sequence).await
     }
 }

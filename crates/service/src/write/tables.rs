@@ -4,7 +4,7 @@ use userseq_api::{DeletionCommit, TableCommit, TableDefinition};
 use userseq_catalog::IdempotencyKey;
 use userseq_cluster::{CommitOptions, describe_losses};
 use userseq_formats::{BodyBudget, Format, ReadOptions};
-use userseq_model::{ConflictPolicy, Principal, Result, Role, Table};
+use userseq_model::{ConflictPolicy, Principal, ROW_KEY, Result, Role, Table, prepare_standalone_rows};
 
 use super::loads::convert_receipt;
 use super::{RequestKey, WriteService};
@@ -27,6 +27,7 @@ fn create_commit_options(request_key: Option<IdempotencyKey>, is_create_only: bo
 
 impl WriteService {
     /// Puts the rows of one file as a table with the key column `key`. The types of its columns are inferred.
+    /// If `key` is empty, the table is standalone.
     pub async fn put_table(
         &self,
         principal: &Principal,
@@ -45,8 +46,15 @@ impl WriteService {
         if let Some(receipt) = self.node.find_request_receipt(request_key) {
             return Ok(convert_receipt(receipt).into());
         }
-        let options = ReadOptions::default().adapt_to_table(&key, &owner.schema);
-        let parse = move |budget: &BodyBudget| budget.read_table_body(bytes, format, &options, None);
+        let (options, is_standalone) = (ReadOptions::default().adapt_to_table(&key, &owner.schema), key.is_empty());
+        let parse = move |budget: &BodyBudget| -> Result<_> {
+            let (mut schema, mut body) = budget.read_table_body(bytes, format, &options, None)?;
+            if is_standalone {
+                schema = prepare_standalone_rows(&schema, &mut body.batches)?;
+            }
+            Ok((schema, body))
+        };
+        let key = if is_standalone { ROW_KEY.to_owned() } else { key };
         let (schema, body) = self.environment.run_blocking(self.reserve_parser(parse).await).await?;
         let table = userseq_cluster::TableDefinition { name, key, columns: schema.properties };
         let options = create_commit_options(request_key, is_create_only);

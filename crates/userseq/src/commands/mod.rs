@@ -23,6 +23,7 @@ mod reports;
 mod running_queries;
 mod scheduling;
 mod security;
+mod sql;
 mod status;
 mod tables;
 
@@ -94,6 +95,8 @@ enum Command {
     },
     /// Run a JSON query
     Query(query::QueryArguments),
+    /// Run SQL
+    Sql(sql::SqlArguments),
     /// Save, list, run, share or delete the named queries of a dataset
     #[command(subcommand)]
     Report(reports::ReportCommand),
@@ -184,6 +187,7 @@ impl CommandLine {
             Command::Consume(arguments) => arguments.run(client).await,
             #[cfg(not(feature = "kafka"))]
             Command::Consume { .. } => anyhow::bail!("`consume` needs a build with `--features kafka`"),
+            Command::Sql(arguments) => arguments.run(client).await,
             Command::Query(arguments) => arguments.run(client).await,
             Command::Report(command) => command.run(client).await,
             Command::Queries(command) => command.run(client).await,

@@ -7,7 +7,7 @@ use clap::{Args, Subcommand};
 use userseq_client::wire::{LoadRequest, TableCommit, TableDefinition, TableList};
 use userseq_formats::{ReadOptions, open_inputs};
 use userseq_loader::Loader;
-use userseq_model::USER_KEY;
+use userseq_model::{ROW_KEY, USER_KEY};
 
 use super::deletion::Confirmation;
 use super::export::print_warning;
@@ -26,9 +26,10 @@ pub enum TableCommand {
     Put {
         #[command(flatten)]
         upload: UploadArguments,
-        /// The key column: a property of the dataset, or user_id for the attributes of users
+        /// The key column: a property of the dataset, or user_id for the attributes of users. Without one, only SQL
+        /// reads the table
         #[arg(long, value_name = "COLUMN")]
-        key: String,
+        key: Option<String>,
     },
     #[command(flatten)]
     Shared(SharedCommand),
@@ -96,7 +97,7 @@ pub struct UploadArguments {
 impl TableCommand {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         match self {
-            Self::Put { upload, key } => upload.put_table(&key, true, arguments).await,
+            Self::Put { upload, key } => upload.put_table(&key.unwrap_or_default(), true, arguments).await,
             Self::Shared(command) => command.run(arguments).await,
         }
     }
@@ -158,14 +159,17 @@ impl SharedCommand {
 }
 
 impl UploadArguments {
-    /// Unless `keeps_columns`, only the column `key` is read.
+    /// Unless `keeps_columns`, only the column `key` is read. If `key` is empty, the table is standalone.
     async fn put_table(self, key: &str, keeps_columns: bool, arguments: &ClientArguments) -> Result<()> {
         let (client, TableName { dataset, name }) = (arguments.create_writer()?, &self.table);
         let options = ReadOptions { drops_properties: !keeps_columns, ..self.input.create_read_options()? }
             .adapt_to_table(key, &client.get_dataset(dataset).await?.to_schema());
         let inputs = open_inputs(&self.source.files, &options)?;
         let schema = infer_schema(&inputs)?;
-        let part = self.source.read_part(inputs, &schema).await?;
+        let (key, (schema, part)) = match key {
+            "" => (ROW_KEY, self.source.read_standalone_table(inputs, schema).await?),
+            _ => (key, (schema.clone(), self.source.read_part(inputs, &schema).await?)),
+        };
         let request =
             LoadRequest { table: Some(TableDefinition::new(name, key, &schema.properties)), ..LoadRequest::default() };
         let loader = Loader {

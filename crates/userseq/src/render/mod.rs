@@ -7,6 +7,7 @@ mod lookups;
 mod marks;
 mod matcher;
 mod retention;
+mod sql;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use userseq_model::query::Analysis;
 use userseq_model::{MICROS_PER_SECOND, Query, QueryResponse, QueryResult, Timestamp, format_timestamp};
 
 pub use bench::{render_feeds, render_load, render_report, render_verification};
+pub use sql::render_sql_response;
 pub use table::Table;
 pub use text::{escape_text, format_count};
 
@@ -79,12 +81,13 @@ fn render_table(mut table: Table, row_limit: usize) -> String {
     }
 }
 
+fn render_warnings(warnings: &[String]) -> String {
+    warnings.iter().map(|warning| format!("{} {}\n", style("warning:").yellow(), escape_text(warning))).collect()
+}
+
 /// Renders the result of `response`, followed by its warnings, snapshot, completeness and cost.
 pub fn render_response(query: &Query, response: &QueryResponse, is_full: bool) -> String {
-    let mut text = render_result(query, &response.result, response.open, is_full);
-    for warning in &response.warnings {
-        text += &format!("{} {}\n", style("warning:").yellow(), escape_text(warning));
-    }
+    let text = render_result(query, &response.result, response.open, is_full) + &render_warnings(&response.warnings);
     let format_second = |timestamp: Timestamp| format_timestamp(timestamp - timestamp.rem_euclid(MICROS_PER_SECOND));
     let footer = format!(
         "snapshot {}, complete until {}, watermark {} (lag {:.1} s), {} events, {:.0} ms",

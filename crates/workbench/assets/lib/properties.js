@@ -1,6 +1,8 @@
 // The properties that a query can use besides the stored ones.
 
 export const USER_KEY = "user_id";
+/** The key of a standalone table, which only SQL reads. */
+export const ROW_KEY = "_row_number";
 
 /** Returns `dataset` with the columns of its tables among its properties. */
 export function addTableColumns({ tables = [], ...dataset }) {
@@ -9,10 +11,11 @@ export function addTableColumns({ tables = [], ...dataset }) {
       `${name}.${column}`,
       type,
     ]);
+  const keyedTables = tables.filter(({ key }) => key !== ROW_KEY);
   return {
     ...dataset,
     tables,
-    properties: { ...dataset.properties, ...Object.fromEntries(tables.flatMap(listColumns)) },
+    properties: { ...dataset.properties, ...Object.fromEntries(keyedTables.flatMap(listColumns)) },
   };
 }
 

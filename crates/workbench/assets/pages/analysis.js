@@ -9,6 +9,7 @@ import {
   createButton,
   createCard,
   createEmptyState,
+  createIconButton,
   createPageHeader,
   showToast,
 } from "../controls/widgets.js";
@@ -21,6 +22,7 @@ import { listReports } from "../lib/saved_queries.js";
 import { listMainEventTypes } from "../lib/suggestions.js";
 import { QueryEditor, parseQuery } from "./query_editor.js";
 import { openSaveDialog } from "./saved.js";
+import { formatAnalysisSql } from "./sql.js";
 
 /** Lets a burst of edits, such as typing a date, run as one query. */
 const RUN_DELAY_MILLISECONDS = 200;
@@ -227,6 +229,7 @@ class AnalysisPage {
     const actions = [
       createButton("Save", () => this.#save(), { icon: "saved" }),
       createButton("Copy link", () => this.#copyLink(), { icon: "link" }),
+      createIconButton("sql", "Open as SQL", () => this.#openAsSql()),
     ];
     return createPageHeader(
       this.#title,
@@ -245,6 +248,11 @@ class AnalysisPage {
   #copyLink() {
     const query = this.editor.readQuery();
     if (query) copyLink(new URL(formatRoute(query.type, this.#getParameters(query)), location.href).href);
+  }
+
+  #openAsSql() {
+    const [{ dataset }, query] = [this, this.editor.readQuery()];
+    if (query) location.hash = formatRoute("sql", { dataset: dataset.name, sql: formatAnalysisSql(dataset, query) });
   }
 
   async #save() {

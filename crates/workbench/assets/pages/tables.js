@@ -14,7 +14,7 @@ import { TRANSFER_TIMEOUT_SECONDS, callApi, formatItemPath } from "../lib/api.js
 import { downloadFile } from "../lib/csv.js";
 import { html } from "../lib/dom.js";
 import { formatNumber } from "../lib/format.js";
-import { USER_KEY } from "../lib/properties.js";
+import { ROW_KEY, USER_KEY } from "../lib/properties.js";
 import { createActionColumn, createItemList } from "./item_list.js";
 
 const UPLOAD_OPTIONS = {
@@ -35,6 +35,7 @@ async function checkReadable(file) {
 }
 
 function describeKind({ key, columns }) {
+  if (key === ROW_KEY) return "Standalone table";
   if (key !== USER_KEY) return "Lookup table";
   return Object.keys(columns).length > 0 ? "User table" : "Audience";
 }
@@ -49,7 +50,7 @@ function openUploadDialog(dataset, tables, onUpload) {
   let key = USER_KEY;
   const keySelect = createSelect(
     "Key",
-    keys.map((name) => [name, `Key: ${name}`]),
+    [...keys.map((name) => [name, `Key: ${name}`]), ["", "No key: for SQL"]],
     key,
     (name) => (key = name),
   );

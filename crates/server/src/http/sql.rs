@@ -1,0 +1,39 @@
+//! Runs SQL.
+
+use axum::Extension;
+use axum::extract::State;
+use axum::response::Response;
+use userseq_api::{SqlRequest, SqlResponse};
+use userseq_formats::Format;
+use userseq_model::{Error, Result, catch_panic};
+use userseq_sql::{Outcome, Parameter};
+
+use super::ApiState;
+use super::access::Caller;
+use super::error::ApiResult;
+use super::extract::{JsonBody, QueryString};
+use super::queries::{FormatParameter, parse_result_format, send_result};
+
+/// Runs SQL, and returns the result of its last statement as `json` or `arrow`. `docs/sql.md` describes the language.
+#[utoipa::path(post, path = "/v1/sql", params(FormatParameter), request_body = SqlRequest, responses((status = OK, body = SqlResponse)))]
+pub(super) async fn run_sql(
+    State(api): ApiState,
+    Extension(principal): Caller,
+    QueryString(FormatParameter { format }): QueryString<FormatParameter>,
+    JsonBody(SqlRequest { sql, parameters, variables }): JsonBody<SqlRequest>,
+) -> ApiResult<Response> {
+    let (content_type, encode): (_, fn(&Outcome) -> _) = match parse_result_format(format.as_deref())? {
+        None => ("application/json", Outcome::encode_json),
+        Some(format @ Format::Arrow) => (format.content_type(), Outcome::encode_arrow),
+        Some(_) => return Err(Error::invalid_request("format must be json or arrow").into()),
+    };
+    let parameters = parameters.iter().map(|json| Parameter::from_json(json)).collect::<Result<Vec<_>>>()?;
+    let (session, mut outcome) = (api.sql.open_session(), None);
+    variables.iter().try_for_each(|(name, value)| session.set_variable(name, value))?;
+    for statement in session.parse_statements(sql).await? {
+        outcome = Some(session.run_statement(&principal, &statement.with_parameters(parameters.clone())).await?);
+    }
+    let outcome = outcome.ok_or_else(|| Error::invalid_request("sql has no statement"))?;
+    let body = api.environment.run_blocking(move || catch_panic(|| encode(&outcome))?).await?;
+    Ok(send_result(api.node.query_memory_pool(), content_type, body))
+}

@@ -1,0 +1,160 @@
+//! Replaces the arithmetic in which DataFusion loses digits silently: integers wrap, and quotients of decimals are cut.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, Datum};
+use datafusion::arrow::compute::kernels::numeric;
+use datafusion::arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Float64Type, TimeUnit};
+use datafusion::arrow::error::ArrowError;
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{Column, DFSchema};
+use datafusion::config::ConfigOptions;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::logical_expr::{
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, Projection, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature, Volatility, cast,
+};
+use datafusion::optimizer::AnalyzerRule;
+use datafusion::physical_expr_common::datum;
+use datafusion::sql::sqlparser::ast::BinaryOperator;
+
+use super::rewrite::rewrite_expressions;
+use crate::error::Result;
+
+/// Chooses the types of operands as PostgreSQL does.
+#[derive(Debug)]
+pub(super) struct OperandTypes;
+
+impl ExprPlanner for OperandTypes {
+    fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let (Ok(left_type), Ok(right_type)) = (raw.left.get_type(schema), raw.right.get_type(schema)) else {
+            return Ok(PlannerResult::Original(raw));
+        };
+        // Otherwise `1.0 * clicks / impressions` would have five places.
+        if raw.op == BinaryOperator::Divide && (left_type.is_decimal() || right_type.is_decimal()) {
+            return Ok(PlannerResult::Planned(cast(raw.left, DataType::Float64) / cast(raw.right, DataType::Float64)));
+        }
+        for (operand, own_type, other_type) in
+            [(&mut raw.left, &left_type, &right_type), (&mut raw.right, &right_type, &left_type)]
+        {
+            match (own_type, other_type) {
+                // Beside a signed integer, a row number would become a decimal.
+                (DataType::UInt64, _) => *operand = cast(operand.clone(), DataType::Int64),
+                // Converting the instant instead would keep a scan from skipping times.
+                (DataType::Date32, DataType::Timestamp(_, Some(_))) => {
+                    *operand = cast(operand.clone(), other_type.clone())
+                }
+                (DataType::Date32, DataType::Interval(_) | DataType::Duration(_)) => {
+                    *operand = cast(operand.clone(), DataType::Timestamp(TimeUnit::Microsecond, None));
+                }
+                _ => {}
+            }
+        }
+        Ok(PlannerResult::Original(raw))
+    }
+}
+
+/// Makes arithmetic and `sum` fail if the result does not fit. It runs after types are coerced.
+#[derive(Debug)]
+pub(super) struct OverflowChecks;
+
+impl AnalyzerRule for OverflowChecks {
+    fn name(&self) -> &str {
+        "overflow_checks"
+    }
+
+    fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
+        Ok(plan.transform_up_with_subqueries(|plan| check_operators(plan)?.transform_data(check_sums))?.data)
+    }
+}
+
+fn check_operators(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let is_unchecked = |operator, data_type: &DataType| match operator {
+        Operator::Plus | Operator::Minus | Operator::Multiply => data_type.is_integer(),
+        Operator::Divide => *data_type == DataType::Float64,
+        _ => false,
+    };
+    rewrite_expressions(plan, |expression, schema| match expression {
+        Expr::BinaryExpr(BinaryExpr { left, op: operator, right })
+            if let (Ok(left_type), Ok(right_type)) = (left.get_type(schema), right.get_type(schema))
+                && is_unchecked(operator, &left_type)
+                && left_type == right_type =>
+        {
+            let function = CheckedOperator { operator, signature: Signature::any(2, Volatility::Immutable) };
+            Ok(Transformed::yes(ScalarUDF::from(function).call(vec![*left, *right])))
+        }
+        expression => Ok(Transformed::no(expression)),
+    })
+}
+
+/// Sums in a type that cannot wrap, and casts the sums back.
+fn check_sums(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let original_schema = plan.schema().clone();
+    let widened = rewrite_expressions(plan, |mut expression, schema| {
+        let argument = match &mut expression {
+            Expr::AggregateFunction(call) if call.func.name() == "sum" => call.params.args.first_mut(),
+            Expr::WindowFunction(call) if call.fun.name() == "sum" => call.params.args.first_mut(),
+            _ => None,
+        };
+        let Some(argument) = argument else { return Ok(Transformed::no(expression)) };
+        let wide_type = match argument.get_type(schema) {
+            Ok(DataType::Decimal128(29.., scale)) => DataType::Decimal256(DECIMAL256_MAX_PRECISION, scale),
+            Ok(data_type) if data_type.is_integer() => DataType::Decimal128(28, 0),
+            _ => return Ok(Transformed::no(expression)),
+        };
+        *argument = cast(argument.clone(), wide_type);
+        Ok(Transformed::yes(expression))
+    })?;
+    if !widened.transformed {
+        return Ok(widened);
+    }
+    let input = widened.data.recompute_schema()?;
+    let columns = original_schema.iter().zip(input.schema().iter()).map(|((qualifier, field), widened)| {
+        let column = Expr::Column(Column::from(widened));
+        match field.data_type() == widened.1.data_type() {
+            true => column,
+            false => cast(column, field.data_type().clone()).alias_qualified(qualifier.cloned(), field.name()),
+        }
+    });
+    Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(columns.collect(), Arc::new(input))?)))
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct CheckedOperator {
+    operator: Operator,
+    signature: Signature,
+}
+
+impl ScalarUDFImpl for CheckedOperator {
+    fn name(&self) -> &str {
+        match self.operator {
+            Operator::Plus => "checked_add",
+            Operator::Minus => "checked_subtract",
+            Operator::Multiply => "checked_multiply",
+            _ => "checked_divide",
+        }
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
+        Ok(argument_types[0].clone())
+    }
+
+    fn invoke_with_args(&self, ScalarFunctionArgs { args, .. }: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        match self.operator {
+            Operator::Plus => datum::apply(&args[0], &args[1], numeric::add),
+            Operator::Minus => datum::apply(&args[0], &args[1], numeric::sub),
+            Operator::Multiply => datum::apply(&args[0], &args[1], numeric::mul),
+            _ => datum::apply(&args[0], &args[1], divide_floats),
+        }
+    }
+}
+
+fn divide_floats(dividends: &dyn Datum, divisors: &dyn Datum) -> Result<ArrayRef, ArrowError> {
+    let quotients = numeric::div(dividends, divisors)?;
+    let is_finite = quotients.as_primitive::<Float64Type>().iter().flatten().all(f64::is_finite);
+    if is_finite { Ok(quotients) } else { Err(ArrowError::DivideByZero) }
+}

@@ -1,0 +1,41 @@
+//! Where the functions and operators differ from DataFusion's.
+
+mod arithmetic;
+pub(crate) mod casts;
+pub(crate) mod count_users;
+mod percentiles;
+mod rewrite;
+mod tie_key;
+pub(crate) mod time;
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
+use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
+
+use crate::POSTGRES_VERSION;
+use crate::error::Result;
+
+/// Each allocates as much memory as an argument says, outside any budget. The table functions of these names stay.
+const UNBOUNDED_FUNCTIONS: [&str; 5] = ["repeat", "array_repeat", "array_resize", "range", "generate_series"];
+
+pub(crate) fn install_functions(state: SessionState) -> Result<SessionState> {
+    let mut builder = SessionStateBuilder::new_from_existing(state)
+        .with_analyzer_rule(Arc::new(arithmetic::OverflowChecks))
+        .with_analyzer_rule(Arc::new(casts::CastRules));
+    builder.expr_planners().get_or_insert_default().insert(0, Arc::new(arithmetic::OperandTypes));
+    let mut state = builder.build();
+    let version = format!("PostgreSQL {POSTGRES_VERSION} (userseq {})", env!("CARGO_PKG_VERSION"));
+    let get_version = Arc::new(move |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(version.as_str().into())));
+    state.register_udf(create_udf("version", Vec::new(), DataType::Utf8, Volatility::Immutable, get_version).into())?;
+    state.register_udf(time::create_time_zone_function("UTC".into()).into())?;
+    state.register_udf(tie_key::create_tie_key().into())?;
+    for is_continuous in [false, true] {
+        state.register_udaf(percentiles::create_percentile(is_continuous).into())?;
+    }
+    for name in UNBOUNDED_FUNCTIONS {
+        state.deregister_udf(name)?;
+    }
+    Ok(state)
+}

@@ -1,0 +1,94 @@
+//! Plans statements.
+//!
+//! Invariant: the stages are a function of the statement and the scope that it uses. So a node that scans gets only
+//! those two, and plans again.
+
+mod complexity;
+mod keys;
+mod split;
+pub(crate) mod stage;
+mod state;
+mod subqueries;
+pub(crate) mod system_catalog;
+mod using;
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Column, plan_err};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::prelude::SQLOptions;
+use datafusion::sql::parser::Statement as DataFusionStatement;
+use datafusion::sql::sqlparser::ast;
+
+use self::stage::Stage;
+use self::state::create_state;
+use self::system_catalog::SystemCatalog;
+use crate::error::{Result, wrap_error};
+use crate::relations::names::Names;
+use crate::scope::Scope;
+use crate::statement::Statement;
+
+/// The query of a statement, before it is optimized.
+pub(crate) struct QueryPlan {
+    pub state: SessionState,
+    pub plan: LogicalPlan,
+    pub used_scope: Scope,
+}
+
+impl QueryPlan {
+    pub async fn new(statement: &Statement, scope: Arc<Scope>, system_catalog: &SystemCatalog) -> Result<Self> {
+        let names = Names::new(scope);
+        let state = create_state(&names, statement.reads_system_catalog().then_some(system_catalog))?;
+        let plan = plan_query(&state, statement).await?;
+        let used_scope = names.get_used_scope();
+        // The rewrites that make the statements of clients plan would change other answers.
+        if statement.reads_system_catalog() && !used_scope.datasets.is_empty() {
+            return plan_err!("a statement that mentions pg_catalog or information_schema cannot read a dataset");
+        }
+        Ok(Self { state, plan, used_scope })
+    }
+
+    /// Returns the stages. The last is central, and computes the result.
+    pub fn split(&self) -> Result<Vec<Stage>> {
+        split::split_plan(self.state.optimize(&self.plan)?)
+    }
+}
+
+/// Plans the query of `definition`, a `CREATE VIEW` statement.
+pub(crate) async fn plan_view(names: &Arc<Names>, definition: &str) -> Result<LogicalPlan> {
+    let statements = Statement::parse_all(definition).map_err(wrap_error)?;
+    plan_query(&create_state(names, None)?, &statements[0]).await
+}
+
+async fn plan_query(state: &SessionState, statement: &Statement) -> Result<LogicalPlan> {
+    let (query, column_names) = match statement.build_tree().map_err(wrap_error)? {
+        ast::Statement::CreateView(view) => (ast::Statement::Query(view.query), view.columns),
+        ast::Statement::Explain { statement, .. } => (*statement, Vec::new()),
+        query => (query, Vec::new()),
+    };
+    let references = using::References::new(&query);
+    let plan = state.statement_to_plan(DataFusionStatement::Statement(query.into())).await?;
+    complexity::check_complexity(&plan)?;
+    plan.apply_with_subqueries(|operator| {
+        subqueries::check_null_handling(operator).map(|()| TreeNodeRecursion::Continue)
+    })?;
+    SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
+    let plan = references.merge_using_columns(plan)?;
+    if column_names.is_empty() {
+        return Ok(plan);
+    }
+    if column_names.len() != plan.schema().fields().len() {
+        return plan_err!(
+            "the view names {} columns, but its query has {}",
+            column_names.len(),
+            plan.schema().fields().len()
+        );
+    }
+    let rename = |(column, definition): (Column, ast::ViewColumnDef)| {
+        Expr::Column(column).alias(crate::statement::normalize_name(&definition.name))
+    };
+    let columns = plan.schema().columns().into_iter().zip(column_names).map(rename);
+    LogicalPlanBuilder::from(plan).project(columns)?.build()
+}

@@ -1,0 +1,10 @@
+//! What a statement can read: datasets, their tables, views and the native analyses.
+
+pub(crate) mod analysis;
+mod columns;
+mod matchers;
+pub(crate) mod names;
+mod pruning;
+mod reader;
+pub(crate) mod stored;
+pub(crate) mod touches;

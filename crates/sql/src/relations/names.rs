@@ -1,0 +1,158 @@
+//! Resolves the names in a statement, and records which parts of the scope it has used.
+//!
+//! Datasets and views are in the schema `public`. A table is in the schema that has its dataset's name, and needs no
+//! qualifier unless its name is ambiguous.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use async_trait::async_trait;
+use datafusion::catalog::{CatalogProvider, MemoryCatalogProvider, SchemaProvider, TableProvider};
+use datafusion::common::{plan_datafusion_err, plan_err};
+use datafusion::datasource::ViewTable;
+use datafusion::logical_expr::TableType;
+use parking_lot::Mutex;
+use userseq_model::{Query, query};
+
+use super::stored::StoredRelation;
+use crate::error::{Result, wrap_error};
+use crate::plan::plan_view;
+use crate::scope::{DatasetScope, Scope};
+
+pub(crate) const DATABASE_NAME: &str = "userseq";
+pub(crate) const DEFAULT_SCHEMA_NAME: &str = "public";
+/// It also ends a cycle of views.
+const MAX_VIEW_EXPANSION_COUNT: usize = 64;
+
+#[derive(Debug)]
+pub(crate) struct Names {
+    pub scope: Arc<Scope>,
+    used_scope: Mutex<Scope>,
+    view_expansion_count: AtomicUsize,
+}
+
+impl Names {
+    pub fn new(scope: Arc<Scope>) -> Arc<Self> {
+        let used_scope = Scope { now: scope.now, time_zone: scope.time_zone.clone(), ..Scope::default() };
+        Arc::new(Self { scope, used_scope: used_scope.into(), view_expansion_count: 0.into() })
+    }
+
+    /// Returns the part of the scope in which the statements planned so far have the same plans.
+    pub fn get_used_scope(&self) -> Scope {
+        self.used_scope.lock().clone()
+    }
+
+    pub fn get_dataset(&self, name: &str) -> Result<&DatasetScope> {
+        let dataset =
+            self.scope.datasets.get(name).ok_or_else(|| plan_datafusion_err!("dataset {name:?} not found"))?;
+        self.used_scope.lock().datasets.insert(name.to_owned(), dataset.clone());
+        Ok(dataset)
+    }
+
+    pub fn get_report(&self, dataset_name: &str, name: &str) -> Result<&str> {
+        let key = (dataset_name.to_owned(), name.to_owned());
+        let query_json =
+            self.scope.reports.get(&key).ok_or_else(|| plan_datafusion_err!("report {name:?} not found"))?;
+        self.used_scope.lock().reports.insert(key, query_json.clone());
+        Ok(query_json)
+    }
+
+    /// Parses a native query of a dataset.
+    pub fn parse_query(&self, dataset_name: &str, query_json: &str) -> Result<Query> {
+        let dataset = self.get_dataset(dataset_name)?;
+        let tables = Vec::from_iter(dataset.tables.iter().map(|(table, _)| table.clone()));
+        let scope = query::Scope { schema: &dataset.schema, tables: &tables, now: Some(self.scope.now) };
+        Query::parse_in_scope(query_json, scope).map_err(wrap_error)
+    }
+
+    /// With `is_listing`, each view is planned by itself, and one that is no longer valid is absent.
+    pub fn create_catalog(self: &Arc<Self>, is_listing: bool) -> Result<MemoryCatalogProvider> {
+        let (catalog, datasets) = (MemoryCatalogProvider::new(), self.scope.datasets.iter());
+        let dataset_names = datasets.filter(|(_, dataset)| !dataset.tables.is_empty()).map(|(name, _)| name.as_str());
+        for name in dataset_names.chain([DEFAULT_SCHEMA_NAME]) {
+            catalog.register_schema(
+                name,
+                Arc::new(Namespace { names: self.clone(), name: name.to_owned(), is_listing }),
+            )?;
+        }
+        Ok(catalog)
+    }
+
+    fn find_table(&self, dataset_name: &str, name: &str) -> Result<Option<StoredRelation>> {
+        let table = self.get_dataset(dataset_name)?.tables.iter().find(|(table, _)| table.name == name);
+        Ok(table.map(|(table, storage_schema)| StoredRelation::for_table(table, storage_schema)))
+    }
+
+    fn find_unqualified_relation(&self, name: &str) -> Result<Option<StoredRelation>> {
+        if let Ok(dataset) = self.get_dataset(name) {
+            return Ok(Some(StoredRelation::for_events(dataset.id, &dataset.schema, &self.scope.time_zone)));
+        }
+        match Vec::from_iter(self.scope.datasets.iter().filter(|(_, dataset)| dataset.has_table(name)))[..] {
+            [] => Ok(None),
+            [(dataset_name, _)] => self.find_table(dataset_name, name),
+            [(first, _), (second, _), ..] => {
+                plan_err!("table {name:?} is ambiguous; write {first}.{name} or {second}.{name}")
+            }
+        }
+    }
+
+    async fn expand_view(self: &Arc<Self>, name: &str, definition: &str) -> Result<Arc<dyn TableProvider>> {
+        if self.view_expansion_count.fetch_add(1, Ordering::Relaxed) >= MAX_VIEW_EXPANSION_COUNT {
+            return plan_err!(
+                "view {name:?} refers to itself, or the statement uses over {MAX_VIEW_EXPANSION_COUNT} views"
+            );
+        }
+        self.used_scope.lock().views.insert(name.to_owned(), definition.to_owned());
+        Ok(Arc::new(ViewTable::new(plan_view(self, definition).await?, Some(definition.to_owned()))))
+    }
+}
+
+#[derive(Debug)]
+struct Namespace {
+    names: Arc<Names>,
+    name: String,
+    is_listing: bool,
+}
+
+impl Namespace {
+    fn find_view(&self, name: &str) -> Option<&String> {
+        let Scope { datasets, views, .. } = &*self.names.scope;
+        let is_hidden = || datasets.contains_key(name) || datasets.values().any(|dataset| dataset.has_table(name));
+        views.get(name).filter(|_| self.name == DEFAULT_SCHEMA_NAME && !is_hidden())
+    }
+}
+
+#[async_trait]
+impl SchemaProvider for Namespace {
+    fn table_names(&self) -> Vec<String> {
+        let Scope { datasets, views, .. } = &*self.names.scope;
+        if self.name == DEFAULT_SCHEMA_NAME {
+            return datasets
+                .keys()
+                .chain(views.keys().filter(|name| self.find_view(name).is_some()))
+                .cloned()
+                .collect();
+        }
+        datasets[&self.name].tables.iter().map(|(table, _)| table.name.clone()).collect()
+    }
+
+    async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+        let relation = match self.find_view(name) {
+            Some(definition) if self.is_listing => {
+                return Ok(Names::new(self.names.scope.clone()).expand_view(name, definition).await.ok());
+            }
+            Some(definition) => return self.names.expand_view(name, definition).await.map(Some),
+            None if self.name == DEFAULT_SCHEMA_NAME => self.names.find_unqualified_relation(name)?,
+            None => self.names.find_table(&self.name, name)?,
+        };
+        Ok(relation.map(|relation| Arc::new(relation) as _))
+    }
+
+    async fn table_type(&self, name: &str) -> Result<Option<TableType>> {
+        Ok(Some(self.find_view(name).map_or(TableType::Base, |_| TableType::View)))
+    }
+
+    fn table_exist(&self, name: &str) -> bool {
+        self.table_names().iter().any(|table_name| table_name == name)
+    }
+}

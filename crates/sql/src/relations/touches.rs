@@ -1,0 +1,173 @@
+//! The table function `attributed_touches`: a view, keyed by user, with a row for each conversion, touch and model.
+//!
+//! The native kernel never lists these pairs, since it adds credit to ranges of touches. A test compares the two.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider};
+use datafusion::common::{not_impl_err, plan_err};
+use datafusion::datasource::ViewTable;
+use serde::de::IgnoredAny;
+use userseq_model::query::{Analysis, Attribution, AttributionModel, Touch};
+use userseq_model::{DECIMAL_SCALE, PropertyType, Query, Schema};
+
+use super::analysis::read_arguments;
+use super::matchers::{format_matcher, join_texts, quote_name, quote_text};
+use super::names::Names;
+use crate::error::Result;
+use crate::plan::plan_view;
+
+/// The fields of an attribution query that do not concern its groups or its users.
+const FIELD_NAMES: [&str; 12] = [
+    "type",
+    "conversion",
+    "value",
+    "touches",
+    "models",
+    "half_life",
+    "reset_on_conversion",
+    "match_property",
+    "position_weights",
+    "from",
+    "to",
+    "timezone",
+];
+
+#[derive(Debug)]
+pub(crate) struct TouchesFunction(pub Arc<Names>);
+
+impl TableFunctionImpl for TouchesFunction {
+    fn call_with_args(&self, arguments: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
+        let (dataset_name, query_json) = read_arguments(&arguments, "attributed_touches('dataset', 'JSON query')")?;
+        let query = self.0.parse_query(dataset_name, query_json)?;
+        let Analysis::Attribution(attribution) = &query.analysis else {
+            return plan_err!("attributed_touches needs a query of the type attribution");
+        };
+        let fields: BTreeMap<String, IgnoredAny> = serde_json::from_str(query_json).expect("the query was parsed");
+        let mut names = fields.keys().filter(|name| !FIELD_NAMES.contains(&name.as_str()));
+        if let Some(name) = names.next().or(query.derived_fields.first().map(|derived| &derived.field.name)) {
+            return not_impl_err!("{name:?} in attributed_touches; group, filter and join its rows in SQL");
+        }
+        let sql = format_view((dataset_name, &self.0.get_dataset(dataset_name)?.schema), &query, attribution)?;
+        // Planning never waits.
+        Ok(Arc::new(ViewTable::new(futures::executor::block_on(plan_view(&self.0, &sql))?, None)))
+    }
+}
+
+/// The stored columns get the prefixes `event_`, `conversion_` and `touch_`, so no other name has one.
+fn format_view((dataset_name, schema): (&str, &Schema), query: &Query, attribution: &Attribution) -> Result<String> {
+    let Attribution { touches, half_life, .. } = attribution;
+    let properties = schema.properties.iter().map(|property| property.name.as_str());
+    let columns = Vec::from_iter(["timestamp", "event_type", "event_id"].into_iter().chain(properties));
+    let rename = |prefix: &str, name: &str| quote_name(&format!("{prefix}_{name}"));
+    let list_columns = |format: &dyn Fn(&str) -> String| join_texts(columns.iter().map(|name| format(name)), ", ");
+    let [conversion_columns, touch_columns] = ["conversion", "touch"]
+        .map(|prefix| list_columns(&|name| format!("{} AS {}", rename("event", name), rename(prefix, name))));
+    let output_columns = ["conversion", "touch"].map(|prefix| list_columns(&|name| rename(prefix, name))).join(", ");
+    let event_columns = list_columns(&|name| format!("{} AS {}", quote_name(name), rename("event", name)));
+
+    let list_touches = |format: &dyn Fn(usize, &Touch) -> String, separator| {
+        join_texts(touches.iter().enumerate().map(|(index, touch)| format(index, touch)), separator)
+    };
+    let is_conversion = format_matcher(&attribution.conversion);
+    let is_touch = list_touches(&|_, touch| format_matcher(&touch.matcher), " OR ");
+    let kinds = list_touches(&|index, touch| format!("{} AS is_kind_{index}", format_matcher(&touch.matcher)), ", ");
+    let kind_names = |separator| list_touches(&|index, _| format!("is_kind_{index}"), separator);
+    let (kind_list, has_kind) = (kind_names(", "), kind_names(" OR "));
+    let priorities = list_touches(
+        &|index, Touch { lookback, priority, .. }| {
+            format!("CASE WHEN is_kind_{index} AND end_time - start_time <= {lookback} THEN {priority} END")
+        },
+        ", ",
+    );
+    let mut conditions = String::new();
+    if let Some(field) = &attribution.match_field {
+        conditions += &format!(" AND {} = {}", rename("conversion", &field.name), rename("touch", &field.name));
+    }
+    let reset =
+        if attribution.reset_on_conversion { " AND (reset_time IS NULL OR start_time > reset_time)" } else { "" };
+
+    let (from, to) = (query.range.start, query.range.end);
+    let credits = attribution.models.iter().map(|&model| {
+        Ok(format!("WHEN {} THEN {}", format_model(model), format_credit(model, attribution.position_weights)?))
+    });
+    let credits = credits.collect::<Result<Vec<_>>>()?.join(" ");
+    let models = join_texts(attribution.models.iter().map(|&model| format!("({})", format_model(model))), ", ");
+    let value = attribution.value.as_ref().map_or(String::new(), |field| {
+        let value = format!("coalesce({}::numeric, 0)", rename("conversion", &field.name));
+        format!("CASE WHEN credit = 1 THEN {value} ELSE (credit * {value}::float8)::numeric END AS value, ")
+    });
+    let (dataset, order) = (quote_name(dataset_name), format_event_order(schema));
+    Ok(format!(
+        "WITH _events AS (
+           SELECT user_id, {event_columns}, timestamp::bigint AS instant, {is_conversion} AS is_conversion, {kinds},
+             row_number() OVER (PARTITION BY user_id ORDER BY {order}) AS ordinal
+           FROM public.{dataset} WHERE {is_conversion} OR {is_touch}
+         ), _conversions AS (
+           SELECT user_id, {conversion_columns}, instant AS end_time, ordinal AS end_ordinal,
+             lag(instant) OVER (PARTITION BY user_id ORDER BY ordinal) AS reset_time
+           FROM _events WHERE is_conversion
+         ), _touches AS (
+           SELECT user_id AS id, {touch_columns}, instant AS start_time, ordinal, {kind_list} FROM _events WHERE {has_kind}
+         ), _pairs AS (
+           SELECT *, greatest({priorities}) AS priority FROM _conversions LEFT JOIN _touches ON user_id = id{conditions}
+             AND ordinal <> end_ordinal AND start_time <= end_time AND greatest({priorities}) IS NOT NULL{reset}
+           WHERE end_time >= {from} AND end_time < {to}
+         ), _prioritized AS (
+           SELECT *, max(priority) OVER (PARTITION BY user_id, end_ordinal) AS top_priority FROM _pairs
+         ), _weighted AS (
+           SELECT *, row_number() OVER journey AS position, count(*) OVER whole AS journey_length,
+             power(2::float8, (start_time - max(start_time) OVER whole)::float8 / {half_life}) AS weight
+           FROM _prioritized WHERE priority IS NOT DISTINCT FROM top_priority
+           WINDOW whole AS (PARTITION BY user_id, end_ordinal), journey AS (PARTITION BY user_id, end_ordinal ORDER BY ordinal)
+         ), _normalized AS (
+           SELECT *, weight / sum(weight) OVER (PARTITION BY user_id, end_ordinal) AS decayed_credit FROM _weighted
+         ), _credited AS (
+           SELECT *, CASE WHEN journey_length = 1 THEN 1::float8 ELSE CASE model {credits} END END AS credit
+           FROM _normalized CROSS JOIN (VALUES {models}) _models(model)
+         )
+         SELECT user_id, model, credit, {value}(CASE WHEN ordinal IS NOT NULL THEN position END)::bigint AS position,
+           (CASE WHEN ordinal IS NULL THEN 0 ELSE journey_length END) AS journey_length, {output_columns}
+         FROM _credited"
+    ))
+}
+
+/// Returns the sort keys of the events of one user.
+fn format_event_order(schema: &Schema) -> String {
+    let types = join_texts(schema.event_order.iter().map(|name| quote_text(name)), ", ");
+    let properties = schema.properties.iter().filter(|property| property.property_type != PropertyType::Unknown);
+    let mut names = Vec::from_iter(properties.map(|property| &property.name));
+    names.sort();
+    let columns = String::from_iter(names.into_iter().map(|name| format!(", {}", quote_name(name))));
+    format!("timestamp, array_position(ARRAY[{types}]::text[], event_type), event_type, tie_key(event_id{columns})")
+}
+
+fn format_model(model: AttributionModel) -> String {
+    quote_text(serde_json::to_value(model).expect("a model serializes").as_str().expect("it is a name"))
+}
+
+/// Returns the share of a touch in a journey of two or more.
+fn format_credit(model: AttributionModel, [first, last]: [i64; 2]) -> Result<String> {
+    Ok(match model {
+        AttributionModel::FirstTouch => "(position = 1)::int::float8".to_owned(),
+        AttributionModel::LastTouch => "(position = journey_length)::int::float8".to_owned(),
+        AttributionModel::Linear => "1::float8 / journey_length".to_owned(),
+        AttributionModel::TimeDecay => "decayed_credit".to_owned(),
+        AttributionModel::PositionBased => {
+            let [first_of_two, last_of_two] = if first + last == 0 { [1, 1] } else { [first, last] };
+            format!(
+                "CASE WHEN journey_length = 2
+                   THEN (CASE WHEN position = 1 THEN {first_of_two} ELSE {last_of_two} END)::float8 / {}
+                 WHEN position = 1 THEN {first}::float8 / {DECIMAL_SCALE}
+                 WHEN position = journey_length THEN {last}::float8 / {DECIMAL_SCALE}
+                 ELSE {}::float8 / {DECIMAL_SCALE} / (journey_length - 2) END",
+                first_of_two + last_of_two,
+                DECIMAL_SCALE - first - last,
+            )
+        }
+        AttributionModel::Shapley | AttributionModel::Markov => {
+            return not_impl_err!("the model {} credits groups, not touches; use analysis()", format_model(model));
+        }
+    })
+}

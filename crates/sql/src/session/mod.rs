@@ -1,0 +1,254 @@
+//! Runs the statements of one client.
+
+mod command;
+mod settings;
+mod views;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use parking_lot::Mutex;
+use userseq_catalog::{CatalogState, DatasetId};
+use userseq_cluster::{Node, NodeConfig};
+use userseq_model::{Error, ErrorCode, Principal, Result, Role, Sequence};
+use userseq_runtime::Environment;
+use userseq_service::{QueryService, SnapshotReader};
+
+use self::command::Command;
+use self::settings::Settings;
+use crate::coordinator::Coordinator;
+use crate::error::convert_error;
+use crate::execution::run_guarded;
+use crate::plan::QueryPlan;
+use crate::plan::system_catalog::SystemCatalog;
+use crate::scope::{DatasetScope, Scope};
+use crate::slots::Slots;
+use crate::{Rows, Statement};
+
+/// The pauses before a query that found a partition unavailable starts again, with a newer snapshot and schema.
+const RESTART_DELAYS: [Duration; 2] = [Duration::from_millis(200), Duration::from_millis(1000)];
+/// The most bytes of rows that one stage may return, on a node with enough memory.
+const MAX_OUTPUT_BYTES: u64 = 128 << 20;
+const MIN_SLOT_COUNT: usize = 4;
+const PLAN_COLUMN: &str = "QUERY PLAN";
+
+/// What the sessions of one node share.
+pub struct SqlService {
+    pub(crate) environment: Environment,
+    pub(crate) node: Node,
+    pub(crate) max_output_bytes: usize,
+    queries: Arc<QueryService>,
+    /// These bound the threads that statements take on their coordinator, beside the scan threads.
+    planning_slots: Slots,
+    execution_slots: Slots,
+}
+
+/// The variables of one client.
+pub struct Session {
+    service: Arc<SqlService>,
+    settings: Mutex<Settings>,
+    system_catalog: Arc<SystemCatalog>,
+}
+
+/// The result of a statement.
+pub enum Outcome {
+    /// That of a query.
+    Rows(Rows),
+    /// The command tag of another statement, such as `CREATE VIEW`.
+    Done(&'static str),
+}
+
+/// What a statement takes and returns.
+#[derive(Clone, Default)]
+pub struct Description {
+    /// The type of each unbound parameter, if its use implies one.
+    pub parameter_types: Vec<Option<DataType>>,
+    /// The columns, if it returns rows.
+    pub schema: Option<SchemaRef>,
+}
+
+impl SqlService {
+    /// Creates the service of `node`, whose `config` must have a [`crate::FragmentLoader`].
+    pub fn new(environment: Environment, node: Node, config: &NodeConfig, queries: Arc<QueryService>) -> Arc<Self> {
+        let max_output_bytes = MAX_OUTPUT_BYTES.min(config.get_scan_byte_limit() / 8) as usize;
+        let [planning_slots, execution_slots] =
+            [(); 2].map(|()| Slots::new(MIN_SLOT_COUNT.max(config.thread_count / 4)));
+        Arc::new(Self { environment, node, max_output_bytes, queries, planning_slots, execution_slots })
+    }
+
+    /// Returns a session with the default variables.
+    pub fn open_session(self: &Arc<Self>) -> Session {
+        Session { service: self.clone(), settings: Mutex::default(), system_catalog: Arc::default() }
+    }
+}
+
+impl Session {
+    /// Sets a variable, as `SET` does.
+    pub fn set_variable(&self, name: &str, value: &str) -> Result<()> {
+        self.settings.lock().set_value(name, Some(value))
+    }
+
+    /// Returns a variable, as `SHOW` does.
+    pub fn get_variable(&self, name: &str) -> Result<String> {
+        self.settings.lock().get_value(name).map(str::to_owned)
+    }
+
+    /// Returns the statements of `text`, or its first syntax error.
+    pub async fn parse_statements(&self, text: String) -> Result<Vec<Statement>> {
+        self.service.environment.run_blocking(move || run_guarded(|| Statement::parse_all(&text))?).await
+    }
+
+    /// Plans `statement` without running it.
+    pub async fn describe_statement(&self, principal: &Principal, statement: &Statement) -> Result<Description> {
+        let column_name = match self.classify_statement(statement).await? {
+            Command::Query => {
+                let (plan, _) = self.run_with_timeout(self.plan_query(principal, statement)).await?;
+                let types = run_guarded(|| plan.plan.get_parameter_types())?.map_err(convert_error)?;
+                let count = types.keys().filter_map(|name| name.strip_prefix('$')?.parse::<u16>().ok()).max();
+                let types = (1..=count.unwrap_or(0)).map(|number| types.get(&format!("${number}")).cloned().flatten());
+                return Ok(Description {
+                    parameter_types: types.collect(),
+                    schema: Some(plan.plan.schema().inner().clone()),
+                });
+            }
+            Command::Explain => PLAN_COLUMN.to_owned(),
+            Command::Show(name) => name,
+            _ => return Ok(Description::default()),
+        };
+        Ok(Description { parameter_types: Vec::new(), schema: Some(Rows::from_lines(&column_name, []).schema) })
+    }
+
+    /// Runs `statement`. Dropping the future cancels it on every node.
+    pub async fn run_statement(&self, principal: &Principal, statement: &Statement) -> Result<Outcome> {
+        self.run_with_timeout(self.run_command(principal, statement, self.classify_statement(statement).await?)).await
+    }
+
+    async fn run_with_timeout<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let timeout = self.settings.lock().get_timeout();
+        tokio::time::timeout(timeout, Box::pin(work)).await.map_err(|_| {
+            Error::new(ErrorCode::Timeout, format!("the statement exceeded its statement_timeout of {timeout:?}"))
+        })?
+    }
+
+    async fn classify_statement(&self, statement: &Statement) -> Result<Command> {
+        let statement = statement.clone();
+        self.service
+            .environment
+            .run_blocking(move || run_guarded(|| Command::from_tree(statement.build_tree()?))?)
+            .await
+    }
+
+    async fn run_command(&self, principal: &Principal, statement: &Statement, command: Command) -> Result<Outcome> {
+        Ok(match command {
+            Command::Query => Outcome::Rows(self.run_query(principal, statement).await?),
+            Command::Explain => {
+                let (plan, _) = self.plan_query(principal, statement).await?;
+                let stages = Coordinator::new(&self.service, self.service.planning_slots.get_caller_slots(principal))?
+                    .split_plan(plan)
+                    .await?;
+                let stages = stages.iter().zip(1..).map(|(stage, number)| format!("Stage {number}: {stage}\n"));
+                Outcome::Rows(Rows::from_lines(PLAN_COLUMN, run_guarded(|| String::from_iter(stages))?.lines()))
+            }
+            Command::Show(name) => Outcome::Rows(Rows::from_lines(&name, [self.get_variable(&name)?.as_str()])),
+            Command::Set(name, value) => {
+                self.settings.lock().set_value(&name, value.as_deref()).map(|()| Outcome::Done("SET"))?
+            }
+            Command::ResetAll => {
+                *self.settings.lock() = Settings::default();
+                Outcome::Done("RESET")
+            }
+            Command::CreateView { name, may_replace } => {
+                let (plan, _) = self.plan_query(principal, statement).await?;
+                if statement.reads_system_catalog() {
+                    return Err(Error::invalid_request("a view cannot read pg_catalog or information_schema"));
+                }
+                self.service
+                    .create_view(principal, (name, may_replace), statement.extract_text(), &plan.used_scope)
+                    .await?;
+                Outcome::Done("CREATE VIEW")
+            }
+            Command::DropView { name, may_be_absent } => {
+                self.service.drop_view(principal, name, may_be_absent).await.map(|()| Outcome::Done("DROP VIEW"))?
+            }
+            Command::Acknowledge(tag) => Outcome::Done(tag),
+        })
+    }
+
+    async fn run_query(&self, principal: &Principal, statement: &Statement) -> Result<Rows> {
+        let mut restart_delays = RESTART_DELAYS.into_iter();
+        loop {
+            let ((plan, reader), coordinator) = (
+                self.plan_query(principal, statement).await?,
+                Coordinator::new(&self.service, self.service.execution_slots.get_caller_slots(principal))?,
+            );
+            let dataset_names = plan.used_scope.datasets.keys().cloned().collect();
+            let execution = coordinator.run_query(statement, plan, &reader);
+            match reader.run_statement(dataset_names, statement.redact_constants(), execution).await {
+                Err(error) if error.code == ErrorCode::PartitionUnavailable => {
+                    tokio::time::sleep(restart_delays.next().ok_or(error)?).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// A dataset, property, table or view may have been created a moment ago, so an error is confirmed against a snapshot
+    /// with every acknowledged commit.
+    async fn plan_query(
+        &self,
+        principal: &Principal,
+        statement: &Statement,
+    ) -> Result<(Arc<QueryPlan>, SnapshotReader)> {
+        match self.plan_in_snapshot(principal, statement).await {
+            Err(error) if error.code == ErrorCode::InvalidRequest => {
+                self.service.queries.wait_for_commits().await.map_err(|_| error)?;
+                self.plan_in_snapshot(principal, statement).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn plan_in_snapshot(
+        &self,
+        principal: &Principal,
+        statement: &Statement,
+    ) -> Result<(Arc<QueryPlan>, SnapshotReader)> {
+        let (settings, node) = (self.settings.lock().clone(), &self.service.node);
+        let [snapshot, min_snapshot] = ["snapshot", "min_snapshot"].map(|name| settings.find_sequence(name));
+        let reader = self.service.queries.open_snapshot(principal, snapshot, min_snapshot).await?;
+        let (state, sequence) = (node.catalog().get_state(), reader.snapshot().sequence);
+        let (now, time_zone) = (node.get_corrected_time(), settings.get_value("timezone")?.into());
+        let (principal, statement, system_catalog) =
+            (principal.clone(), statement.clone(), self.system_catalog.clone());
+        let coordinator = Coordinator::new(&self.service, self.service.planning_slots.get_caller_slots(&principal))?;
+        let plan = coordinator.run_job(async move |_| {
+            let scope = Scope { now, time_zone, ..list_names(&state, &principal, sequence) };
+            QueryPlan::new(&statement, scope.into(), &system_catalog).await
+        });
+        Ok((plan.await?.into(), reader))
+    }
+}
+
+/// Returns what `principal` may read in the snapshot `sequence`.
+fn list_names(state: &CatalogState, principal: &Principal, sequence: Sequence) -> Scope {
+    let mut scope = Scope::default();
+    for (name, dataset) in &state.datasets {
+        let is_visible = state.find_stored_table(dataset.id).is_none() && dataset.check_snapshot(sequence).is_ok();
+        if !is_visible || principal.authorize_dataset(Role::Read, name).is_err() {
+            continue;
+        }
+        let tables = state.list_tables(dataset.id, sequence).into_iter().filter_map(|table| {
+            let storage = state.get_dataset_by_id(DatasetId(table.version.storage_id)).ok()?;
+            Some((table, Arc::new(storage.schema.clone())))
+        });
+        let dataset_scope =
+            DatasetScope { id: dataset.id.0, schema: dataset.schema.clone().into(), tables: tables.collect() };
+        scope.datasets.insert(name.clone(), dataset_scope);
+        let reports = state.iter_reports(dataset.id);
+        scope.reports.extend(reports.map(|(title, report)| ((name.clone(), title.clone()), report.query_json.clone())));
+    }
+    let views = state.views.iter().filter(|(_, view)| views::has_role(principal, Role::Read, view));
+    scope.views = views.map(|(name, view)| (name.clone(), view.definition.clone())).collect();
+    scope
+}

@@ -1,0 +1,75 @@
+//! Creates and drops views.
+//!
+//! A view runs with the rights of its reader. Whoever may read its datasets may create one, and only its owner or an
+//! administrator of those datasets may change it.
+
+use userseq_catalog::{Dataset, PutView, View};
+use userseq_model::{Error, ErrorCode, Principal, Result, Role};
+use userseq_service::AUDIT_TARGET;
+
+use super::SqlService;
+use crate::scope::Scope;
+
+pub(super) fn has_role(principal: &Principal, role: Role, view: &View) -> bool {
+    view.dataset_names.iter().all(|name| principal.authorize_dataset(role, name).is_ok())
+}
+
+impl SqlService {
+    /// Stores `definition`, a `CREATE VIEW` statement that uses `scope`.
+    pub(super) async fn create_view(
+        &self,
+        principal: &Principal,
+        (name, may_replace): (String, bool),
+        definition: &str,
+        scope: &Scope,
+    ) -> Result<()> {
+        if scope.views.contains_key(&name) {
+            return Err(Error::invalid_request(format!("view {name:?} would refer to itself")));
+        }
+        let replaced_version = self.find_own_view(principal, &name).await?;
+        if replaced_version.is_some() && !may_replace {
+            return Err(Error::new(ErrorCode::Conflict, format!("view {name:?} exists; use CREATE OR REPLACE VIEW")));
+        }
+        let state = self.node.catalog().get_state();
+        let has_table = |dataset: &Dataset| {
+            state.list_tables(dataset.id, state.last_sequence).iter().any(|table| table.name == name)
+        };
+        if state.datasets.values().any(|dataset| dataset.name == name || has_table(dataset)) {
+            return Err(Error::new(ErrorCode::Conflict, format!("a dataset or table has the name {name:?}")));
+        }
+        let view = View {
+            owner: principal.name.clone(),
+            definition: definition.to_owned(),
+            dataset_names: scope.datasets.keys().cloned().collect(),
+            version: self.environment.generate_random(),
+        };
+        self.put_view(principal, PutView { name, replaced_version, view: Some(view.into()) }).await
+    }
+
+    pub(super) async fn drop_view(&self, principal: &Principal, name: String, may_be_absent: bool) -> Result<()> {
+        match self.find_own_view(principal, &name).await? {
+            None if may_be_absent => Ok(()),
+            None => Err(Error::new(ErrorCode::NotFound, format!("view {name:?} does not exist"))),
+            replaced_version => self.put_view(principal, PutView { name, replaced_version, view: None }).await,
+        }
+    }
+
+    async fn put_view(&self, principal: &Principal, command: PutView) -> Result<()> {
+        let action = if command.view.is_some() { "CREATE VIEW" } else { "DROP VIEW" };
+        tracing::info!(target: AUDIT_TARGET, caller = principal.name, action, view = command.name);
+        Ok(self.node.catalog().propose(command).await?)
+    }
+
+    /// Returns the version of the view `name`, if it exists. Fails unless `principal` may change it.
+    async fn find_own_view(&self, principal: &Principal, name: &str) -> Result<Option<u64>> {
+        let state = self.node.catalog().read_linearizable().await?;
+        let Some(view) = state.views.get(name) else { return Ok(None) };
+        if view.owner != principal.name && !(principal.role == Role::Admin && has_role(principal, Role::Admin, view)) {
+            return Err(Error::new(
+                ErrorCode::Forbidden,
+                format!("view {name:?} has another owner; choose another name"),
+            ));
+        }
+        Ok(Some(view.version))
+    }
+}
