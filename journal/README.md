@@ -48,6 +48,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [The further options of the analyses](analysis-options.md)
 - [Measures, first times and hours](measures-and-hours.md)
 - [Tables, audiences and derived properties](tables.md)
+- [SQL execution](sql-execution.md)
 - [Reports and flat results](reports.md)
 - [The users behind a number](user-lookups.md)
 - [Pruning users before a scan](scan-pruning.md)
