@@ -28,7 +28,9 @@ The machine was about 1.5 times slower during the later runs.
 | Ties were listed and sorted. | They are merged piece by piece, with a doubling search for the end of each stretch. Markov recognises its conversions by id. |
 | One thread did everything. | The unit of a bot is visited in up to one part per million events, and the parts take turns with its batches of conversions. |
 
-All seven models together took 19 to 25 CPU seconds for *types* on one thread. The wall time on several threads is not measured yet.
+All seven models together took 19 to 25 CPU seconds for *types* on one thread. On eight threads, last touch and linear each took 1.0 s of wall time. Markov
+took 5.1 s, and all seven **17 to 20 s**, without any parallelism: probably their parts exceeded the budget, so that the scan started again on one thread. A list of Markov
+takes 2,048 rows from each of 200 pieces, and every run's buffer grows toward its size. Fewer rows per piece should end that, and were not tried.
 
 **Rejected on paper.** One merged list of all touches is simplest, but takes 200 MB for such a bot, and a choice between it and the passes would
 have to give the same bits on every replica. A synthetic merged piece needs a second identity for every event.
