@@ -52,3 +52,24 @@ placement is merely one with large overlaps: 300 nodes split every partition and
 The ring's penalty for scanning at an edge made each share one range. Its successor is a pseudo-random cost for each replica of each partition. That
 makes the solution unique and sparse without storing anything. The costs start at half a share and shrink to 1% over 60 sweeps; the result
 hardly depends on those values. Solving takes 5 ms for 300 nodes.
+
+## On 30 local nodes
+`benchmarks/measure_repair.py` with 120 million narrow events, 20 queries/s and phases of 12 s, on 32 quiet cores. Three alternating runs of the
+commits before and after the change; their answers were not checked. The cluster is far from its capacity, so this shows costs and no gain in latency.
+
+| | ring | scattered |
+|---|---|---|
+| CPU per node with queries, s | 2.27, 2.20, 2.20 | 2.19, 2.40, 2.21 |
+| CPU per node with the feed alone, s | 0.26, 0.26, 0.26 | 0.30, 0.32, 0.30 |
+| CPU of the load, s | 153, 151, 129 | 160, 154, 161 |
+| Memory per node, MB | 232, 233, 231 | 240, 242, 242 |
+| p99, s | 0.08, 0.09, 0.09 | 0.08, 0.08, 0.08 |
+| p99 right after a restart, s | 0.56, 0.67, 0.51 | 0.65, 0.73, 0.81 |
+| Fullest node after the loss of a voter, against the mean | 1.23, 1.24, 1.23 | 1.12, 1.11, 1.10 |
+
+So an extra partition costs a node about 2.4 MB and 0.1% of a core under the feed, and no measurable scan time.
+
+Those runs say nothing of repair time. They ended before the log was truncated, so the new replicas replayed it, which `--repair-rate` does not limit.
+In single, longer runs on a busy machine, with checked answers, 0.4.0 took 31 s, or 0.54 of the time over one link. A debug build that had
+converted a ring of 0.4.0 took 12 s, or 0.27. Its eight copies ran in parallel and the largest took 7 s; the rest was the command, the change of
+voters and polling.
