@@ -168,10 +168,10 @@ def measure_shared_id_beside_feed() -> None:
 
 
 def measure_concurrent_loads() -> None:
-    """24 loads of 200 rows with a date property run at once, beside a feed of one-row batches."""
+    """24 loads of 200 rows without ids and of one hour run at once, beside a feed of one-row batches of another type."""
 
-    def format_rows(prefix: str, row_count: int) -> str:
-        rows = (f"{prefix}-{index},1790000000,click,2026-01-02\n" for index in range(row_count))
+    def format_rows(prefix: str, row_count: int, event_type: str = "click") -> str:
+        rows = (f"{prefix}-{index},1790000000,{event_type},2026-01-02\n" for index in range(row_count))
         return f"{HEADER},signup_date\n" + "".join(rows)
 
     with Cluster(3) as cluster, ThreadPoolExecutor(24) as executor:
@@ -181,7 +181,7 @@ def measure_concurrent_loads() -> None:
             file_names = [f"{index}.csv" for index in range(24)]
             loads = [executor.submit(load_rows, cluster, format_rows(name, 200), name) for name in file_names]
             while not all(load.done() for load in loads):
-                latencies.append(send_batch(cluster, format_rows(f"live{len(latencies)}", 1))[1])
+                latencies.append(send_batch(cluster, format_rows(f"live{len(latencies)}", 1, "view"))[1])
                 time.sleep(0.02)
         for load in loads:
             load.result()
