@@ -109,9 +109,10 @@ class Client:
         self._request("PUT", _get_path(dataset, "identity"), encode_json(_build_identity(key, append)).encode())
         return self.get_dataset(dataset)
 
-    def update_parse_settings(self, dataset: str, changes: Mapping[str, Any]) -> Dataset:
+    def update_parse_settings(self, dataset: str, changes: Mapping[str, Any], *, allow_reread: bool = False) -> Dataset:
         """Merge `changes` into `Dataset.parse_settings`; `None` removes a setting. Stored events do not change."""
-        self._request("PATCH", _get_path(dataset, "parsing"), json.dumps(changes).encode())
+        path = _get_path(dataset, "parsing") + _format_query_string({"allow_reread": allow_reread})
+        self._request("PATCH", path, json.dumps(changes).encode())
         return self.get_dataset(dataset)
 
     def query(self, dataset: str, query: Query | Mapping[str, Any]) -> Result:
