@@ -73,3 +73,6 @@ Those runs say nothing of repair time. They ended before the log was truncated, 
 In single, longer runs on a busy machine, with checked answers, 0.4.0 took 31 s, or 0.54 of the time over one link. A debug build that had
 converted a ring of 0.4.0 took 12 s, or 0.27. Its eight copies ran in parallel and the largest took 7 s; the rest was the command, the change of
 voters and polling.
+
+With a slower link, which takes 107 s for a node as production's does, a new cluster took 16 s, or 0.15 (one run, debug build, 30 million events,
+answers not checked).
