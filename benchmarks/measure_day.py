@@ -30,6 +30,8 @@ class Day:
     step_options: list[str]
     hosts: list[str]
     drivers: list[str]
+    # Local nodes share all cores until the history and the first day of the feed are stored.
+    is_pinned: bool = False
 
     def create_command(self, host: str, *step: object) -> list[str]:
         arguments = self.arguments
@@ -37,6 +39,8 @@ class Day:
         command += [f"--host={host}", f"--directory={arguments.directory / host}", *map(str, step)]
         if arguments.hosts:
             return [*shlex.split(arguments.remote_shell), host, shlex.join(command)]
+        if not self.is_pinned:
+            return command
         cores = arguments.driver_cores
         if host in self.hosts and step[0] in ("start", "phase"):
             core = arguments.node_cores[self.hosts.index(host)]
@@ -54,6 +58,12 @@ class Day:
         self.run_step(self.hosts, "stage")
         self.run_step(first_driver, "commit")
         self.run_step(self.drivers, "fill", time.time() + PHASE_DELAY_SECONDS)
+        if not self.arguments.hosts:
+            self.is_pinned = True
+            self.run_step(self.hosts, "start")
+            self.run_step(first_driver, "settle")
+            # The first executions after a restart are reported apart.
+            self.run_step(first_driver, "bench", "mix", "--rate=2", "--queries=60")
         for name in self.arguments.phases:
             self.run_step(first_driver, "settle")
             self.run_step(machines, "phase", name, time.time() + PHASE_DELAY_SECONDS)
