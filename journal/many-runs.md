@@ -21,7 +21,7 @@ CPU ns per stored event. *Wide* has 667 events per user and *tiny* 20.
 | Later runs open lazily in paths, and searches drop exhausted cursors; the same | paths after a click, narrow | 0.70 | 0.52 |
 
 The changes of each of the last two rows were not timed apart, nor were the table for the codes of other runs and the faster spelling of amounts. A later
-pair, in [performance](../docs/performance.md#the-evening), shows smaller gains: 18% for time decay on wide logs, none on narrow data, and 12% for those paths.
+pair showed smaller gains: 18% for time decay on wide logs, none on narrow data, and 12% for those paths.
 Saving an audience of 81,000 of 150,000 users went from 2.7 to 0.9 CPU seconds, in separate runs, once a sample remembered which outputs are positive.
 
 **Numbering.** Each query linked every user of a delta block to the first block, ranked them, and translated sets one user at a time. Users
@@ -41,6 +41,27 @@ that stay the same while small runs come and go, and whatever share of the hash 
 **Costs.** The ids of a run's users are read once to merge it, as before. Each merge takes two bits per user of all runs, in place of four
 bytes per user of the delta. Loading is unchanged. Time decay by a large property keeps 16 bytes per possible
 group and thread, once that thread has read as many touches as there are groups.
+
+## The final comparison
+
+The pairs on the busy machine showed the whole mix 1.7 times cheaper than in 0.4.0 on narrow data, 4.4 to 4.7 times on wide and 8 to 9 times on tiny.
+**Those gains did not hold.** [Three alternating runs](../docs/performance.md#the-evening) on a machine without other work gave 1.3, 2.5 and 5.0. There each build
+loaded its own data, with another seed, and used 8 cores in place of one, and the commit was a later one. Which of these explains the gap was not examined.
+Medians in ns per event, 0.4.0 and then commit d52c6a42:
+
+| shape | narrow | wide | wide, purchase rate 0.017 | tiny |
+|---|--:|--:|--:|--:|
+| first touch | 0.39, 0.39 | 0.21, 0.20 | 0.41, 0.40 | 0.54, 0.25 |
+| last touch | 0.62, 0.62 | 0.34, 0.33 | 0.94, 1.15 | 0.66, 0.38 |
+| time decay | 1.93, 2.35 | 3.14, 2.95 | 4.28, 4.01 | 2.04, 1.88 |
+| reach | 1.71, 0.47 | 6.67, 1.15 | 5.20, 1.10 | 15.3, 1.43 |
+| funnels | 0.70, 0.73 | 0.53, 0.47 | 0.52, 0.43 | 2.23, 0.74 |
+| held funnel | 2.68, 0.92 | 7.10, 1.03 | 6.12, 1.14 | 14.9, 1.13 |
+| paths | 0.60, 0.60 | 0.35, 0.28 | 0.36, 0.31 | 0.81, 0.53 |
+| retention | 0.37, 0.37 | 0.25, 0.25 | 0.22, 0.21 | 0.50, 0.37 |
+
+Nearly all of the gain is the projections'. The changes above show clearly only on tiny. Time decay on narrow data was 8 to 38% slower in every pair
+of runs, and last touch with realistic purchases 2 to 37% slower; neither was profiled.
 
 ## Roofline
 
