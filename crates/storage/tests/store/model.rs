@@ -16,6 +16,7 @@ use userseq_storage::{
     ColumnCache, MemoryDisk, MergeInput, Origins, PreparedLoad, Result, Slice, Snapshot, Store, StoreOptions,
     WindowLayout,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::scan::scan_snapshot;
 
@@ -149,8 +150,39 @@ fn is_repeat(left: &Event, right: &Event, key: &DeclaredKey) -> bool {
         && has_key(left, key) != has_key(right, key)
 }
 
+fn has_same_identity(left: &Event, right: &Event, key: &DeclaredKey) -> bool {
+    get_identity(left, key) == get_identity(right, key)
+}
+
 fn has_copy(event: &Event, others: &[Event], key: &DeclaredKey) -> bool {
-    others.iter().any(|other| get_identity(other, key) == get_identity(event, key))
+    others.iter().any(|other| has_same_identity(event, other, key))
+}
+
+/// Hashes the properties and the `event_id`. Of several stored copies that would change it, a loaded row is combined with the one
+/// that has the least hash.
+fn hash_event(event: &Event) -> [u64; 2] {
+    const TRILLION: i128 = 1_000_000_000_000;
+    let hash_bytes = |bytes: &[u8]| [xxh3_128(bytes) as u64, (xxh3_128(bytes) >> 64) as u64];
+    let encode_text = |text: &str| [&(text.len() as u64).to_le_bytes(), text.as_bytes()].concat();
+    let encode_number = |number: i128| [&u64::MAX.to_le_bytes()[..], &number.to_le_bytes()].concat();
+    let mut bytes = Vec::new();
+    for (name, value) in &event.properties {
+        bytes.extend(encode_text(name));
+        bytes.extend(match value {
+            Value::String(text) => encode_text(text),
+            Value::Integer(integer) => encode_number(i128::from(*integer) * TRILLION),
+            Value::Boolean(boolean) => encode_number(i128::from(*boolean) * TRILLION),
+            Value::Decimal(amount) => encode_number(amount.0),
+            Value::Null => unreachable!("the property {name} is null"),
+        });
+    }
+    let id_words = match &event.event_id {
+        OwnedId::Integer(integer) => Some([*integer, 0]),
+        OwnedId::Text(text) => Some(hash_bytes(text.as_bytes())),
+        OwnedId::Generated(_) => None,
+    };
+    bytes.extend(id_words.into_iter().flatten().flat_map(|word| encode_number(word.into())));
+    hash_bytes(&bytes)
 }
 
 /// One bulk load, one deletion, or the live commits of one epoch.
@@ -212,19 +244,37 @@ impl Commit {
         self.batches.iter().flatten().map(rank_row).collect()
     }
 
+    /// Iterates over the origin of each row, which is the index of its slice.
+    fn iter_origins(&self) -> impl Iterator<Item = usize> {
+        self.batches.iter().enumerate().flat_map(|(index, batch)| batch.iter().map(move |_| index / 2))
+    }
+
+    fn lacks_column(&self, origin: usize, name: &str) -> bool {
+        self.file_columns.get(origin).is_some_and(|columns| !columns.contains(name))
+    }
+
+    /// Returns `row` with the values of `copy` that its file lacks. A loaded row without an `event_id` keeps that of `copy`,
+    /// even if its file has every column.
+    fn combine_row(&self, row: &Event, origin: usize, copy: &Event) -> Event {
+        let (mut row, mut values) = (row.clone(), copy.properties.clone());
+        values.retain(|name, _| self.lacks_column(origin, name) && !self.key.get_names().contains(name));
+        row.properties.extend(values);
+        if self.is_bulk && has_event_id(copy) && !has_event_id(&row) {
+            row.event_id = copy.event_id.clone();
+        }
+        row
+    }
+
     /// Returns the rows of [`Self::list_ranked_rows`] with the values that they keep of `stored_events`.
     fn list_combined_rows(&self, stored_events: &[Event]) -> Vec<Event> {
         let mut rows = self.list_ranked_rows();
-        let slices = self.batches.chunks(2).zip(&self.file_columns);
-        let row_columns = slices.flat_map(|(batches, columns)| batches.iter().flatten().map(move |_| columns));
-        for (row, columns) in rows.iter_mut().zip(row_columns) {
-            let copy =
-                stored_events.iter().find(|event| get_identity(event, &self.key) == get_identity(row, &self.key));
-            let mut values = copy.map(|event| event.properties.clone()).unwrap_or_default();
-            values.retain(|name, _| !columns.contains(name) && !self.key.get_names().contains(name));
-            row.properties.extend(values);
-            if let Some(copy) = copy.filter(|copy| self.is_bulk && has_event_id(copy) && !has_event_id(row)) {
-                row.event_id = copy.event_id.clone();
+        for (row, origin) in rows.iter_mut().zip(self.iter_origins()) {
+            let copies = stored_events.iter().filter(|event| has_same_identity(row, event, &self.key));
+            let combined_rows = copies.map(|copy| (self.combine_row(row, origin, copy), hash_event(copy)));
+            // Events that were stored before the declaration of the key may share it.
+            let choice = combined_rows.filter(|(combined_row, _)| combined_row != row).min_by_key(|(_, hash)| *hash);
+            if let Some((combined_row, _)) = choice {
+                *row = combined_row;
             }
         }
         rows
@@ -316,22 +366,21 @@ impl Model {
     pub fn commit(&mut self, mut commit: Commit) -> &Commit {
         let stored = self.list_undeleted_events(&commit);
         let (rows, key) = (commit.list_combined_rows(&stored), &commit.key);
-        let mut identities =
-            BTreeSet::from_iter(stored.iter().filter(|_| !commit.is_bulk).map(|event| get_identity(event, key)));
-        let origins = commit.batches.iter().zip(0..).flat_map(|(batch, index)| batch.iter().map(move |_| index / 2));
-        let mut new_rows = Vec::from_iter(rows.iter().zip(origins));
-        new_rows.retain(|(row, _)| identities.insert(get_identity(row, key)));
+        // A load stores the first row of each identity. A live commit compares the first row of each origin, because that of an
+        // earlier origin may be a repeat, which is not stored.
+        let mut identities = BTreeSet::new();
+        let mut new_rows = Vec::from_iter(rows.iter().zip(commit.iter_origins()));
+        new_rows
+            .retain(|&(row, origin)| identities.insert(((!commit.is_bulk).then_some(origin), get_identity(row, key))));
         new_rows.sort_by_key(|&(row, origin)| (origin, !has_key(row, key)));
         let mut events = Vec::new();
         for (row, _) in new_rows {
-            if commit.is_bulk || key.is_empty() || !stored.iter().chain(&events).any(|event| is_repeat(row, event, key))
-            {
+            let is_duplicate = |event: &Event| has_same_identity(row, event, key) || is_repeat(row, event, key);
+            if commit.is_bulk || !stored.iter().chain(&events).any(is_duplicate) {
                 events.push(row.clone());
             }
         }
-        events.extend(
-            stored.iter().filter(|event| !commit.is_bulk || !identities.contains(&get_identity(event, key))).cloned(),
-        );
+        events.extend(stored.iter().filter(|event| !identities.contains(&(None, get_identity(event, key)))).cloned());
         events.sort_by_cached_key(get_sort_key);
         drop(identities);
         events.retain(|event| match commit.deletion.as_deref() {
