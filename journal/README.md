@@ -89,6 +89,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Reviews of changed checks](check-reviews.md)
 - [A test suite that runs](test-suite.md)
 - [Generating billions of events without state](generator.md)
+- [Rehearsing a production day](production-day.md)
 - [The baseline commit](baseline.md)
 - [Checking a benchmark's answers](benchmark-checks.md)
 - [Comparing with ClickHouse on other shapes](shape-comparison.md)

@@ -72,7 +72,7 @@ The last two rows come from consecutive runs. Whole nodes with production's memo
 Reach is thus about three times its roofline, and the narrow held funnel 1.5 times. The first pass over the times runs at the memory's speed. The rest is
 the passes over bitmaps in the second-level cache, the groups and, on wide logs, ranking 200,000 groups, which does not grow with the events.
 
-With 20 events per user, the projection takes memory that the column cache needs at this limit, and the other queries were up to 1.6 times slower in that run.
+With 20 events per user, the projection takes memory that the column cache needs at this limit, and the other queries were up to 2 times slower in that run.
 
 One more attempt failed. Streaming the pieces of small users who also have a delta, and sorting their events by user, gained 9% on a count by a small property, and was removed.
 
