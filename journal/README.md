@@ -92,5 +92,5 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Rehearsing a production day](production-day.md)
 - [The baseline commit](baseline.md)
 - [Checking a benchmark's answers](benchmark-checks.md)
-- [Comparing with ClickHouse on other shapes](shape-comparison.md)
+- [Comparing with ClickHouse on other shapes](shape-comparison.md), and [its measurements](shape-measurements.md)
 - [What the fixes of 0.4.0 cost](cost-of-fixes.md)

@@ -84,7 +84,7 @@ With the first version of the derivation, doing it at once made the first reach 
 
 On 24 nodes with 240 million events, time decay by campaign made an inner node send 780 KB. Its list of 40,000 bounds carried
 every bit of two fixed-point numbers. Bounds are now widened to a unit of about 1/64 of the largest unlisted size, which
-leaves 408 KB and the same two rounds. `docs/performance-shapes.md` has the other queries.
+leaves 408 KB and the same two rounds. [`shape-measurements.md`](shape-measurements.md) has the other queries.
 
 ## What failed
 

@@ -151,3 +151,25 @@ million a second and refused six. On a faster machine the procedure may fail to 
 | 1 of 1,000 seeds | After a split, a merge dropped the files of the empty half without a flush, so a purge stayed unconfirmed until the next commit. A first guess, a restart, gave a test that passed without the fix. | A pending purge causes flushes. |
 | Six pauses of 33 s | Three queries got 429 when the zone woke: one on a healthy node, and two through a client that did not try another zone. | a7398c7 |
 | Three such pauses at a load average of 300 | Commits fell to 2 a second and stayed there: slow commits lowered the limit on pending batches, and each refusal renewed it. | 06d5d79. Three pauses then passed, but at a load average of 35. |
+
+## The last sweeps before 0.5.0
+
+On a shared 32-core machine, at load averages of 30 to 265.
+
+**Simulation** (b71a983): 4,999 of the seeds 0 to 4,999 pass, with 145 simulated hours. Seed 1641 fails because it draws a `measures` query over values
+of 2^40, which gets the [documented 413](../docs/limits.md). At bfe5009 its tests caught 18 of the 19 planted bugs. Neither they nor the catalog's cluster
+tests catch "restart record accepts any lineage".
+
+**Promise check**, with a release build of 5e54b22. No run had a wrong answer or lost an event.
+
+| run | commits | answers | violations |
+|---|--:|--:|---|
+| Every fault, with `--secure` | 13,255 | 11,768 | none |
+| `check-access`, `purge`, `back-up`, `restart-zones`, with `--secure` | 6,074 | 5,512 | none |
+| `soak` of 15 minutes | 36,305 | 32,344 | [A node's memory grew](bugs/bug-soak-memory-grows.md). A later run of 10 minutes had none. |
+| `damage-open-files`, `overload-feed`, with `--secure` | 4,872 | 4,479 | none |
+| Upgrade from 0.3.0, then `kill-leader`, `kill-zone`, `restart-all` | 5,540 | 4,853 | none |
+| The same from 0.2.0 | 6,220 | 5,506 | none |
+| `grow-and-shrink` | 23,938 | 22,464 | none |
+
+At 05a903c the largest conformance scenarios pass, and 1,733 answers have the same bits at every SIMD level.

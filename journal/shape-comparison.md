@@ -3,7 +3,7 @@
 ## Problem
 
 No query may be slower than ClickHouse on any shape of data or with any option. Only ten queries on one dataset had been
-compared. `benchmarks/compare_shapes.py` runs 26 queries on nine shapes; `docs/performance-shapes.md` has the method.
+compared. `benchmarks/compare_shapes.py` runs 26 queries on nine shapes; [`shape-measurements.md`](shape-measurements.md) has the method.
 
 ## What it found
 

@@ -69,7 +69,8 @@ from the built-in broker into three nodes, three times each in alternation, incl
 | 8 | no | 0.61, 0.61, 1.06 |
 | **8** | **yes** | 0.73, 0.79, 1.19 |
 
-With a load of 75 to 103 and a raised priority, eight workers without the overlap reached 0.98, 1.24 and 1.49.
+With a load of 75 to 103 and a raised priority, eight workers without the overlap reached 0.98, 1.24 and 1.49. A later run with eight
+workers, at a load of 39 to 76, reached 1.1 to 2.2, which is 0.5 to 0.6 million messages per CPU second.
 
 ## Objects
 

@@ -1,5 +1,5 @@
-# Example Prometheus rules for the scrape jobs userseq (the nodes) and userseq-consumer. docs/operations.md says what to
-# do about each, and `promtool test rules alerts.test.yml` checks them.
+# Example Prometheus rules for the scrape jobs userseq (the nodes) and userseq-consumer. docs/failures.md says what to do
+# about each, and `promtool test rules alerts.test.yml` checks them.
 groups:
   - name: userseq
     rules:

@@ -17,7 +17,7 @@ def test_backup_warns_of_lost_table_rows():
     """`backup` warns of lost table rows.
 
     Steps: one node, 1,000 events and a user table `crm` with a row for each user. Damage one run file of the table,
-    restart, and run `cluster abandon-data --accept-data-loss`, as docs/operations.md prescribes. Back up the dataset,
+    restart, and run `cluster abandon-data --accept-data-loss`, as docs/failures.md prescribes. Back up the dataset,
     restore it under another name, and count by `crm.country`.
     """
     user_count = 1000

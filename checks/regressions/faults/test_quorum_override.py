@@ -281,7 +281,7 @@ def test_override_keeps_intact_partitions_on_other_nodes():
     Commit 10,000 events and wait until the log is truncated past them. Kill one voter. Commit one batch of 100 events.
     Kill the other two voters for good, and start the first again. Run `cluster override-quorum --accept-data-loss`. If
     queries still fail, restart the three other nodes, and then run `cluster abandon-data` with the two lost voters, as
-    docs/operations.md prescribes.
+    docs/failures.md prescribes.
     """
     # If the leader replaces the killed voter before it is killed itself, the new voter has the commit.
     for _ in range(3):

@@ -302,7 +302,7 @@ def test_repair_copies_finished_parts_of_open_load():
 
     Steps: three nodes. Begin a load and finish its only part. Then replace the disks one at a time, and after each wait
     for everything that docs/guarantees.md names as the end of a repair: `under_replicated_partitions` is 0, there are
-    three voters, and the log is truncated past the fault. Repeat `load-add`, as docs/operations.md advises, and commit.
+    three voters, and the log is truncated past the fault. Repeat `load-add`, as docs/failures.md advises, and commit.
     """
     event_count = 1000
     with ManualCluster(3, node_options=["--flush-interval", "1s"]) as cluster:

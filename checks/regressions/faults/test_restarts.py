@@ -131,7 +131,7 @@ def test_rolling_restart_fails_no_query():
     """A rolling restart fails no query.
 
     Steps, on three nodes in three zones with default settings, under a live feed: For each zone in turn: stop its node,
-    start it again, and wait until /v1/ready succeeds and under_replicated_partitions is 0, as docs/installation.md
+    start it again, and wait until /v1/ready succeeds and under_replicated_partitions is 0, as docs/operations.md
     prescribes. The first zone stays down for 60 s, like a machine that reboots. A client sends queries
     throughout, and tries every node before it counts a failure.
     """
@@ -210,7 +210,7 @@ def test_replaying_replicas_count_as_under_replicated():
     """Replaying replicas count as under-replicated.
 
     Steps: three nodes. Send 14 million wide events as live batches. Restart one node at a time, on one shared core,
-    and, as docs/installation.md prescribes, wait after each until `status` shows it `up` and no under-replicated
+    and, as docs/operations.md prescribes, wait after each until `status` shows it `up` and no under-replicated
     partition. While the third node is stopped, run `userseq query` with all three URLs.
     """
     event_count = 14_000_000

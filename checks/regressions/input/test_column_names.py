@@ -43,7 +43,7 @@ def test_two_spellings_that_are_added_concurrently_make_one_property():
     """Two spellings that are added concurrently make one property.
 
     Steps: two producers each send a live batch with `?add_columns=true` at the same time. One spells the new column
-    `ad_group` and the other `adGroup`; docs/loading.md says that these are one name. Count the events with `ad_group` =
+    `ad_group` and the other `adGroup`; docs/input-formats.md says that these are one name. Count the events with `ad_group` =
     "shoes". Then load both events from one CSV file, as the nightly load does.
     """
     attempt_count = 5

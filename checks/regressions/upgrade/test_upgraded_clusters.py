@@ -145,7 +145,7 @@ def test_nodes_of_two_releases_cooperate_or_refuse_each_other_by_version():
     """Nodes of two releases cooperate or refuse each other by version.
 
     Steps: start three nodes with release 0.3.0, load events, and upgrade one node, as
-    docs/installation.md prescribes for releases of one protocol.
+    docs/operations.md prescribes for releases of one protocol.
     """
     with Cluster(3, binary_path=get_binary_path("0.3.0")) as cluster:
         path = cluster.write_file("events.csv", "user_id,timestamp,event_type\na,1790000000,click\n")

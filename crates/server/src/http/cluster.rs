@@ -29,6 +29,8 @@ pub(super) async fn check_readiness(State(api): ApiState) -> ApiResult<Json<Empt
 }
 
 /// Returns the nodes, replication and lag of the cluster.
+///
+/// While the watermark lags by more than 5 s, as it does without a quorum, a node that does not answer counts as down.
 #[utoipa::path(get, path = "/v1/cluster", responses((status = OK, body = ClusterStatus)))]
 pub(super) async fn get_cluster(State(api): ApiState, Extension(principal): Caller) -> ApiResult<Json<ClusterStatus>> {
     principal.authorize_cluster(Role::Read)?;

@@ -39,6 +39,8 @@ pub(super) async fn get_dataset(
 }
 
 /// Creates a dataset or adds properties to it.
+///
+/// A wider type widens a property, and a narrower one changes nothing. Any other change of a type is an `invalid_request`.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}",

@@ -84,6 +84,8 @@ pub(super) struct PinPath {
 }
 
 /// Keeps a snapshot readable by exports of its parts. The client chooses a random `pin_id`.
+///
+/// Requests may arrive late, so a pin keeps its first snapshot, and a request that names another is a `conflict`.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/pins/{pin_id}",
@@ -102,6 +104,8 @@ pub(super) async fn create_pin(
 }
 
 /// Renews or releases a pin.
+///
+/// Only a release shortens a pin. An expired pin gets 410, as does the id of a released one for an hour.
 #[utoipa::path(
     patch,
     path = "/v1/datasets/{dataset}/pins/{pin_id}",

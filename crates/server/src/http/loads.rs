@@ -69,6 +69,11 @@ pub(super) async fn list_loads(State(api): ApiState, access: DatasetAccess) -> A
 }
 
 /// Begins a bulk load, or returns the one that has the idempotency key.
+///
+/// If the key was used with another `fingerprint`, a committed load is a `conflict`, and an open one is discarded for the
+/// new one. It is always a `conflict` if only one of the two requests has a fingerprint, if they differ and either is for
+/// a table, or if they differ only in the high 32 bits. A fingerprint below 2^32 is compared with the low 32 bits of the
+/// other. Keys of `restore-` and a number, without a fingerprint, are reserved for restores.
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/loads",
@@ -92,6 +97,10 @@ pub(super) async fn begin_load(
 }
 
 /// Stages one slice of a part.
+///
+/// A slice can be sent again unchanged, even after a change of the schema. Other rows or another order at the same address
+/// are a `conflict` until the part is finished, and are ignored afterwards. The type `application/vnd.userseq.slice` is a
+/// slice that the loader has already sorted, as `docs/storage-format.md` describes.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}/attempts/{attempt}/slices/{index}",
@@ -129,6 +138,9 @@ pub(super) async fn record_part_fingerprint(
 }
 
 /// Adds a part to the load, once all its slices are staged.
+///
+/// It is a `conflict` if an earlier attempt finished the part with another `event_count`, or if another part or write has
+/// stored a different parse setting.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}",
@@ -146,6 +158,9 @@ pub(super) async fn finish_part(
 }
 
 /// Commits the finished parts atomically.
+///
+/// It is a `conflict` if their rows do not add up to their `event_count`, or if another write has stored a different parse
+/// setting. The reply to a repeated commit lacks `conflict` after the purge of a later deletion, since that quotes a row.
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/loads/{load_id}/commit",
@@ -172,6 +187,9 @@ pub(super) async fn commit_load(
 }
 
 /// Discards an uncommitted load. It succeeds if the load no longer exists, so it can be repeated.
+///
+/// Aborting the last load of a dataset that it created drops the dataset, unless that has had a commit, a `PUT` or a time
+/// to live since.
 #[utoipa::path(delete, path = "/v1/datasets/{dataset}/loads/{load_id}", responses((status = OK, body = Empty)))]
 pub(super) async fn abort_load(
     State(api): ApiState,

@@ -1,4 +1,4 @@
-//! The HTTP interface: its routes and what their handlers share. `docs/http-api.md` documents every endpoint.
+//! The HTTP interface: its routes and what their handlers share. `docs/http-api.md` gives an overview.
 //!
 //! Handlers do no CPU-heavy work on the async threads, and are dropped when their client disconnects.
 

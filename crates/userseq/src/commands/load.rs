@@ -36,7 +36,7 @@ pub struct LoadArguments {
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     /// Only show the columns and any invalid or conflicting rows. With --url, the files are checked against the dataset,
-    /// and the events that --replace-from would delete are counted
+    /// and the events that --replace-from would delete are counted, which needs a quorum
     #[arg(long)]
     dry_run: bool,
     /// Add the columns that an existing dataset lacks to it

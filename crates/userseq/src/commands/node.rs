@@ -53,10 +53,12 @@ pub struct NodeArguments {
     /// The bytes per second at which the node copies data for repair and rebalancing [default: 1GB]
     #[arg(long, value_name = "SIZE")]
     repair_rate: Option<ByteSize>,
-    /// How long a snapshot stays readable after a newer one is published. Use one value on all nodes [default: 75s]
+    /// How long a snapshot stays readable after a newer one is published, from 1s to 10m. It is five times longer while
+    /// a node is down. Use one value on all nodes [default: 75s]
     #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
     snapshot_retention: Option<Duration>,
-    /// The mean time between two flushes, which truncate the log and delete replaced files [default: 45s]
+    /// The mean time between two flushes, which truncate the log and delete replaced files, from 1s to 10m. A shorter
+    /// one writes more [default: 45s]
     #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
     flush_interval: Option<Duration>,
     /// The cluster's secret, from `userseq secret create`. It turns on TLS and tokens

@@ -40,7 +40,8 @@ pub struct ReferenceArguments {
     /// Replay a JSON list of live and bulk commits instead
     #[arg(long, value_name = "FILE")]
     commits: Option<PathBuf>,
-    /// A table for the query, which precedes all commits. KEY is a property, or user_id. Repeatable
+    /// A table for the query, which precedes all commits. KEY is a property, or user_id. Repeatable. Its file takes
+    /// --date-order, --decimal-separator and --float-labels only if it is invalid without them
     #[arg(long, value_name = "NAME=KEY=FILE")]
     table: Vec<String>,
     /// The dataset's definition, as JSON with `properties`, `event_order` and `identity` [default: inferred from the events]

@@ -27,8 +27,11 @@ fn run_example(shell: &Shell, page: &str, heading: &str, replacements: &[(&str, 
 #[test]
 fn generated_events_are_loaded_queried_and_deleted() {
     let shell = Shell::start_cluster(1);
-    for (page, heading) in [("README.md", "Your own data"), ("docs/cli.md", "Command line")] {
-        assert_contains(&run_example(&shell, page, heading, &[("10e6", "20000")]), &["click", "purchase", "watermark"]);
+    for (page, heading, expected_texts) in [
+        ("README.md", "Your own data", ["last_touch", "time_decay", "watermark"]),
+        ("docs/cli.md", "Command line", ["click", "purchase", "watermark"]),
+    ] {
+        assert_contains(&run_example(&shell, page, heading, &[("10e6", "20000")]), &expected_texts);
         assert_eq!(shell.count_events("ads"), 20_000);
     }
     run_example(&shell, "docs/backup.md", "Backup and restore", &[("/backups", "."), ("restore ads", "restore copy")]);
@@ -48,7 +51,7 @@ fn files_are_loaded() {
         sed s/event_type/event/ events.csv | gzip > log.csv.gz";
     wait_for_success(shell.spawn_script(preparation));
     run_example(&shell, "docs/loading.md", "Loading events", &[("tail -f", "cat")]);
-    run_example(&shell, "docs/cli.md", "One load from many machines", &[]);
+    run_example(&shell, "docs/loading.md", "One load from many machines", &[]);
     assert_eq!((shell.count_events("ads"), shell.count_events("shop")), (4000, 1));
 }
 

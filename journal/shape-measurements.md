@@ -1,6 +1,6 @@
-# Performance on other shapes and options
+# Measurements on other shapes and options
 
-[Performance](performance.md) measures ten queries on one dataset. This page compares **release 0.2.0** with ClickHouse on 26 queries
+[Performance](../docs/performance.md) measures ten queries on one dataset. This page compares **release 0.2.0** with ClickHouse on 26 queries
 and nine shapes of data; only [the counts](#counts-in-030) have been repeated since. All 234 pairs of answers are equal, and userseq takes 15 times less CPU time at the median. It
 is at least 1.3 times cheaper in every pair but one: a count by a million distinct pages cost the same in both engines.
 [The random mix](#the-random-mix) gives the cost of queries with any options in 0.3.0.
@@ -107,7 +107,7 @@ execution. It includes requests and takeovers, but not the response to the clien
 
 ## Shapes
 
-Each has 30 million events from [`userseq generate`](cli.md#generate).
+Each has 30 million events from `userseq generate`.
 
 | shape | data |
 |---|---|
@@ -136,7 +136,7 @@ python benchmarks/compare_shapes.py WORK_DIRECTORY
   codes for all text and a number for the order of each event, and the codes are decoded outside the timing.
 - **SQL.** `benchmarks/shape_queries.py` has each query in both languages. The SQL uses `windowFunnel`, ASOF joins and array
   functions, and is near-linear on bots. Each form of it runs on both tables, with and without in-order aggregation, and the
-  cheapest is measured. It is tuned less than the SQL behind [Performance](performance.md), which has shortcuts for its one
+  cheapest is measured. It is tuned less than the SQL behind [Performance](../docs/performance.md), which has shortcuts for its one
   dataset, so the ratios on the two pages are not comparable.
 
 These options are not compared: the `shapley`, `markov` and `position_based` models, `priority`, `reset_on_conversion`,
@@ -144,7 +144,7 @@ These options are not compared: the `shapley`, `markov` and `position_based` mod
 
 ## The random mix
 
-[The random mix](benchmarks.md) draws every query type and option. These are the CPU nanoseconds of one node per stored event,
+[The random mix](../docs/benchmarks.md) draws every query type and option. These are the CPU nanoseconds of one node per stored event,
 for 700 queries on 100 million narrow events and 350 on 20 million wide ones. Both datasets have ten bots.
 
 | query | narrow: mean | median | greatest | wide: mean | median | greatest |
