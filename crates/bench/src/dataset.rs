@@ -122,6 +122,8 @@ pub struct BenchDataset {
     pub(crate) generator: Arc<Generator>,
     /// Clients that retry, for commits and control requests.
     pub(crate) writers: Vec<Client>,
+    /// A client that retries and has every URL, so that no node receives more slices of a load than the others.
+    pub(crate) load_client: Client,
     /// Clients that try each URL once, for timed queries.
     pub(crate) readers: Vec<Client>,
     pub(crate) start_time: Option<Timestamp>,
@@ -136,6 +138,8 @@ impl BenchDataset {
     pub async fn open(target: &Target, config: Config, is_history_loaded: bool) -> Result<Self> {
         let writers = target.create_clients(MAX_WRITER_COUNT, WRITE_RETRY_TIMEOUT)?;
         let readers = target.create_clients(MAX_READER_COUNT, Duration::ZERO)?;
+        let options = ClientOptions { token: target.token.clone(), retry_timeout: WRITE_RETRY_TIMEOUT };
+        let load_client = Client::new(&target.urls, &options)?;
         let is_present = match readers[0].get_dataset(&target.dataset).await {
             Err(error) if error.code() == Some(ErrorCode::NotFound) => false,
             outcome => outcome.map(|_| true)?,
@@ -155,7 +159,7 @@ impl BenchDataset {
         };
         let generator = Arc::new(Generator::new(state.config.clone())?);
         let (name, start_time, state) = (target.dataset.clone(), target.start_time, Mutex::new(state));
-        Ok(Self { name, generator, writers, readers, start_time, state, earlier_feeds })
+        Ok(Self { name, generator, writers, load_client, readers, start_time, state, earlier_feeds })
     }
 
     /// Returns the configuration of the generator.
@@ -165,7 +169,7 @@ impl BenchDataset {
 
     /// Loads the history if it is missing, and completes what an interrupted run began. Returns the history's load.
     pub async fn prepare(&self, progress: &ProgressBar) -> Result<Option<LoadReport>> {
-        let client = &self.writers[0];
+        let client = &self.load_client;
         let State { has_history, committed, reserved, .. } = self.update_state(|_| {}).await?;
         let history_load =
             if has_history { None } else { Some(load_history(client, &self.name, &self.generator, progress).await?) };

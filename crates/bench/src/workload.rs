@@ -318,14 +318,14 @@ impl Run<'_> {
     }
 
     async fn run_night(&self, event_count: u64, has_expiry: bool, progress: &ProgressBar) -> Result<LoadReport> {
-        let BenchDataset { name, generator, writers, .. } = self.dataset;
+        let BenchDataset { name, generator, load_client, .. } = self.dataset;
         self.dataset.reserve(|extent| extent.nightly_event_counts.push(event_count)).await?;
-        let mut load = load_nightly_file(&writers[0], name, generator, event_count, progress).await?;
+        let mut load = load_nightly_file(load_client, name, generator, event_count, progress).await?;
         if has_expiry {
             let day_count = self.earlier_extent.bulk.expired_day_count + 1;
             let filter = create_expiry_filter(generator, day_count)?;
             self.dataset.reserve(|extent| extent.expired_day_count = day_count).await?;
-            load.expiry_sequence = Some(writers[0].delete_events(name, &filter).await?.sequence);
+            load.expiry_sequence = Some(load_client.delete_events(name, &filter).await?.sequence);
         }
         progress.set_prefix("Swapping");
         let (start_time, sequence) = (Instant::now(), load.expiry_sequence.unwrap_or(load.sequence));

@@ -57,6 +57,11 @@ impl Client {
         Self { connection: Arc::new(self.connection.prefer_url(index)) }
     }
 
+    /// Returns the number of URLs that the client was created with.
+    pub fn get_url_count(&self) -> usize {
+        self.connection.get_url_count()
+    }
+
     /// Returns how many requests of this client and its clones got status 429, including those that were retried.
     pub fn get_refusal_count(&self) -> u64 {
         self.connection.get_refusal_count()

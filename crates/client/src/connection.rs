@@ -134,6 +134,10 @@ impl Connection {
         self.urls[self.preferred_index.load(Ordering::Relaxed)].origin().ascii_serialization()
     }
 
+    pub fn get_url_count(&self) -> usize {
+        self.urls.len()
+    }
+
     pub fn get_refusal_count(&self) -> u64 {
         self.refusal_count.load(Ordering::Relaxed)
     }

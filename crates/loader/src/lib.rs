@@ -85,10 +85,10 @@ impl Loader<'_> {
     ) -> Result<StagedPart, E> {
         let key = &self.client.get_dataset(self.dataset).await.map_err(LoadError::from)?.identity.key;
         // The node that receives a slice cuts and distributes it, so the URLs take turns.
-        let clients: Vec<Client> = (0..concurrency).map(|index| self.client.prefer_url(index)).collect();
+        let clients = Vec::from_iter((0..self.client.get_url_count()).map(|index| self.client.prefer_url(index)));
         let uploads = groups.zip(stream::iter(0..)).map(|(group, slice_index)| {
             let address = SliceAddress { part, attempt, slice_index };
-            let client = &clients[slice_index as usize % concurrency];
+            let client = &clients[slice_index as usize % clients.len()];
             group.map(|batches| async move { Ok(self.stage_slice(client, address, batches, key.clone()).await?) })
         });
         let mut slices = pin!(uploads.try_buffer_unordered(concurrency));
