@@ -150,6 +150,8 @@ class ProductionTest(Machine):
             feed_rate = self.get_live_rate() * SECONDS_PER_DAY / FILL_SECONDS
             options = ["mix", "--rate=0", *self.list_feed_options(feed_rate, FILL_SECONDS, self.arguments.options[0])]
         self.measure_run("a day of the feed", options)
+        # It lists millions of commits, which every verifier would download. The event counts of later runs cover them.
+        self.list_evidence()[-1].unlink()
 
     def run_phase(self) -> None:
         """(all, and the drivers) `phase NAME UNIX_TIME`: send a phase's traffic and inject its faults, from that time."""
