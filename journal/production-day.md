@@ -28,3 +28,15 @@ The `ssh` mode, several drivers, and the phases `slow`, `pause` and `repaired` h
 
 There is no run of 0.4.0 with the same phases. Its night failed 40 of 1,810 queries at 8/s, with ranges in the past, so the night may have become worse. A run of both at 8/s
 would tell. None of this needs more machines.
+
+## The questions for 300 machines
+
+One machine holds at most nine nodes at full density, and those share one speed, one page cache and a free network. That leaves:
+
+1. Does a day hold on 300 separate machines of uneven speed? Every query then waits for the slowest of 300, and shares shift between nodes, with
+   their caches and projections.
+2. Scattered placement has 800 partitions and 16 peers per node at that size. What do staging, takeovers and a parallel repair cost when each message
+   takes CPU and each disk is real?
+3. Does a node stay inside a real 4 GB machine through a night and a repair? Five were lost in the last test, perhaps to memory.
+
+The targets name 300 machines, and the first two questions are about that number, so no smaller cluster answers them. Six further machines send the traffic.
