@@ -1,8 +1,10 @@
 """Fixtures of the SQL tests."""
 
+import psycopg
 import pytest
 
 from support.harness import Cluster
+from support.postgres_server import copy_tables, run_postgres
 from support.sql_oracle import connect, write_history
 
 
@@ -21,4 +23,19 @@ def oracle(sql_cluster):
 @pytest.fixture
 def connection(sql_cluster):
     with connect(sql_cluster) as connection:
+        yield connection
+
+
+@pytest.fixture(scope="session")
+def postgres_address(sql_cluster):
+    with run_postgres() as address:
+        with psycopg.connect(address, autocommit=True) as connection:
+            copy_tables(sql_cluster.oracle, connection)
+        yield address
+
+
+@pytest.fixture
+def postgres(postgres_address):
+    """A connection to PostgreSQL, which has the rows of `sql_cluster`."""
+    with psycopg.connect(postgres_address, autocommit=True) as connection:
         yield connection

@@ -75,7 +75,7 @@ def normalize_value(value):
     if isinstance(value, (int, decimal.Decimal)):
         return decimal.Decimal(value).normalize() + 0
     if isinstance(value, datetime.datetime):
-        return value.astimezone(datetime.UTC)
+        return value.astimezone(datetime.UTC) if value.tzinfo else value
     return value
 
 

@@ -3,6 +3,7 @@
 mod catalog_races;
 mod membership;
 mod overload;
+mod program_races;
 mod query_races;
 mod seeds;
 mod support;

@@ -152,7 +152,7 @@ impl Scanner {
             self.replicas.warm_up_requests.record_scan(round.dataset_id, &share.ranges, has_missed_cache);
         }
         let share = Share { node_id: self.context.node_id(), ranges: Vec::clone(&ranges), ..share };
-        if is_first_round && share.is_divisible {
+        if round.priority == Priority::FirstRound && share.is_divisible {
             let seconds = critical_path.scan_seconds + critical_path.disk_seconds;
             self.history.lock().add_scan(FinishedScan {
                 order_time: round.order.time,

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::AsArray;
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Float64Type, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Float64Type, TimeUnit};
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{DFSchema, not_impl_err};
+use datafusion::common::{DFSchema, exec_datafusion_err, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::planner::TypePlanner;
@@ -17,19 +17,28 @@ use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
 
 use super::rewrite::rewrite_expressions;
-use super::time::{add_local_interval, convert_to_local_time, translate_format};
+use super::time::{add_local_interval, convert_time_zone, translate_format};
 use crate::error::Result;
 use crate::relations::stored::DECIMAL_TYPE;
 
 #[derive(Debug)]
 pub(crate) struct TypeNames {
     pub time_zone: Arc<str>,
+    /// Clients cast the one-letter codes of the system catalog to `char`.
+    pub reads_system_catalog: bool,
 }
 
 impl TypePlanner for TypeNames {
     fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
         let data_type = match sql_type {
-            ast::DataType::Float(ExactNumberInfo::None) => DataType::Float64,
+            ast::DataType::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..)) => DataType::Float64,
+            ast::DataType::CharacterVarying(None) => DataType::Utf8View,
+            ast::DataType::Char(_) | ast::DataType::Character(_) if !self.reads_system_catalog => {
+                return not_impl_err!("the type {sql_type}, which pads with spaces; use varchar(n) or text");
+            }
+            ast::DataType::Varchar(Some(_)) | ast::DataType::Timestamp(Some(_), _) => {
+                return not_impl_err!("the type {sql_type} here; omit its modifier");
+            }
             ast::DataType::Numeric(ExactNumberInfo::None) | ast::DataType::Decimal(ExactNumberInfo::None) => {
                 DECIMAL_TYPE
             }
@@ -44,8 +53,10 @@ impl TypePlanner for TypeNames {
     }
 }
 
-/// Arrow truncates a fraction, drops a time zone without applying it, and fails on the hour that a zone skips. This runs after types are coerced, so it also
-/// sees the implicit casts.
+/// Arrow truncates a fraction, drops a time zone without applying it, and fails on the hour that a zone skips. The optimizer
+/// removes a cast from a comparison even if it rounds or applies a zone, so those steps become functions.
+///
+/// This runs after types are coerced, so it also sees the implicit casts.
 #[derive(Debug)]
 pub(super) struct CastRules;
 
@@ -92,7 +103,16 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
     };
     *operand = match (operand.get_type(schema), target_type) {
         (Ok(DataType::Timestamp(_, Some(zone))), DataType::Timestamp(_, None)) if &*zone != "UTC" => {
-            convert_to_local_time(operand.clone(), zone)
+            convert_time_zone(operand.clone(), zone)
+        }
+        (Ok(DataType::Timestamp(_, None)), DataType::Timestamp(_, Some(zone))) if &**zone != "UTC" => {
+            convert_time_zone(operand.clone(), zone.clone())
+        }
+        (Ok(DataType::Decimal128(_, source_scale)), &DataType::Decimal128(_, scale)) if scale < source_scale => {
+            round(vec![operand.clone(), lit(i32::from(scale))])
+        }
+        (Ok(source_type), &DataType::Decimal128(_, scale)) if source_type.is_floating() => {
+            convert_float_to_decimal(operand.clone(), &source_type, scale)
         }
         (Ok(source_type), _) if target_type.is_integer() && source_type.is_floating() => round_float(operand.clone()),
         (Ok(DataType::Decimal128(_, 1..)), _) if target_type.is_integer() => round(vec![operand.clone()]),
@@ -109,4 +129,36 @@ fn round_float(value: Expr) -> Expr {
     });
     create_udf("round_ties_even", vec![DataType::Float64], DataType::Float64, Volatility::Immutable, round_values)
         .call(vec![cast(value, DataType::Float64)])
+}
+
+/// Rounds the significant digits of `value`, 15 for `float8` and 6 for `real`, where Arrow would round a binary product.
+fn convert_float_to_decimal(value: Expr, source_type: &DataType, scale: i8) -> Expr {
+    let (digit_count, decimal_type) =
+        (if *source_type == DataType::Float64 { 15 } else { 6 }, DataType::Decimal128(38, scale));
+    let result_type = decimal_type.clone();
+    let convert_values = Arc::new(move |arguments: &[ColumnarValue]| {
+        let values = ColumnarValue::values_to_arrays(arguments)?.remove(0);
+        let decimals = values.as_primitive::<Float64Type>().try_unary::<_, Decimal128Type, _>(|value| {
+            scale_float(value, digit_count, scale)
+                .ok_or_else(|| exec_datafusion_err!("{value:e} is out of range for numeric(38, {scale})"))
+        })?;
+        Ok(ColumnarValue::Array(Arc::new(decimals.with_data_type(decimal_type.clone()))))
+    });
+    let name = format!("round_{digit_count}_digits_to_scale_{scale}");
+    create_udf(&name, vec![DataType::Float64], result_type, Volatility::Immutable, convert_values)
+        .call(vec![cast(value, DataType::Float64)])
+}
+
+/// Returns the first `digit_count` digits of `value` times `10^scale`, rounded half away from zero, if that fits 38 digits.
+fn scale_float(value: f64, digit_count: usize, scale: i8) -> Option<i128> {
+    let text = format!("{value:.*e}", digit_count - 1);
+    let (digits, exponent) = text.split_once('e')?;
+    let digits: i128 = digits.replace('.', "").parse().ok()?;
+    let shift = exponent.parse::<i32>().ok()? + 1 - digit_count as i32 + i32::from(scale);
+    let scaled = match 10_i128.checked_pow(shift.unsigned_abs()) {
+        factor if shift >= 0 => digits.checked_mul(factor?)?,
+        Some(divisor) => (digits + digits.signum() * (divisor / 2)) / divisor,
+        None => 0,
+    };
+    (scaled.abs() < 10_i128.pow(38)).then_some(scaled)
 }

@@ -30,6 +30,7 @@ pub(crate) fn install_functions(state: SessionState) -> Result<SessionState> {
     let get_version = Arc::new(move |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(version.as_str().into())));
     state.register_udf(create_udf("version", Vec::new(), DataType::Utf8, Volatility::Immutable, get_version).into())?;
     state.register_udf(time::create_time_zone_function("UTC".into()).into())?;
+    state.register_udf(time::create_round_timestamp_function().into())?;
     state.register_udf(tie_key::create_tie_key().into())?;
     for is_continuous in [false, true] {
         state.register_udaf(percentiles::create_percentile(is_continuous).into())?;

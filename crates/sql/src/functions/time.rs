@@ -1,4 +1,4 @@
-//! `AT TIME ZONE`, the days of a time zone, and the patterns of `to_char`.
+//! `AT TIME ZONE`, the days of a time zone, the precision of timestamps, and the patterns of `to_char`.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use datafusion::arrow::datatypes::{
     DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit, TimestampMicrosecondType,
 };
 use datafusion::arrow::error::ArrowError;
-use datafusion::common::{exec_datafusion_err, exec_err, not_impl_err};
+use datafusion::common::{ScalarValue, exec_datafusion_err, exec_err, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast,
@@ -20,6 +20,9 @@ use jiff::{Span, Timestamp};
 use crate::error::Result;
 
 pub(crate) const TIME_ZONE_FUNCTION_NAME: &str = "timezone";
+pub(crate) const ROUND_TIMESTAMP_FUNCTION_NAME: &str = "round_timestamp";
+/// PostgreSQL counts microseconds from 2000-01-01, and rounds a half away from that.
+const POSTGRES_EPOCH: i64 = 946_684_800_000_000;
 
 /// Each pattern of PostgreSQL that is supported, before its prefixes, and its equivalent for DataFusion.
 const FORMAT_PATTERNS: [(&str, &str); 17] = [
@@ -67,9 +70,9 @@ pub(super) fn create_time_zone_function(session_zone: Arc<str>) -> ScalarUDF {
     ZoneConversion { session_zone, signature: Signature::any(2, Volatility::Immutable) }.into()
 }
 
-/// Returns the time on the clocks of `zone` at `instant`.
-pub(super) fn convert_to_local_time(instant: Expr, zone: Arc<str>) -> Expr {
-    create_time_zone_function(zone.clone()).call(vec![lit(&*zone), instant])
+/// Returns the local time of `zone` if `time` is an instant, and the instant if it is a local time.
+pub(super) fn convert_time_zone(time: Expr, zone: Arc<str>) -> Expr {
+    create_time_zone_function(zone.clone()).call(vec![lit(&*zone), time])
 }
 
 /// Adds or subtracts the months and days of `interval` on the calendar of `zone`, and then its fixed part.
@@ -153,6 +156,45 @@ impl ScalarUDFImpl for ZoneConversion {
         let times =
             times.as_primitive::<TimestampMicrosecondType>().try_unary::<_, TimestampMicrosecondType, _>(convert);
         let times = times.map_err(|error: jiff::Error| exec_datafusion_err!("{error}"))?;
+        Ok(ColumnarValue::Array(Arc::new(times.with_data_type(arguments.return_type().clone()))))
+    }
+}
+
+pub(super) fn create_round_timestamp_function() -> ScalarUDF {
+    TimestampRounding(Signature::any(2, Volatility::Immutable)).into()
+}
+
+/// `round_timestamp(time, precision)` keeps `precision` digits of the fraction of a second.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct TimestampRounding(Signature);
+
+impl ScalarUDFImpl for TimestampRounding {
+    fn name(&self) -> &str {
+        ROUND_TIMESTAMP_FUNCTION_NAME
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
+        match argument_types {
+            [time_type @ DataType::Timestamp(TimeUnit::Microsecond, _), DataType::Int64] => Ok(time_type.clone()),
+            _ => not_impl_err!("{ROUND_TIMESTAMP_FUNCTION_NAME} of these types; cast to timestamp(precision)"),
+        }
+    }
+
+    fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let [times, ColumnarValue::Scalar(ScalarValue::Int64(Some(precision @ 0..)))] = &arguments.args[..] else {
+            return exec_err!("the precision of a timestamp must be a constant from 0 on");
+        };
+        let step = 10_i64.pow(6 - (*precision).min(6) as u32);
+        let round_time = |time: i64| {
+            let offset = time.saturating_sub(POSTGRES_EPOCH);
+            offset.saturating_add(offset.signum() * (step / 2)) / step * step + POSTGRES_EPOCH
+        };
+        let times = times.to_array(arguments.number_rows)?;
+        let times = times.as_primitive::<TimestampMicrosecondType>().unary::<_, TimestampMicrosecondType>(round_time);
         Ok(ColumnarValue::Array(Arc::new(times.with_data_type(arguments.return_type().clone()))))
     }
 }

@@ -49,7 +49,9 @@ pub(super) fn create_state(names: &Arc<Names>, system_catalog: Option<&SystemCat
     let mut config = BASE_STATE.config().clone().with_create_default_catalog_and_schema(false);
     config.options_mut().execution.time_zone = Some(names.scope.time_zone.to_string());
     let builder = SessionStateBuilder::new_from_existing(BASE_STATE.clone());
-    let builder = builder.with_type_planner(Arc::new(TypeNames { time_zone: names.scope.time_zone.clone() }));
+    let type_names =
+        TypeNames { time_zone: names.scope.time_zone.clone(), reads_system_catalog: system_catalog.is_some() };
+    let builder = builder.with_type_planner(Arc::new(type_names));
     let mut state = builder.with_config(config).with_catalog_list(Arc::new(catalogs)).build();
     for function in BASE_STATE.scalar_functions().values() {
         if let Some(function) = function.inner().with_updated_config(state.config_options()) {

@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 use regex::Regex;
 use userseq_model::{Error, Result};
 
+use super::type_modifiers::apply_type_modifier;
 use crate::functions::time::TIME_ZONE_FUNCTION_NAME;
 
 pub(super) fn translate_tree(tree: &mut Statement) -> Result<()> {
@@ -75,7 +76,7 @@ impl VisitorMut for Translator {
             Expr::AtTimeZone { timestamp, time_zone } => {
                 *expression = create_call(TIME_ZONE_FUNCTION_NAME, [*time_zone.clone(), *timestamp.clone()]);
             }
-            _ => {}
+            _ => apply_type_modifier(expression),
         }
         Flow::Continue(())
     }
@@ -111,7 +112,7 @@ fn parse_array(text: &str) -> Option<Vec<Expr>> {
     Some(items)
 }
 
-fn create_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+pub(super) fn create_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     let args = arguments.into_iter().map(|argument| FunctionArg::Unnamed(argument.into())).collect();
     Expr::Function(Function {
         name: Ident::new(name).into(),

@@ -4,6 +4,7 @@ mod dialect;
 mod limits;
 mod parameters;
 mod system_catalog;
+mod type_modifiers;
 
 use std::sync::Arc;
 
