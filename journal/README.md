@@ -77,6 +77,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Takeovers by every free replica](work-stealing.md)
 - [Scattering partitions](scattered-placement.md)
 - [One secret for tokens and TLS](authentication.md)
+- [Row filters on tokens](row-filters.md)
 - [Backup and parallel export](backup.md)
 - [A thousand machines](fleet.md)
 

@@ -48,7 +48,7 @@ pub struct SnapshotPlan {
     pub part_count: u32,
     /// The random id of the pin, which also identifies the backup.
     pub pin_id: u64,
-    /// The offsets that the commits of the snapshot stored. `None` in a backup of release 0.1.0, which omits them.
+    /// The offsets that the commits of the snapshot stored. `None` in an export, and in a backup of release 0.1.0.
     pub offsets: Option<OffsetsBySource>,
     /// The `complete_until` of the snapshot, in microseconds. Backups of releases before 0.3.0 omit it.
     pub complete_until: Option<Timestamp>,
@@ -110,7 +110,10 @@ impl SnapshotPlan {
     ) -> Result<Self> {
         let pin_id = rand::random::<u64>() >> (u64::BITS - f64::MANTISSA_DIGITS);
         let snapshot = client.create_pin(dataset, pin_id, options.snapshot, pin_duration).await?.snapshot;
-        let offsets = Some(client.list_offsets(dataset, Some(snapshot)).await?);
+        let offsets = match scope {
+            PlanScope::Export(_) => None,
+            PlanScope::Backup => Some(client.list_offsets(dataset, Some(snapshot)).await?),
+        };
         // The tables are listed before the count, during which the snapshot may expire.
         let (filter, tables, reports, write_history) = match scope {
             PlanScope::Export(filter) => (filter, Vec::new(), Vec::new(), WriteHistory::default()),

@@ -227,8 +227,8 @@ impl Node {
         self.context.refresh_state().await?.get_dataset(name).cloned()
     }
 
-    /// Answers `query_json` over a dataset, which `principal` must be authorized to read. Dropping the future cancels the
-    /// query on every node.
+    /// Answers `query_json` over the events of a dataset that pass the row filter of `principal`, which must be authorized
+    /// to read them. Dropping the future cancels the query on every node.
     pub async fn query_as(&self, principal: &Principal, dataset_name: &str, query_json: &str) -> Result<Arc<Answer>> {
         self.coordinator.query(principal, dataset_name, query_json).await
     }

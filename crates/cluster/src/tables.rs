@@ -10,7 +10,7 @@ use userseq_catalog::{
     RequestedChange, Sequence,
 };
 use userseq_model::{
-    DictionaryColumn, Error, ErrorCode, EventBatch, Id, Principal, Property, ROW_KEY, Result, TABLE_ROW_ID,
+    DictionaryColumn, Error, ErrorCode, EventBatch, Id, Namespace, Principal, Property, ROW_KEY, Result, TABLE_ROW_ID,
     TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table, USER_KEY, UserRow,
 };
 use userseq_storage::Slice;
@@ -229,14 +229,15 @@ impl Node {
         outcome
     }
 
-    /// Returns all tables of a dataset in the snapshot `sequence`, and that sequence. By default it is the first snapshot
+    /// Returns the tables of a dataset in `namespace` and the snapshot `sequence`, and that sequence. By default it is the first snapshot
     /// that has every acknowledged commit. Fails if it has expired, since a replaced or dropped table may be gone by then.
     pub async fn list_tables(
         &self,
+        namespace: &Namespace,
         dataset_name: &str,
         sequence: Option<Sequence>,
     ) -> Result<(Vec<Arc<Table>>, Sequence)> {
-        let (tables, sequence) = self.list_retained_tables(dataset_name, sequence).await?;
+        let (tables, sequence) = self.list_retained_tables(namespace, dataset_name, sequence).await?;
         // The snapshot floor only grows, so a snapshot that is readable now was so during the listing.
         self.coordinator.find_requested_snapshot(sequence).await.map(|_| (tables, sequence))
     }
@@ -244,6 +245,7 @@ impl Node {
     /// Like [`Self::list_tables`], but of an expired snapshot it returns the tables whose rows are still stored.
     pub async fn list_retained_tables(
         &self,
+        namespace: &Namespace,
         dataset_name: &str,
         sequence: Option<Sequence>,
     ) -> Result<(Vec<Arc<Table>>, Sequence)> {
@@ -255,7 +257,7 @@ impl Node {
         let sequence = sequence.unwrap_or(state.published.sequence);
         dataset.check_snapshot(sequence)?;
         self.record_returned_snapshot();
-        Ok((state.list_tables(dataset.id, sequence), sequence))
+        Ok((state.list_tables_in(namespace, dataset.id, sequence), sequence))
     }
 
     /// Removes a table, and returns the sequence of that commit. `request_key` is as for [`Self::apply_once`].

@@ -1,13 +1,15 @@
 //! Runs *programs*, computations that another crate defines, on the scan threads and within a query's budget.
 //!
-//! Invariant: the units of a scan tile its hash ranges, so a program sees all the rows of a user in exactly one unit.
+//! Invariant: the units of a scan tile its hash ranges, so a program sees all the rows of a user in exactly one unit. The
+//! rows outside a row filter are hidden in its snapshots like deleted ones, so no program can read them.
 
 use std::fmt::Debug;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, HashRange, Schema, catch_panic};
+use userseq_model::query::{Matcher, UNBOUNDED_RANGE};
+use userseq_model::{Error, HashRange, RowFilter, Schema, catch_panic};
 use userseq_storage::Snapshot;
 
 use crate::partial::{Aggregate, ScanSummary};
@@ -24,6 +26,22 @@ pub struct ProgramRequest {
     pub code: Bytes,
     /// The id and the schema of each stored dataset that the program reads. There is at least one.
     pub sources: Vec<(u64, Schema)>,
+    /// Indexed like `sources`.
+    row_filters: Vec<RowFilter>,
+}
+
+impl ProgramRequest {
+    /// Returns a request for all rows of `sources`.
+    pub fn new(code: Bytes, sources: Vec<(u64, Schema)>) -> Self {
+        Self { code, row_filters: vec![RowFilter::default(); sources.len()], sources }
+    }
+
+    /// Hides the rows outside `row_filter` in each source whose id satisfies `has_events`.
+    pub fn with_row_filter(self, row_filter: &RowFilter, has_events: impl Fn(u64) -> bool) -> Self {
+        let select_filter =
+            |(id, _): &(u64, _)| if has_events(*id) { row_filter.clone() } else { RowFilter::default() };
+        Self { row_filters: self.sources.iter().map(select_filter).collect(), ..self }
+    }
 }
 
 /// The users that a program processes at once.
@@ -33,6 +51,26 @@ pub struct Unit {
     pub range: HashRange,
     /// For each of [`ProgramRequest::sources`], snapshots whose disjoint ranges cover at least `range`.
     pub sources: Arc<[Vec<(Snapshot, HashRange)>]>,
+}
+
+impl Unit {
+    /// Hides in each source the rows that fail its entry of `matchers`.
+    fn select_rows(self, matchers: &[Matcher]) -> Result<Self, ScanError> {
+        if matchers.iter().all(|matcher| *matcher == Matcher::default()) {
+            return Ok(self);
+        }
+        let select_source = |(snapshots, matcher): (&Vec<(Snapshot, HashRange)>, &Matcher)| {
+            if *matcher == Matcher::default() {
+                return Ok(snapshots.clone());
+            }
+            let parts = snapshots.iter().filter_map(|(snapshot, range)| Some((snapshot, range.intersect(self.range)?)));
+            parts
+                .map(|(snapshot, range)| Ok((snapshot.select_events(range, &UNBOUNDED_RANGE, matcher)?, range)))
+                .collect()
+        };
+        let sources = self.sources.iter().zip(matchers).map(select_source).collect::<Result<_, ScanError>>()?;
+        Ok(Self { range: self.range, sources })
+    }
 }
 
 /// Turns requests into programs.
@@ -85,8 +123,11 @@ impl Engine {
         }
         let program = self.load_program(request, control)?;
         let (task_program, unit_count) = (Arc::clone(&program), ranges.len());
-        let add_unit =
-            move |index: usize| task_program.add_unit(Unit { range: ranges[index], sources: sources.clone() });
+        let filters = request.row_filters.iter().zip(&request.sources);
+        let matchers = filters.map(|(filter, (_, schema))| filter.to_matcher(schema)).collect::<Result<Vec<_>, _>>()?;
+        let add_unit = move |index: usize| {
+            task_program.add_unit(Unit { range: ranges[index], sources: sources.clone() }.select_rows(&matchers)?)
+        };
         let outcomes = Tasks { pool: &self.pool, control }.map_on_pool(0..unit_count, add_unit)?;
         // After one unit has failed, a program may cancel the others.
         let error =

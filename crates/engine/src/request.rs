@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use userseq_model::query::Scope;
-use userseq_model::{Error, Query, QueryResult, Result, Schema, Table, Timestamp, catch_panic};
+use userseq_model::{Error, Query, QueryResult, Result, RowFilter, Schema, Table, Timestamp, catch_panic};
 
 use crate::analyses::paths::{self, PathRound};
 use crate::analysis::{Conclusion, get_analysis};
@@ -13,6 +13,7 @@ use crate::completeness::mark_rows;
 use crate::memory::run_reserved;
 use crate::partial::Aggregate;
 use crate::top_groups::{GroupRound, GroupSearch, select_result_groups};
+use crate::warnings::list_query_warnings;
 use crate::{Partial, Reservation, TableRows};
 
 /// One round of a query, as sent to every node that scans.
@@ -24,6 +25,7 @@ pub struct ScanRequest {
     /// The tables that the query uses.
     tables: Arc<[Arc<Table>]>,
     now: Option<Timestamp>,
+    row_filter: Arc<RowFilter>,
     /// Whether a query for users returns all of them, whatever its limit.
     lists_all_users: bool,
     pub(crate) round: Round,
@@ -96,6 +98,7 @@ impl ScanRequest {
             schema: Arc::new(scope.schema.clone()),
             tables: scope.tables.iter().filter(is_used).cloned().collect(),
             now: scope.now,
+            row_filter: Arc::default(),
             lists_all_users: false,
             table_rows: Arc::default(),
             round: Round::First,
@@ -104,6 +107,17 @@ impl ScanRequest {
             path_search: None,
             parsed_query: Arc::new(OnceLock::from(Ok(query))),
         })
+    }
+
+    /// Returns the request for only the events that `row_filter` selects. It withholds what the metadata of all events
+    /// would give: their number, and the warnings about absent event types and properties.
+    pub fn with_row_filter(self, row_filter: &RowFilter) -> Result<Self> {
+        if *row_filter == *self.row_filter {
+            return Ok(self);
+        }
+        let request = Self { row_filter: row_filter.clone().into(), parsed_query: Arc::default(), ..self };
+        request.parse_query()?;
+        Ok(request)
     }
 
     /// Makes a query of the type `users`, or one with a `sample`, return all its users.
@@ -225,6 +239,7 @@ impl ScanRequest {
         let parse = || {
             let scope = Scope { schema: &self.schema, tables: &self.tables, now: self.now };
             let query = Query::parse_in_scope(&self.query_json, scope)?.push_down_user_conditions();
+            let query = query.restrict_events(&self.row_filter, &self.schema)?;
             Ok(if self.lists_all_users { query.without_user_limit() } else { query })
         };
         self.parsed_query.get_or_init(parse).as_ref().map_err(Clone::clone)
@@ -237,11 +252,16 @@ impl ScanRequest {
             Some(_) => Ok(Conclusion::Done(aggregate.into_users().build_result(|_| None))),
             None => get_analysis(query).conclude_round(self, aggregate, complete_until),
         })??;
-        let warnings = summary.observations.list_warnings(query);
+        let (mut warnings, event_count) = if self.row_filter.is_empty() {
+            (summary.observations.list_warnings(query), summary.event_count)
+        } else {
+            (Vec::new(), 0)
+        };
+        warnings.extend(list_query_warnings(query));
         Ok(match conclusion {
             Conclusion::Done(mut result) => {
                 mark_rows(query, &mut result, complete_until);
-                Outcome::Done { result, warnings, event_count: summary.event_count, memory }
+                Outcome::Done { result, warnings, event_count, memory }
             }
             Conclusion::NextRound(request) => Outcome::NextRound(request),
         })

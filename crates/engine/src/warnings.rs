@@ -49,7 +49,7 @@ impl Observations {
         self.property_uses.extend(other.property_uses);
     }
 
-    /// Returns the warnings of `query`, if these are the observations of all users.
+    /// Returns the warnings about what the events lack, if these are the observations of all users.
     pub fn list_warnings(&self, query: &Query) -> Vec<String> {
         let mut unknown_types = list_event_types(query);
         unknown_types.retain(|name| !self.event_types.contains(*name));
@@ -65,13 +65,18 @@ impl Observations {
             };
             warnings.push(format!("{subject} has the property {name:?}, so it is null in all of them"));
         }
-        warnings.extend(describe_summed_columns(query));
-        if query.is_first_time && !query.breakdown.iter().all(|field| is_user_attribute(query, field)) {
-            let warning = "first_time selects each user's first match of all, not the first in each group of breakdown";
-            warnings.push(warning.to_owned());
-        }
         warnings
     }
+}
+
+/// Returns the warnings of `query` that depend on no event.
+pub(crate) fn list_query_warnings(query: &Query) -> Vec<String> {
+    let mut warnings = describe_summed_columns(query);
+    if query.is_first_time && !query.breakdown.iter().all(|field| is_user_attribute(query, field)) {
+        let warning = "first_time selects each user's first match of all, not the first in each group of breakdown";
+        warnings.push(warning.to_owned());
+    }
+    warnings
 }
 
 fn list_event_types(query: &Query) -> BTreeSet<&String> {

@@ -19,6 +19,7 @@ mod id;
 mod identity;
 mod identity_declaration;
 mod measure;
+mod namespace;
 mod offsets;
 mod panic_guard;
 mod parse_settings;
@@ -27,6 +28,7 @@ mod precision;
 mod principal;
 pub mod query;
 mod result;
+mod row_filter;
 mod row_hashes;
 mod schema;
 mod selection;
@@ -59,6 +61,7 @@ pub use id::{Id, IdColumn, OwnedId};
 pub use identity::{DeclaredKey, IdentityRules, KeyCollision};
 pub use identity_declaration::{IdentityDeclaration, create_ambiguity_error, describe_ambiguity};
 pub use measure::Measure;
+pub use namespace::Namespace;
 pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use parse_settings::{
@@ -73,6 +76,7 @@ pub use result::{
     AttributionRow, CountRow, Credit, DurationBucket, FlowLink, FlowNode, FlowNodeKind, Flows, FrequencyRow, FunnelRow,
     PathRow, QueryResponse, QueryResult, QueryStats, RetentionRow, TimeToConvert, TimelineRow, UserRow,
 };
+pub use row_filter::RowFilter;
 pub use row_hashes::{fingerprint_rows, hash_row_values};
 pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType, RESERVED_COLUMNS, Schema};
 pub use selection::{EventSelection, build_range, describe_range, format_bounds};

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, ErrorCode, Result, Timestamp};
+use crate::{Error, ErrorCode, Namespace, Result, RowFilter, Schema, Timestamp};
 
 /// A level of access. Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,12 +52,20 @@ pub struct Principal {
     pub datasets: Vec<String>,
     /// When the token stops being valid.
     pub expires_at: Option<Timestamp>,
+    /// The events that the bearer may read.
+    #[serde(default)]
+    pub row_filter: RowFilter,
 }
 
 impl Principal {
+    /// Returns a principal that has `role` on all events of all datasets, and never expires.
+    pub fn new(name: &str, role: Role) -> Self {
+        Self { name: name.to_owned(), role, datasets: Vec::new(), expires_at: None, row_filter: RowFilter::default() }
+    }
+
     /// Returns the principal of every caller of a node that has no secret.
     pub fn for_loopback() -> Self {
-        Self { name: "loopback".to_owned(), role: Role::Admin, datasets: Vec::new(), expires_at: None }
+        Self::new("loopback", Role::Admin)
     }
 
     /// Like [`Self::for_loopback`], but a caller at another than the usual `address` has a name, and so a share, of its own.
@@ -74,15 +82,31 @@ impl Principal {
 
     /// Returns the principal of a request for the link of a report. It covers no dataset, since none has an empty name.
     pub fn for_report_link() -> Self {
-        Self { name: "report link".to_owned(), role: Role::Read, datasets: vec![String::new()], expires_at: None }
+        Self { datasets: vec![String::new()], ..Self::new("report link", Role::Read) }
     }
 
-    /// Checks that the bearer has `role` on `dataset`.
+    /// Returns the namespace of the bearer's tables, reports and other saved objects.
+    pub fn get_namespace(&self) -> Namespace {
+        Namespace::new(&self.row_filter)
+    }
+
+    /// Checks that the bearer has `role` on all events of `dataset`.
     pub fn authorize_dataset(&self, role: Role, dataset: &str) -> Result<()> {
+        self.authorize_filtered_access(dataset)?;
+        self.require_role(role)
+    }
+
+    /// Checks that the bearer may read `dataset`, perhaps only in part. The caller must apply [`Self::row_filter`].
+    pub fn authorize_filtered_access(&self, dataset: &str) -> Result<()> {
         if !self.datasets.is_empty() && !self.datasets.iter().any(|allowed| allowed == dataset) {
             return Err(self.create_forbidden_error(format!("does not cover dataset {dataset:?}")));
         }
-        self.require_role(role)
+        Ok(())
+    }
+
+    /// Returns whether the bearer may read events of the dataset `name`, which has `schema`.
+    pub fn can_read_dataset(&self, name: &str, schema: &Schema) -> bool {
+        self.authorize_filtered_access(name).is_ok() && self.row_filter.to_matcher(schema).is_ok()
     }
 
     /// Checks that the bearer has `role` and is not limited to some datasets.
@@ -93,7 +117,30 @@ impl Principal {
         self.require_role(role)
     }
 
+    /// Returns the stored name of the object that the bearer saves as `name`. Whoever saves one in the namespace of a row
+    /// filter discloses it to the tokens with that filter, which needs the role `write`.
+    pub fn authorize_name(&self, name: &str) -> Result<String> {
+        if self.row_filter.is_empty() && !Namespace::split_name(name).1.is_root() {
+            let context = || format!("{name:?} is in the namespace of a row filter");
+            self.require_role(Role::Write).map_err(|error| error.with_context(context()))?;
+        }
+        Ok(self.get_namespace().qualify_name(name))
+    }
+
+    /// Like [`Self::authorize_name`], for an object that discloses what the bearer's queries return, such as an audience.
+    pub fn authorize_result_name(&self, name: &str) -> Result<String> {
+        if self.row_filter.is_empty() && !Namespace::split_name(name).1.is_root() {
+            return Err(self.create_forbidden_error(format!("lacks the row filter that {name:?} belongs to")));
+        }
+        Ok(self.get_namespace().qualify_name(name))
+    }
+
     fn require_role(&self, role: Role) -> Result<()> {
+        if !self.row_filter.is_empty() {
+            let reason =
+                format!("has the row filter {}, and the request requires a token without one", self.row_filter);
+            return Err(self.create_forbidden_error(reason));
+        }
         if self.role < role {
             return Err(self.create_forbidden_error(format!("has role {}, and the request requires {role}", self.role)));
         }

@@ -328,6 +328,9 @@ pub struct QueryStats {
     pub cpu_seconds: f64,
     /// The number of events in the snapshot, whether or not the query read them.
     pub event_count: u64,
+    /// Whether the caller's token has a row filter. `event_count` is then 0, since it would count the events of others.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub has_row_filter: bool,
     /// The number of nodes that scanned.
     pub node_count: u64,
     /// The number of scatter and merge rounds.

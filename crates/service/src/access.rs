@@ -6,7 +6,7 @@ use userseq_catalog::TABLE_STORAGE_PREFIX;
 use userseq_cluster::Node;
 use userseq_model::{Error, ErrorCode, Principal, Result, Role, format_timestamp};
 
-use crate::Revocations;
+use crate::{Revocations, read_dataset};
 
 /// Returns the principal of a token that has a valid signature. The token may be expired or revoked.
 pub type TokenVerifier = Box<dyn Fn(&str) -> Result<Principal> + Send + Sync>;
@@ -69,10 +69,29 @@ impl Authenticator {
     }
 }
 
-/// Checks that `principal` has `role` on the dataset `name`, which must not be the hidden storage of a table.
+/// Checks that `principal` has `role` on all events of the dataset `name`.
 pub fn authorize_dataset(principal: &Principal, role: Role, name: &str) -> Result<()> {
+    check_dataset_name(name)?;
+    principal.authorize_dataset(role, name)
+}
+
+/// Checks that `principal` may read the events of the dataset `name` that pass its row filter, whose properties the dataset
+/// must have. The caller must disclose no other events, and no object outside the principal's namespace.
+pub async fn authorize_filtered_access(node: &Node, principal: &Principal, name: &str) -> Result<()> {
+    check_dataset_name(name)?;
+    principal.authorize_filtered_access(name)?;
+    if principal.row_filter.is_empty() || principal.row_filter.to_matcher(&node.get_dataset(name).await?.schema).is_ok()
+    {
+        return Ok(());
+    }
+    // Another node may have just added the property.
+    principal.row_filter.to_matcher(&read_dataset(node, name).await?.schema).map(drop)
+}
+
+/// Refuses the hidden storage of a table.
+fn check_dataset_name(name: &str) -> Result<()> {
     if name.starts_with(TABLE_STORAGE_PREFIX) {
         return Err(Error::invalid_request(format!("dataset name {name:?} must not start with '.'")));
     }
-    principal.authorize_dataset(role, name)
+    Ok(())
 }

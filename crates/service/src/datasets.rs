@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use userseq_api::Dataset;
 use userseq_cluster::Node;
-use userseq_model::{ErrorCode, Result};
+use userseq_model::{ErrorCode, Principal, Result};
 
 /// Returns a dataset after every acknowledged change or, without a quorum, as this node knows it.
 pub async fn read_dataset(node: &Node, name: &str) -> Result<Arc<userseq_catalog::Dataset>> {
@@ -14,18 +14,18 @@ pub async fn read_dataset(node: &Node, name: &str) -> Result<Arc<userseq_catalog
     }
 }
 
-/// Returns what clients see of `dataset`.
-pub fn describe_dataset(node: &Node, dataset: &userseq_catalog::Dataset) -> Dataset {
+/// Returns what `principal` sees of `dataset`.
+pub fn describe_dataset(node: &Node, principal: &Principal, dataset: &userseq_catalog::Dataset) -> Dataset {
     let time_to_live_seconds = dataset.expiry.time_to_live.map(|duration| duration.as_secs());
     let state = node.catalog().get_state();
     let warning = userseq_cluster::describe_losses(&state, dataset.id);
-    let tables = state.list_tables(dataset.id, state.last_sequence).iter().map(|table| (&**table).into()).collect();
+    let tables = state.list_tables_in(&principal.get_namespace(), dataset.id, state.last_sequence);
     Dataset {
         time_to_live_seconds,
-        tables,
+        tables: tables.iter().map(|table| (&**table).into()).collect(),
         warning,
         identity: dataset.identity.clone(),
-        identity_warning: state.describe_feed_overlap(dataset),
+        identity_warning: state.describe_feed_overlap(dataset).filter(|_| principal.row_filter.is_empty()),
         ..Dataset::from_schema(&dataset.name, &dataset.schema)
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! Invariants:
 //! - Every operation takes a [`Principal`] and authorizes it before it reads an upload or discloses anything.
+//! - [`authorize_dataset`] refuses a principal with a row filter. Only an operation that applies the filter, and uses the
+//!   principal's namespace, calls [`authorize_filtered_access`] instead.
 //! - Operations do no CPU-heavy work on the async threads, and dropping their future is safe at any point.
 //! - Like `userseq_cluster`, this crate observes the world only through its environment and a [`Disk`], so it runs
 //!   deterministically under simulation.
@@ -15,7 +17,7 @@ mod write;
 
 use std::sync::Arc;
 
-pub use access::{Authenticator, TokenVerifier, authorize_dataset};
+pub use access::{Authenticator, TokenVerifier, authorize_dataset, authorize_filtered_access};
 pub use datasets::{describe_dataset, read_dataset};
 pub use query::{AdmittedExport, ExportPart, ExportPermit, ExportRequest, QueryService, SnapshotReader};
 pub use revocations::Revocations;

@@ -228,7 +228,7 @@ pub fn find_free_ports(count: usize) -> Result<Vec<u16>> {
 /// The name is random, so no revocation can prevent a start.
 fn issue_founder_token(secret_file: &Path) -> Result<String> {
     let name = format!("cluster-start-{:08x}", rand::random::<u32>());
-    let claims = Principal { name, role: Role::Admin, datasets: Vec::new(), expires_at: None };
+    let claims = Principal::new(&name, Role::Admin);
     Ok(ClusterSecret::read_file(secret_file)?.issue_token(&claims))
 }
 

@@ -46,7 +46,7 @@ fn decode_count(output: &Bytes) -> u128 {
 async fn count_hashes(node: Node) -> userseq_model::Result<(u128, u64)> {
     let state = node.catalog().get_state();
     let sources = state.datasets.values().map(|dataset| (dataset.id.0, dataset.schema.clone())).collect();
-    let request = ProgramRequest { code: Bytes::new(), sources };
+    let request = ProgramRequest::new(Bytes::new(), sources);
     let (partial, stats) =
         node.run_program(&Principal::for_loopback(), (request, ""), state.published.sequence).await?;
     Ok((partial.get_outputs().iter().map(decode_count).sum(), stats.takeover_count))

@@ -66,7 +66,7 @@ const EDGE_CASE_IDS: [&str; 12] =
     ["7", "07", "0", "-1", "9", "10", "a", "aa", "ü", "4294967296", "9223372036854775807", "9223372036854775808"];
 const TEXTS: [&str; 10] = ["a", "ab", "abc", "B", "b", "click", "", "é", "10", "9"];
 /// The property whose values reach the limits of 64 bits.
-pub(crate) const EXTREME_PROPERTY: &str = "extreme";
+pub const EXTREME_PROPERTY: &str = "extreme";
 
 /// How large a [`Domain`] is.
 #[derive(Clone, Copy, Debug)]

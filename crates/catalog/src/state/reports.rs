@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, Timestamp};
+use userseq_model::{Error, ErrorCode, Namespace, RowFilter, Timestamp};
 
 use super::{CatalogState, DatasetId, Proposal};
 use crate::Rejection;
@@ -43,6 +43,9 @@ pub struct ReportLink {
     pub creator: String,
     /// When that token expires, and with it the link.
     pub expires_at: Option<Timestamp>,
+    /// The row filter of that token.
+    #[serde(default)]
+    pub row_filter: RowFilter,
 }
 
 impl Report {
@@ -52,9 +55,14 @@ impl Report {
 }
 
 impl CatalogState {
-    /// Iterates over the reports of a dataset, by name.
-    pub fn iter_reports(&self, dataset_id: DatasetId) -> impl Iterator<Item = (&String, &Arc<Report>)> {
-        self.dataset_records.get(&dataset_id).into_iter().flat_map(|records| &records.reports)
+    /// Iterates over the reports of a dataset in `namespace`, with the names that they have there.
+    pub fn iter_reports(
+        &self,
+        namespace: &Namespace,
+        dataset_id: DatasetId,
+    ) -> impl Iterator<Item = (&str, &Arc<Report>)> {
+        let reports = self.dataset_records.get(&dataset_id).into_iter().flat_map(|records| &records.reports);
+        reports.filter_map(|(name, report)| Some((namespace.find_local_name(name)?, report)))
     }
 
     /// Returns the report `name` of a dataset, or a `not_found` error.

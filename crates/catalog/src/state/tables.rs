@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{
-    Error, ErrorCode, MEMBERSHIP_COLUMN, Property, Schema, Table, TableVersion, USER_KEY, validate_table_name,
+    Error, ErrorCode, MEMBERSHIP_COLUMN, Namespace, Property, Schema, Table, TableVersion, USER_KEY,
+    validate_table_name,
 };
 
 use super::{
@@ -65,12 +66,17 @@ impl CatalogState {
 
     /// Returns the tables of a dataset after the commit `sequence`, by name.
     pub fn list_tables(&self, owner_id: DatasetId, sequence: Sequence) -> Vec<Arc<Table>> {
+        self.list_tables_in(&Namespace::default(), owner_id, sequence)
+    }
+
+    /// Like [`Self::list_tables`], for those in `namespace`, with the names that they have there.
+    pub fn list_tables_in(&self, namespace: &Namespace, owner_id: DatasetId, sequence: Sequence) -> Vec<Arc<Table>> {
         let tables = self.iter_tables(owner_id).filter(|(_, table)| table.is_visible_at(sequence));
-        let mut tables = Vec::from_iter(tables.map(|(storage_id, table)| {
+        let mut tables = Vec::from_iter(tables.filter_map(|(storage_id, table)| {
+            let name = namespace.find_local_name(&table.name)?.to_owned();
             let storage = self.get_storage(storage_id);
             let version = TableVersion { storage_id: storage_id.0, sequence: storage.deleted_sequence.min(sequence) };
-            let (name, key, columns) = (table.name.clone(), table.key.clone(), storage.schema.properties.clone());
-            Arc::new(Table { name, key, columns, version })
+            Some(Arc::new(Table { name, key: table.key.clone(), columns: storage.schema.properties.clone(), version }))
         }));
         tables.sort_by(|left, right| left.name.cmp(&right.name));
         tables

@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{Completeness, DatasetId, PublishedSnapshot};
 use userseq_engine::{Outcome, ScanRequest};
-use userseq_model::{ErrorCode, MIN_TIMESTAMP, Principal, QueryResponse, QueryStats, Result, Sequence, Timestamp};
+use userseq_model::{
+    ErrorCode, MIN_TIMESTAMP, Principal, QueryResponse, QueryStats, Result, RowFilter, Sequence, Timestamp,
+};
 use userseq_runtime::{Encoding, NodeId, Request, frame};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,7 +34,7 @@ use crate::context::Context;
 /// A valid query and the snapshot that it reads.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PinnedQuery {
-    /// It affects admission and never the answer, so the queries of different principals may share an execution.
+    /// Only its row filter affects the answer, so the queries of principals with equal ones may share an execution.
     pub principal: Arc<Principal>,
     pub dataset_id: DatasetId,
     pub query_json: Arc<str>,
@@ -44,14 +46,15 @@ pub(super) struct PinnedQuery {
 }
 
 /// Queries with equal keys have equal answers in one snapshot.
-pub(super) type QueryKey = (DatasetId, Arc<str>, Vec<(Timestamp, Timestamp)>);
+pub(super) type QueryKey = (DatasetId, Arc<str>, RowFilter, Vec<(Timestamp, Timestamp)>);
 
 impl PinnedQuery {
     /// The key has the time ranges, because a relative time in the same text changes its meaning.
     pub fn get_key(&self) -> QueryKey {
         let query = self.first_request.query();
         let ranges = query.user_filters.iter().map(|filter| &filter.range).chain([&query.range]);
-        (self.dataset_id, Arc::clone(&self.query_json), ranges.map(|range| (range.start, range.end)).collect())
+        let ranges = ranges.map(|range| (range.start, range.end)).collect();
+        (self.dataset_id, Arc::clone(&self.query_json), self.principal.row_filter.clone(), ranges)
     }
 }
 
@@ -243,6 +246,7 @@ impl Executor {
                 Outcome::Done { result, mut warnings, event_count, memory } => {
                     warnings.extend(crate::describe_losses(&self.context.catalog.get_state(), pinned.dataset_id));
                     stats.event_count = event_count;
+                    stats.has_row_filter = !pinned.principal.row_filter.is_empty();
                     stats.critical_path.merge_seconds += stats.critical_path.get_remaining_seconds(start.elapsed());
                     stats.critical_path.admission_seconds = grant.wait_time.as_secs_f64();
                     let response = QueryResponse {

@@ -138,7 +138,7 @@ impl Coordinator {
     ) -> Result<PinnedQuery> {
         self.context.catalog.check_ready()?;
         let (query_json, now) = (Arc::from(query_json), Some(self.context.read_corrected_time().await));
-        let request = self.prepare_query(dataset, &query_json, now).await?;
+        let request = self.prepare_query(principal, dataset, &query_json, now).await?;
         let query = request.query();
         let (dataset, snapshot) =
             timeout_at(start + query.timeout, self.pin_snapshot(dataset, query)).await.map_err(|_| {
@@ -146,7 +146,8 @@ impl Coordinator {
                 describe_timeout(query, &format!("the requested snapshot is not visible; the newest is {published}"))
             })??;
         let (state, dataset_id) = (self.context.catalog.get_state(), dataset.id);
-        let first_request = self.update_request(dataset_id, &query_json, &request, snapshot.sequence).await?;
+        let first_request =
+            self.update_request(principal, dataset_id, &query_json, &request, snapshot.sequence).await?;
         let oldest_snapshot = snapshot.min(*self.newest_returned.lock().get_or_insert(state.published));
         let completeness = state.get_completeness(dataset_id, snapshot);
         let principal = Arc::new(principal.clone());
@@ -157,6 +158,7 @@ impl Coordinator {
     /// against a fresh state.
     async fn prepare_query(
         &self,
+        principal: &Principal,
         dataset: &str,
         query_json: &Arc<str>,
         now: Option<Timestamp>,
@@ -164,8 +166,9 @@ impl Coordinator {
         let prepare = async |state: Arc<CatalogState>| {
             let dataset = state.get_dataset(dataset)?;
             let sequence = Query::peek_snapshot(query_json).filter(|sequence| state.find_snapshot(*sequence).is_some());
-            let tables = state.list_tables(dataset.id, sequence.unwrap_or(state.last_sequence));
-            self.parse_query(dataset.clone(), tables, query_json, now).await
+            let tables =
+                state.list_tables_in(&principal.get_namespace(), dataset.id, sequence.unwrap_or(state.last_sequence));
+            self.parse_query(principal, dataset.clone(), tables, query_json, now).await
         };
         let error: Error = match prepare(self.context.catalog.get_state()).await {
             Err(error) => error,
@@ -177,13 +180,15 @@ impl Coordinator {
     /// Returns `request`, or a new one if the snapshot `sequence` has other tables or may hold values of a wider type.
     async fn update_request(
         &self,
+        principal: &Principal,
         dataset_id: DatasetId,
         query_json: &Arc<str>,
         request: &Arc<ScanRequest>,
         sequence: Sequence,
     ) -> Result<Arc<ScanRequest>> {
         let state = self.context.catalog.get_state();
-        let (dataset, tables) = (state.get_dataset_by_id(dataset_id)?, state.list_tables(dataset_id, sequence));
+        let dataset = state.get_dataset_by_id(dataset_id)?;
+        let tables = state.list_tables_in(&principal.get_namespace(), dataset_id, sequence);
         let hides_property = |table: &Arc<Table>| {
             dataset.schema.properties.iter().any(|property| Table::strip_prefix(&table.name, &property.name).is_some())
         };
@@ -192,21 +197,23 @@ impl Coordinator {
         if dataset.schema == *request.schema() && has_same_tables {
             return Ok(Arc::clone(request));
         }
-        self.parse_query(dataset.clone(), tables, query_json, request.now()).await
+        self.parse_query(principal, dataset.clone(), tables, query_json, request.now()).await
     }
 
     async fn parse_query(
         &self,
+        principal: &Principal,
         dataset: Arc<Dataset>,
         tables: Vec<Arc<Table>>,
         query_json: &Arc<str>,
         now: Option<Timestamp>,
     ) -> Result<Arc<ScanRequest>> {
         let (query_id, query_json) = (self.generate_query_id(), Arc::clone(query_json));
-        let max_partial_bytes = self.context.config.get_partial_byte_limit();
+        let (max_partial_bytes, row_filter) =
+            (self.context.config.get_partial_byte_limit(), principal.row_filter.clone());
         let parse = move || {
             let scope = Scope { schema: &dataset.schema, tables: &tables, now };
-            let request = ScanRequest::new_in_scope(query_id, &query_json, scope)?;
+            let request = ScanRequest::new_in_scope(query_id, &query_json, scope)?.with_row_filter(&row_filter)?;
             Ok(request.with_max_partial_bytes(max_partial_bytes).into())
         };
         self.context.environment().run_blocking(parse).await
@@ -297,9 +304,9 @@ impl Coordinator {
             let dataset = self.context.catalog.get_state().get_dataset_by_id(pinned.dataset_id)?.clone();
             (_, pinned.snapshot) = self.pin_snapshot(&dataset.name, pinned.first_request.query()).await?;
             pinned.oldest_snapshot = pinned.snapshot;
-            let PinnedQuery { dataset_id, query_json, first_request, snapshot, .. } = &pinned;
+            let PinnedQuery { principal, dataset_id, query_json, first_request, snapshot, .. } = &pinned;
             pinned.first_request =
-                self.update_request(*dataset_id, query_json, first_request, snapshot.sequence).await?;
+                self.update_request(principal, *dataset_id, query_json, first_request, snapshot.sequence).await?;
             pinned.completeness = self.context.catalog.get_state().get_completeness(pinned.dataset_id, pinned.snapshot);
         };
         response.stats.elapsed_seconds = start.elapsed().as_secs_f64();

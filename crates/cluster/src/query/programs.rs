@@ -12,7 +12,8 @@ use super::protocol::Work;
 use crate::Node;
 
 impl Node {
-    /// Returns the outputs of `request` for all users of the snapshot `sequence`. Dropping the future cancels it.
+    /// Returns the outputs of `request` for the events of the snapshot `sequence` that `principal` may read.
+    /// Dropping the future cancels it.
     /// Admission expects the cost of earlier programs with the same `description`.
     pub async fn run_program(
         &self,
@@ -21,6 +22,10 @@ impl Node {
         sequence: Sequence,
     ) -> Result<(Partial, QueryStats)> {
         let (executor, dataset_id) = (&self.coordinator.executor, DatasetId(request.sources[0].0));
+        let state = self.catalog().get_state();
+        let request =
+            request.with_row_filter(&principal.row_filter, |id| state.find_stored_table(DatasetId(id)).is_none());
+        drop(state);
         let profile = QueryProfile::new(dataset_id, "program", description, 0);
         let needs_shares = executor.tree.planner.divides_partitions(dataset_id);
         let permit = executor.admission.create_permit(principal, profile, None, needs_shares);

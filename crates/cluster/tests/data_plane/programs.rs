@@ -40,7 +40,7 @@ impl Program for RangeLister {
 /// Returns the ranges of the units of one run, in ascending order.
 async fn list_units(node: &Node) -> Result<Vec<HashRange>> {
     let state = node.catalog().get_state();
-    let request = ProgramRequest { code: Bytes::new(), sources: vec![(state.datasets[DATASET].id.0, create_schema())] };
+    let request = ProgramRequest::new(Bytes::new(), vec![(state.datasets[DATASET].id.0, create_schema())]);
     let (partial, _) = node.run_program(&Principal::for_loopback(), (request, ""), state.published.sequence).await?;
     let bytes = partial.get_outputs().concat();
     let hashes = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));

@@ -227,11 +227,14 @@ async fn the_table_list_of_an_expired_snapshot_is_an_error_and_not_incomplete() 
     )
     .await
     .unwrap();
-    let (_, snapshot) = node.list_tables(DATASET, None).await.unwrap();
+    let (_, snapshot) = node.list_tables(&Default::default(), DATASET, None).await.unwrap();
     node.drop_table(DATASET, "buyers", None).await.unwrap();
-    assert_eq!(node.list_tables(DATASET, Some(snapshot)).await.unwrap().0.len(), 1);
+    assert_eq!(node.list_tables(&Default::default(), DATASET, Some(snapshot)).await.unwrap().0.len(), 1);
     sleep(2 * create_config().catalog.snapshot_retention).await;
-    assert_eq!(node.list_tables(DATASET, Some(snapshot)).await.unwrap_err().code, ErrorCode::SnapshotExpired);
+    assert_eq!(
+        node.list_tables(&Default::default(), DATASET, Some(snapshot)).await.unwrap_err().code,
+        ErrorCode::SnapshotExpired
+    );
     cluster.shut_down().await;
 }
 

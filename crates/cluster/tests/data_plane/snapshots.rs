@@ -103,7 +103,7 @@ async fn a_query_does_not_join_an_execution_older_than_a_disclosed_snapshot() {
             "status" => node.get_status().await.unwrap().snapshot,
             "export" => node.export(DATASET, None).await.unwrap().snapshot().0,
             "pin" => node.create_pin(DATASET, 1, None, Duration::from_secs(1)).await.unwrap().0,
-            _ => node.list_tables(DATASET, None).await.unwrap().1.0,
+            _ => node.list_tables(&Default::default(), DATASET, None).await.unwrap().1.0,
         };
         assert_eq!(node.query(DATASET, query_json).await.unwrap().snapshot, disclosed, "{request_name}");
     }
@@ -139,7 +139,7 @@ async fn a_recreated_dataset_refuses_the_snapshots_of_its_predecessor() {
         node.export(DATASET, Some(snapshot)).await.err(),
         node.export_range(DATASET, snapshot, HashRange::FULL, None).await.err(),
         node.create_pin(DATASET, 1, Some(snapshot), Duration::from_secs(60)).await.err(),
-        node.list_tables(DATASET, Some(snapshot)).await.err(),
+        node.list_tables(&Default::default(), DATASET, Some(snapshot)).await.err(),
     ];
     assert_eq!(errors.map(|error| error.map(|error| error.code)), [Some(ErrorCode::SnapshotExpired); 5]);
     cluster.shut_down().await;

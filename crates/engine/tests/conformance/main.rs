@@ -12,6 +12,7 @@ mod memory_budget;
 mod packed_widths;
 mod projections;
 mod rare_groups;
+mod row_filters;
 mod run_codes;
 mod scatter;
 mod sparse_logs;

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use userseq_engine::{Engine, Outcome, Partial, ScanControl, ScanRequest};
 use userseq_model::query::Scope;
-use userseq_model::{HashRange, QueryResult, Schema, Timestamp};
+use userseq_model::{HashRange, QueryResult, RowFilter, Schema, Timestamp};
 use userseq_storage::Snapshot;
 use userseq_testkit::random::Random;
 
@@ -74,9 +74,19 @@ pub fn scatter_query(
     user_hashes: &[u64],
     random: &mut Random,
 ) -> Result<Answer> {
+    scatter_filtered_query(case, &RowFilter::default(), snapshots, user_hashes, random)
+}
+
+pub fn scatter_filtered_query(
+    case: &QueryCase,
+    row_filter: &RowFilter,
+    snapshots: &[Snapshot],
+    user_hashes: &[u64],
+    random: &mut Random,
+) -> Result<Answer> {
     let query_id = NEXT_QUERY_ID.fetch_add(1, Ordering::Relaxed).into();
     let scope = Scope { schema: &case.schema, tables: &case.tables.list_definitions(), now: None };
-    let mut request = ScanRequest::new_in_scope(query_id, &case.json, scope)?;
+    let mut request = ScanRequest::new_in_scope(query_id, &case.json, scope)?.with_row_filter(row_filter)?;
     if random.random_bool(0.5) {
         request = request.with_max_partial_bytes(*SMALL_PARTIAL_BYTES.choose(random).expect("there are sizes"));
     }

@@ -34,6 +34,8 @@ pub struct Funnel {
     pub step_limits: Vec<Option<i64>>,
     /// How the steps follow each other.
     pub order: StepOrder,
+    /// The events of which [`StepOrder::Adjacent`] allows none between two steps: all, unless a row filter hides some.
+    pub adjacent_events: Matcher,
     /// Which events can start a chain.
     pub attempts: Attempts,
     /// Whether only the first match of the first step in the range can start a chain, even if it lacks the held value.
@@ -150,6 +152,7 @@ impl FunnelQuery {
                 .map(|hold| resolve_hold_constant(fields, hold, step_count))
                 .transpose()?,
             order: self.order,
+            adjacent_events: Matcher::default(),
             attempts: if self.first_time { Attempts::First } else { self.attempts },
             is_first_time: self.first_time,
             breakdown_step_index: fields.check_bounds("breakdown_step", self.breakdown_step, 1..=step_count)? - 1,

@@ -14,6 +14,7 @@ mod openapi;
 mod parse;
 mod regex;
 mod relative_dates;
+mod restriction;
 mod user_conditions;
 mod value_test;
 

@@ -18,7 +18,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use serde::Deserialize;
 use userseq_model::{Error, ErrorCode, Result};
-use userseq_service::authorize_dataset;
+use userseq_service::{authorize_dataset, authorize_filtered_access};
 
 use super::Api;
 use super::error::{ApiError, ApiResult};
@@ -148,6 +148,11 @@ pub(super) struct DatasetAccess {
 impl DatasetAccess {
     pub fn authorize(&self, role: Role) -> Result<&str> {
         authorize_dataset(&self.principal, role, &self.name).map(|()| self.name.as_str())
+    }
+
+    /// See [`authorize_filtered_access`].
+    pub async fn authorize_filtered_access(&self, api: &Api) -> Result<&str> {
+        authorize_filtered_access(&api.node, &self.principal, &self.name).await.map(|()| self.name.as_str())
     }
 }
 

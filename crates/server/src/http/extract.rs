@@ -1,11 +1,13 @@
 //! Extractors whose rejections are JSON errors that name the offending field.
 
+use std::sync::Arc;
+
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::header::IF_NONE_MATCH;
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 use userseq_api::IDEMPOTENCY_KEY_HEADER;
-use userseq_model::Error;
+use userseq_model::{Error, Principal};
 
 use super::body::RequestBody;
 use super::error::{ApiError, ApiResult};
@@ -69,7 +71,8 @@ impl<S: Send + Sync> FromRequestParts<S> for IdempotencyKey {
     }
 }
 
-/// The optional `Idempotency-Key` header, with the method and the URL of its request.
+/// The optional `Idempotency-Key` header, with the method and the URL of its request. The names in that URL are those
+/// of the caller's namespace.
 pub(super) struct RequestKey(pub userseq_service::RequestKey);
 
 impl<S: Send + Sync> FromRequestParts<S> for RequestKey {
@@ -78,7 +81,9 @@ impl<S: Send + Sync> FromRequestParts<S> for RequestKey {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
         let IdempotencyKey(key) = IdempotencyKey::from_request_parts(parts, state).await?;
         let target = parts.uri.path_and_query().map(ToString::to_string).unwrap_or_default();
-        Ok(Self(userseq_service::RequestKey::new(key, parts.method.to_string(), target)))
+        let principal = parts.extensions.get::<Arc<Principal>>().expect("API routes are behind authentication");
+        let operation = principal.get_namespace().qualify_name(parts.method.as_str());
+        Ok(Self(userseq_service::RequestKey::new(key, operation, target)))
     }
 }
 

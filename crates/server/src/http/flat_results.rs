@@ -8,7 +8,7 @@ use userseq_api::{LAG_HEADER, WARNING_HEADER, WATERMARK_HEADER};
 use userseq_cluster::{Answer, describe_losses};
 use userseq_formats::{Format, RowWriter};
 use userseq_model::query::Scope;
-use userseq_model::{FlatLayout, Query, Result, Sequence, Value, check_flat_limit, format_timestamp};
+use userseq_model::{FlatLayout, Principal, Query, Result, Sequence, Value, check_flat_limit, format_timestamp};
 
 use super::Api;
 use super::download::{PendingOutput, ResultBody, stream_file};
@@ -54,6 +54,7 @@ impl Encoder {
 /// Returns `answer`, that to `query_json`, as a file. Fails if a limit that the query does not name has removed rows.
 pub(super) fn send_flat_result(
     api: &Api,
+    principal: &Principal,
     dataset: &str,
     query_json: &str,
     answer: Arc<Answer>,
@@ -62,7 +63,8 @@ pub(super) fn send_flat_result(
     let has_own_limit = check_flat_limit(query_json, &answer.result)?;
     let (state, snapshot) = (api.node.catalog().get_state(), Sequence(answer.snapshot));
     let dataset = state.get_dataset(dataset)?;
-    let (tables, now) = (state.list_tables(dataset.id, snapshot), Some(api.node.get_corrected_time()));
+    let tables = state.list_tables_in(&principal.get_namespace(), dataset.id, snapshot);
+    let now = Some(api.node.get_corrected_time());
     let query = Query::parse_in_scope(query_json, Scope { schema: &dataset.schema, tables: &tables, now })?;
     let warning = describe_losses(&state, dataset.id);
     let (layout, output) =

@@ -68,7 +68,7 @@ fn describe_report(api: &Api, name: &str, report: &Report) -> userseq_api::Repor
     }
 }
 
-/// Returns the id of the dataset, and the report `name` or the error of its absence. Fails unless the caller may
+/// Returns the id of the dataset, and the report with the stored `name` or the error of its absence. Fails unless the caller may
 /// change that report. `key` is that of the request.
 async fn open_report(
     api: &Api,
@@ -76,7 +76,7 @@ async fn open_report(
     key: Option<IdempotencyKey>,
     name: &str,
 ) -> Result<(DatasetId, Result<Arc<Report>>)> {
-    let dataset_id = api.node.resolve_request_target(access.authorize(Role::Read)?, key).await?.id;
+    let dataset_id = api.node.resolve_request_target(access.authorize_filtered_access(api).await?, key).await?.id;
     let report = api.node.catalog().get_state().get_report(dataset_id, name).cloned();
     if let Some(Report { owner, .. }) = report.as_deref().ok().filter(|report| report.owner != access.principal.name) {
         access
@@ -138,9 +138,9 @@ fn check_query_kind(query_json: &str) -> Result<()> {
 /// Returns the reports of a dataset.
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/reports", responses((status = OK, body = ReportList)))]
 pub(super) async fn list_reports(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<ReportList>> {
-    let dataset_id = read_dataset(&api.node, access.authorize(Role::Read)?).await?.id;
-    let state = api.node.catalog().get_state();
-    let reports = state.iter_reports(dataset_id).map(|(name, report)| describe_report(&api, name, report));
+    let dataset_id = read_dataset(&api.node, access.authorize_filtered_access(&api).await?).await?.id;
+    let (state, namespace) = (api.node.catalog().get_state(), access.principal.get_namespace());
+    let reports = state.iter_reports(&namespace, dataset_id).map(|(name, report)| describe_report(&api, name, report));
     Ok(Json(ReportList { reports: reports.collect() }))
 }
 
@@ -161,7 +161,8 @@ pub(super) async fn put_report(
     JsonBody(ReportDefinition { query, view, owner, is_unchecked }): JsonBody<ReportDefinition>,
 ) -> ApiResult<Json<userseq_api::Report>> {
     let key = key.bind(&(query.get(), view.as_deref().map(RawValue::get), &owner, is_create_only));
-    let (dataset_id, previous) = open_report(&api, &access, key, &name).await?;
+    let stored_name = access.principal.authorize_name(&name)?;
+    let (dataset_id, previous) = open_report(&api, &access, key, &stored_name).await?;
     if owner.as_ref().is_some_and(|owner| *owner != access.principal.name) {
         access.authorize(Role::Admin)?;
     }
@@ -170,7 +171,7 @@ pub(super) async fn put_report(
     let (query_json, now) = (query.get().to_owned(), api.environment.get_wall_time());
     check_query_kind(&query_json)?;
     if !is_unchecked {
-        let dataset = describe_dataset(&api.node, &*api.node.get_dataset(&dataset).await?);
+        let dataset = describe_dataset(&api.node, &access.principal, &*api.node.get_dataset(&dataset).await?);
         let parse = move || dataset.parse_query(query.get(), now).map(drop);
         api.environment.run_blocking(parse).await.map_err(|error| error.with_context("query"))?;
     }
@@ -184,7 +185,7 @@ pub(super) async fn put_report(
         link: previous.as_ref().and_then(|report| report.link.clone()),
         version: previous.as_ref().map_or(0, |report| report.version),
     };
-    let change = create_change(&api, dataset_id, &name, report.clone(), previous.is_some());
+    let change = create_change(&api, dataset_id, &stored_name, report.clone(), previous.is_some());
     api.node.apply_once(key, Ok(change)).await.map_err(|error| match error.code {
         ErrorCode::Conflict if is_create_only => Error::new(error.code, format!("report {name:?} already exists")),
         _ => error,
@@ -205,6 +206,7 @@ pub(super) async fn delete_report(
     RequestKey(key): RequestKey,
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
 ) -> ApiResult<Json<Empty>> {
+    let name = access.principal.get_namespace().qualify_name(&name);
     let (dataset_id, report) = open_report(&api, &access, key.bind(&()), &name).await?;
     let command =
         report.map(|report| ChangeReport { dataset_id, name, replaced_version: Some(report.version), report: None });
@@ -220,7 +222,8 @@ pub(super) async fn run_report(
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
     QueryString(FormatParameter { format }): QueryString<FormatParameter>,
 ) -> ApiResult<Response> {
-    let (dataset, format) = (access.authorize(Role::Read)?, parse_result_format(format.as_deref())?);
+    let (dataset, format) = (access.authorize_filtered_access(&api).await?, parse_result_format(format.as_deref())?);
+    let name = access.principal.get_namespace().qualify_name(&name);
     let dataset_id = read_dataset(&api.node, dataset).await?.id;
     let query_json = api.node.catalog().get_state().get_report(dataset_id, &name)?.query_json.clone();
     Ok(answer_query(&api, &access.principal, dataset, &query_json, format).await?)
@@ -245,11 +248,13 @@ pub(super) async fn create_link(
     RequestKey(key): RequestKey,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
 ) -> ApiResult<Json<userseq_api::ReportLink>> {
+    let name = access.principal.authorize_result_name(&name)?;
     let mut random_bytes = [0; TOKEN_BYTES];
     aws_lc_rs::rand::fill(&mut random_bytes)
         .map_err(|_| Error::new(ErrorCode::Internal, "cannot draw a random token"))?;
-    let (token, expires_at) = (URL_SAFE_NO_PAD.encode(random_bytes), access.principal.expires_at);
-    let link = ReportLink { token_digest: compute_digest(&token), creator: access.principal.name.clone(), expires_at };
+    let token = URL_SAFE_NO_PAD.encode(random_bytes);
+    let Principal { name: creator, expires_at, row_filter, .. } = Principal::clone(&access.principal);
+    let link = ReportLink { token_digest: compute_digest(&token), creator, expires_at, row_filter };
     let is_protected = |previous: &ReportLink| is_create_only && is_link_active(&api, previous);
     let dataset_id = store_link(&api, &access, &key, &name, Some(link.clone()), is_protected).await?;
     if api.node.catalog().get_state().get_report(dataset_id, &name)?.link != Some(link) {
@@ -274,6 +279,7 @@ pub(super) async fn revoke_link(
     RequestKey(key): RequestKey,
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
 ) -> ApiResult<Json<Empty>> {
+    let name = access.principal.get_namespace().qualify_name(&name);
     store_link(&api, &access, &key, &name, None, |_| false).await?;
     Ok(Json(Empty {}))
 }
@@ -289,19 +295,19 @@ pub(super) async fn follow_link(
     let find_query = |state: &CatalogState| {
         let is_valid = |link: &ReportLink| link.token_digest == compute_digest(&token) && is_link_active(&api, link);
         let report = state.get_dataset(&dataset).and_then(|dataset| state.get_report(dataset.id, &name)).ok()?;
-        report.link.as_ref().is_some_and(is_valid).then(|| report.query_json.clone())
+        report.link.clone().filter(is_valid).map(|link| (report.query_json.clone(), link.row_filter))
     };
-    let query_json = match find_query(&api.node.catalog().get_state()) {
+    let query = match find_query(&api.node.catalog().get_state()) {
         // Another node may have just created the link.
         None => find_query(&*api.node.catalog().read_linearizable().await.map_err(hide_cause)?),
-        query_json => query_json,
+        query => query,
     };
     // The error does not tell whether the dataset or the report exists.
-    let query_json =
-        query_json.ok_or_else(|| Error::new(ErrorCode::Unauthorized, "the link is wrong, revoked or expired"))?;
+    let (query_json, row_filter) =
+        query.ok_or_else(|| Error::new(ErrorCode::Unauthorized, "the link is wrong, revoked or expired"))?;
     let format = parse_result_format(format.as_deref().or(Some("csv")))?;
     let (name, datasets) = (format!("link of report {name}"), vec![dataset.clone()]);
-    let principal = Principal { name, datasets, ..Principal::for_report_link() };
+    let principal = Principal { name, datasets, row_filter, ..Principal::for_report_link() };
     let mut response = answer_query(&api, &principal, &dataset, &query_json, format).await.map_err(hide_cause)?;
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(response)

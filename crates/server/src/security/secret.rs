@@ -12,8 +12,9 @@ use aws_lc_rs::{agreement, hmac};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose};
+use serde::Serialize;
 use userseq_api::Token;
-use userseq_model::{Error, ErrorCode};
+use userseq_model::{Error, ErrorCode, Role, RowFilter, Timestamp};
 
 use super::{Principal, SecurityError};
 
@@ -23,6 +24,18 @@ pub(super) const MIN_SECRET_BYTES: usize = 32;
 pub struct ClusterSecret {
     token_key: hmac::Key,
     pub(super) authority: CertifiedIssuer<'static, KeyPair>,
+}
+
+/// The JSON of a [`Principal`] in a token.
+#[derive(Serialize)]
+struct Claims<'a> {
+    name: &'a str,
+    role: Role,
+    datasets: &'a [String],
+    expires_at: Option<Timestamp>,
+    /// Releases without row filters refuse a token that has this field.
+    #[serde(skip_serializing_if = "RowFilter::is_empty")]
+    row_filter: &'a RowFilter,
 }
 
 impl ClusterSecret {
@@ -55,7 +68,9 @@ impl ClusterSecret {
 
     /// Returns a bearer token that grants `claims`.
     pub fn issue_token(&self, claims: &Principal) -> String {
-        let claims = serde_json::to_vec(claims).expect("claims are serializable as JSON");
+        let Principal { name, role, datasets, expires_at, row_filter } = claims;
+        let claims = Claims { name, role: *role, datasets, expires_at: *expires_at, row_filter };
+        let claims = serde_json::to_vec(&claims).expect("claims are serializable as JSON");
         let signature = hmac::sign(&self.token_key, &claims).as_ref().to_vec();
         Token { claims, signature, authority_certificate: self.authority.der().to_vec() }.to_string()
     }

@@ -159,5 +159,5 @@ pub fn create_client(server: &Server, token: Option<String>) -> Client {
 /// Returns a token that is named after its role.
 pub fn issue_token(secret: &ClusterSecret, role: Role, datasets: &[&str]) -> String {
     let datasets = datasets.iter().map(|name| (*name).to_owned()).collect();
-    secret.issue_token(&Principal { name: role.to_string(), role, datasets, expires_at: None })
+    secret.issue_token(&Principal { datasets, ..Principal::new(&role.to_string(), role) })
 }

@@ -16,4 +16,5 @@ mod refusals;
 mod repeats;
 mod request_contents;
 mod requests;
+mod row_filters;
 mod security;

@@ -62,7 +62,7 @@ async fn a_node_with_a_secret_requires_tls_and_a_valid_token() {
     cluster.send(Method::GET, "/v1/cluster", "").await.expect_error(401, "unauthorized", "Bearer");
     cluster.send(Method::GET, "/metrics", "").await.expect_error(401, "unauthorized", "Bearer");
     send(&admin_token[..40]).await.expect_error(401, "unauthorized", "not a complete");
-    let expired = Principal { name: "old".to_owned(), role: Role::Admin, datasets: Vec::new(), expires_at: Some(0) };
+    let expired = Principal { expires_at: Some(0), ..Principal::new("old", Role::Admin) };
     send(&secret.issue_token(&expired)).await.expect_error(401, "unauthorized", "expired");
     let claims = Token::parse(&admin_token).unwrap().claims;
     let edited = Token { claims, ..Token::parse(&issue_token(secret, Role::Read, &[])).unwrap() };
@@ -171,7 +171,7 @@ async fn each_route_requires_its_role_and_dataset() {
 async fn a_report_belongs_to_its_owner_and_its_link_opens_nothing_else() {
     let cluster = TestCluster::start(1, true).await;
     let send = |name: &str, role, method, path: &str, body: &'static str| {
-        let claims = Principal { name: name.to_owned(), role, datasets: Vec::new(), expires_at: None };
+        let claims = Principal::new(name, role);
         let token = cluster.secret.as_ref().unwrap().issue_token(&claims);
         Reply::receive(cluster.build_request(0, method, path).bearer_auth(token).body(body))
     };

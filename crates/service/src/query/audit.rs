@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde_json::value::RawValue;
 use userseq_cluster::Node;
 use userseq_model::query::Scope;
-use userseq_model::{Query, Result};
+use userseq_model::{Principal, Query, Result};
 use userseq_runtime::Environment;
 
 use crate::AUDIT_TARGET;
@@ -29,15 +29,16 @@ pub(super) fn audit_statement(caller: &str, dataset: &str, id: Option<&str>, tex
 pub(crate) async fn run_audited_query<T>(
     environment: &Environment,
     node: &Node,
-    (caller, dataset, id): (&str, &str, Option<&str>),
+    (principal, dataset, id): (&Principal, &str, Option<&str>),
     query_json: &str,
     execution: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let (state, now) = (node.catalog().get_state(), Some(node.get_corrected_time()));
     let (dataset_name, text) = (dataset.to_owned(), query_json.to_owned());
+    let (caller, namespace) = (principal.name.as_str(), principal.get_namespace());
     let parse_query = move || {
         let dataset = state.get_dataset(&dataset_name)?;
-        let tables = state.list_tables(dataset.id, state.last_sequence);
+        let tables = state.list_tables_in(&namespace, dataset.id, state.last_sequence);
         Query::parse_in_scope(&text, Scope { schema: &dataset.schema, tables: &tables, now }).map(drop)
     };
     if environment.run_blocking(parse_query).await.is_ok() {

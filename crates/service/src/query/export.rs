@@ -7,11 +7,11 @@ use std::time::Duration;
 use userseq_catalog::Dataset;
 use userseq_cluster::Export;
 use userseq_model::{
-    Error, EventSelection, HashRange, Principal, RESERVED_COLUMNS, Result, Role, Schema, Sequence, Timestamp,
+    Error, EventSelection, HashRange, Principal, RESERVED_COLUMNS, Result, Schema, Sequence, Timestamp,
 };
 
 use super::{ExportPermit, QueryService};
-use crate::authorize_dataset;
+use crate::authorize_filtered_access;
 
 /// The snapshot and the users of an export. The default is all users of the newest snapshot.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,13 +55,16 @@ impl QueryService {
         name: &str,
         request: &ExportRequest,
     ) -> Result<(AdmittedExport, Schema)> {
-        authorize_dataset(principal, Role::Read, name)?;
+        authorize_filtered_access(&self.node, principal, name).await?;
         let ExportRequest { part, property_count, range, matcher_json, columns } = request;
         let start = |dataset: Arc<Dataset>| async move {
-            let selection = (range.is_some() || matcher_json.is_some()).then(|| {
-                let range = range.clone().map_or_else(|| userseq_api::parse_range(None, None), Ok)?;
-                EventSelection::new(range, matcher_json.as_deref(), &dataset.schema)
-            });
+            let selection =
+                (range.is_some() || matcher_json.is_some() || !principal.row_filter.is_empty()).then(|| {
+                    let range = range.clone().map_or_else(|| userseq_api::parse_range(None, None), Ok)?;
+                    let matcher_json = matcher_json.as_deref().unwrap_or("{}");
+                    let matcher_json = principal.row_filter.restrict_matcher_json(matcher_json, &dataset.schema)?;
+                    EventSelection::new(range, Some(&matcher_json), &dataset.schema)
+                });
             let admitted = self.start_export(name, *part, selection.transpose()?).await?;
             let mut schema = admitted.export.schema().clone();
             schema.properties.truncate(property_count.unwrap_or(usize::MAX));
@@ -107,7 +110,7 @@ impl QueryService {
         snapshot: Option<Sequence>,
         duration: Duration,
     ) -> Result<Sequence> {
-        authorize_dataset(principal, Role::Read, dataset)?;
+        authorize_filtered_access(&self.node, principal, dataset).await?;
         self.node.create_pin(dataset, pin_id, snapshot, duration).await
     }
 
@@ -119,7 +122,7 @@ impl QueryService {
         pin_id: u64,
         duration: Duration,
     ) -> Result<Sequence> {
-        authorize_dataset(principal, Role::Read, dataset)?;
+        authorize_filtered_access(&self.node, principal, dataset).await?;
         self.node.renew_pin(dataset, pin_id, duration).await
     }
 }

@@ -20,7 +20,7 @@ use self::export_budget::ExportBudget;
 pub use self::export_budget::ExportPermit;
 use self::running::RunningQueries;
 pub use self::snapshot::SnapshotReader;
-use crate::{authorize_dataset, describe_dataset, read_dataset};
+use crate::{authorize_dataset, authorize_filtered_access, describe_dataset, read_dataset};
 
 /// Answers the reads that one node receives.
 pub struct QueryService {
@@ -38,8 +38,8 @@ impl QueryService {
     /// Returns the datasets that `principal` may read, with the definitions of their tables.
     pub async fn list_datasets(&self, principal: &Principal) -> Result<Vec<Dataset>> {
         let datasets = self.node.list_datasets().await?;
-        let readable = datasets.iter().filter(|dataset| principal.authorize_dataset(Role::Read, &dataset.name).is_ok());
-        Ok(readable.map(|dataset| describe_dataset(&self.node, dataset)).collect())
+        let readable = datasets.iter().filter(|dataset| principal.can_read_dataset(&dataset.name, &dataset.schema));
+        Ok(readable.map(|dataset| describe_dataset(&self.node, principal, dataset)).collect())
     }
 
     /// See [`Node::get_dataset_status`]. A check of all events is no query that admission limits, so it needs the role `write`.
@@ -55,12 +55,12 @@ impl QueryService {
 
     /// Returns a dataset. Without a quorum, it fails if `requires_quorum`, and may otherwise lack acknowledged changes.
     pub async fn get_dataset(&self, principal: &Principal, name: &str, requires_quorum: bool) -> Result<Dataset> {
-        authorize_dataset(principal, Role::Read, name)?;
+        authorize_filtered_access(&self.node, principal, name).await?;
         let dataset = if requires_quorum {
             self.node.refresh_dataset(name).await?
         } else {
             read_dataset(&self.node, name).await?
         };
-        Ok(describe_dataset(&self.node, &dataset))
+        Ok(describe_dataset(&self.node, principal, &dataset))
     }
 }

@@ -8,10 +8,10 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use userseq_api::RunningQuery;
 use userseq_cluster::Answer;
-use userseq_model::{Error, ErrorCode, Principal, Result, Role};
+use userseq_model::{Error, ErrorCode, Principal, Result, Role, RowFilter};
 
 use super::{QueryService, run_audited_query};
-use crate::authorize_dataset;
+use crate::authorize_filtered_access;
 
 /// The queries that this node is coordinating, by id.
 #[derive(Default)]
@@ -21,6 +21,7 @@ struct QueryEntry {
     id: String,
     datasets: Vec<String>,
     caller: String,
+    row_filter: RowFilter,
     text: String,
     start: Instant,
     cancellation: CancellationToken,
@@ -29,8 +30,10 @@ struct QueryEntry {
 impl QueryEntry {
     /// Callers see their own queries, and an administrator of a dataset sees all of its queries.
     fn is_visible_to(&self, principal: &Principal) -> bool {
-        let role = if principal.name == self.caller { Role::Read } else { Role::Admin };
-        principal.role >= role && self.datasets.iter().all(|dataset| principal.authorize_dataset(role, dataset).is_ok())
+        let is_own = principal.name == self.caller && principal.row_filter == self.row_filter;
+        let is_administrator = principal.role == Role::Admin && principal.row_filter.is_empty();
+        (is_own || is_administrator)
+            && self.datasets.iter().all(|name| principal.authorize_filtered_access(name).is_ok())
     }
 }
 
@@ -60,10 +63,10 @@ impl Registration<'_> {
 impl QueryService {
     /// Answers a query. Dropping the future cancels it on every node.
     pub async fn run_query(&self, principal: &Principal, dataset: &str, query_json: &str) -> Result<Arc<Answer>> {
-        authorize_dataset(principal, Role::Read, dataset)?;
+        authorize_filtered_access(&self.node, principal, dataset).await?;
         let registration = self.register_query(principal, vec![dataset.to_owned()], query_json);
         let execution = registration.run_until_cancelled(self.node.query_as(principal, dataset, query_json));
-        let subject = (principal.name.as_str(), dataset, Some(registration.id()));
+        let subject = (principal, dataset, Some(registration.id()));
         run_audited_query(&self.environment, &self.node, subject, query_json, execution).await
     }
 
@@ -72,6 +75,7 @@ impl QueryService {
             id: format!("{:016x}", self.environment.generate_random()),
             datasets,
             caller: principal.name.clone(),
+            row_filter: principal.row_filter.clone(),
             text: text.to_owned(),
             start: Instant::now(),
             cancellation: CancellationToken::new(),

@@ -8,11 +8,11 @@ use serde_json::value::{RawValue, to_raw_value};
 use userseq_catalog::{DatasetId, PublishedSnapshot};
 use userseq_cluster::Answer;
 use userseq_engine::{Partial, ProgramRequest};
-use userseq_model::{Error, Principal, QueryStats, Result, Role, Sequence};
+use userseq_model::{Error, Principal, QueryStats, Result, Sequence};
 
 use super::QueryService;
 use super::audit::audit_statement;
-use crate::authorize_dataset;
+use crate::authorize_filtered_access;
 
 /// Bounds the wait for a snapshot that has every acknowledged commit.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -101,7 +101,7 @@ impl SnapshotReader {
         let state = self.service.node.catalog().get_state();
         for (storage_id, _) in &request.sources {
             let dataset = state.get_dataset_by_id(state.get_owner_id(DatasetId(*storage_id)))?;
-            authorize_dataset(&self.principal, Role::Read, &dataset.name)?;
+            authorize_filtered_access(&self.service.node, &self.principal, &dataset.name).await?;
         }
         self.service.node.run_program(&self.principal, (request, description), self.snapshot.sequence).await
     }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use userseq_api::{TableDefinition, TableList, TableSummary};
 use userseq_catalog::{DatasetId, format_storage_name};
-use userseq_model::{Principal, Result, Role, Sequence, Table};
+use userseq_model::{Principal, Result, RowFilter, Sequence, Table};
 
 use super::{AdmittedExport, ExportPart, QueryService};
-use crate::authorize_dataset;
+use crate::authorize_filtered_access;
 
 fn get_storage_id(table: &Table) -> DatasetId {
     DatasetId(table.version.storage_id)
@@ -21,8 +21,8 @@ impl QueryService {
         dataset: &str,
         snapshot: Option<Sequence>,
     ) -> Result<TableList> {
-        authorize_dataset(principal, Role::Read, dataset)?;
-        let (tables, snapshot) = self.node.list_tables(dataset, snapshot).await?;
+        authorize_filtered_access(&self.node, principal, dataset).await?;
+        let (tables, snapshot) = self.node.list_tables(&principal.get_namespace(), dataset, snapshot).await?;
         let state = self.node.catalog().get_state();
         let find_sequence = |table: &Table| {
             let sequences = state.find_stored_table(get_storage_id(table))?.sequences.as_ref()?;
@@ -39,8 +39,10 @@ impl QueryService {
     async fn summarize_table(&self, principal: &Principal, table: &Table, snapshot: Sequence) -> Result<TableSummary> {
         let (storage_id, query_json) =
             (get_storage_id(table), format!(r#"{{"type": "count", "snapshot": {snapshot}}}"#));
+        // A row filter concerns events. Its tokens read the whole of each table in their namespace.
+        let principal = Principal { row_filter: RowFilter::default(), ..principal.clone() };
         let row_count =
-            self.node.query_as(principal, &format_storage_name(storage_id), &query_json).await?.stats.event_count;
+            self.node.query_as(&principal, &format_storage_name(storage_id), &query_json).await?.stats.event_count;
         let TableDefinition { name, key, columns } = table.into();
         let has_losses = self.node.catalog().get_state().iter_effective_losses(storage_id).next().is_some();
         let warning =
@@ -57,8 +59,9 @@ impl QueryService {
         name: &str,
         mut part: ExportPart,
     ) -> Result<(AdmittedExport, Arc<Table>)> {
-        authorize_dataset(principal, Role::Read, dataset)?;
-        let (tables, sequence) = self.node.list_retained_tables(dataset, part.snapshot).await?;
+        authorize_filtered_access(&self.node, principal, dataset).await?;
+        let (tables, sequence) =
+            self.node.list_retained_tables(&principal.get_namespace(), dataset, part.snapshot).await?;
         let table = Table::find(&tables, name)?;
         if part.index.is_none() {
             part.snapshot = Some(sequence);

@@ -38,7 +38,7 @@ impl WriteService {
                 // The local state now has the properties that were added meanwhile.
                 Err(CatalogError::Rejected(Rejection::Stale(_))) if matches_spellings => {}
                 Ok(_) if !identity.is_empty() => return self.declare_identity(principal, name, identity).await,
-                outcome => return Ok(describe_dataset(&self.node, &*outcome?)),
+                outcome => return Ok(describe_dataset(&self.node, principal, &*outcome?)),
             }
         }
     }

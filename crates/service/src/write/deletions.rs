@@ -53,6 +53,6 @@ impl WriteService {
         let updated_dataset =
             self.node.set_time_to_live(dataset, seconds.map(Duration::from_secs), key.bind(&seconds)).await?;
         tracing::info!(target: AUDIT_TARGET, caller = principal.name, dataset, ?time_to_live, "set the time to live");
-        Ok(describe_dataset(&self.node, &updated_dataset))
+        Ok(describe_dataset(&self.node, principal, &updated_dataset))
     }
 }

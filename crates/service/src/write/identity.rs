@@ -11,7 +11,11 @@ impl WriteService {
     /// Declares how the dataset `name` identifies its rows without an `event_id`.
     pub async fn declare_identity(&self, principal: &Principal, name: &str, change: IdentityChange) -> Result<Dataset> {
         authorize_dataset(principal, Role::Write, name)?;
-        Ok(describe_dataset(&self.node, &*self.node.declare_identity(name, change.key, change.append).await?))
+        Ok(describe_dataset(
+            &self.node,
+            principal,
+            &*self.node.declare_identity(name, change.key, change.append).await?,
+        ))
     }
 
     /// Makes `change` take effect with the commit of a load, or at once if an abort of the load would drop the dataset.

@@ -77,20 +77,14 @@ impl WriteService {
             // The query may no longer be valid.
             Some(receipt) => receipt,
             None => {
-                let (tables, _) = self.node.list_tables(dataset, None).await?;
+                let (tables, _) = self.node.list_tables(&principal.get_namespace(), dataset, None).await?;
                 if let Ok(table) = Table::find(&tables, &name) {
                     TableDefinition::from(&**table).check_audience()?;
                 }
                 let options = create_commit_options(key, is_create_only);
                 let execution = self.node.save_audience(principal, dataset, &name, query_json, options);
-                run_audited_query(
-                    &self.environment,
-                    &self.node,
-                    (&principal.name, dataset, None),
-                    query_json,
-                    execution,
-                )
-                .await?
+                run_audited_query(&self.environment, &self.node, (principal, dataset, None), query_json, execution)
+                    .await?
             }
         };
         let state = self.node.catalog().get_state();

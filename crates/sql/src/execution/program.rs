@@ -64,7 +64,7 @@ pub(crate) fn create_request(
     budget.check_output_size(code.inputs.values().map(Bytes::len).sum())?;
     let sources = list_sources(&fragment.plan);
     let sources = sources.iter().map(|source| (source.storage_id, Schema::clone(&source.storage_schema)));
-    Ok(ProgramRequest { code: frame::encode(&code).into(), sources: sources.collect() })
+    Ok(ProgramRequest::new(frame::encode(&code).into(), sources.collect()))
 }
 
 /// Lets a node run its part of SQL statements.

@@ -11,7 +11,7 @@ use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use parking_lot::Mutex;
 use userseq_catalog::{CatalogState, DatasetId};
 use userseq_cluster::{Node, NodeConfig};
-use userseq_model::{Error, ErrorCode, Principal, Result, Role, Sequence};
+use userseq_model::{Error, ErrorCode, Principal, Result, Sequence};
 use userseq_runtime::Environment;
 use userseq_service::{QueryService, SnapshotReader};
 
@@ -232,23 +232,27 @@ impl Session {
 
 /// Returns what `principal` may read in the snapshot `sequence`.
 fn list_names(state: &CatalogState, principal: &Principal, sequence: Sequence) -> Scope {
-    let mut scope = Scope::default();
+    let (mut scope, namespace) = (Scope::default(), principal.get_namespace());
     for (name, dataset) in &state.datasets {
         let is_visible = state.find_stored_table(dataset.id).is_none() && dataset.check_snapshot(sequence).is_ok();
-        if !is_visible || principal.authorize_dataset(Role::Read, name).is_err() {
+        if !is_visible || !principal.can_read_dataset(name, &dataset.schema) {
             continue;
         }
-        let tables = state.list_tables(dataset.id, sequence).into_iter().filter_map(|table| {
+        let tables = state.list_tables_in(&namespace, dataset.id, sequence).into_iter().filter_map(|table| {
             let storage = state.get_dataset_by_id(DatasetId(table.version.storage_id)).ok()?;
             Some((table, Arc::new(storage.schema.clone())))
         });
         let dataset_scope =
             DatasetScope { id: dataset.id.0, schema: dataset.schema.clone().into(), tables: tables.collect() };
         scope.datasets.insert(name.clone(), dataset_scope);
-        let reports = state.iter_reports(dataset.id);
-        scope.reports.extend(reports.map(|(title, report)| ((name.clone(), title.clone()), report.query_json.clone())));
+        let reports = state.iter_reports(&namespace, dataset.id);
+        scope
+            .reports
+            .extend(reports.map(|(title, report)| ((name.clone(), title.to_owned()), report.query_json.clone())));
     }
-    let views = state.views.iter().filter(|(_, view)| views::has_role(principal, Role::Read, view));
-    scope.views = views.map(|(name, view)| (name.clone(), view.definition.clone())).collect();
+    let views = state.views.iter().filter(|(_, view)| views::covers_datasets(principal, view));
+    let views =
+        views.filter_map(|(name, view)| Some((namespace.find_local_name(name)?.to_owned(), view.definition.clone())));
+    scope.views = views.collect();
     scope
 }

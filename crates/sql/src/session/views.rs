@@ -10,8 +10,8 @@ use userseq_service::AUDIT_TARGET;
 use super::SqlService;
 use crate::scope::Scope;
 
-pub(super) fn has_role(principal: &Principal, role: Role, view: &View) -> bool {
-    view.dataset_names.iter().all(|name| principal.authorize_dataset(role, name).is_ok())
+pub(super) fn covers_datasets(principal: &Principal, view: &View) -> bool {
+    view.dataset_names.iter().all(|name| principal.authorize_filtered_access(name).is_ok())
 }
 
 impl SqlService {
@@ -26,15 +26,20 @@ impl SqlService {
         if scope.views.contains_key(&name) {
             return Err(Error::invalid_request(format!("view {name:?} would refer to itself")));
         }
-        let replaced_version = self.find_own_view(principal, &name).await?;
+        let stored_name = principal.authorize_name(&name)?;
+        let replaced_version = self.find_own_view(principal, &stored_name).await?;
         if replaced_version.is_some() && !may_replace {
             return Err(Error::new(ErrorCode::Conflict, format!("view {name:?} exists; use CREATE OR REPLACE VIEW")));
         }
-        let state = self.node.catalog().get_state();
+        let (state, namespace) = (self.node.catalog().get_state(), principal.get_namespace());
         let has_table = |dataset: &Dataset| {
-            state.list_tables(dataset.id, state.last_sequence).iter().any(|table| table.name == name)
+            state.list_tables_in(&namespace, dataset.id, state.last_sequence).iter().any(|table| table.name == name)
         };
-        if state.datasets.values().any(|dataset| dataset.name == name || has_table(dataset)) {
+        let mut datasets = state
+            .datasets
+            .values()
+            .filter(|dataset| namespace.is_root() || principal.can_read_dataset(&dataset.name, &dataset.schema));
+        if datasets.any(|dataset| dataset.name == name || has_table(dataset)) {
             return Err(Error::new(ErrorCode::Conflict, format!("a dataset or table has the name {name:?}")));
         }
         let view = View {
@@ -43,10 +48,11 @@ impl SqlService {
             dataset_names: scope.datasets.keys().cloned().collect(),
             version: self.environment.generate_random(),
         };
-        self.put_view(principal, PutView { name, replaced_version, view: Some(view.into()) }).await
+        self.put_view(principal, PutView { name: stored_name, replaced_version, view: Some(view.into()) }).await
     }
 
     pub(super) async fn drop_view(&self, principal: &Principal, name: String, may_be_absent: bool) -> Result<()> {
+        let name = principal.get_namespace().qualify_name(&name);
         match self.find_own_view(principal, &name).await? {
             None if may_be_absent => Ok(()),
             None => Err(Error::new(ErrorCode::NotFound, format!("view {name:?} does not exist"))),
@@ -64,7 +70,8 @@ impl SqlService {
     async fn find_own_view(&self, principal: &Principal, name: &str) -> Result<Option<u64>> {
         let state = self.node.catalog().read_linearizable().await?;
         let Some(view) = state.views.get(name) else { return Ok(None) };
-        if view.owner != principal.name && !(principal.role == Role::Admin && has_role(principal, Role::Admin, view)) {
+        let is_administrator = principal.role == Role::Admin && principal.row_filter.is_empty();
+        if view.owner != principal.name && !(is_administrator && covers_datasets(principal, view)) {
             return Err(Error::new(
                 ErrorCode::Forbidden,
                 format!("view {name:?} has another owner; choose another name"),

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
 use userseq_client::wire::Empty;
-use userseq_model::parse_duration;
+use userseq_model::{RowFilter, parse_duration};
 use userseq_server::security::{ClusterSecret, Principal, Role, validate_token_name};
 
 use crate::connection::ClientArguments;
@@ -51,6 +51,10 @@ pub enum TokenCommand {
         /// Restrict the token to this dataset (repeatable) [default: all datasets]
         #[arg(long = "dataset", value_name = "NAME")]
         datasets: Vec<String>,
+        /// Restrict the token to the events with this value (repeatable). Values of one property are alternatives, and
+        /// all properties must match. It needs the role read
+        #[arg(long = "where", value_name = "PROPERTY=VALUE")]
+        filter_terms: Vec<String>,
         /// How long the token is valid, such as 90d [default: no limit]
         #[arg(long = "expires-in", value_name = "DURATION", value_parser = parse_duration)]
         lifetime_micros: Option<i64>,
@@ -67,10 +71,12 @@ pub enum TokenCommand {
 impl TokenCommand {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         match self {
-            Self::Create { secret_file, name, role, datasets, lifetime_micros } => {
+            Self::Create { secret_file, name, role, datasets, filter_terms, lifetime_micros } => {
                 validate_token_name(&name)?;
+                let row_filter = RowFilter::parse(filter_terms.iter().map(String::as_str))?;
+                ensure!(row_filter.is_empty() || role == Role::Read, "--where requires the role read, found {role}");
                 let expires_at = lifetime_micros.map(|micros| jiff::Timestamp::now().as_microsecond() + micros);
-                let claims = Principal { name, role, datasets, expires_at };
+                let claims = Principal { name, role, datasets, expires_at, row_filter };
                 print_text(ClusterSecret::read_file(&secret_file)?.issue_token(&claims) + "\n")
             }
             Self::Revoke { name } => {

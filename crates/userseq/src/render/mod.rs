@@ -89,13 +89,18 @@ fn render_warnings(warnings: &[String]) -> String {
 pub fn render_response(query: &Query, response: &QueryResponse, is_full: bool) -> String {
     let text = render_result(query, &response.result, response.open, is_full) + &render_warnings(&response.warnings);
     let format_second = |timestamp: Timestamp| format_timestamp(timestamp - timestamp.rem_euclid(MICROS_PER_SECOND));
+    let scope = if response.stats.has_row_filter {
+        "the token's row filter applies".to_owned()
+    } else {
+        format!("{} events", format_count(response.stats.event_count))
+    };
     let footer = format!(
-        "snapshot {}, complete until {}, watermark {} (lag {:.1} s), {} events, {:.0} ms",
+        "snapshot {}, complete until {}, watermark {} (lag {:.1} s), {}, {:.0} ms",
         response.snapshot,
         response.complete_until.map_or("(no events)".to_owned(), format_second),
         format_second(response.watermark),
         response.lag_seconds,
-        format_count(response.stats.event_count),
+        scope,
         response.stats.elapsed_seconds * 1e3,
     );
     format!("{text}{}\n", style(footer).dim())

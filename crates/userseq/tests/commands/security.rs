@@ -100,3 +100,24 @@ fn a_node_without_the_catalog_accepts_no_token_that_may_be_revoked() {
     use_token(&mut shell, &override_token);
     shell.run(command);
 }
+
+#[test]
+fn a_token_with_a_row_filter_queries_and_exports_only_its_events() {
+    let mut shell = Shell::create_offline();
+    shell.run("secret create cluster.secret");
+    let _cluster = shell.start_cluster_with(1, "--secret-file cluster.secret");
+    let [writer_token, client_token] =
+        ["write", "read --where revenue=1.5"].map(|role| create_token(&shell, "a", role));
+    let command = "token create --secret-file cluster.secret --name a --role write --where revenue=1.5";
+    assert_contains(&shell.run_failing(command), &["requires the role read"]);
+    use_token(&mut shell, &writer_token);
+    shell.write_file("a.csv", format_purchases(&[(1, "1.5"), (2, "7")]));
+    shell.run("load ads a.csv");
+    use_token(&mut shell, &client_token);
+    assert_eq!(shell.count_events("ads"), 1);
+    shell.run("export ads exported");
+    assert_contains(&shell.run_failing("backup ads saved"), &["has the row filter revenue=1.5"]);
+    use_token(&mut shell, &writer_token);
+    shell.run("load copy exported");
+    assert_eq!(shell.count_events("copy"), 1);
+}

@@ -48,11 +48,13 @@ export function createStatusLine({ snapshot, watermark, complete_until, lag_seco
     complete_until && createItem("Complete until", formatInstant(complete_until), "The time of the newest event."),
     createItem("Watermark", formatInstant(watermark), "Every commit acknowledged before this time is counted."),
     createItem("Lag", formatSeconds(lag_seconds), "The time of the response minus the watermark."),
-    createItem(
-      "Events",
-      formatCompact(stats.event_count),
-      `${formatCount(stats.event_count, "event")} in the snapshot`,
-    ),
+    stats.has_row_filter
+      ? createItem("Events", "filtered", "Your token has a row filter.")
+      : createItem(
+          "Events",
+          formatCompact(stats.event_count),
+          `${formatCount(stats.event_count, "event")} in the snapshot`,
+        ),
     createItem("Took", formatSeconds(stats.elapsed_seconds), cost),
     hint && html.span({ class: "hint" }, hint),
   );

@@ -190,8 +190,9 @@ class AnalysisPage {
     const { rows, warnings, truncated, total, stats } = this.#report.response;
     const loadedWarnings = html.div({ class: "stack" });
     this.analysis.loadWarnings?.(this.#report).then((notices) => setChildren(loadedWarnings, notices));
+    const isDatasetEmpty = stats.event_count === 0 && !stats.has_row_filter;
     const emptyState =
-      stats.event_count === 0
+      isDatasetEmpty
         ? createEmptyState(
             "The dataset has no events",
             "Load files with ",
@@ -212,7 +213,7 @@ class AnalysisPage {
         this.query.rank_by &&
         !this.savedQuery.rank_by &&
         createWarning("The saved query has no rank_by, so its download and its link list other groups. Save it again."),
-      stats.event_count > 0 && (rows.length > 0 || total?.conversions > 0)
+      !isDatasetEmpty && (rows.length > 0 || total?.conversions > 0)
         ? this.analysis.createResult(this.#report)
         : createCard({}, emptyState),
     );

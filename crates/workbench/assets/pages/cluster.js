@@ -144,7 +144,7 @@ async function loadHeaviestUsers(dataset, signal) {
     { header: "User", createCell: (row) => html.td({ class: "text" }, createLink(row.user_id)) },
     createNumberColumn("Events", (row) => row.events, {
       barRows: rows,
-      getDetail: (row) => formatPercentage(row.events / stats.event_count),
+      getDetail: (row) => (stats.has_row_filter ? "" : formatPercentage(row.events / stats.event_count)),
     }),
   ];
   return createTableCard(`Heaviest users of ${dataset.name}`, columns, rows, "The dataset has no events.");

@@ -87,7 +87,8 @@ pub(super) fn list_selections(funnel: &Funnel) -> Vec<(Matcher, Roles)> {
         selections.push((exclusion.matcher.clone(), Roles::for_exclusion(exclusion.step_index)));
     }
     selections.sort_by_key(|(_, roles)| roles.exclusions);
-    selections.extend((funnel.order == StepOrder::Adjacent).then(Default::default));
+    selections
+        .extend((funnel.order == StepOrder::Adjacent).then(|| (funnel.adjacent_events.clone(), Roles::default())));
     selections
 }
 
