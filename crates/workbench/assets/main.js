@@ -84,6 +84,16 @@ function showLoadingState() {
   document.querySelector("nav + main")?.replaceChildren(placeholder);
 }
 
+/** Without a quorum, a secured node serves only its status, which a page that needs no dataset can still show. */
+async function listDatasets(isRequired, signal) {
+  try {
+    return (await callApi("datasets", { signal })).datasets;
+  } catch (error) {
+    if (isRequired || error.code !== "no_quorum") throw error;
+    return [];
+  }
+}
+
 async function openRoute() {
   const [signal, route] = [pageSlot.start(), readRoute()];
   const page = PAGES.has(route.page) ? route.page : DEFAULT_PAGE;
@@ -91,7 +101,7 @@ async function openRoute() {
   showLoadingState();
   let [datasets, datasetName, content] = [[], route.parameters.dataset, null];
   try {
-    ({ datasets } = await callApi("datasets", { signal }));
+    datasets = await listDatasets(needsDataset, signal);
     datasetName ??= datasets[0]?.name;
     const dataset = datasets.map(addTableColumns).find(({ name }) => name === datasetName);
     content =

@@ -1,6 +1,5 @@
-"""Starts Chromium, from USERSEQ_CHROMIUM or the PATH, and one node that holds the dataset of `events`."""
+"""Starts a browser, and one node that holds the dataset of `events`."""
 
-import os
 import shutil
 from collections.abc import Iterator
 
@@ -8,17 +7,21 @@ import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
 from events import PROPERTIES, create_events
-from harness import TIMEOUT_SECONDS, Workbench, start_node
+from harness import BROWSER, DOWNLOAD_DIRECTORY, IS_FIREFOX, TIMEOUT_SECONDS, Workbench, start_node
 
 expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
 
 
 @pytest.fixture(scope="session")
 def browser() -> Iterator[Browser]:
-    executable_path = os.environ.get("USERSEQ_CHROMIUM") or shutil.which("chromium")
-    assert executable_path, "install chromium, or set USERSEQ_CHROMIUM to the path of a Chromium or Chrome binary"
+    executable_path = shutil.which(BROWSER)
+    assert executable_path, f"install {BROWSER}, or set USERSEQ_BROWSER to a Chromium, Chrome or Firefox executable"
+    DOWNLOAD_DIRECTORY.mkdir()
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable_path)
+        # This channel drives an unpatched Firefox, over WebDriver BiDi.
+        browser_type, channel = (playwright.firefox, "moz-firefox") if IS_FIREFOX else (playwright.chromium, None)
+        yield browser_type.launch(executable_path=executable_path, channel=channel, downloads_path=DOWNLOAD_DIRECTORY)
+    shutil.rmtree(DOWNLOAD_DIRECTORY)
 
 
 @pytest.fixture(scope="session")

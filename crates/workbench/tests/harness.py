@@ -5,6 +5,7 @@ import json
 import os
 import socket
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -16,6 +17,9 @@ from urllib.parse import parse_qs, urlencode
 from playwright.sync_api import Locator, Page, expect
 
 BINARY = os.environ.get("USERSEQ_BIN", str(Path(__file__).parents[3] / "target/debug/userseq"))
+BROWSER = os.environ.get("USERSEQ_BROWSER", "chromium")
+IS_FIREFOX = "firefox" in Path(BROWSER).name
+DOWNLOAD_DIRECTORY = Path(tempfile.gettempdir()) / f"userseq-downloads-{os.getpid()}"
 TIMEOUT_SECONDS = 60
 
 
@@ -24,18 +28,25 @@ def run_command(*arguments: str | Path, **environment: str) -> str:
 
 
 @contextmanager
-def start_node(directory: Path, *arguments: str | Path, token: str | None = None) -> Iterator[str]:
-    """Yields the address of a cluster of one node."""
+def spawn_node(directory: Path, *arguments: str | Path) -> Iterator[str]:
+    """Yields the address of a new node."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     command = [BINARY, "node", "--threads", "2", "--data-dir", directory / "data", "--listen", address, *arguments]
     with subprocess.Popen(command, env={**os.environ, "USERSEQ_LOG": "warn"}) as process:
         try:
-            environment = {"USERSEQ_TOKEN": token} if token else {}
-            run_command("cluster", "init", "--url", address, f"--retry-timeout={TIMEOUT_SECONDS}s", **environment)
             yield address
         finally:
             process.terminate()
+
+
+@contextmanager
+def start_node(directory: Path, *arguments: str | Path, token: str | None = None) -> Iterator[str]:
+    """Yields the address of a cluster of one node."""
+    with spawn_node(directory, *arguments) as address:
+        environment = {"USERSEQ_TOKEN": token} if token else {}
+        run_command("cluster", "init", "--url", address, f"--retry-timeout={TIMEOUT_SECONDS}s", **environment)
+        yield address
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -85,9 +96,18 @@ class Workbench:
         self.page.locator(".picker:popover-open").get_by_text(label, exact=True).click()
 
     def fill_field(self, label: str, text: str) -> None:
+        self.type_into_field(label, text).blur()
+
+    def type_into_field(self, label: str, text: str) -> Locator:
+        """Presses keys, because Firefox fires no `change` after Playwright's `fill` of a text input."""
         field = self.page.get_by_label(label, exact=True)
-        field.fill(text)
-        field.blur()
+        if field.get_attribute("type") == "date":
+            field.fill(text)
+        else:
+            field.select_text()
+            field.press("Delete")
+            field.press_sequentially(text)
+        return field
 
     def select_option(self, label: str, option: str) -> None:
         self.page.get_by_label(label, exact=True).select_option(label=option)
@@ -104,10 +124,24 @@ class Workbench:
         expect(self.page.locator(".drawer")).to_have_count(0)
         return user_ids
 
+    def download_file(self, start_download: Callable[[], None]) -> Path:
+        """Watches the directory, because Playwright reports no download of Firefox."""
+
+        def list_new_files() -> list[Path]:
+            # A call of the page lets Playwright run the handlers of intercepted requests.
+            self.page.title()
+            paths = set(DOWNLOAD_DIRECTORY.iterdir()) - old_paths
+            is_running = any(path.suffix in [".part", ".crdownload"] for path in paths)
+            return [] if is_running else [path for path in paths if path.stat().st_size > 0]
+
+        old_paths = set(DOWNLOAD_DIRECTORY.iterdir())
+        start_download()
+        wait_until(list_new_files)
+        [path] = list_new_files()
+        return path
+
     def download_csv(self, button: str = "CSV") -> list[list[str]]:
-        with self.page.expect_download() as download:
-            self.find_button(button).click()
-        with download.value.path().open(encoding="utf-8-sig", newline="") as file:
+        with self.download_file(self.find_button(button).click).open(encoding="utf-8-sig", newline="") as file:
             return list(csv.reader(file))
 
     def download_records(self, button: str = "CSV") -> list[dict[str, str]]:

@@ -243,12 +243,11 @@ def test_a_saved_attribution_downloads_the_groups_of_its_page(workbench: Workben
     expect(workbench.page.get_by_text("The saved query has no rank_by")).to_be_visible()
 
 
-def test_a_pasted_query_does_not_take_the_name_of_the_open_report(workbench: Workbench) -> None:
-    for query in [{**FUNNEL, "steps": [CLICK, PURCHASE]}, {"type": "count", "events": CLICK}]:
-        workbench.open_query(FUNNEL, name="Weekly funnel")
-        apply_query(workbench, query)
-        workbench.find_button("Save").click()
-        expect(workbench.page.get_by_label("Name")).to_have_value("")
+def test_a_pasted_query_of_another_type_does_not_take_the_name_of_the_open_report(workbench: Workbench) -> None:
+    workbench.open_query(FUNNEL, name="Weekly funnel")
+    apply_query(workbench, {"type": "count", "events": CLICK})
+    workbench.find_button("Save").click()
+    expect(workbench.page.get_by_label("Name")).to_have_value("")
 
 
 def test_unapplied_text_outlasts_the_page_and_blocks_the_download(workbench: Workbench) -> None:

@@ -1,7 +1,7 @@
 """The query that runs, is saved or is linked is the one that the user sees and means."""
 
 import json
-from datetime import date, timedelta
+from datetime import UTC, date, datetime, timedelta
 
 import pytest
 from playwright.sync_api import expect
@@ -156,3 +156,89 @@ def test_unapplied_text_outlasts_the_page_after_the_builder_added_a_field(workbe
     page.get_by_role("link", name="Trends").click()
     workbench.wait_for_result()
     assert [field.input_value() for field in page.get_by_label("Query JSON").all()] == [json.dumps(query)]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_position"),
+    [
+        ('{\n "type": "count",\n "limit": x\n}', "line 3, column 11"),
+        ('{\n "type": "count"\n "limit": 1\n}', "line 3, column 2"),
+        ('{"breakdown": ["a\\"",\n]}', "line 2, column 1"),
+        ('{"type": "count"}\n}', "line 2, column 1"),
+        ('{"type":\n', "line 2, column 1"),
+    ],
+)
+def test_invalid_json_is_located_and_can_be_discarded(workbench: Workbench, text: str, expected_position: str) -> None:
+    page = workbench.page
+    workbench.open_query(FUNNEL)
+    workbench.find_button("JSON").click()
+    page.get_by_label("Query JSON").fill(text)
+    workbench.find_button("Apply").click()
+    expect(page.get_by_role("alert")).to_have_text(f"Invalid JSON in {expected_position}")
+    workbench.find_button("Discard").click()
+    assert json.loads(page.get_by_label("Query JSON").input_value()) == FUNNEL
+    expect(page.locator(".notice")).to_have_count(0)
+
+
+def test_the_click_that_leaves_an_edited_field_acts(workbench: Workbench) -> None:
+    page = workbench.page
+    workbench.open_query({**FUNNEL, "from": "today-3d", "to": "today+1d"})
+    workbench.type_into_field("From", "today-5d")
+    workbench.find_button("All time").click(delay=50)
+    workbench.expect_column(1, ["20", "12", "4"])
+    workbench.type_into_field("Window", "1h")
+    # The locator's own click would wait for a disabled button, and repeat it.
+    box = workbench.find_button("CSV").bounding_box()
+    assert box
+    path = workbench.download_file(lambda: page.mouse.click(box["x"] + 5, box["y"] + 5, delay=50))
+    assert path.read_text().splitlines()[1].startswith("20,12,0,")
+
+
+def test_a_window_in_weeks_and_a_reversed_range(workbench: Workbench) -> None:
+    page = workbench.page
+    workbench.open_query({**FUNNEL, "to": "2025-06-02"})
+    workbench.fill_field("Window", "1w")
+    assert workbench.read_query()["window"] == "7d"
+    workbench.fill_field("From", "2025-06-05")
+    expect(page.get_by_role("alert").locator("strong")).to_have_text("From: The date range ends before it starts.")
+    workbench.fill_field("From", "2025-06-02")
+    expect(page.locator(".notice.warning")).to_have_text("The date range ends before it starts.")
+
+
+def test_presets_select_the_last_calendar_week_and_month(workbench: Workbench) -> None:
+    def read_range() -> list[str]:
+        return [workbench.read_query()[name] for name in ["from", "to"]]
+
+    workbench.open_query(FUNNEL)
+    today = datetime.now(UTC).date()
+    monday, first_day = today - timedelta(today.weekday()), today.replace(day=1)
+    workbench.find_button("Last week").click()
+    assert read_range() == [str(monday - timedelta(7)), str(monday)]
+    workbench.page.get_by_label("Move with today").click()
+    assert read_range() == ["this_week-1w", "this_week"]
+    workbench.find_button("Last month").click()
+    assert read_range() == ["this_month-1mo", "this_month"]
+    workbench.page.get_by_label("Move with today").click()
+    assert read_range() == [str((first_day - timedelta(1)).replace(day=1)), str(first_day)]
+    expect(workbench.find_button("Last month")).to_have_attribute("aria-pressed", "true")
+
+
+def test_a_condition_on_a_property_that_the_type_lacks_has_a_warning(workbench: Workbench) -> None:
+    condition = {"property": "campaign", "op": "eq", "value": "spring"}
+    workbench.open_query({"type": "count", "events": {**PURCHASE, "where": [condition]}})
+    expect(workbench.page.locator(".warning")).to_contain_text('type "purchase" has the property "campaign"')
+
+
+def test_the_uses_of_a_computed_property_follow_its_name(workbench: Workbench) -> None:
+    def create_query(name: str) -> dict[str, object]:
+        computed = [{"name": name, "property": "campaign", "extract": "^s(.)"}]
+        events = {"any": [{**CLICK, "where": [{"property": name, "op": "ne", "value": "part"}]}]}
+        return {"type": "count", "events": events, "breakdown": [name], "computed": computed}
+
+    workbench.open_query(create_query("part"))
+    workbench.fill_field("Called", "campaign")
+    expect(workbench.page.get_by_label("Called")).to_have_value("part")
+    workbench.fill_field("Called", "letter")
+    expect(workbench.page.locator("th").first).to_have_text("letter")
+    expect(workbench.page.locator(".chip")).to_have_text("letter")
+    assert workbench.read_query() == create_query("letter")

@@ -1,12 +1,13 @@
 """Links, saved queries, errors, cancellation, timelines, the cluster page and signing in."""
 
+import contextlib
 import json
 from pathlib import Path
 
 from playwright.sync_api import Page, Route, expect
 
 from events import BOT_EVENT_COUNT, MARKUP, START, create_event
-from harness import Workbench, run_command, start_node, wait_until
+from harness import Workbench, run_command, spawn_node, start_node, wait_until
 
 FUNNEL = {"type": "funnel", "steps": [{"event": "impression"}, {"event": "click"}]}
 
@@ -164,10 +165,43 @@ def test_the_cluster_page_shows_failures_and_keeps_its_order(workbench: Workbenc
     expect(page.locator(".tile")).to_have_count(0)
 
 
-def test_a_failed_page_can_be_retried_and_an_empty_dataset_says_so(workbench: Workbench) -> None:
+def test_a_failed_page_can_be_retried_and_an_empty_dataset_says_how_to_load(
+    workbench: Workbench, tmp_path: Path
+) -> None:
     page = workbench.page
     assert page.request.put(f"{workbench.url}/v1/datasets/empty", data={}).ok
     page.route("**/v1/datasets", lambda route: route.abort(), times=1)
     workbench.open_page("funnel", "empty")
     workbench.find_button("Retry").click()
     expect(page.get_by_text("The dataset has no events")).to_be_visible()
+    events_file = tmp_path / "events.ndjson"
+    events_file.write_text(json.dumps(create_event("u0", "click", START, campaign="spring")))
+    _, *arguments = page.locator(".empty code").inner_text().replace("FILE...", str(events_file)).split()
+    assert json.loads(run_command(*arguments, USERSEQ_URL=workbench.url))["event_count"] == 1
+
+
+def test_a_secured_cluster_without_a_quorum_shows_its_nodes(page: Page, tmp_path: Path) -> None:
+    secret_file = tmp_path / "secret"
+    run_command("secret", "create", secret_file)
+    token = run_command("token", "create", "--secret-file", secret_file, "--name", "test", "--role", "admin")
+    with (
+        contextlib.ExitStack() as other_nodes,
+        start_node(tmp_path / "0", "--secret-file", secret_file, token=token) as address,
+    ):
+        for name in "12":
+            other_nodes.enter_context(spawn_node(tmp_path / name, "--secret-file", secret_file, "--join", address))
+
+        def count_voters() -> int:
+            status = run_command("status", "--format=json", "--url", address, USERSEQ_TOKEN=token)
+            return sum(node["voter"] for node in json.loads(status)["nodes"])
+
+        wait_until(lambda: count_voters() == 3)
+        other_nodes.close()
+        headers = {"Authorization": f"Bearer {token}"}
+        wait_until(lambda: page.request.get(f"https://{address}/v1/datasets", headers=headers).status == 503)
+        workbench = Workbench(page, f"https://{address}")
+        workbench.open_page("cluster")
+        page.get_by_label("Token").fill(token)
+        workbench.find_button("Sign in").click()
+        expect(page.locator(".tile strong")).to_contain_text(["1 of 3", "No quorum"])
+        expect(page.locator(".state", has_text="down")).to_have_count(2)

@@ -110,3 +110,25 @@ def test_a_sample_opens_each_timeline_at_its_event_and_keeps_the_time_zone(workb
     expect(workbench.page.locator(".pager span")).to_contain_text("331")
     workbench.page.locator(".timeline h2 a").click()
     expect(workbench.page.locator("main .events h3").first).to_contain_text("Asia/Tokyo")
+
+
+def test_ranges_sort_by_their_numbers(workbench: Workbench) -> None:
+    events = [create_event("a", "click", START, event_id=str(bid), bid=bid) for bid in [-30, -7, 0, 10, 200, None]]
+    workbench.commit_events("bids", {"bid": "integer"}, events)
+    computed = [{"name": "range", "property": "bid", "buckets": [-20, -5, 9, 100]}]
+    workbench.open_query({"type": "count", "computed": computed, "breakdown": ["range"]}, "bids")
+    workbench.page.locator("th").get_by_role("button", name="range").click()
+    workbench.expect_column(0, ["(not set)", "< -20", "[-20, -5)", "[-5, 9)", "[9, 100)", ">= 100"])
+
+
+def test_the_csv_of_a_funnel_has_drop_offs_and_step_rates(workbench: Workbench) -> None:
+    workbench.open_query({"type": "funnel", "steps": [{"event": "impression"}, CLICK, {"event": "absent"}, PURCHASE]})
+    [record] = workbench.download_records()
+    assert [
+        (record[f"Dropped off before {step}"], record[f"{step} rate"])
+        for step in ["2. click", "3. absent", "4. purchase"]
+    ] == [
+        ("8", "0.6"),
+        ("12", "0"),
+        ("0", ""),
+    ]

@@ -106,7 +106,7 @@ def test_a_timeline_highlights_the_event_behind_the_number_or_none(workbench: Wo
     workbench.commit_events("focus", {"campaign": "string"}, events)
     grouped = {"breakdown": ["campaign"]}
     cases: list[tuple[dict[str, Any], list[str]]] = [
-        ({"type": "attribution", "conversion": PURCHASE, "touches": [CLICK], **grouped}, []),
+        ({"type": "attribution", "conversion": PURCHASE, "touches": [CLICK], **grouped}, ["campaignlate"]),
         ({"type": "count", "events": CLICK, **grouped}, ["campaignlate"]),
         ({"type": "funnel", "steps": [CLICK, PURCHASE], **grouped}, ["campaignlate"]),
         (

@@ -22,10 +22,9 @@ def test_an_uploaded_table_gives_properties(workbench: Workbench, dataset: str, 
     workbench.select_option("Key", "Key: campaign")
     workbench.find_button("Save").click()
     workbench.expect_column(4, ["2"])
-    with page.expect_download() as download:
-        workbench.find_button("Download campaigns").click()
+    export_path = workbench.download_file(workbench.find_button("Download campaigns").click)
     expected_lines = ['campaign,"advertiser"', 'spring,"acme"', 'summer,"zenith"']
-    assert sorted(download.value.path().read_text().split()) == expected_lines
+    assert sorted(export_path.read_text().split()) == expected_lines
 
     workbench.open_query(CLICKS, dataset)
     workbench.find_button("Add property").click()
@@ -112,6 +111,7 @@ def test_a_local_query_moves_to_the_cluster_and_gets_a_link(workbench: Workbench
     expect(page.get_by_text("Link copied")).to_be_visible()
     link = page.evaluate("navigator.clipboard.readText()")
     assert page.request.get(link).text().startswith("events,users,snapshot\n12,12,")
+    page.once("dialog", lambda dialog: dialog.accept())
     workbench.find_button("Revoke the CSV link of a/b (2)").click()
     expect(workbench.find_button("Revoke the CSV link of a/b (2)")).to_have_count(0)
     assert page.request.get(link).status == 401

@@ -49,7 +49,7 @@ def test_markup_is_shown_as_text(workbench: Workbench, query: dict[str, object])
 def test_the_security_policy_refuses_markup_assignments(workbench: Workbench) -> None:
     with workbench.page.context.new_page() as page:
         page.goto(workbench.url)
-        with pytest.raises(Error, match="TrustedHTML"):
+        with pytest.raises(Error, match=r"TrustedHTML|Sink type mismatch"):
             page.evaluate("document.body.innerHTML = '<p>text</p>'")
 
 

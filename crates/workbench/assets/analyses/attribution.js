@@ -127,18 +127,24 @@ function createTrendCard(report, metric) {
 }
 
 function createModelTable(report, groups, metric) {
-  const modelColumns = listModels(report.query).map((model, index) =>
-    createNumberColumn(formatIdentifier(model), ({ credits }) => credits.get(model)?.[metric] ?? 0, {
-      format: metric === "conversions" && model.endsWith("_touch") ? formatNumber : formatAmount,
+  const createModelColumn = (model, index) => {
+    const getCredit = ({ credits }) => credits.get(model)?.[metric] ?? 0;
+    const format = metric === "conversions" && model.endsWith("_touch") ? formatNumber : formatAmount;
+    const column = createNumberColumn(formatIdentifier(model), getCredit, {
+      format,
       getAction: ({ credits }) => credits.has(model) && createCreditAction(report, credits.get(model)),
       barRows: groups,
       getBarScale: ({ credits }) => findMax([...credits.values()].map((credit) => credit[metric])),
       barColor: getColor(index),
-    }),
-  );
+    });
+    return { ...column, footer: format(sumExactly(groups.map(getCredit))) };
+  };
   const keyColumns =
-    report.breakdown.length > 0 ? report.createGroupColumns() : createTextColumn("Group", ({ name }) => name);
-  return createTable([keyColumns, modelColumns], groups);
+    report.breakdown.length > 0 ? report.createGroupColumns() : [createTextColumn("Group", ({ name }) => name)];
+  keyColumns[0].footer = report.response.truncated ? "Total of these groups" : "Total";
+  return createTable([keyColumns, listModels(report.query).map(createModelColumn)], groups, {
+    className: "comparison",
+  });
 }
 
 export function createResult(report) {

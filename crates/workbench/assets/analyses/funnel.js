@@ -219,7 +219,9 @@ export function buildCsv(report) {
   const stepHeaders = report.query.steps.map((_, index) => describeStep(report.query, index));
   const timeHeaders = buckets ? ["mean_seconds", ...buckets.map((_, index) => describeBucket(buckets, index))] : [];
   const listTimes = (time) => (time ? [time.mean_seconds, ...time.buckets.map((bucket) => bucket.users)] : []);
-  return report.buildCsv([...stepHeaders, ...timeHeaders, "conversion_rate"], (row) => [
-    [...row.users, ...listTimes(row.time_to_convert), getConversionRate(row)],
+  const moveHeaders = stepHeaders.slice(1).flatMap((step) => [`Dropped off before ${step}`, `${step} rate`]);
+  const listMoves = (users) => users.slice(1).flatMap((count, index) => [users[index] - count, count / users[index]]);
+  return report.buildCsv([...stepHeaders, ...timeHeaders, ...moveHeaders, "conversion_rate"], (row) => [
+    [...row.users, ...listTimes(row.time_to_convert), ...listMoves(row.users), getConversionRate(row)],
   ]);
 }

@@ -11,6 +11,7 @@ import { describeMatcher, findMax, formatCount, formatPercentage, sumBy } from "
 
 const DEFAULT_DEPTH = 4;
 const DEFAULT_LIMIT = 100;
+const ANCHOR_NOTE = "Each user has one path, from their first anchor event in the date range.";
 const OPEN_NOTE = "The data ends before the window of the last paths does, so those can still grow longer.";
 const LABEL_COUNT_OPTIONS = [5, 10, 20].map((count) => [count, `Top ${count}`]);
 const DIRECTION_OPTIONS = [
@@ -94,7 +95,7 @@ export function createResult(report) {
     barRows: rows,
   });
   return [
-    createCard({ title: heading, actions, note: response.open && OPEN_NOTE }, sankey),
+    createCard({ title: heading, actions, note: [ANCHOR_NOTE, response.open && OPEN_NOTE] }, sankey),
     createCard({ note }, createTable([pathColumn, userColumn], rows)),
   ];
 }

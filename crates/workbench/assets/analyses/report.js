@@ -44,6 +44,11 @@ function parseBound(bound, timeZone) {
   return Number.isNaN(instant) ? undefined : instant;
 }
 
+/** Returns the lower bound of a computed `bucket` such as `< 10`, `[10, 50)` or `>= 50`, or null for null. */
+function parseLowerBound(bucket) {
+  return bucket && (bucket.startsWith("<") ? -Infinity : parseFloat(bucket.replace(/^(\[|>= )/, "")));
+}
+
 /** Returns `query` with the bounds that its relative times have at `now`. */
 function resolveQuery(query, now) {
   const resolveRange = (object) => ({
@@ -233,7 +238,11 @@ export class Report {
   }
 
   createGroupColumns() {
-    return this.breakdown.map((name, index) => createTextColumn(name, (row) => row.group[index], formatValue));
+    return this.breakdown.map((name, index) => {
+      const column = createTextColumn(name, (row) => row.group[index], formatValue);
+      const hasBuckets = this.query.computed?.some((entry) => entry.name === name && entry.buckets);
+      return hasBuckets ? { ...column, getValue: (row) => parseLowerBound(row.group[index]) } : column;
+    });
   }
 
   /** The columns that identify a row: its group and its period. */

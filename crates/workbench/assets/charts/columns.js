@@ -1,12 +1,15 @@
 // A column chart with one cluster of columns per category.
 
 import { svg } from "../lib/dom.js";
-import { createChart, createLabel, createLegend, createValueAxis, describeMark, getColor } from "./frame.js";
+import { findMax } from "../lib/format.js";
+import { createChart, createLabel, createLegend, createValueAxis, describeMark, getColor, wrapText } from "./frame.js";
 
 const HEIGHT = 320;
 const MAX_COLUMN_WIDTH = 132;
 const MIN_COLUMN_WIDTH = 10;
 const MIN_CATEGORY_WIDTH = 44;
+const LINE_HEIGHT = 14;
+const MAX_LINE_COUNT = 9;
 const MIN_CAPTION_WIDTH = 40;
 
 function drawColumn(column, color, x, width, getY) {
@@ -32,26 +35,37 @@ function drawColumn(column, color, x, width, getY) {
  * and is a pale column from the value up to `remainder.top`.
  */
 export function createColumnChart({ label, categories, series, formatTick }) {
-  const names = categories.map(({ name }) => name);
   const draw = (width) => {
-    const plot = { left: 52, right: width - 8, top: 24, bottom: HEIGHT - (categories[0].detail ? 48 : 30) };
+    const [left, right] = [52, width - 8];
+    const categoryWidth = (right - left) / categories.length;
+    // The labels are bold, and need a gap.
+    const labelWidth = categoryWidth * 0.8;
+    const wrappedNames = categories.map(({ name }) => wrapText(name, labelWidth, MAX_LINE_COUNT));
+    const extraHeight = (findMax(wrappedNames.map((lines) => lines.length)) - 1) * LINE_HEIGHT;
+    const plot = { left, right, top: 24, bottom: HEIGHT - extraHeight - (categories[0].detail ? 48 : 30) };
     const values = series.flatMap(({ columns }) => columns.map((column) => Number(column?.value ?? 0)));
     const { gridlines, getY } = createValueAxis(values, plot, formatTick);
-    const categoryWidth = (plot.right - plot.left) / categories.length;
     const pitch = Math.min((categoryWidth * 0.8) / series.length, MAX_COLUMN_WIDTH);
     const gap = Math.min(4, pitch / 6);
-    const drawCategory = ({ name, detail }, index) => {
+    const drawCategory = ({ detail }, index) => {
       const center = plot.left + (index + 0.5) * categoryWidth;
       const getLeft = (seriesIndex) => center + (seriesIndex - series.length / 2) * pitch + gap / 2;
       const position = { x: center, "text-anchor": "middle" };
+      const drawLine = (line, lineIndex) =>
+        createLabel(
+          { ...position, y: plot.bottom + 21 + lineIndex * LINE_HEIGHT },
+          line,
+          labelWidth,
+          wrappedNames.map((lines) => lines[lineIndex] ?? ""),
+        );
       return [
         series.map(
           ({ columns }, seriesIndex) =>
             columns[index] &&
             drawColumn(columns[index], getColor(seriesIndex), getLeft(seriesIndex), pitch - gap, getY),
         ),
-        createLabel({ class: "category", ...position, y: plot.bottom + 21 }, name, categoryWidth - 4, names),
-        detail && createLabel({ class: "tick", ...position, y: plot.bottom + 39 }, detail, categoryWidth),
+        svg.g({ class: "category" }, wrappedNames[index].map(drawLine)),
+        detail && createLabel({ class: "tick", ...position, y: plot.bottom + extraHeight + 39 }, detail, categoryWidth),
       ];
     };
     return [gridlines, categories.map(drawCategory)];

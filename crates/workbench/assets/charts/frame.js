@@ -10,8 +10,11 @@ export function getColor(index) {
   return `var(--series-${index % MAX_SERIES})`;
 }
 
-/** Calls `draw(width)` for the content of an SVG image, whenever the available width changes. */
-export function createChart({ label, height, minWidth = 0 }, draw) {
+/**
+ * Calls `draw(width)` for the content of an SVG image, whenever the available width changes. An image that does not fit
+ * starts scrolled to its right edge if `startsAtRight`.
+ */
+export function createChart({ label, height, minWidth = 0, startsAtRight = false }, draw) {
   const container = html.div({ class: "chart", style: { "min-height": `${height}px` } });
   let drawnWidth = 0;
   new ResizeObserver(() => {
@@ -19,6 +22,7 @@ export function createChart({ label, height, minWidth = 0 }, draw) {
     if (!container.isConnected || width === drawnWidth) return;
     drawnWidth = width;
     setChildren(container, svg.svg({ width, height, role: "group", "aria-label": label }, draw(width)));
+    if (startsAtRight) container.scrollLeft = width;
   }).observe(container);
   return container;
 }
@@ -55,9 +59,26 @@ function countCommonCharacters(characters, otherText) {
   return index >= 0 ? index : characters.length;
 }
 
+function countFittingCharacters(width) {
+  return Math.max(3, Math.floor(width / AVERAGE_CHARACTER_WIDTH));
+}
+
+/**
+ * Breaks `text` into lines of about `maxWidth` pixels, if possible after a separator that divides no number from its
+ * unit. The last of `maxLineCount` has the rest.
+ */
+export function wrapText(text, maxWidth, maxLineCount) {
+  const maxLength = countFittingCharacters(maxWidth);
+  const linePattern = new RegExp(`.{1,${maxLength}}$|.{1,${maxLength - 1}}(?:[_/-]|(?<!\\d) )|.{${maxLength}}`, "gsu");
+  const lines = text.match(linePattern) ?? [];
+  return lines.length > maxLineCount
+    ? [...lines.slice(0, maxLineCount - 1), lines.slice(maxLineCount - 1).join("")]
+    : lines;
+}
+
 /** Text that is cut to about `maxWidth` pixels, with all of it in a title. It keeps what tells it from `allTexts`. */
 export function createLabel(attributes, text, maxWidth, allTexts = []) {
-  const [characters, maxLength] = [[...text], Math.max(3, Math.floor(maxWidth / AVERAGE_CHARACTER_WIDTH))];
+  const [characters, maxLength] = [[...text], countFittingCharacters(maxWidth)];
   if (characters.length <= maxLength) return svg.text(attributes, text);
   const commonLength = Math.max(
     0,

@@ -128,8 +128,6 @@ export function createSankey({ columns, links }, { isBackward, getAction }) {
     return [columns.map(drawHeader), links.map(drawLink), [...boxes].map(drawNode)];
   };
   const height = findMax([...boxes.values()].map((box) => box.top + box.height)) + MIN_SLOT_HEIGHT;
-  return createChart(
-    { label: "Paths", height, minWidth: (columns.length - 1) * MIN_COLUMN_WIDTH + LAST_LABEL_WIDTH },
-    draw,
-  );
+  const minWidth = (columns.length - 1) * MIN_COLUMN_WIDTH + LAST_LABEL_WIDTH;
+  return createChart({ label: "Paths", height, minWidth, startsAtRight: isBackward }, draw);
 }

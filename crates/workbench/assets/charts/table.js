@@ -5,6 +5,9 @@ import { html, updateChildren } from "../lib/dom.js";
 import { findMax, formatNumber } from "../lib/format.js";
 import { isNumber } from "../lib/json.js";
 
+/** Text of more characters may break within a word, so that it pushes no column out of view. */
+const MAX_UNBROKEN_LENGTH = 20;
+
 function compareValues(left, right) {
   if (left == null || right == null) return (left != null) - (right != null);
   return isNumber(left) ? left - right : String(left).localeCompare(right, undefined, { numeric: true });
@@ -17,7 +20,10 @@ export function createNumberLink(text, onSelect) {
 }
 
 export function createTextColumn(header, getValue, format = String) {
-  const createCell = (row) => html.td({ class: "text" }, format(getValue(row)));
+  const createCell = (row) => {
+    const text = format(getValue(row));
+    return html.td({ class: ["text", text.length > MAX_UNBROKEN_LENGTH && "long"] }, text);
+  };
   return { header, getValue, createCell };
 }
 
@@ -47,8 +53,12 @@ export function createNumberColumn(
   return { header, getValue, createCell, isNumeric: true };
 }
 
+function createFooterCell({ footer, isNumeric }) {
+  return html.td({ class: isNumeric ? "number" : "text" }, footer);
+}
+
 /**
- * Each of `columns` is `{header, createCell(row), getValue(row), isNumeric}`. One without `getValue` does not sort.
+ * Each of `columns` is `{header, footer, createCell(row), getValue(row), isNumeric}`. One without `getValue` does not sort.
  * A table that receives the `state` of an earlier one has its order and its number of rows.
  */
 export function createTable(columns, rows, { className, pageSize = 25, state = {} } = {}) {
@@ -90,7 +100,12 @@ export function createTable(columns, rows, { className, pageSize = 25, state = {
         shownColumns.map((column) => column.createCell(row)),
       ),
     );
-    const table = html.table({}, html.thead({}, html.tr({}, shownColumns.map(createHeader))), html.tbody({}, body));
+    const table = html.table(
+      {},
+      html.thead({}, html.tr({}, shownColumns.map(createHeader))),
+      html.tbody({}, body),
+      shownColumns.some((column) => column.footer) && html.tfoot({}, html.tr({}, shownColumns.map(createFooterCell))),
+    );
     const footer =
       rows.length > state.rowCount &&
       html.footer(

@@ -1,14 +1,24 @@
 // The controls of `from`, `to` and `timezone`.
 
-import { addPeriods, getLocalTime, isDate } from "../lib/dates.js";
-import { html, setChildren } from "../lib/dom.js";
+import { addPeriods, isDate, resolveBound } from "../lib/dates.js";
+import { html, runAfterClick, setChildren } from "../lib/dom.js";
 import { bindField } from "./fields.js";
 import { createRow, createSection } from "./form.js";
 import { createPickerButton } from "./picker.js";
 import { createSegments } from "./widgets.js";
 
-const PRESET_DAY_COUNTS = [7, 30, 90];
-const DAY_OFFSET = /^today(?:([+-]\d+)d)?$/;
+const PRESET_ROWS = [
+  [
+    { label: "All time" },
+    ...[7, 30, 90].map((count) => ({ label: `${count} days`, from: `today-${count - 1}d`, to: "today+1d" })),
+  ],
+  [
+    { label: "Last week", from: "this_week-1w", to: "this_week" },
+    { label: "Last month", from: "this_month-1mo", to: "this_month" },
+  ],
+];
+const BOUND_NAMES = ["from", "to"];
+const CALENDAR_BOUND = /^(?:today|this_week|this_month)\b/;
 const DAY_MILLISECONDS = 86_400_000;
 /** The bound of a date input whose text is no date. Browsers do not reveal that text, and the server refuses this. */
 const INVALID_DATE = "an incomplete or impossible date";
@@ -85,40 +95,58 @@ export function createFilterRangeRows(form, query, filter) {
   return rows.map(({ row }) => row);
 }
 
-/** A preset sets fixed dates, so a link to the query means the same range on any later day, unless the range is rolling. */
-function createPresets(form, query) {
-  const tomorrow = isRolling(query) ? "today+1d" : addPeriods(getToday(query), 1);
-  const getStart = (dayCount) => (isRolling(query) ? `today-${dayCount - 1}d` : addPeriods(tomorrow, -dayCount));
-  const options = [[undefined, "All time"], ...PRESET_DAY_COUNTS.map((count) => [getStart(count), `${count} days`])];
-  const setStart = (from) => {
-    form.setField(query, "to", from && tomorrow, false);
-    form.setField(query, "from", from);
-  };
-  const segments = createSegments(options, query.to === (query.from && tomorrow) ? query.from : null, setStart);
-  return [segments, (isRolling(query) || [query.from, query.to].some(isDate)) && createRollingCheckbox(form, query)];
-}
-
-function getToday(query) {
-  return getLocalTime(Date.now(), query.timezone).date;
+function resolveNow(query, bound) {
+  return resolveBound(bound, query.timezone, Date.now());
 }
 
 function isRolling({ from, to }) {
-  return [from, to].some((bound) => DAY_OFFSET.test(bound));
+  return [from, to].some((bound) => CALENDAR_BOUND.test(bound));
 }
 
-/** Converts the bounds between dates and days from today. */
+/** A preset sets fixed dates, so a link to the query means the same range on any later day, unless the range is rolling. */
+function getPresetBound(query, preset, name) {
+  return isRolling(query) ? preset[name] : resolveNow(query, preset[name]);
+}
+
+function findPreset(query) {
+  const hasBounds = (preset) =>
+    BOUND_NAMES.every((name) => getPresetBound(query, preset, name) === (query[name] ?? undefined));
+  return PRESET_ROWS.flat().find(hasBounds);
+}
+
+function setRange(form, query, [from, to]) {
+  form.setField(query, "from", from, false);
+  form.setField(query, "to", to);
+}
+
+function createPresets(form, query) {
+  const applyPreset = (preset) =>
+    setRange(
+      form,
+      query,
+      BOUND_NAMES.map((name) => getPresetBound(query, preset, name)),
+    );
+  const createPresetRow = (presets) =>
+    createSegments(
+      presets.map((preset) => [preset, preset.label]),
+      findPreset(query),
+      applyPreset,
+    );
+  return [
+    PRESET_ROWS.map(createPresetRow),
+    (isRolling(query) || [query.from, query.to].some(isDate)) && createRollingCheckbox(form, query),
+  ];
+}
+
+/** Converts the bounds between dates and relative times. */
 function createRollingCheckbox(form, query) {
-  const makeRolling = (bound) => {
-    const dayCount = (Date.parse(bound) - Date.parse(getToday(query))) / DAY_MILLISECONDS;
-    return isDate(bound) ? `today${dayCount < 0 ? "" : "+"}${dayCount}d` : bound;
+  const makeRolling = (name) => {
+    const dayCount = (Date.parse(query[name]) - Date.parse(resolveNow(query, "today"))) / DAY_MILLISECONDS;
+    const bound = isDate(query[name]) ? `today${dayCount < 0 ? "" : "+"}${dayCount}d` : query[name];
+    return findPreset(query)?.[name] ?? bound;
   };
-  const makeFixed = (bound) =>
-    DAY_OFFSET.test(bound) ? addPeriods(getToday(query), Number(DAY_OFFSET.exec(bound)[1] ?? 0)) : bound;
-  const onchange = ({ target }) => {
-    const convertBound = target.checked ? makeRolling : makeFixed;
-    form.setField(query, "from", convertBound(query.from), false);
-    form.setField(query, "to", convertBound(query.to));
-  };
+  const makeFixed = (name) => (CALENDAR_BOUND.test(query[name]) ? resolveNow(query, query[name]) : query[name]);
+  const onchange = ({ target }) => setRange(form, query, BOUND_NAMES.map(target.checked ? makeRolling : makeFixed));
   return html.label(
     { class: "form-checkbox" },
     html.input({ type: "checkbox", checked: isRolling(query), onchange }),
@@ -149,6 +177,6 @@ export function createDateRangeSection(form, query) {
     createDateRow(form, query, "to", fitsDateInput(query.to) ? "Through" : "Before", -1),
     createRow("Time zone", "timezone", createTimeZonePicker(form, query)),
   );
-  section.addEventListener("change", () => setChildren(presets, createPresets(form, query)));
+  section.addEventListener("change", () => runAfterClick(() => setChildren(presets, createPresets(form, query))));
   return section;
 }

@@ -1,5 +1,7 @@
 // Finds the control that an error of the server is about.
 
+export const EMPTY_RANGE_MESSAGE = "The date range ends before it starts.";
+
 /** For each control: the object that it edits, the name of the field if it edits only one, and its label. */
 const bindings = new WeakMap();
 
@@ -35,5 +37,9 @@ export function markInvalidField(container, query, message = "") {
   if (!control) return message;
   control.classList.add("invalid");
   control.closest("details")?.setAttribute("open", "");
-  return (bindings.get(control)?.label ?? control.firstChild.textContent) + message.slice(path.length);
+  // The server quotes the bounds as instants, and `to` as the day after the one that was typed.
+  const problem = /^: \S+ is after to, /.test(message.slice(path.length))
+    ? `: ${EMPTY_RANGE_MESSAGE}`
+    : message.slice(path.length);
+  return (bindings.get(control)?.label ?? control.firstChild.textContent) + problem;
 }

@@ -1,15 +1,15 @@
 // The sections of the builder that several query types share.
 
-import { html } from "../lib/dom.js";
+import { html, runAfterClick } from "../lib/dom.js";
 import { toList } from "../lib/format.js";
 import { parseNumber } from "../lib/json.js";
-import { USER_KEY } from "../lib/properties.js";
+import { USER_KEY, renameProperty } from "../lib/properties.js";
 import { createDateRangeSection, createFilterRangeRows } from "./date_range.js";
 import { bindField } from "./fields.js";
 import { createCollapsibleSection, createRow, createSection } from "./form.js";
 import { createMatcherList } from "./matcher.js";
 import { openPicker } from "./picker.js";
-import { createButton, createIconButton, createSelect } from "./widgets.js";
+import { createButton, createIconButton, createSelect, showToast } from "./widgets.js";
 
 const MAX_BREAKDOWN_PROPERTIES = 3;
 const AUDIENCE_LABELS = { audience: "In", not_audience: "Not in" };
@@ -35,7 +35,8 @@ function createFirstTimeRow(form, query) {
 }
 
 export function createBreakdownSection(form, query, ...rows) {
-  const properties = toList(query.breakdown);
+  // A rename changes the list before the builder is rendered again.
+  const listProperties = () => toList(query.breakdown);
   const setProperties = (names) => {
     if (names.length === 0) delete query.breakdown_step;
     form.setList(query, "breakdown", names);
@@ -44,21 +45,21 @@ export function createBreakdownSection(form, query, ...rows) {
     html.span(
       { class: "chip" },
       html.span({}, name),
-      createIconButton("remove", `Remove ${name}`, () => setProperties(properties.toSpliced(index, 1))),
+      createIconButton("remove", `Remove ${name}`, () => setProperties(listProperties().toSpliced(index, 1))),
     );
   const addProperty = (event) =>
     openPicker(event.currentTarget, {
       label: "Search properties",
-      listChoices: () => form.listProperties().filter(({ value }) => !properties.includes(value)),
-      onPick: (name) => setProperties([...properties, name]),
+      listChoices: () => form.listProperties().filter(({ value }) => !listProperties().includes(value)),
+      onPick: (name) => setProperties([...listProperties(), name]),
     });
   const addButton =
-    properties.length < MAX_BREAKDOWN_PROPERTIES &&
+    listProperties().length < MAX_BREAKDOWN_PROPERTIES &&
     createButton("Add property", addProperty, { icon: "add", variant: "quiet" });
   return createSection(
     "Breakdown",
     "breakdown",
-    html.div({ class: "chips" }, properties.map(createChip), addButton),
+    html.div({ class: "chips" }, listProperties().map(createChip), addButton),
     rows,
   );
 }
@@ -93,6 +94,24 @@ function parseBounds(text) {
   });
 }
 
+/** The uses of the computed property `entry` follow its name. A used name would merge them with those of another property. */
+function createNameRow(form, query, entry) {
+  const onchange = ({ target }) => {
+    const name = target.value.trim();
+    if (name === "" || form.listProperties().some(({ value }) => value === name)) {
+      if (name !== entry.name) showToast("A computed property needs a name that no other property has");
+      target.value = entry.name;
+      return;
+    }
+    // The JSON tab can give an entry the name of a stored property, whose uses stay.
+    if (!Object.hasOwn(form.baseDataset.properties, entry.name)) renameProperty(query, entry.name, name);
+    form.setField(entry, "name", name, false);
+    runAfterClick(() => form.onChange(true));
+  };
+  const input = html.input({ "aria-label": "Called", value: entry.name, onchange });
+  return bindField(createRow("Called", null, input), entry, "name", "Called");
+}
+
 function createComputedSection(form, query) {
   const entries = query.computed ?? [];
   const createEntry = (entry, index) => {
@@ -104,7 +123,7 @@ function createComputedSection(form, query) {
         html.span({ class: "event" }, `From ${entry.property}`),
         createIconButton("remove", "Remove computed property", removeEntry),
       ),
-      form.createTextRow("Called", entry, "name"),
+      createNameRow(form, query, entry),
       "buckets" in entry
         ? form.createTextRow("Bounds", entry, "buckets", { placeholder: "10 50 100", parse: parseBounds })
         : form.createTextRow("Regex", entry, "extract", { parse: String }),

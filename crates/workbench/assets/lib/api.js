@@ -113,6 +113,11 @@ export function runQuery(dataset, query, signal) {
   });
 }
 
+/** `body` is that of `POST /v1/sql`, and `options` are as for `callApi`. */
+export function runSql(body, options) {
+  return callApi("sql", { method: "POST", body, extraSeconds: DEFAULT_QUERY_TIMEOUT_SECONDS, ...options });
+}
+
 /** Resolves to `run(snapshot)` while the cluster keeps `snapshot`, and to `run(undefined)` afterwards. */
 export function retryIfExpired(snapshot, run) {
   return run(snapshot).catch((error) => (error.code === "snapshot_expired" ? run(undefined) : Promise.reject(error)));

@@ -44,6 +44,8 @@ export function splitDuration(text) {
 
 /** Like `splitDuration` for typed text, whose unit may be a word. Text without a number and a unit is the amount. */
 export function splitTypedDuration(text) {
+  const [, weekCount] = /^(\d+)\s*(?:w|wks?|weeks?)$/.exec(text) ?? [];
+  if (weekCount) return [String(weekCount * 7), "d"];
   const [, amount, word] =
     /^([\d.,]+)\s*(us|ms|s|secs?|seconds?|m|mins?|minutes?|h|hrs?|hours?|d|days?)$/.exec(text) ?? [];
   return word ? [amount, word in UNIT_SECONDS ? word : word[0]] : [text, ""];

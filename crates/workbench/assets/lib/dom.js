@@ -48,3 +48,16 @@ export function updateChildren(element, ...children) {
 export function appendOverlay(element) {
   (document.querySelector("dialog[open]") ?? document.body).append(element);
 }
+
+let isMouseDown = false;
+addEventListener("mousedown", () => (isMouseDown = true), { capture: true });
+addEventListener("mouseup", () => (isMouseDown = false), { capture: true });
+
+/**
+ * Runs `action` now, or after the click in progress. An input fires `change` when a mouse button is pressed elsewhere, and
+ * the browser drops that click if its target is replaced before the release.
+ */
+export function runAfterClick(action) {
+  if (isMouseDown) addEventListener("mouseup", () => setTimeout(action), { once: true, capture: true });
+  else action();
+}

@@ -1,5 +1,8 @@
 // JSON that keeps every digit of 64-bit integers and exact decimals.
 
+const STRING_TOKEN = /"(?:[^"\\\0-\x1f]|\\["\\/bfnrt]|\\u[\da-fA-F]{4})*"/y;
+const LITERAL_TOKEN = /-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][+-]?\d+)?|true|false|null/y;
+
 /** A number whose digits a double may not hold. Arithmetic uses the nearest double; text and JSON use the digits. */
 class ExactNumber extends Number {
   constructor(digits) {
@@ -22,6 +25,40 @@ export function parseJson(text) {
   );
 }
 
+/** Returns the offset of the first token of `text` that is not valid JSON. No browser reports it for every error. */
+function findSyntaxError(text) {
+  let offset = 0;
+  const accept = (pattern) => {
+    while (/[ \t\r\n]/.test(text.charAt(offset))) offset++;
+    pattern.lastIndex = offset;
+    if (!pattern.test(text)) return false;
+    offset = pattern.lastIndex;
+    return true;
+  };
+  const acceptItems = (acceptItem, end) => {
+    if (accept(end)) return true;
+    while (acceptItem()) if (!accept(/,/y)) return accept(end);
+    return false;
+  };
+  const acceptValue = () => {
+    if (accept(/\{/y)) return acceptItems(() => accept(STRING_TOKEN) && accept(/:/y) && acceptValue(), /\}/y);
+    if (accept(/\[/y)) return acceptItems(acceptValue, /\]/y);
+    return accept(STRING_TOKEN) || accept(LITERAL_TOKEN);
+  };
+  if (acceptValue()) accept(/$/y);
+  return offset;
+}
+
+/** Like `parseJson`, for text that a person has typed: an error names its line and column. */
+export function parseTypedJson(text) {
+  try {
+    return parseJson(text);
+  } catch {
+    const lines = text.slice(0, findSyntaxError(text)).split("\n");
+    throw new Error(`Invalid JSON in line ${lines.length}, column ${lines.at(-1).length + 1}`);
+  }
+}
+
 /** Throws if an object in `text`, which must be valid JSON, has a key twice. `JSON.parse` would keep only the last. */
 export function checkUniqueKeys(text) {
   const openObjects = [];
@@ -37,6 +74,15 @@ export function checkUniqueKeys(text) {
 
 export function cloneJson(value) {
   return parseJson(JSON.stringify(value));
+}
+
+/** Returns whether two values have the same JSON, apart from the order of their keys. */
+export function isSameJson(left, right) {
+  const sortKeys = (_, value) =>
+    value?.constructor === Object
+      ? Object.fromEntries(Object.entries(value).sort(([key], [otherKey]) => (key < otherKey ? -1 : 1)))
+      : value;
+  return JSON.stringify(left, sortKeys) === JSON.stringify(right, sortKeys);
 }
 
 export function isNumber(value) {

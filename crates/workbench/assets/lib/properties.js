@@ -3,6 +3,8 @@
 export const USER_KEY = "user_id";
 /** The key of a standalone table, which only SQL reads. */
 export const ROW_KEY = "_row_number";
+/** The fields of a query that can name a property of the type `string`. */
+const TEXT_PROPERTY_FIELDS = ["property", "breakdown", "label", "match_property"];
 
 /** Returns `dataset` with the columns of its tables among its properties. */
 export function addTableColumns({ tables = [], ...dataset }) {
@@ -23,4 +25,13 @@ export function addTableColumns({ tables = [], ...dataset }) {
 export function addComputedProperties(dataset, computed = []) {
   const types = Object.fromEntries(computed.map(({ name }) => [name, "string"]));
   return { ...dataset, computed, properties: { ...dataset.properties, ...types } };
+}
+
+/** Replaces the property `oldName` by `newName` wherever `query`, or the part of a query, uses it. */
+export function renameProperty(query, oldName, newName) {
+  const rename = (name) => (name === oldName ? newName : name);
+  for (const [field, value] of Object.entries(query)) {
+    if (TEXT_PROPERTY_FIELDS.includes(field)) query[field] = Array.isArray(value) ? value.map(rename) : rename(value);
+    else if (value && typeof value === "object") renameProperty(value, oldName, newName);
+  }
 }

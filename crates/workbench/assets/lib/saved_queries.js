@@ -15,6 +15,14 @@ export function saveReport(dataset, { name, query, view }, { signal, isCreateOnl
   return callApi(formatItemPath(dataset, "reports", name), { method: "PUT", body, signal, isCreateOnly });
 }
 
+/** Copies `report` to `name`, and deletes the original with its link. Only its owner or an admin can save the copy. */
+export async function renameReport(dataset, report, { name, signal, isCreateOnly }) {
+  if (name === report.name) return;
+  const body = { query: report.query, view: report.view, owner: report.owner, is_unchecked: true };
+  await callApi(formatItemPath(dataset, "reports", name), { method: "PUT", body, signal, isCreateOnly });
+  await callApi(formatItemPath(dataset, "reports", report.name), { method: "DELETE", signal });
+}
+
 /** Returns `{key, page, dataset, name, query, view}` for each. */
 export function listLocalQueries(dataset) {
   const keys = Object.keys(localStorage).filter((key) => key.startsWith(LOCAL_KEY_PREFIX));

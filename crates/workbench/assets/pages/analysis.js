@@ -3,6 +3,7 @@
 import { ANALYSES } from "../analyses/index.js";
 import { Report, fetchResult } from "../analyses/report.js";
 import { hideTooltip } from "../charts/frame.js";
+import { EMPTY_RANGE_MESSAGE } from "../controls/fields.js";
 import { createErrorNotice, createStatusLine, createWarning } from "../controls/status.js";
 import {
   copyLink,
@@ -16,7 +17,7 @@ import {
 import { RequestSlot } from "../lib/api.js";
 import { downloadCsv } from "../lib/csv.js";
 import { html, setChildren } from "../lib/dom.js";
-import { cloneJson, parseJson } from "../lib/json.js";
+import { cloneJson, isSameJson, parseJson } from "../lib/json.js";
 import { formatRoute, pushRoute, replaceRoute } from "../lib/route.js";
 import { listReports } from "../lib/saved_queries.js";
 import { listMainEventTypes } from "../lib/suggestions.js";
@@ -47,8 +48,10 @@ class AnalysisPage {
   #staleNotice = html.div({ class: "stack stale-notice" });
   #report = null;
   #runTimer = 0;
+  /** Whether CSV was pressed while the query was running. */
+  #isDownloadPending = false;
 
-  /** `savedQuery` is the query as the URL or the report `name` has it. */
+  /** `savedQuery` is the query of the URL, which stands for that of the report `name` until that has loaded. */
   constructor({ dataset, signal, query, savedQuery, view, name }) {
     Object.assign(this, {
       dataset,
@@ -77,10 +80,36 @@ class AnalysisPage {
     signal.addEventListener("abort", () => clearTimeout(this.#runTimer));
     this.#updateRoute();
     this.#run();
+    if (name) this.#loadSavedQuery();
   }
 
-  /** A query from the JSON tab may be unrelated to the open report, so it does not take over its name. */
-  #getParameters(query = this.query, name = query === this.query ? this.name : undefined) {
+  async #loadSavedQuery() {
+    const { name, savedQuery } = this;
+    // A failed request only withholds the mark of an unsaved query.
+    const reports = await listReports(this.dataset, this.signal).catch(() => []);
+    const report = reports.find((other) => other.name === name);
+    if (!report || this.savedQuery !== savedQuery) return;
+    this.savedQuery = report.query;
+    this.#updateTitle();
+  }
+
+  #updateTitle() {
+    // The page and the builder add these fields to every query that lacks them.
+    const addDefaults = (query) => {
+      const copy = { events: {}, ...cloneJson(query) };
+      this.analysis.completeQuery?.(copy);
+      return copy;
+    };
+    const isUnsaved = this.name && !isSameJson(addDefaults(this.query), addDefaults(this.savedQuery));
+    setChildren(
+      this.#title,
+      isUnsaved && html.span({ class: "state warning" }, "Unsaved"),
+      this.name ?? this.analysis.title,
+    );
+  }
+
+  /** A query of another type is no edit of the open report, so it does not take over its name. */
+  #getParameters(query = this.query, name = query.type === this.query.type ? this.name : undefined) {
     const hasView = query.type === this.query.type && Object.keys(this.view).length > 0;
     const view = hasView ? JSON.stringify(this.view) : undefined;
     return { dataset: this.dataset.name, name, query: JSON.stringify(query), view };
@@ -89,7 +118,7 @@ class AnalysisPage {
   #updateRoute(setRoute = replaceRoute) {
     drafts.set(this.draftKey, this.#getParameters());
     setRoute(this.query.type, this.#getParameters());
-    setChildren(this.#title, this.name ?? this.analysis.title);
+    this.#updateTitle();
   }
 
   /** Rendering the builder adds empty fields to the query, and an unapplied text is restored only for an equal query. */
@@ -106,7 +135,7 @@ class AnalysisPage {
   #updateStaleState() {
     const isStale = this.editor.unappliedText !== undefined;
     setChildren(this.#staleNotice, isStale && createWarning(STALE_RESULT_WARNING));
-    this.#csvButton.disabled = isStale || Boolean(this.#results.ariaBusy) || !this.#report?.rows.length;
+    this.#csvButton.disabled = isStale || !(this.#results.ariaBusy || this.#report?.rows.length);
   }
 
   #replaceQuery(query, name) {
@@ -115,7 +144,7 @@ class AnalysisPage {
       location.hash = formatRoute(query.type, this.#getParameters(query, name));
       return;
     }
-    Object.assign(this, { query, name });
+    Object.assign(this, { query, name: name ?? this.name });
     this.editor.setQuery(query);
     this.#scheduleRun();
   }
@@ -188,6 +217,7 @@ class AnalysisPage {
 
   #renderReport() {
     const { rows, warnings, truncated, total, stats } = this.#report.response;
+    const { range } = this.#report;
     const loadedWarnings = html.div({ class: "stack" });
     this.analysis.loadWarnings?.(this.#report).then((notices) => setChildren(loadedWarnings, notices));
     const isDatasetEmpty = stats.event_count === 0 && !stats.has_row_filter;
@@ -196,13 +226,14 @@ class AnalysisPage {
         ? createEmptyState(
             "The dataset has no events",
             "Load files with ",
-            html.code({}, `userseq load ${this.dataset.name} FILE...`),
+            html.code({}, `userseq load ${this.dataset.name} FILE... --add-columns`),
             ".",
           )
         : createEmptyState("No matching events", "Widen the date range, or remove a condition or a user filter.");
     hideTooltip();
     setChildren(
       this.#results,
+      range.start === range.end && createWarning(EMPTY_RANGE_MESSAGE),
       warnings.map(createWarning),
       loadedWarnings,
       truncated &&
@@ -224,6 +255,9 @@ class AnalysisPage {
     this.#updateStaleState();
     this.#runButton.hidden = isRunning;
     this.#cancelButton.hidden = !isRunning;
+    if (isRunning || !this.#isDownloadPending) return;
+    this.#isDownloadPending = false;
+    if (!this.#csvButton.disabled) this.#downloadCsv();
   }
 
   #createHeader() {
@@ -242,8 +276,10 @@ class AnalysisPage {
     );
   }
 
+  /** Leaving a field for the button starts a run, whose result is the one to download. */
   #downloadCsv() {
-    downloadCsv(`${this.dataset.name}-${this.query.type}.csv`, this.analysis.buildCsv(this.#report));
+    if (this.#results.ariaBusy) this.#isDownloadPending = true;
+    else downloadCsv(`${this.dataset.name}-${this.query.type}.csv`, this.analysis.buildCsv(this.#report));
   }
 
   #copyLink() {

@@ -163,19 +163,16 @@ function createPanel(signal, isRefreshed, load) {
 }
 
 export function createClusterPage({ dataset, signal }) {
-  const activity = html.div(
-    { class: "stack" },
-    dataset && createPanel(signal, true, () => loadBulkLoads(dataset, signal)),
-    createPanel(signal, true, () => loadRunningQueries(signal)),
-  );
   const body = html.div(
     { class: "page-body" },
     createPanel(signal, true, () => loadNodes(signal)),
-    html.div(
-      { class: "columns" },
-      activity,
-      dataset && createPanel(signal, false, () => loadHeaviestUsers(dataset, signal)),
-    ),
+    createPanel(signal, true, () => loadRunningQueries(signal)),
+    dataset &&
+      html.div(
+        { class: "columns" },
+        createPanel(signal, true, () => loadBulkLoads(dataset, signal)),
+        createPanel(signal, false, () => loadHeaviestUsers(dataset, signal)),
+      ),
   );
   return html.div({ class: "page" }, createPageHeader("Cluster", `As ${location.host} sees it`), body);
 }

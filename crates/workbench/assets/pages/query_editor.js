@@ -7,13 +7,13 @@ import { createCommonSections } from "../controls/sections.js";
 import { createErrorNotice } from "../controls/status.js";
 import { createButton, createSegments } from "../controls/widgets.js";
 import { html, setChildren, updateChildren } from "../lib/dom.js";
-import { checkUniqueKeys, parseJson } from "../lib/json.js";
+import { checkUniqueKeys, parseTypedJson } from "../lib/json.js";
 
 const TABS = Object.entries({ builder: "Builder", json: "JSON" });
 
 /** Parses the query of an analysis page, and sets the absent fields that the page needs. */
 export function parseQuery(text, types) {
-  const query = parseJson(text);
+  const query = parseTypedJson(text);
   checkUniqueKeys(text);
   if (!types.includes(query?.type))
     throw new Error(`type: expected one of ${types.join(", ")}, found ${JSON.stringify(query?.type)}`);
@@ -106,6 +106,12 @@ export class QueryEditor {
     return query !== null;
   }
 
+  #discardText() {
+    this.unappliedText = undefined;
+    this.render();
+    this.onType();
+  }
+
   /** A query from a link or the JSON tab can have any shape. */
   #createBuilder() {
     try {
@@ -130,7 +136,11 @@ export class QueryEditor {
       { class: "json-editor" },
       textarea,
       notice,
-      createButton("Apply", () => this.#applyText(), { variant: "primary" }),
+      html.div(
+        { class: "actions" },
+        createButton("Discard", () => this.#discardText()),
+        createButton("Apply", () => this.#applyText(), { variant: "primary" }),
+      ),
     );
   }
 }

@@ -10,13 +10,14 @@ import {
   createEmptyState,
   createIconButton,
   createPageHeader,
+  showToast,
 } from "../controls/widgets.js";
 import { callApi, formatItemPath, isAlreadyExistsError } from "../lib/api.js";
 import { downloadFile } from "../lib/csv.js";
 import { html } from "../lib/dom.js";
 import { formatIdentifier } from "../lib/format.js";
 import { formatRoute } from "../lib/route.js";
-import { listLocalQueries, listReports, moveLocalQuery, saveReport } from "../lib/saved_queries.js";
+import { listLocalQueries, listReports, moveLocalQuery, renameReport, saveReport } from "../lib/saved_queries.js";
 import { createActionColumn, createItemList } from "./item_list.js";
 
 const SHARING_NOTE = "Everybody who can read the dataset sees its saved queries.";
@@ -53,6 +54,23 @@ export function createSavedPage({ dataset, signal }) {
       ? createQueryLink(query.type, dataset, { name, query: JSON.stringify(query), view: view && JSON.stringify(view) })
       : name;
 
+  /** It copies the newest version, which may be later than the one on screen. */
+  function openRenameDialog({ name, has_link }) {
+    const submit = async (options) => {
+      const report = (await listReports(dataset, options.signal)).find((other) => other.name === name);
+      if (!report) throw new Error(`“${name}” no longer exists`);
+      await renameReport(dataset, report, options);
+    };
+    openPrompt({
+      title: "Rename query",
+      note: `${has_link ? "Its CSV link is revoked. " : ""}Scripts and SQL that use the old name stop working.`,
+      nameInput: createNameInput(name),
+      knownNames: [],
+      submit,
+      onSuccess: () => runAction(() => showToast("Query renamed")),
+    });
+  }
+
   function createButtons({ name, has_link }) {
     const path = formatItemPath(dataset, "reports", name);
     const confirmReplacement = () => confirm(`Revoke the current CSV link of “${name}” and create another?`);
@@ -66,14 +84,17 @@ export function createSavedPage({ dataset, signal }) {
         await createLink(false);
       }
     };
+    const revokeLink = () =>
+      confirm(`Revoke the CSV link of “${name}”? It cannot be restored.`) &&
+      callApi(`${path}/link`, { method: "DELETE", signal });
     const createAction = (icon, label, action) => createIconButton(icon, `${label} ${name}`, () => runAction(action));
     return [
-      has_link &&
-        createAction("unlink", "Revoke the CSV link of", () => callApi(`${path}/link`, { method: "DELETE", signal })),
+      has_link && createAction("unlink", "Revoke the CSV link of", revokeLink),
       createAction("link", "Create a secret CSV link to", createLink),
       createAction("download", "Download", () =>
         downloadFile(`${name}.csv`, `${path}/result?format=csv`, signal, DOWNLOAD_REMEDIES),
       ),
+      createIconButton("rename", `Rename ${name}`, () => openRenameDialog({ name, has_link })),
       createAction(
         "remove",
         "Delete",

@@ -6,31 +6,25 @@ import { createNumberColumn, createTable, createTextColumn } from "../charts/tab
 import { createNameInput, openPrompt } from "../controls/prompt.js";
 import { createWarning, formatInstant, loadInto } from "../controls/status.js";
 import { copyLink, createButton, createCard, createEmptyState, createPageHeader } from "../controls/widgets.js";
-import { RequestSlot, callApi } from "../lib/api.js";
+import { RequestSlot, runSql } from "../lib/api.js";
 import { downloadCsv } from "../lib/csv.js";
 import { html, setChildren } from "../lib/dom.js";
 import { formatCompact, formatCount, formatValue } from "../lib/format.js";
 import { pushRoute, replaceRoute } from "../lib/route.js";
+import { formatQueryFunction, quoteName } from "../lib/sql.js";
 
-const STATEMENT_TIMEOUT_SECONDS = 60;
 const MAX_CHART_ROW_COUNT = 1000;
 const REMEDIES = { timeout: "Filter on timestamp or event_type, or aggregate by user_id first." };
 const COLUMNS_SQL = `SELECT table_schema, table_name, column_name, data_type FROM information_schema.columns
   WHERE table_schema NOT IN ('pg_catalog', 'information_schema') ORDER BY 1, 2, ordinal_position`;
 
-function runSql(sql, signal) {
-  const options = { method: "POST", body: { sql }, signal, remedies: REMEDIES };
-  return callApi("sql", { ...options, extraSeconds: STATEMENT_TIMEOUT_SECONDS });
-}
-
-function quoteName(name) {
-  return /^[a-z_][a-z\d_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`;
+function sendStatement(sql, signal) {
+  return runSql({ sql }, { signal, remedies: REMEDIES });
 }
 
 /** Returns the statement whose rows are the result of the native `query`. */
 export function formatAnalysisSql(dataset, query) {
-  const json = JSON.stringify({ ...query, snapshot: undefined, min_snapshot: undefined }, null, 2);
-  return `SELECT * FROM analysis('${dataset.name}', '${json.replaceAll("'", "''")}')`;
+  return `SELECT * FROM ${formatQueryFunction("analysis", dataset, query)}`;
 }
 
 function isNumeric({ type }) {
@@ -122,7 +116,7 @@ export function createSqlPage({ dataset, parameters, signal }) {
 
   function loadSchema() {
     loadInto(schema, signal, async () => {
-      const { rows } = await runSql(COLUMNS_SQL, signal);
+      const { rows } = await sendStatement(COLUMNS_SQL, signal);
       const qualify = ([schemaName, name]) =>
         (schemaName === "public" ? "" : `${quoteName(schemaName)}.`) + quoteName(name);
       names = rows.flatMap(([, table, column]) => [table, column]);
@@ -144,7 +138,7 @@ export function createSqlPage({ dataset, parameters, signal }) {
       createCard({}, createEmptyState("Running…", createButton("Cancel", cancelStatement, { icon: "stop" }))),
     );
     loadInto(results, runSignal, async () => {
-      const response = await runSql(editor.value, runSignal);
+      const response = await sendStatement(editor.value, runSignal);
       if (response.command.endsWith("VIEW")) loadSchema();
       return createResult(response);
     });
@@ -164,7 +158,7 @@ export function createSqlPage({ dataset, parameters, signal }) {
       nameInput,
       controls: [nameInput],
       knownNames: [],
-      submit: ({ name }) => runSql(`CREATE VIEW ${quoteName(name)} AS ${editor.value}`, signal),
+      submit: ({ name }) => sendStatement(`CREATE VIEW ${quoteName(name)} AS ${editor.value}`, signal),
       onSuccess: loadSchema,
     });
   }

@@ -9,7 +9,7 @@ import { createTimeline } from "./timeline.js";
 export function createUserBrowser(
   dataset,
   rows,
-  { heading, timezone, focus, snapshot, signal, userId = rows[0].user_id, onSelect },
+  { heading, timezone, findFocus, snapshot, signal, userId = rows[0].user_id, onSelect },
 ) {
   const [slot, detail] = [new RequestSlot(signal), html.div({ class: "user-detail" })];
   const buttons = rows.map(({ user_id, events }) =>
@@ -22,7 +22,7 @@ export function createUserBrowser(
 
   function selectUser(selectedId) {
     buttons.forEach((button, index) => button.setAttribute("aria-current", rows[index].user_id === selectedId));
-    setChildren(detail, createTimeline(dataset, selectedId, { timezone, focus, snapshot }, slot.start()));
+    setChildren(detail, createTimeline(dataset, selectedId, { timezone, findFocus, snapshot }, slot.start()));
     onSelect?.(selectedId);
   }
 

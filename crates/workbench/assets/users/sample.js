@@ -25,7 +25,7 @@ import { html } from "../lib/dom.js";
 import { formatCount } from "../lib/format.js";
 import { addTableColumns } from "../lib/properties.js";
 import { createUserBrowser } from "./browser.js";
-import { describeFocus } from "./focus.js";
+import { findFocus } from "./focus.js";
 
 const SAMPLE_SIZE = 50;
 
@@ -74,7 +74,7 @@ export function openSample(report, sample, { description, coversAllRows }) {
       }),
     createIconButton("remove", "Close", () => dialog.close()),
   );
-  const { dialog, signal } = openDialog("drawer", html.div({}, header, body));
+  const { dialog, signal } = openDialog("drawer", html.div({ class: "drawer-content" }, header, body));
   loadInto(body, signal, async () => {
     const response = await runQueryAt(
       dataset,
@@ -99,7 +99,7 @@ export function openSample(report, sample, { description, coversAllRows }) {
         : createUserBrowser(dataset, rows, {
             heading,
             timezone: query.timezone,
-            focus: describeFocus(report, sample),
+            findFocus: (listing) => findFocus(report, sample, listing),
             snapshot,
             signal,
           }),

@@ -83,10 +83,10 @@ function createPager(offset, { rows, total_events, truncated }, [firstCursor, la
 }
 
 /**
- * The timeline reads `snapshot` while the cluster keeps that. With `focus`, a result of `describeFocus`, it opens at the
- * first of those events, and highlights it if it is certain to be the one behind the number.
+ * The timeline reads `snapshot` while the cluster keeps that. With `findFocus(listing)`, it opens at the event that this
+ * finds, and highlights it if it is certain to be the one behind the number.
  */
-export function createTimeline(dataset, userId, { timezone, focus, snapshot }, parentSignal) {
+export function createTimeline(dataset, userId, { timezone, findFocus, snapshot }, parentSignal) {
   const query = { type: "timeline", user_id: userId, events: {}, timezone, limit: PAGE_SIZE };
   const [slot, page, eventFilter] = [
     new RequestSlot(parentSignal),
@@ -96,8 +96,8 @@ export function createTimeline(dataset, userId, { timezone, focus, snapshot }, p
   let [focusRow, currentSnapshot] = [undefined, snapshot];
 
   async function findFocusPage(listing) {
-    const match = await listing.findFirstMatch(focus.matchers, focus.fields);
-    focusRow = focus.isFirstCounted || match?.isOnlyMatch ? match?.row : undefined;
+    const match = await findFocus(listing);
+    focusRow = match?.isCertain ? match.row : undefined;
     return { offset: match ? Math.max(match.offset - LEADING_EVENT_COUNT, 0) : 0 };
   }
 
@@ -129,7 +129,7 @@ export function createTimeline(dataset, userId, { timezone, focus, snapshot }, p
     loadPage(findFirstPage);
   });
   renderFilter();
-  loadPage(focus ? findFocusPage : findFirstPage);
+  loadPage(findFocus ? findFocusPage : findFirstPage);
   const link = html.a(
     { href: formatRoute("users", { dataset: dataset.name, user: userId, timezone }), title: userId },
     userId,
