@@ -27,6 +27,7 @@ use super::speeds::SpeedSample;
 use super::ticket::{Owner, QueryOrder, Ticket};
 use super::usage::{Usage, UsageLog};
 use crate::context::Context;
+use crate::replica::Replicas;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A coordinator moves to the next node's queue if a reply is this late.
@@ -80,6 +81,8 @@ enum Update {
     /// With the cost of the query, if it has completed.
     Release(Ticket, Option<f64>),
     AddSample(SpeedSample),
+    /// Whether the node is still warming up after a restart.
+    SetCold(NodeId, bool),
 }
 
 impl Request for Update {
@@ -155,6 +158,21 @@ impl Admission {
         }
     }
 
+    /// Asks for no share until this node has warmed up after its start.
+    pub async fn report_warm_up(self: Arc<Self>, replicas: Arc<Replicas>) {
+        self.context.catalog.wait_until_ready().await;
+        let completion = &replicas.warm_up_requests.first_pass_completion;
+        let report = |is_cold| {
+            self.send_update(self.list_queue_nodes().first(), Update::SetCold(self.context.node_id(), is_cold));
+        };
+        while !completion.initialized() {
+            report(true);
+            if tokio::time::timeout(RENEWAL_INTERVAL, completion.wait()).await.is_ok() {
+                report(false);
+            }
+        }
+    }
+
     /// Returns the nodes whose queues to use before this node's own.
     fn list_queue_nodes(&self) -> Vec<Peer> {
         let state = self.context.catalog.get_state();
@@ -193,6 +211,7 @@ impl Admission {
             Update::Renew(ticket) => self.get_queue(ticket).lock().renew_ticket(ticket),
             Update::Release(ticket, cost_seconds) => self.get_queue(ticket).lock().release_ticket(ticket, cost_seconds),
             Update::AddSample(sample) => self.balancer.add_sample(&sample),
+            Update::SetCold(node_id, is_cold) => self.balancer.set_cold(node_id, is_cold),
         }
     }
 

@@ -134,7 +134,7 @@ impl UserListing {
             let node_id =
                 **replica.ok_or_else(|| ClusterError::TooFewNodes(format!("hash range {range} has no replica")))?;
             let ranges = Vec::from_iter(partition.range.intersect(range));
-            Ok(Share { node_id, ranges, is_divisible: false, has_heavy_user: false })
+            Ok(Share::new(node_id, ranges))
         });
         let round = Round {
             dataset_id: self.dataset_id,

@@ -3,14 +3,14 @@
 //! Coordinators take the divided shares of the node that [admits](super::admission) them, and report their scans to it,
 //! so the whole cluster uses the same ones. All of this is soft state: a share that is out of date fails over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use userseq_catalog::{CatalogState, Position, REPLICA_COUNT};
+use userseq_catalog::{CatalogState, Placement, Position, REPLICA_COUNT};
 use userseq_model::HashRange;
 use userseq_runtime::NodeId;
 
@@ -19,6 +19,8 @@ use super::speeds::{SpeedSample, SpeedTable};
 
 /// The shortest time after which changed speeds lead to new shares.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
+/// A node that has not repeated its report for this long no longer counts as warming up.
+const WARM_UP_REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// A predicted share is widened by this fraction at each end.
 const PREDICTION_MARGIN_DIVISOR: u128 = 2;
 /// The voters together scan less by this fraction of the cluster's work, since the catalog's load grows with the cluster
@@ -53,11 +55,19 @@ impl Assignment {
     }
 }
 
+struct DividedAssignment {
+    assignment: Arc<Assignment>,
+    speed_version: u64,
+    cold_ids: BTreeSet<NodeId>,
+    creation_time: Instant,
+}
+
 #[derive(Default)]
 pub(super) struct Balancer {
     speeds: Mutex<SpeedTable>,
-    /// With the version of its speeds and the time of its creation.
-    divided: Mutex<Option<(Arc<Assignment>, u64, Instant)>>,
+    /// The nodes that are warming up after a restart, and when they last said so.
+    cold_nodes: Mutex<BTreeMap<NodeId, Instant>>,
+    divided: Mutex<Option<DividedAssignment>>,
     /// By rotation.
     undivided: Mutex<BTreeMap<usize, Arc<Assignment>>>,
 }
@@ -67,14 +77,27 @@ impl Balancer {
         self.speeds.lock().add_sample(sample);
     }
 
-    /// Returns shares for all live replicas.
+    pub fn set_cold(&self, node_id: NodeId, is_cold: bool) {
+        let mut cold_nodes = self.cold_nodes.lock();
+        _ = if is_cold { cold_nodes.insert(node_id, Instant::now()) } else { cold_nodes.remove(&node_id) };
+    }
+
+    fn list_cold_nodes(&self) -> BTreeSet<NodeId> {
+        let mut cold_nodes = self.cold_nodes.lock();
+        cold_nodes.retain(|_, report_time| report_time.elapsed() < WARM_UP_REPORT_LIFETIME);
+        cold_nodes.keys().copied().collect()
+    }
+
+    /// Returns shares for all live replicas, except those that are warming up while their peers are warm.
     pub fn get_divided_shares(&self, state: &CatalogState) -> Arc<Assignment> {
         let (mut divided, mut speeds) = (self.divided.lock(), self.speeds.lock());
-        if let Some((assignment, speed_version, creation_time)) = &*divided
-            && assignment.is_current(state)
-            && (*speed_version == speeds.version || creation_time.elapsed() < REFRESH_INTERVAL)
+        let cold_ids = self.list_cold_nodes();
+        if let Some(previous) = &*divided
+            && previous.assignment.is_current(state)
+            && previous.cold_ids == cold_ids
+            && (previous.speed_version == speeds.version || previous.creation_time.elapsed() < REFRESH_INTERVAL)
         {
-            return Arc::clone(assignment);
+            return Arc::clone(&previous.assignment);
         }
         speeds.retain_nodes(|node_id| state.members.contains_key(&node_id));
         let voter_ids = state.voters.list_node_ids();
@@ -82,8 +105,15 @@ impl Balancer {
         let voter_factor = MIN_VOTER_SPEED_FACTOR.max(1.0 - relief);
         let get_speed =
             |node_id| speeds.get_speed(node_id) * if voter_ids.contains(&node_id) { voter_factor } else { 1.0 };
-        let shares = divide_ranges(&state.placement, &[HashRange::FULL], |node_id| get_rank(state, node_id), get_speed);
-        Arc::clone(&divided.insert((Assignment::new(state, shares), speeds.version, Instant::now())).0)
+        let idle_ids = choose_idle_nodes(&state.placement, &cold_ids);
+        let get_rank = |node_id| match get_rank(state, node_id) {
+            Rank::Healthy if idle_ids.contains(&node_id) => Rank::Degraded,
+            rank => rank,
+        };
+        let assignment =
+            Assignment::new(state, divide_ranges(&state.placement, &[HashRange::FULL], get_rank, get_speed));
+        let (speed_version, creation_time) = (speeds.version, Instant::now());
+        Arc::clone(&divided.insert(DividedAssignment { assignment, speed_version, cold_ids, creation_time }).assignment)
     }
 
     /// Returns shares for one replica of each partition.
@@ -100,17 +130,69 @@ impl Balancer {
     }
 }
 
-/// Returns the ranges that `node_id` scans if all nodes are equally fast, with a margin for when they are not.
+/// Returns the `cold_ids` that share no partition with another of them. After a restart of the whole cluster, the first
+/// node that is warm would otherwise get all that it stores.
+fn choose_idle_nodes(placement: &Placement, cold_ids: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    let mut idle_ids = cold_ids.clone();
+    for partition in &placement.partitions {
+        if partition.replicas.iter().filter(|node_id| cold_ids.contains(node_id)).count() > 1 {
+            partition.replicas.iter().for_each(|node_id| _ = idle_ids.remove(node_id));
+        }
+    }
+    idle_ids
+}
+
+/// Returns the ranges that `node_id` scans if all nodes are equally fast.
+pub(crate) fn predict_share(state: &CatalogState, node_id: NodeId) -> Vec<HashRange> {
+    let assignment = Balancer::default().get_divided_shares(state);
+    let own_shares = assignment.shares.iter().filter(|share| share.node_id == node_id);
+    own_shares.flat_map(|share| share.ranges.iter().copied()).collect()
+}
+
+/// Like [`predict_share`], with a margin for when the speeds differ.
 pub(crate) fn predict_scanned_ranges(state: &CatalogState, node_id: NodeId) -> Vec<HashRange> {
     let widen_range = |range: HashRange| {
         let margin = (range.width() / PREDICTION_MARGIN_DIVISOR) as u64;
         HashRange::new(range.first.saturating_sub(margin), range.last.saturating_add(margin))
     };
-    let assignment = Balancer::default().get_divided_shares(state);
-    let own_shares = assignment.shares.iter().filter(|share| share.node_id == node_id);
-    own_shares.flat_map(|share| share.ranges.iter().copied().map(widen_range)).collect()
+    predict_share(state, node_id).into_iter().map(widen_range).collect()
 }
 
 fn get_rank(state: &CatalogState, node_id: NodeId) -> Rank {
     if state.is_up(node_id) { Rank::Healthy } else { Rank::Down }
+}
+
+#[cfg(test)]
+mod tests {
+    use userseq_catalog::Partition;
+
+    use super::*;
+
+    #[test]
+    fn a_cold_node_is_idle_only_while_its_peers_are_warm() {
+        let create_partition = |(range, numbers): (HashRange, [u64; 3])| Partition {
+            range,
+            replicas: numbers.map(NodeId).into(),
+            incoming: Vec::new(),
+            group_index: 0,
+        };
+        let partitions = HashRange::FULL.split(2).zip([[0, 1, 2], [3, 4, 5]]).map(create_partition).collect();
+        let placement = Placement { partitions, ..Placement::default() };
+        let choose_nodes = |numbers: &[u64]| {
+            let idle_ids = choose_idle_nodes(&placement, &numbers.iter().copied().map(NodeId).collect());
+            Vec::from_iter(idle_ids.iter().map(|node_id| node_id.0))
+        };
+        assert_eq!([choose_nodes(&[0, 3]), choose_nodes(&[0, 1, 3])], [vec![0, 3], vec![3]]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_is_cold_until_it_is_warm_or_stops_reporting() {
+        let balancer = Balancer::default();
+        for (number, is_cold) in [(1, true), (2, true), (1, false)] {
+            balancer.set_cold(NodeId(number), is_cold);
+        }
+        assert_eq!(balancer.list_cold_nodes(), [NodeId(2)].into());
+        tokio::time::sleep(WARM_UP_REPORT_LIFETIME).await;
+        assert!(balancer.list_cold_nodes().is_empty());
+    }
 }

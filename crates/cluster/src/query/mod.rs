@@ -47,10 +47,10 @@ use userseq_model::{Error, ErrorCode, Principal, Query, Result, Table, Timestamp
 
 pub use self::answer::Answer;
 pub(crate) use self::audiences::UserListing;
-pub(crate) use self::balancer::predict_scanned_ranges;
+pub(crate) use self::balancer::{predict_scanned_ranges, predict_share};
 use self::executor::{Executor, PinnedQuery, get_snapshot};
 pub(crate) use self::health::HealthMonitor;
-pub(crate) use self::plan::{list_preferred_ranges, subtract_ranges};
+pub(crate) use self::plan::{intersect_ranges, list_preferred_ranges, subtract_ranges};
 use self::retention::SnapshotRetainer;
 use self::scanner::Scanner;
 use self::sharing::{JoinScope, SharedExecutions};
@@ -80,8 +80,9 @@ pub(crate) struct Coordinator {
 impl Coordinator {
     /// Starts the scan threads and registers the query services.
     pub fn start(context: Arc<Context>, replicas: Arc<Replicas>) -> Arc<Self> {
-        let tree = Tree::start(context.clone(), Scanner::new(&context, replicas));
+        let tree = Tree::start(context.clone(), Scanner::new(&context, replicas.clone()));
         let executor = Executor::start(context.clone(), tree);
+        context.environment().spawn(executor.admission.clone().report_warm_up(replicas));
         let retainer = SnapshotRetainer::start(&context);
         Arc::new(Self {
             context,

@@ -119,7 +119,12 @@ impl View<'_> {
                 Rank::Healthy => vec![share.clone()],
                 // Another replica would have to scan what this one has kept.
                 Rank::Degraded if round.priority == Priority::LaterRound => vec![share.clone()],
-                _ => divide_ranges(&self.state.placement, &share.ranges, |node_id| self.get_rank(node_id), |_| 1.0)?,
+                _ => {
+                    let get_rank = |node_id| self.get_rank(node_id);
+                    let parts = divide_ranges(&self.state.placement, &share.ranges, get_rank, |_| 1.0)?.into_iter();
+                    let is_temporary = |part: &Share| share.is_temporary || part.node_id != share.node_id;
+                    parts.map(|part| Share { is_temporary: is_temporary(&part), ..part }).collect()
+                }
             };
             for share in shares {
                 calls.push(self.plan_scan(share)?);

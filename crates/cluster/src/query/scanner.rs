@@ -16,7 +16,7 @@ use userseq_runtime::Environment;
 use userseq_storage::Snapshot;
 
 use super::helping::{FinishedScan, Offer, ScanHistory};
-use super::plan::{Share, coalesce_ranges, subtract_ranges};
+use super::plan::{Share, coalesce_ranges, intersect_ranges};
 use super::protocol::{Aggregate, Cost, Failure, Round, ScanRecord, ShortenScan, Work};
 use super::scan_slots::{MAX_RUNNING_SCANS, Priority, ScanSlots, Slot};
 use super::scan_table::{ListedScan, ScanTable};
@@ -83,10 +83,7 @@ impl Scanner {
         let partitions =
             placement.partitions.iter().filter(|partition| partition.replicas.contains(&self.context.node_id()));
         let stored_ranges = coalesce_ranges(partitions.map(|partition| partition.range).collect());
-        subtract_ranges(
-            &stored_ranges,
-            &subtract_ranges(&stored_ranges, &self.replicas.warm_up_requests.get_warm_ranges(dataset_id)),
-        )
+        intersect_ranges(&stored_ranges, &self.replicas.warm_up_requests.get_warm_ranges(dataset_id))
     }
 
     /// Returns an offer to take over users of `warm_ranges` for `round`, unless this node has an earlier scan to do.
@@ -136,6 +133,9 @@ impl Scanner {
             query = round.work.as_analysis().map(ScanRequest::get_log_id),
             ?critical_path,
             cpu_seconds,
+            priority = ?round.priority,
+            share.is_temporary,
+            hash_fraction = share.sum_widths() as f64 / HashRange::FULL.width() as f64,
             "scanned"
         );
         let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
@@ -148,7 +148,7 @@ impl Scanner {
         // The time of a program says nothing about that of an analysis.
         let is_first_round = round.priority == Priority::FirstRound && round.work.as_analysis().is_some();
         let busy_seconds = if is_first_round { critical_path.scan_seconds + lasting_disk_seconds } else { 0.0 };
-        if is_first_round && share.is_divisible {
+        if is_first_round && share.is_divisible && !share.is_temporary {
             self.replicas.warm_up_requests.record_scan(round.dataset_id, &share.ranges, has_missed_cache);
         }
         let share = Share { node_id: self.context.node_id(), ranges: Vec::clone(&ranges), ..share };

@@ -110,8 +110,7 @@ mod tests {
 
     fn create_bypassing_sample(busy_seconds: &[f64], bypassed_nodes: &[NodeId]) -> Option<SpeedSample> {
         let create_record = |((range, number), &busy_seconds): (_, &f64)| {
-            let share =
-                Share { node_id: NodeId(number), ranges: vec![range], is_divisible: true, has_heavy_user: false };
+            let share = Share::new(NodeId(number), vec![range]);
             ScanRecord { share, busy_seconds }
         };
         let scans = Vec::from_iter(HashRange::FULL.split(3).zip(0..).zip(busy_seconds).map(create_record));

@@ -120,7 +120,7 @@ impl Tree {
                     continue;
                 }
                 () = future::ready(()), if !is_scanning && takeovers.is_empty() => {
-                    let share = Share { ranges: missing_ranges.clone(), is_divisible: false, ..share.clone() };
+                    let share = Share { ranges: missing_ranges.clone(), is_divisible: false, ..share.clone() } ;
                     let round = Round { priority: Priority::Takeover, ..round.clone() };
                     self.gather_shares(&round, &[share], exclusions.clone()).await.map_err(Failure::Final)?
                 }
@@ -151,7 +151,7 @@ impl Tree {
         };
         let Some(released) = released else { return Ok(None) };
         let ranges = ranges.iter().filter_map(|range| range.intersect(released)).collect();
-        let share = Share { node_id: self.context.node_id(), ranges, is_divisible: false, has_heavy_user: false };
+        let share = Share { is_temporary: true, ..Share::new(self.context.node_id(), ranges) };
         let round = Round { priority: Priority::Takeover, ..round };
         let mut aggregate = self.scanner.scan(&round, self.context.environment().generate_random(), share).await?;
         aggregate.cost.takeover_count += 1;

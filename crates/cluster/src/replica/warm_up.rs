@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 use userseq_catalog::DatasetId;
 use userseq_engine::BuildPriority;
@@ -20,7 +20,7 @@ use userseq_storage::{ColumnId, StorageError, WarmUpBudget};
 use super::Replicas;
 use super::state::OpenStore;
 use crate::context::{Context, wait_for};
-use crate::query::{list_preferred_ranges, predict_scanned_ranges, subtract_ranges};
+use crate::query::{intersect_ranges, list_preferred_ranges, predict_share, subtract_ranges};
 
 const PATH: &str = "used-columns";
 /// The margins on each side of a share grow to these multiples of a quarter of its width. The partitions that prefer
@@ -35,6 +35,10 @@ const PASS_COUNT: usize = 24;
 const FREE_CACHE_DIVISOR: usize = 25;
 /// After the cache has had to shrink, it is not filled further for this long. Each peak of a merge would evict that again.
 const SHORTAGE_PERIOD: Duration = Duration::from_secs(40);
+/// The first pass waits at most this long for the stores to apply the log and to merge the files of their deltas.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
+/// A store with more open layers has yet to repeat the merges that it had made in memory before the restart.
+const MAX_MERGED_LAYER_COUNT: usize = 16;
 /// A column is warmed up for this many days after a scan has read it.
 const RETENTION_DAY_COUNT: i64 = 7;
 
@@ -53,6 +57,8 @@ struct Request {
 pub(crate) struct WarmUpRequests {
     requests: Mutex<BTreeMap<DatasetId, Request>>,
     urgent_request: Notify,
+    /// Is set once the columns and projections of the queries before the restart are in memory, if there were any.
+    pub first_pass_completion: SetOnce<()>,
     /// The users that the latest pass over each dataset has reached.
     warm_ranges: Mutex<BTreeMap<DatasetId, Vec<HashRange>>>,
 }
@@ -111,6 +117,12 @@ impl Target {
         self.share.iter().map(widen_range).collect()
     }
 
+    /// Returns the disjoint ranges that the step `step_index` adds.
+    fn list_added_ranges(&self, step_index: usize) -> Vec<HashRange> {
+        let ranges = intersect_ranges(&[HashRange::FULL], &self.list_ranges(step_index + 1));
+        subtract_ranges(&ranges, &self.list_ranges(step_index))
+    }
+
     fn list_columns(&self, used_columns: &UsedColumns) -> BTreeSet<ColumnId> {
         let keys = used_columns.keys().filter(|(dataset_id, _)| *dataset_id == self.dataset_id);
         let columns = BTreeSet::from_iter(keys.map(|(_, column)| *column));
@@ -124,11 +136,17 @@ impl Target {
 }
 
 pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
-    wait_for(&replicas.changes, || replicas.is_started().then_some(())).await;
     let (environment, cache) = (replicas.context.environment(), &replicas.context.settings().store.column_cache);
     let context = replicas.context.clone();
     let read_used_columns = move || frame::decode::<UsedColumns>(&context.disk.read(PATH).ok()?).ok();
     let mut used_columns = environment.run_blocking(read_used_columns).await.unwrap_or_default();
+    if used_columns.is_empty() {
+        _ = replicas.warm_up_requests.first_pass_completion.set(());
+    }
+    wait_for(&replicas.changes, || replicas.is_started().then_some(())).await;
+    if !used_columns.is_empty() {
+        _ = tokio::time::timeout(RECOVERY_TIMEOUT, wait_until_recovered(&replicas)).await;
+    }
     used_columns.keys().for_each(|(dataset_id, _)| replicas.warm_up_requests.add_dataset(*dataset_id));
     let mut shortages = Vec::new();
     for pass_number in 1.. {
@@ -154,11 +172,14 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
                 match warm_up_targets(&targets, &used_columns, pass_number, max_cache_bytes) {
                     Ok(step_count) => {
                         tracing::debug!(step_count, max_cache_bytes, "warmed up the cache");
-                        for target in &targets {
-                            let cold_ranges = subtract_ranges(&[HashRange::FULL], &target.list_ranges(step_count));
-                            let ranges =
-                                subtract_ranges(&[HashRange::FULL], &[cold_ranges, target.share.clone()].concat());
-                            build_projections(target, &ranges, BuildPriority::Speculative);
+                        for step_index in 1..step_count {
+                            for target in &targets {
+                                build_projections(
+                                    target,
+                                    &target.list_added_ranges(step_index),
+                                    BuildPriority::Speculative,
+                                );
+                            }
                         }
                         // If not even the shares fit, other users are no more costly to scan than those.
                         let step_count = if step_count == 0 { usize::MAX } else { step_count };
@@ -172,16 +193,30 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
             };
             used_columns = environment.run_blocking_at(JobPriority::Unbudgeted, run_pass).await;
         }
+        _ = replicas.warm_up_requests.first_pass_completion.set(());
         tokio::time::sleep(MIN_PASS_INTERVAL).await;
         let urgent_request = replicas.warm_up_requests.urgent_request.notified();
         let _ = tokio::time::timeout(MAX_PASS_INTERVAL - MIN_PASS_INTERVAL, urgent_request).await;
     }
 }
 
+/// Waits until the stores have about the runs that scans are going to read.
+async fn wait_until_recovered(replicas: &Replicas) {
+    let sequence = replicas.context.catalog.get_state().published.sequence;
+    let is_recovered = |store: Arc<OpenStore>| {
+        let statistics = store.statistics();
+        store.applied_sequence() >= sequence
+            && statistics.layer_count - statistics.sealed_layer_count <= MAX_MERGED_LAYER_COUNT
+    };
+    while !replicas.get_table().replicas.values().filter_map(|replica| replica.get_store()).all(is_recovered) {
+        replicas.context.sleep_before_retry().await;
+    }
+}
+
 fn list_targets(replicas: &Replicas) -> Vec<Target> {
     let (table, mut predicted_share) = (replicas.get_table(), None);
     let (state, node_id) = (replicas.context.catalog.get_state(), replicas.context.node_id());
-    let predict_share = || predict_scanned_ranges(&state, node_id);
+    let predict_share = || predict_share(&state, node_id);
     let create_target = |(dataset_id, share): (DatasetId, Option<Vec<HashRange>>)| Target {
         dataset_id,
         stores: table.iter_replicas(dataset_id, HashRange::FULL).filter_map(|replica| replica.get_store()).collect(),
@@ -222,7 +257,7 @@ fn warm_up_targets(
     for step_index in 0..step_count {
         let budget = WarmUpBudget { priority: (pass_number * step_count - step_index) as u64, max_cache_bytes };
         for (target, columns) in targets.iter().zip(&columns) {
-            let ranges = subtract_ranges(&target.list_ranges(step_index + 1), &target.list_ranges(step_index));
+            let ranges = target.list_added_ranges(step_index);
             for store in &target.stores {
                 if !store.warm_up_ranges(&ranges, columns, budget)? {
                     return Ok(step_index);

@@ -48,9 +48,16 @@ pub struct Share {
     pub is_divisible: bool,
     /// Whether the scan may take much longer than others on any replica, so that it goes to the least busy one.
     pub has_heavy_user: bool,
+    /// Whether the node stands in for another in this query alone, so that its warm-up should ignore the ranges.
+    pub is_temporary: bool,
 }
 
 impl Share {
+    /// Returns a share that is not divisible, not temporary and has no heavy user.
+    pub fn new(node_id: NodeId, ranges: Vec<HashRange>) -> Self {
+        Self { node_id, ranges, is_divisible: false, has_heavy_user: false, is_temporary: false }
+    }
+
     /// Returns the number of hashes.
     pub fn sum_widths(&self) -> u128 {
         self.ranges.iter().map(|range| range.width()).sum()
@@ -93,6 +100,11 @@ pub fn subtract_ranges(ranges: &[HashRange], removed_ranges: &[HashRange]) -> Ve
         let cut_range = |range: HashRange| [before, after].into_iter().filter_map(move |side| side?.intersect(range));
         ranges.into_iter().flat_map(cut_range).collect()
     })
+}
+
+/// Returns the parts of `ranges` inside `kept_ranges`, which may overlap.
+pub fn intersect_ranges(ranges: &[HashRange], kept_ranges: &[HashRange]) -> Vec<HashRange> {
+    subtract_ranges(ranges, &subtract_ranges(ranges, kept_ranges))
 }
 
 /// Gives the replicas of `ranges` shares in proportion to their speeds, as far as the placement allows. The error is a
@@ -287,12 +299,12 @@ struct ShareList {
 
 impl ShareList {
     fn add_range(&mut self, node_id: NodeId, range: HashRange, is_divisible: bool) {
-        let empty_share = Share { node_id, ranges: Vec::new(), is_divisible, has_heavy_user: false };
+        let empty_share = Share { is_divisible, ..Share::new(node_id, Vec::new()) };
         self.ordinary_shares.entry(node_id).or_insert(empty_share).ranges.push(range);
     }
 
     fn add_heavy_range(&mut self, node_id: NodeId, range: HashRange) {
-        self.heavy_shares.push(Share { node_id, ranges: vec![range], is_divisible: false, has_heavy_user: true });
+        self.heavy_shares.push(Share { has_heavy_user: true, ..Share::new(node_id, vec![range]) });
     }
 
     fn into_shares(self) -> Vec<Share> {

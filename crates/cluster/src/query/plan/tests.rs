@@ -125,10 +125,7 @@ fn the_other_zones_share_the_work_of_a_dead_one_equally() {
 fn a_replica_marked_down_is_chosen_last() {
     let get_rank = |node_id: NodeId| if node_id.0 == 2 { Rank::Down } else { Rank::Excluded };
     let shares = divide_ranges(&create_groups(1), &[HashRange::FULL], get_rank, |_| 1.0).unwrap();
-    assert_eq!(
-        shares,
-        [Share { node_id: NodeId(2), ranges: vec![HashRange::FULL], is_divisible: true, has_heavy_user: false }]
-    );
+    assert_eq!(shares, [Share { is_divisible: true, ..Share::new(NodeId(2), vec![HashRange::FULL]) }]);
 }
 
 #[test]
