@@ -40,6 +40,8 @@ pub(crate) fn count_cores() -> usize {
 #[derive(Clone, Copy)]
 enum Resource {
     FeedCpu,
+    /// A part of [`Self::FeedCpu`].
+    ReplicationCpu,
     BackgroundCpu,
     BackgroundDisk,
 }
@@ -51,12 +53,12 @@ pub(crate) struct Budget {
     cpu_load: f64,
     disk_load: f64,
     /// By [`Resource`]: the seconds that may be used without a pause. A debt is negative.
-    credits: [f64; 3],
+    credits: [f64; 4],
 }
 
 impl Budget {
     fn new(core_count: usize, now: Instant) -> Self {
-        Self { core_count: core_count as f64, update_time: now, cpu_load: 0.0, disk_load: 0.0, credits: [0.0; 3] }
+        Self { core_count: core_count as f64, update_time: now, cpu_load: 0.0, disk_load: 0.0, credits: [0.0; 4] }
     }
 
     /// Both times are sums over threads, and `busy_time` includes `disk_time`.
@@ -75,7 +77,9 @@ impl Budget {
     /// Returns the seconds of `resource` that may be used in a second, or `None` if there is no limit.
     fn get_rate(&self, resource: Resource) -> Option<f64> {
         match resource {
-            Resource::FeedCpu => Some(get_spare_share(self.cpu_load, MIN_FEED_SHARE)? * self.core_count),
+            Resource::FeedCpu | Resource::ReplicationCpu => {
+                Some(get_spare_share(self.cpu_load, MIN_FEED_SHARE)? * self.core_count)
+            }
             // Such jobs stretch the scans by about their minimum share, and so would count twice.
             Resource::BackgroundCpu => {
                 Some((get_spare_share(self.cpu_load, 0.0)? + MIN_BACKGROUND_SHARE) * self.core_count)
@@ -89,7 +93,8 @@ impl Budget {
         self.update_time += elapsed;
         let decay = (-elapsed.div_duration_f64(LOAD_DECAY_TIME)).exp();
         (self.cpu_load, self.disk_load) = (self.cpu_load * decay, self.disk_load * decay);
-        for resource in [Resource::FeedCpu, Resource::BackgroundCpu, Resource::BackgroundDisk] {
+        for resource in [Resource::FeedCpu, Resource::ReplicationCpu, Resource::BackgroundCpu, Resource::BackgroundDisk]
+        {
             let (rate, credit) = (self.get_rate(resource), &mut self.credits[resource as usize]);
             let refill = |rate: f64| (*credit + rate * elapsed.as_secs_f64()).min(rate * LOAD_DECAY_TIME.as_secs_f64());
             *credit = rate.map_or(0.0, refill);
@@ -99,6 +104,9 @@ impl Budget {
     /// Returns the time until `resource` has no debt.
     fn charge_time(&mut self, resource: Resource, used_time: Duration, now: Instant) -> Duration {
         self.advance_time(now);
+        if matches!(resource, Resource::ReplicationCpu) {
+            self.charge_time(Resource::FeedCpu, used_time, now);
+        }
         let Some(rate) = self.get_rate(resource) else { return Duration::ZERO };
         let credit = &mut self.credits[resource as usize];
         *credit = (*credit - used_time.as_secs_f64()).max(-rate * MAX_START_PAUSE.as_secs_f64());
@@ -120,6 +128,7 @@ pub(crate) fn run_budgeted_job(priority: JobPriority, job: impl FnOnce()) {
         JobPriority::Normal | JobPriority::Unbudgeted => return job(),
         // Commits wait for the locks of these jobs.
         JobPriority::Feed => (Resource::FeedCpu, false),
+        JobPriority::Replication => (Resource::ReplicationCpu, false),
         JobPriority::Bulk | JobPriority::Low | JobPriority::Background => (Resource::BackgroundCpu, true),
     };
     let pause = BUDGET.lock().charge_time(resource, Duration::ZERO, Instant::now());
@@ -187,6 +196,20 @@ mod tests {
     #[test]
     fn the_feed_keeps_a_fifth_of_the_cores() {
         assert_eq!(measure_usage(1, 4, Resource::FeedCpu, &[(1.0, 0.0)]), [20]);
+    }
+
+    #[test]
+    fn replication_delays_other_work_of_the_feed_and_is_not_delayed_by_it() {
+        let measure_pause = |charged_resource, paused_resource| {
+            let now = Instant::now();
+            let mut budget = Budget::new(1, now);
+            budget.record_scans(LOAD_DECAY_TIME, Duration::ZERO, now);
+            budget.charge_time(charged_resource, Duration::from_millis(200), now);
+            budget.charge_time(paused_resource, Duration::ZERO, now).as_secs_f64().round()
+        };
+        assert_eq!(measure_pause(Resource::FeedCpu, Resource::ReplicationCpu), 0.0);
+        assert_eq!(measure_pause(Resource::ReplicationCpu, Resource::FeedCpu), 1.0);
+        assert_eq!(measure_pause(Resource::ReplicationCpu, Resource::ReplicationCpu), 1.0);
     }
 
     #[test]

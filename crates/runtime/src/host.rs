@@ -16,6 +16,8 @@ const BACKGROUND_NICENESS: i32 = 15;
 
 static FEED_POOL: LazyLock<Runtime> =
     LazyLock::new(|| create_pool("feed", FEED_THREADS_PER_CORE * (count_cores() + 1), FEED_NICENESS));
+static REPLICATION_POOL: LazyLock<Runtime> =
+    LazyLock::new(|| create_pool("replication", count_cores() + 1, FEED_NICENESS));
 static BULK_POOL: LazyLock<Runtime> = LazyLock::new(|| create_pool("bulk", count_cores() + 1, LOW_NICENESS));
 
 fn create_pool(name: &str, thread_count: usize, niceness: i32) -> Runtime {
@@ -35,6 +37,9 @@ pub enum JobPriority {
     /// The work that grows with the live feed. It has a budget of its own, so that neither an overload of the feed nor one
     /// of the scans starves the other.
     Feed,
+    /// The part of that work which scans wait for: reading and applying the log. It counts against the budget of the feed,
+    /// but pauses only if it overdraws that by itself.
+    Replication,
     /// A short step of a load or an export, in the background budget. These share a thread per core, so they must not wait
     /// for each other or for the network.
     Bulk,
@@ -84,6 +89,7 @@ impl Host for SystemHost {
         let niceness = match priority {
             JobPriority::Normal => return drop(tokio::task::spawn_blocking(job)),
             JobPriority::Feed => return drop(FEED_POOL.spawn_blocking(job)),
+            JobPriority::Replication => return drop(REPLICATION_POOL.spawn_blocking(job)),
             JobPriority::Bulk => return drop(BULK_POOL.spawn_blocking(job)),
             JobPriority::Unbudgeted | JobPriority::Low => LOW_NICENESS,
             JobPriority::Background => BACKGROUND_NICENESS,

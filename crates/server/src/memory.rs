@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use userseq_storage::{CacheStatistics, ColumnCache};
@@ -19,6 +19,8 @@ const MACHINE_HEADROOM_PERCENTAGE: i64 = 66;
 const TOLERANCE_DIVISOR: u64 = 4;
 /// After shrinking, each measurement gives the cache this fraction of the limit back, since it mostly refills gaps.
 const RECOVERY_DIVISOR: u64 = 1024;
+/// Evictions that are closer together than this have one cause.
+const SHORTAGE_PERIOD: Duration = Duration::from_secs(10);
 /// The cache keeps this fraction of the limit in any case.
 const MIN_CACHE_DIVISOR: u64 = 8;
 
@@ -58,11 +60,12 @@ fn read_size_field(path: &str, name: &str) -> io::Result<u64> {
 pub(crate) fn start_column_cache(limit_bytes: u64, release_free_memory: fn()) -> Arc<ColumnCache> {
     let cache = Arc::new(ColumnCache::new((limit_bytes / 2) as usize));
     let weak_cache = Arc::downgrade(&cache);
-    let mut governor = CacheGovernor { limit_bytes, release_free_memory, peak_cache_bytes: 0 };
+    let mut governor = CacheGovernor { limit_bytes, release_free_memory, last_shortage: None };
     thread::spawn(move || {
         // A measurement fails while the process has no free descriptor, and the next one makes up for that.
         while let Some(margin_bytes) = weak_cache.upgrade().map(|cache| governor.resize_cache(&cache).unwrap_or(0)) {
-            let growth_bytes = margin_bytes.saturating_add_unsigned(governor.get_headroom_bytes() / 2).max(0) as u64;
+            let growth_bytes =
+                margin_bytes.saturating_add_unsigned(governor.get_tolerance_bytes() as u64).max(0) as u64;
             thread::sleep(Duration::from_millis((growth_bytes / GROWTH_BYTES_PER_MILLISECOND).clamp(20, 1000)));
         }
     });
@@ -72,8 +75,8 @@ pub(crate) fn start_column_cache(limit_bytes: u64, release_free_memory: fn()) ->
 struct CacheGovernor {
     limit_bytes: u64,
     release_free_memory: fn(),
-    /// The most that the cache has held.
-    peak_cache_bytes: u64,
+    /// When the cache last had to shrink, and the size that it may regain: what fitted before that shortage began.
+    last_shortage: Option<(Instant, u64)>,
 }
 
 impl CacheGovernor {
@@ -101,21 +104,24 @@ impl CacheGovernor {
             (self.release_free_memory)();
             margin_bytes = self.read_margin_bytes()?;
         }
-        cache.set_capacity(self.choose_capacity(cache.get_statistics(), margin_bytes) as usize);
+        cache.set_capacity(self.choose_capacity(cache.get_statistics(), margin_bytes, Instant::now()) as usize);
         if margin_bytes < -self.get_tolerance_bytes() {
             (self.release_free_memory)();
         }
         Ok(margin_bytes)
     }
 
-    fn choose_capacity(&mut self, statistics: CacheStatistics, margin_bytes: i64) -> u64 {
+    fn choose_capacity(&mut self, statistics: CacheStatistics, margin_bytes: i64, now: Instant) -> u64 {
         let (byte_count, tolerance_bytes) = (statistics.byte_count as u64, self.get_tolerance_bytes());
-        self.peak_cache_bytes = self.peak_cache_bytes.max(byte_count);
         let capacity_bytes = if margin_bytes < -tolerance_bytes {
+            let current_shortage = self.last_shortage.filter(|(time, _)| now - *time < SHORTAGE_PERIOD);
+            let regained_bytes = current_shortage.map_or(byte_count.saturating_add_signed(-tolerance_bytes), |it| it.1);
+            self.last_shortage = Some((now, regained_bytes));
             byte_count.saturating_add_signed(margin_bytes + tolerance_bytes)
         } else {
             let recovered_bytes = statistics.capacity_bytes as u64 + self.limit_bytes / RECOVERY_DIVISOR;
-            byte_count.saturating_add_signed(margin_bytes).max(recovered_bytes.min(self.peak_cache_bytes))
+            let max_bytes = byte_count.max(self.last_shortage.map_or(0, |(_, regained_bytes)| regained_bytes));
+            byte_count.saturating_add_signed(margin_bytes).max(recovered_bytes.min(max_bytes))
         };
         capacity_bytes.max(self.limit_bytes / MIN_CACHE_DIVISOR)
     }
@@ -125,18 +131,33 @@ impl CacheGovernor {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_cache_shrinks_only_beyond_the_tolerance_and_then_regains_its_size_slowly() {
-        let mut governor = CacheGovernor { limit_bytes: 4096, release_free_memory: || (), peak_cache_bytes: 0 };
-        let mut choose_capacity = |byte_count, margin_bytes| {
+    /// Returns the capacities after measurements of (seconds, cached bytes, margin), under a limit of 4,096 bytes.
+    fn list_capacities<const N: usize>(measurements: [(u64, usize, i64); N]) -> [u64; N] {
+        let mut governor = CacheGovernor { limit_bytes: 4096, release_free_memory: || (), last_shortage: None };
+        let start = Instant::now();
+        measurements.map(|(seconds, byte_count, margin_bytes)| {
             let statistics = CacheStatistics { byte_count, capacity_bytes: byte_count, ..CacheStatistics::default() };
-            governor.choose_capacity(statistics, margin_bytes)
-        };
-        assert_eq!(
-            [100, -256, -300, -4000].map(|margin_bytes| choose_capacity(2000, margin_bytes)),
-            [2100, 2000, 1956, 512]
-        );
-        assert_eq!([choose_capacity(1500, -100), choose_capacity(1999, -100)], [1504, 2000]);
+            governor.choose_capacity(statistics, margin_bytes, start + Duration::from_secs(seconds))
+        })
+    }
+
+    #[test]
+    fn the_cache_shrinks_only_beyond_the_tolerance() {
+        let measurements = [100, -256, -300, -4000].map(|margin_bytes| (0, 2000, margin_bytes));
+        assert_eq!(list_capacities(measurements), [2100, 2000, 1956, 512]);
+    }
+
+    #[test]
+    fn the_cache_slowly_regains_only_what_fitted_before_the_latest_shortage() {
+        let capacities = list_capacities([
+            (0, 2000, -500),
+            (1, 1756, -512),
+            (2, 1500, -100),
+            (3, 1743, -100),
+            (60, 1600, -356),
+            (61, 1500, -100),
+        ]);
+        assert_eq!(capacities, [1756, 1500, 1504, 1744, 1500, 1500]);
     }
 
     #[test]

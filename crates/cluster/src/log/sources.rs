@@ -81,7 +81,7 @@ impl SegmentSources {
             let _slot = slot;
             job()
         };
-        Ok(self.context.environment().run_blocking_at(JobPriority::Feed, run_with_slot).await)
+        Ok(self.context.environment().run_blocking_at(JobPriority::Replication, run_with_slot).await)
     }
 
     async fn acquire_slot(&self, class: ReadClass) -> Result<OwnedSemaphorePermit> {

@@ -15,6 +15,10 @@ const MAX_SCAN_COUNT: usize = 64;
 const MAX_WIDTH_DIVISOR: u128 = 2;
 /// What a takeover costs besides its scan: four messages, a plan and a merge.
 const FIXED_SECONDS: f64 = 0.008;
+/// A helper that has been done for this long, and has nothing else to scan, also takes users that it has not cached.
+pub(super) const COLD_TAKEOVER_DELAY: Duration = Duration::from_millis(500);
+/// Such users take about this many times as long.
+const COLD_SCAN_FACTOR: f64 = 3.0;
 /// A cache is too small if it has evicted one part in this many of its capacity, still in use, within the period.
 const MAX_DISPLACED_DIVISOR: usize = 8;
 const CACHE_PRESSURE_PERIOD: Duration = Duration::from_secs(5);
@@ -24,6 +28,8 @@ const CACHE_PRESSURE_PERIOD: Duration = Duration::from_secs(5);
 pub(super) struct Offer {
     /// The coalesced ranges that it has cached.
     warm_ranges: Vec<HashRange>,
+    /// The coalesced ranges that it would otherwise read from disk.
+    cold_ranges: Vec<HashRange>,
     max_width: u64,
     /// Its time per hash for this query.
     seconds_per_hash: f64,
@@ -36,6 +42,7 @@ pub(super) struct FinishedScan {
     pub order_time: Duration,
     pub width: u128,
     pub seconds: f64,
+    pub end_time: Instant,
 }
 
 /// What this node's recent scans have shown.
@@ -71,19 +78,26 @@ impl ScanHistory {
         displaced_bytes.saturating_sub(self.earlier_displaced_bytes) > (capacity_bytes / MAX_DISPLACED_DIVISOR) as u64
     }
 
-    /// Returns `None` unless this node has finished its own share of the query that has `order_time`.
-    pub fn create_offer(&self, order_time: Duration, warm_ranges: Vec<HashRange>) -> Option<Offer> {
+    /// Returns `None` unless this node has finished its own share of the query that has `order_time`. `stored_ranges` is
+    /// `None` while the node has other scans.
+    pub fn create_offer(
+        &self,
+        order_time: Duration,
+        warm_ranges: Vec<HashRange>,
+        stored_ranges: Option<Vec<HashRange>>,
+    ) -> Option<Offer> {
         let scan = self.scans.iter().filter(|scan| scan.order_time == order_time).max_by_key(|scan| scan.width)?;
+        let cold_ranges = stored_ranges.filter(|_| scan.end_time.elapsed() >= COLD_TAKEOVER_DELAY).unwrap_or_default();
         let max_width = (scan.width / MAX_WIDTH_DIVISOR) as u64;
-        Some(Offer { warm_ranges, max_width, seconds_per_hash: scan.seconds / scan.width as f64 })
+        Some(Offer { warm_ranges, cold_ranges, max_width, seconds_per_hash: scan.seconds / scan.width as f64 })
     }
 }
 
 impl Offer {
     /// Returns the lowest hash that the helper accepts of a scan that ends at `last_hash`.
     pub fn find_min_hash(&self, last_hash: u64) -> Option<u64> {
-        let warm_range = self.warm_ranges.iter().find(|range| range.contains(last_hash))?;
-        Some(warm_range.first.max(last_hash.saturating_sub(self.max_width)))
+        let range = self.warm_ranges.iter().chain(&self.cold_ranges).find(|range| range.contains(last_hash))?;
+        Some(range.first.max(last_hash.saturating_sub(self.max_width)))
     }
 
     /// Returns how many units a straggler gives up so that both nodes finish together, and the lowest hash that the
@@ -95,7 +109,9 @@ impl Offer {
             None => remaining_count,
             Some(seconds) => {
                 let own_remaining_seconds = seconds / visited_count as f64 * remaining_count as f64;
-                let helper_seconds = self.seconds_per_hash * remaining_width as f64;
+                let is_warm = self.warm_ranges.iter().any(|range| range.contains(last_hash));
+                let helper_seconds =
+                    self.seconds_per_hash * remaining_width as f64 * if is_warm { 1.0 } else { COLD_SCAN_FACTOR };
                 let fraction = (own_remaining_seconds - FIXED_SECONDS) / (own_remaining_seconds + helper_seconds);
                 let is_worthwhile = fraction * own_remaining_seconds >= FIXED_SECONDS && fraction > 0.0;
                 if is_worthwhile { (fraction * remaining_count as f64) as usize } else { 0 }
@@ -115,9 +131,27 @@ mod tests {
     /// Returns the offer of a node that has cached `warm_range`, and has scanned 1,000 hashes in 0.1 s.
     fn create_offer(warm_range: HashRange) -> Offer {
         let mut history = ScanHistory::default();
-        history.add_scan(FinishedScan { order_time: Duration::ZERO, width: 1000, seconds: 0.1 });
-        assert!(history.create_offer(Duration::from_secs(1), Vec::new()).is_none(), "another query is not finished");
-        history.create_offer(Duration::ZERO, vec![warm_range]).unwrap()
+        history.add_scan(create_scan());
+        let other_offer = history.create_offer(Duration::from_secs(1), Vec::new(), None);
+        assert!(other_offer.is_none(), "another query is not finished");
+        history.create_offer(Duration::ZERO, vec![warm_range], None).unwrap()
+    }
+
+    fn create_scan() -> FinishedScan {
+        FinishedScan { order_time: Duration::ZERO, width: 1000, seconds: 0.1, end_time: Instant::now() }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_helper_takes_fewer_uncached_hashes_and_only_after_a_delay() {
+        let mut history = ScanHistory::default();
+        history.add_scan(create_scan());
+        let count_units = |is_idle: bool| {
+            let offer = history.create_offer(Duration::ZERO, Vec::new(), is_idle.then(|| vec![HashRange::FULL]));
+            offer.unwrap().choose_units(HALF_DONE, Some(0.2)).0
+        };
+        assert_eq!(count_units(true), 0);
+        tokio::time::sleep(COLD_TAKEOVER_DELAY).await;
+        assert_eq!([count_units(false), count_units(true)], [0, 27]);
     }
 
     #[test]

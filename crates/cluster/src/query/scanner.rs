@@ -77,19 +77,26 @@ impl Scanner {
         self.slots.count_running_scans()
     }
 
-    /// Returns the coalesced ranges of the dataset that this node stores and has cached.
-    pub fn list_warm_ranges(&self, dataset_id: DatasetId) -> Vec<HashRange> {
+    fn list_stored_ranges(&self) -> Vec<HashRange> {
         let placement = &self.context.catalog.get_state().placement;
         let partitions =
             placement.partitions.iter().filter(|partition| partition.replicas.contains(&self.context.node_id()));
-        let stored_ranges = coalesce_ranges(partitions.map(|partition| partition.range).collect());
-        intersect_ranges(&stored_ranges, &self.replicas.warm_up_requests.get_warm_ranges(dataset_id))
+        coalesce_ranges(partitions.map(|partition| partition.range).collect())
     }
 
-    /// Returns an offer to take over users of `warm_ranges` for `round`, unless this node has an earlier scan to do.
-    pub fn offer_help(&self, round: &Round, warm_ranges: Vec<HashRange>) -> Option<Offer> {
+    /// Returns the coalesced ranges of the dataset that this node stores and has cached.
+    pub fn list_warm_ranges(&self, dataset_id: DatasetId) -> Vec<HashRange> {
+        intersect_ranges(&self.list_stored_ranges(), &self.replicas.warm_up_requests.get_warm_ranges(dataset_id))
+    }
+
+    /// Returns an offer to take over users for `round`, unless this node has an earlier scan to do.
+    pub fn offer_help(&self, round: &Round) -> Option<Offer> {
         let is_free = self.slots.count_scans_until(&self.slots.get_scan_order(round.order)) == 0;
-        self.history.lock().create_offer(round.order.time, warm_ranges).filter(|_| is_free)
+        let is_idle =
+            self.count_running_scans() == 0 && self.replicas.warm_up_requests.first_pass_completion.initialized();
+        let (warm_ranges, stored_ranges) =
+            (self.list_warm_ranges(round.dataset_id), is_idle.then(|| self.list_stored_ranges()));
+        self.history.lock().create_offer(round.order.time, warm_ranges, stored_ranges).filter(|_| is_free)
     }
 
     /// Returns the hashes that the scan has given up, if any.
@@ -158,6 +165,7 @@ impl Scanner {
                 order_time: round.order.time,
                 width: share.sum_widths(),
                 seconds,
+                end_time: Instant::now(),
             });
         }
         let cost =

@@ -144,7 +144,7 @@ impl Follower {
             })
         };
         let permit = self.permits.acquire().await;
-        store.run_job_at(&self.context, JobPriority::Feed, apply).await?;
+        store.run_job_at(&self.context, JobPriority::Replication, apply).await?;
         drop(permit);
         self.replicas.notify_change();
         if store.is_memory_merge_due() {

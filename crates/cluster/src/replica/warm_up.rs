@@ -20,11 +20,11 @@ use userseq_storage::{ColumnId, StorageError, WarmUpBudget};
 use super::Replicas;
 use super::state::OpenStore;
 use crate::context::{Context, wait_for};
-use crate::query::{intersect_ranges, list_preferred_ranges, predict_share, subtract_ranges};
+use crate::query::{intersect_ranges, list_preferred_ranges, list_segment_ranges, predict_share, subtract_ranges};
 
 const PATH: &str = "used-columns";
-/// The margins on each side of a share grow to these multiples of a quarter of its width. The partitions that prefer
-/// this node follow, and then all users.
+/// The margins on each side of a share grow to these multiples of a quarter of its width, within the partitions that
+/// have the same replicas. The partitions that prefer this node follow, and then all users.
 const MARGIN_STEPS: [u64; 6] = [0, 1, 2, 3, 4, 6];
 /// The time between two passes after a scan has missed the cache, and otherwise.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
@@ -96,6 +96,7 @@ struct Target {
     dataset_id: DatasetId,
     stores: Vec<Arc<OpenStore>>,
     share: Vec<HashRange>,
+    segment_ranges: Vec<HashRange>,
     preferred_ranges: Vec<HashRange>,
 }
 
@@ -114,7 +115,7 @@ impl Target {
             let width = ((last - first) / 4).saturating_mul(quarter_count);
             HashRange::new(first.saturating_sub(width), last.saturating_add(width))
         };
-        self.share.iter().map(widen_range).collect()
+        intersect_ranges(&self.segment_ranges, &Vec::from_iter(self.share.iter().map(widen_range)))
     }
 
     /// Returns the disjoint ranges that the step `step_index` adds.
@@ -217,11 +218,18 @@ fn list_targets(replicas: &Replicas) -> Vec<Target> {
     let (table, mut predicted_share) = (replicas.get_table(), None);
     let (state, node_id) = (replicas.context.catalog.get_state(), replicas.context.node_id());
     let predict_share = || predict_share(&state, node_id);
-    let create_target = |(dataset_id, share): (DatasetId, Option<Vec<HashRange>>)| Target {
-        dataset_id,
-        stores: table.iter_replicas(dataset_id, HashRange::FULL).filter_map(|replica| replica.get_store()).collect(),
-        share: share.unwrap_or_else(|| predicted_share.get_or_insert_with(predict_share).clone()),
-        preferred_ranges: list_preferred_ranges(&state.placement, node_id),
+    let create_target = |(dataset_id, share): (DatasetId, Option<Vec<HashRange>>)| {
+        let share = share.unwrap_or_else(|| predicted_share.get_or_insert_with(predict_share).clone());
+        Target {
+            dataset_id,
+            stores: table
+                .iter_replicas(dataset_id, HashRange::FULL)
+                .filter_map(|replica| replica.get_store())
+                .collect(),
+            segment_ranges: list_segment_ranges(&state.placement, &share),
+            share,
+            preferred_ranges: list_preferred_ranges(&state.placement, node_id),
+        }
     };
     replicas.warm_up_requests.begin_pass().into_iter().map(create_target).collect()
 }

@@ -214,6 +214,13 @@ pub fn list_preferred_ranges(placement: &Placement, node_id: NodeId) -> Vec<Hash
     placement.partitions.iter().filter(is_preferred).map(|partition| partition.range).collect()
 }
 
+/// Returns the whole segments that intersect `share`. When speeds change, its ends move within those.
+pub fn list_segment_ranges(placement: &Placement, share: &[HashRange]) -> Vec<HashRange> {
+    let segments = list_segments(placement, &[HashRange::FULL], |_| Rank::Healthy).unwrap_or_default();
+    let ranges = segments.iter().map(|segment| segment.range);
+    ranges.filter(|range| share.iter().any(|part| part.intersect(*range).is_some())).collect()
+}
+
 /// Sets the fractions, by levelling the scan times of each segment's replicas in turn.
 fn level_segments(segments: &mut [Segment], get_speed: impl Fn(NodeId) -> f64) {
     let node_ids: BTreeSet<NodeId> =
