@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import ssl
 import subprocess
 import sys
@@ -86,8 +87,15 @@ class Machine:
             return next(int(pid) for path in child_lists for pid in path.read_text().split())
         return None
 
+    def is_port_free(self) -> bool:
+        with contextlib.suppress(OSError), socket.create_server((self.arguments.host, self.arguments.port)):
+            return True
+        return False
+
     def start_node(self) -> None:
         arguments = self.arguments
+        # A killed node frees its memory before its port, which can take seconds.
+        wait_until(self.is_port_free, f"port {arguments.port} of {arguments.host} is free")
         options = [f"--hosts={arguments.hosts}", f"--host={arguments.host}", f"--port={arguments.port}"]
         options += [f"--data-dir={self.get_path('data')}", "--", f"--secret-file={arguments.secret_file}"]
         self.spawn_process("node", arguments.binary, "cluster", "launch", *options, *arguments.node_option)
