@@ -381,6 +381,26 @@ async fn a_restarted_node_caches_the_columns_of_earlier_queries_by_itself() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restarted_node_gets_no_share_until_it_has_warmed_up() {
+    let mut cluster = start_cluster(3).await;
+    let fields = &format!(r#"{COUNT}, "min_snapshot": {}"#, cluster.load(0, 600..1200).await);
+    cluster.node(0).compact(DATASET).await.unwrap();
+    assert_eq!(run_query(&cluster, 0, fields).await.unwrap().stats.node_count, 3);
+    sleep(Duration::from_secs(30)).await;
+    cluster.cut_power(2).await;
+    cluster.ingest(0, 1200..1400).await;
+    sleep(Duration::from_secs(10)).await;
+    cluster.start_node(2).await;
+    cluster.node(2).catalog().wait_until_ready().await;
+    // The node has applied the log by then, and has yet to begin its warm-up.
+    sleep(Duration::from_millis(150)).await;
+    let stats = &run_query(&cluster, 0, COUNT).await.unwrap().stats.clone();
+    assert!(stats.node_count == 2 && stats.elapsed_seconds < 0.05, "{stats:?}");
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(run_query(&cluster, 0, COUNT).await.unwrap().stats.node_count, 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_scan_that_exceeds_the_budget_on_one_thread_too_is_refused() {
     let config = NodeConfig { memory_limit: Some(16_000_000), thread_count: 2, ..create_config() };
     let cluster = Cluster::start(1, config).await;
