@@ -220,6 +220,8 @@ impl ColumnCache {
     pub(crate) fn make_room(&self, byte_count: usize, max_bytes: usize, priority: u64) -> bool {
         let (rank_limit, now) = (EvictionRank::Stale { priority, time: 0 }, self.clock.load(Ordering::Relaxed));
         let (mut evicted_entries, mut state) = (Vec::new(), self.state.lock());
+        // The capacity may have shrunk since the warm-up began, which would then evict its own columns.
+        let max_bytes = max_bytes.min(state.capacity_bytes);
         let Some(target_bytes) = max_bytes.max(state.byte_count).checked_sub(byte_count) else { return false };
         while state.byte_count > target_bytes {
             let Some(entry) = (0..MAX_SAMPLE_COUNT).find_map(|_| state.evict_entry(now, &rank_limit)) else {

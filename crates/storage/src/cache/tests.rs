@@ -134,3 +134,10 @@ fn a_summary_outlasts_a_loop_over_many_columns() -> Result<()> {
     assert!(!slot.is_loaded());
     Ok(())
 }
+
+#[test]
+fn a_warm_up_stops_at_a_capacity_below_its_own_limit() {
+    let ((cache, owner), slots) = (create_cache(100), create_slots(100));
+    count_loads(&slots, Some((&owner, Demand::Speculative(1))));
+    assert!(!cache.make_room(VALUE_BYTES, usize::MAX, 1));
+}
