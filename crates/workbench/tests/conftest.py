@@ -2,12 +2,19 @@
 
 import shutil
 from collections.abc import Iterator
+from typing import Any
 
 import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
 from events import PROPERTIES, create_events
 from harness import BROWSER, DOWNLOAD_DIRECTORY, IS_FIREFOX, TIMEOUT_SECONDS, Workbench, start_node
+
+# This channel drives an unpatched Firefox, over WebDriver BiDi. The panel of downloads would take the focus.
+FIREFOX_OPTIONS: dict[str, Any] = {
+    "channel": "moz-firefox",
+    "firefox_user_prefs": {"browser.download.alwaysOpenPanel": False},
+}
 
 expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
 
@@ -18,9 +25,8 @@ def browser() -> Iterator[Browser]:
     assert executable_path, f"install {BROWSER}, or set USERSEQ_BROWSER to a Chromium, Chrome or Firefox executable"
     DOWNLOAD_DIRECTORY.mkdir()
     with sync_playwright() as playwright:
-        # This channel drives an unpatched Firefox, over WebDriver BiDi.
-        browser_type, channel = (playwright.firefox, "moz-firefox") if IS_FIREFOX else (playwright.chromium, None)
-        yield browser_type.launch(executable_path=executable_path, channel=channel, downloads_path=DOWNLOAD_DIRECTORY)
+        browser_type, options = (playwright.firefox, FIREFOX_OPTIONS) if IS_FIREFOX else (playwright.chromium, {})
+        yield browser_type.launch(executable_path=executable_path, downloads_path=DOWNLOAD_DIRECTORY, **options)
     shutil.rmtree(DOWNLOAD_DIRECTORY)
 
 
@@ -43,6 +49,8 @@ def page(browser: Browser) -> Iterator[Page]:
         page.on("pageerror", lambda error: errors.append(str(error.stack)))
         page.on("console", lambda message: errors.append(message.text) if message.type == "error" else None)
         yield page
+        # The error of a handler that is still running would fail the next test.
+        page.unroute_all(behavior="ignoreErrors")
     assert [error for error in errors if not error.startswith("Failed to load resource")] == []
 
 

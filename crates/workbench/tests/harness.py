@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import parse_qs, urlencode
 
+import pytest
 from playwright.sync_api import Locator, Page, expect
 
 BINARY = os.environ.get("USERSEQ_BIN", str(Path(__file__).parents[3] / "target/debug/userseq"))
@@ -21,6 +22,8 @@ BROWSER = os.environ.get("USERSEQ_BROWSER", "chromium")
 IS_FIREFOX = "firefox" in Path(BROWSER).name
 DOWNLOAD_DIRECTORY = Path(tempfile.gettempdir()) / f"userseq-downloads-{os.getpid()}"
 TIMEOUT_SECONDS = 60
+READS_REQUEST_BODIES = pytest.mark.skipif(IS_FIREFOX, reason="Playwright does not get request bodies from Firefox")
+DOUBLE_CLICKS = pytest.mark.skipif(IS_FIREFOX, reason="Playwright's double click is two single clicks in Firefox")
 
 
 def run_command(*arguments: str | Path, **environment: str) -> str:

@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from events import MARKUP, START, create_event, create_events
-from harness import Workbench, wait_until
+from harness import DOUBLE_CLICKS, READS_REQUEST_BODIES, Workbench, wait_until
 
 IMPRESSION, CLICK, PURCHASE = ({"event": name} for name in ["impression", "click", "purchase"])
 FUNNEL = {"type": "funnel", "steps": [IMPRESSION, CLICK, PURCHASE]}
@@ -141,6 +141,7 @@ def test_enter_picks_no_zone_that_only_contains_the_text(workbench: Workbench) -
     expect(page.locator("[data-field=timezone] button")).to_have_text("Europe/Amsterdam")
 
 
+@DOUBLE_CLICKS
 def test_a_double_click_removes_one_step(workbench: Workbench) -> None:
     workbench.open_query({"type": "funnel", "steps": [{}, *FUNNEL["steps"]]})
     workbench.find_button("Remove").first.dblclick()
@@ -209,6 +210,7 @@ def test_no_hidden_field_fails_an_attribution(workbench: Workbench) -> None:
         ({"type": "paths", "anchor": CLICK}, "Top 10", {"flows": 1}),
     ],
 )
+@READS_REQUEST_BODIES
 def test_the_request_is_the_pasted_text(
     workbench: Workbench, query: dict[str, Any], button: str, field: dict[str, Any]
 ) -> None:

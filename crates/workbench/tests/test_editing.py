@@ -6,7 +6,7 @@ from datetime import UTC, date, datetime, timedelta
 import pytest
 from playwright.sync_api import expect
 
-from harness import Workbench
+from harness import DOUBLE_CLICKS, Workbench
 
 IMPRESSION, CLICK, PURCHASE = ({"event": name} for name in ["impression", "click", "purchase"])
 FUNNEL = {"type": "funnel", "steps": [IMPRESSION, CLICK, PURCHASE]}
@@ -107,8 +107,6 @@ def test_input_is_read_as_people_type_it(workbench: Workbench) -> None:
         expect(page.locator(".picker:popover-open").get_by_role("option")).to_have_count(1)
         workbench.pick_choice(zone)
     workbench.expect_column(1, ["12", "4"])
-    workbench.find_button("Run").dblclick()
-    workbench.expect_column(1, ["12", "4"])
 
     workbench.find_button("7 days").click()
     query = workbench.read_query()
@@ -119,6 +117,13 @@ def test_input_is_read_as_people_type_it(workbench: Workbench) -> None:
     page.get_by_label("User id").fill(" u0 ")
     page.keyboard.press("Enter")
     expect(page.locator(".events strong")).to_have_text(["impression", "click", "purchase"])
+
+
+@DOUBLE_CLICKS
+def test_a_double_click_on_run_does_not_cancel(workbench: Workbench) -> None:
+    workbench.open_query(FUNNEL)
+    workbench.find_button("Run").dblclick()
+    workbench.expect_column(1, ["20", "12", "4"])
 
 
 def test_an_error_names_the_control_of_a_nested_field(workbench: Workbench) -> None:

@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import Route, expect
 
 from events import START, create_event
-from harness import Workbench
+from harness import READS_REQUEST_BODIES, Workbench
 
 SALE = {"event": "sale"}
 
@@ -18,6 +18,7 @@ def list_cells(records: list[dict[str, str]], *names: str) -> list[tuple[str, ..
 
 
 @pytest.mark.parametrize("days_later", [0, 3])
+@READS_REQUEST_BODIES
 def test_a_relative_range_has_all_periods_of_the_day_on_which_it_is_opened(
     workbench: Workbench, days_later: int
 ) -> None:

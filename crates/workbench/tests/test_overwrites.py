@@ -103,6 +103,7 @@ def test_an_empty_or_changed_file_replaces_no_table(workbench: Workbench, datase
     page.get_by_label("File").set_input_files(path)
     workbench.find_button("Replace").click()
     workbench.expect_column(4, ["1"])
+    assert workbench.download_records("Download plans") == [{"user_id": "c", "plan": "free"}]
 
 
 def test_an_upload_that_is_too_large_gets_advice_about_files(workbench: Workbench, tmp_path: Path) -> None:

@@ -7,7 +7,7 @@ from pathlib import Path
 from playwright.sync_api import Page, Route, expect
 
 from events import BOT_EVENT_COUNT, MARKUP, START, create_event
-from harness import Workbench, run_command, spawn_node, start_node, wait_until
+from harness import READS_REQUEST_BODIES, Workbench, run_command, spawn_node, start_node, wait_until
 
 FUNNEL = {"type": "funnel", "steps": [{"event": "impression"}, {"event": "click"}]}
 
@@ -78,6 +78,7 @@ def test_cancel_stops_the_query_on_the_node(workbench: Workbench) -> None:
     wait_until(lambda: count_running_queries() == 0)
 
 
+@READS_REQUEST_BODIES
 def test_a_sample_reads_the_snapshot_of_its_result_until_that_expires(workbench: Workbench) -> None:
     workbench.commit_events("growing", {}, [create_event("first", "visit", START)])
     workbench.open_query({"type": "count"}, "growing")

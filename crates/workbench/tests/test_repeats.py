@@ -2,9 +2,10 @@
 
 from playwright.sync_api import expect
 
-from harness import Workbench
+from harness import READS_REQUEST_BODIES, Workbench
 
 
+@READS_REQUEST_BODIES
 def test_a_late_copy_of_a_save_does_not_restore_a_deleted_report(workbench: Workbench, dataset: str) -> None:
     page, url = workbench.page, f"{workbench.url}/v1/datasets/{dataset}/reports/weekly"
     workbench.open_query({"type": "count"}, dataset)

@@ -9,7 +9,7 @@ import pytest
 from playwright.sync_api import Route, expect
 
 from events import START, create_event
-from harness import Workbench, run_command
+from harness import READS_REQUEST_BODIES, Workbench, run_command
 
 CLICK, PURCHASE = {"event": "click"}, {"event": "purchase"}
 
@@ -36,6 +36,7 @@ def read_timeline(workbench: Workbench) -> list[str]:
 
 @pytest.mark.parametrize("seconds_apart", [0, 1])
 @pytest.mark.parametrize("button", ["Later", "Earlier"])
+@READS_REQUEST_BODIES
 def test_paging_past_the_lifetime_of_a_snapshot_shows_each_event_once(
     workbench: Workbench, button: str, seconds_apart: int
 ) -> None:
@@ -76,6 +77,7 @@ def test_paging_skips_nothing_after_the_events_on_screen_were_deleted(workbench:
     assert read_timeline(workbench) == names[100:]
 
 
+@READS_REQUEST_BODIES
 def test_the_drawer_ignores_late_events_until_its_snapshot_expires(workbench: Workbench) -> None:
     page, buyers = workbench.page, ["a", "b", "c"]
     workbench.commit_events("late", {}, [create_event(user_id, "click", START) for user_id in buyers])

@@ -221,15 +221,14 @@ class AnalysisPage {
     const loadedWarnings = html.div({ class: "stack" });
     this.analysis.loadWarnings?.(this.#report).then((notices) => setChildren(loadedWarnings, notices));
     const isDatasetEmpty = stats.event_count === 0 && !stats.has_row_filter;
-    const emptyState =
-      isDatasetEmpty
-        ? createEmptyState(
-            "The dataset has no events",
-            "Load files with ",
-            html.code({}, `userseq load ${this.dataset.name} FILE... --add-columns`),
-            ".",
-          )
-        : createEmptyState("No matching events", "Widen the date range, or remove a condition or a user filter.");
+    const emptyState = isDatasetEmpty
+      ? createEmptyState(
+          "The dataset has no events",
+          "Load files with ",
+          html.code({}, `userseq load ${this.dataset.name} FILE... --add-columns`),
+          ".",
+        )
+      : createEmptyState("No matching events", "Widen the date range, or remove a condition or a user filter.");
     hideTooltip();
     setChildren(
       this.#results,

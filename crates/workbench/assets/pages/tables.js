@@ -23,15 +23,21 @@ const UPLOAD_OPTIONS = {
   remedies: { too_large: "If the file is too large for one request, load it with userseq table put." },
 };
 
-/** A browser refuses to send a file that has changed since it was chosen, and reports that as a network error. */
-async function checkReadable(file) {
-  try {
-    const reader = file.stream().getReader();
-    await reader.read();
-    await reader.cancel();
-  } catch {
-    throw new Error(`${file.name} has changed or moved since it was chosen. Choose the file again.`);
-  }
+/**
+ * If a file has changed since it was chosen, Chromium reports its upload as a network error, and Firefox cuts it to its
+ * former size.
+ */
+async function checkUnchanged(file) {
+  let byteCount = 0;
+  const counter = new WritableStream({ write: (chunk) => void (byteCount += chunk.length) });
+  const isUnchanged = await file
+    .stream()
+    .pipeTo(counter)
+    .then(
+      () => byteCount === file.size,
+      () => false,
+    );
+  if (!isUnchanged) throw new Error(`${file.name} has changed or moved since it was chosen. Choose the file again.`);
 }
 
 function describeKind({ key, columns }) {
@@ -62,7 +68,7 @@ function openUploadDialog(dataset, tables, onUpload) {
     knownNames: tables.map(({ name }) => name),
     submit: async ({ name, ...options }) => {
       const [file] = fileInput.files;
-      await checkReadable(file);
+      await checkUnchanged(file);
       const path = `${formatItemPath(dataset, "tables", name)}?${new URLSearchParams({ key })}`;
       await callApi(path, { ...options, ...UPLOAD_OPTIONS, body: file });
     },
