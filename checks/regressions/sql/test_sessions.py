@@ -124,7 +124,7 @@ def test_a_statement_reads_one_snapshot_beside_a_feed():
         ("SELECT bid * 9223372036854775807 FROM ads", "overflow"),
         ("SELECT sum(9223372036854775807) FROM ads", "range"),
         ("SELECT (SELECT bid FROM ads)", "more than one row"),
-        ("SELECT lpad('', 2000000000)", "constant up to"),
+        ("SELECT lpad('', 2000000000)", "memory budget"),
         ("SELECT a.*, b.bid AS other FROM ads a JOIN ads b USING (channel)", "add a LIMIT"),
         ("""SELECT * FROM analysis('ads', '{"type": "paths", "anchor": {}, "depth": 8}')""", "default limit"),
         ("SET timezone = 'Mars'", "expected a zone"),

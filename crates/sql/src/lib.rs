@@ -11,6 +11,7 @@ mod coordinator;
 mod error;
 mod execution;
 mod functions;
+mod memory;
 mod output;
 mod plan;
 mod relations;

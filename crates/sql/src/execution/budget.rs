@@ -2,12 +2,11 @@
 //!
 //! Invariant: the first failure is final. So an operator cannot react to a refused allocation by emitting a group twice.
 
-use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::{cmp, fmt};
 
 use datafusion::arrow::array::RecordBatch;
-use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::DataFusionError;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
@@ -20,9 +19,13 @@ use userseq_engine::{ScanControl, ScanError};
 use userseq_model::{Error, ErrorCode};
 
 use super::block_on;
-use super::relay::{Relay, RelayExec};
 use super::rows::{compact_batch, count_bytes};
 use crate::error::{REWRITE_ADVICE, Result, convert_error};
+use crate::memory::extent::Extent;
+use crate::memory::ledger::LedgerGuard;
+use crate::memory::operators::add_charges;
+
+const MAX_CHARGE_BYTES: usize = 1 << 48;
 
 pub(crate) struct Budget {
     control: ScanControl,
@@ -38,7 +41,8 @@ impl Budget {
     }
 
     /// Runs `work` on this thread. One call returns the recorded failure, and concurrent ones a cancellation.
-    pub fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T, ScanError> {
+    pub fn run<T>(self: &Arc<Self>, work: impl Future<Output = Result<T>>) -> Result<T, ScanError> {
+        let _ledger = LedgerGuard::new(self);
         let outcome = block_on(async { self.check().map(|()| work)?.await })?;
         if self.check().is_err() {
             return Err(self.failure.lock().take().unwrap_or(ScanError::Cancelled));
@@ -95,12 +99,15 @@ impl Budget {
         let disk_manager = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
         let runtime = RuntimeEnvBuilder::new().with_memory_pool(self.clone()).with_disk_manager_builder(disk_manager);
         let context = TaskContext::from(state).with_runtime(runtime.build_arc()?);
-        // A join can feed an aggregation for hours without reading a row, so every operator checks for cancellation.
-        let plan = plan.transform_up(|input| Ok(Transformed::yes(RelayExec::wrap_plan(input, self.clone()))))?.data;
+        let plan = add_charges(plan, self, state.config().batch_size())?;
         let mut stream = execute_stream(plan, context.into())?;
         let (mut batches, mut total_bytes) = (Vec::new(), 0);
         while let Some(batch) = stream.try_next().await? {
+            // The copy has its own bytes for each use of a text that the rows share.
+            let mut copy_charge = Charge::new(self);
+            copy_charge.resize(Extent::measure_batch(&batch).total_bytes)?;
             let batch = [compact_batch(&batch)?];
+            drop(copy_charge);
             total_bytes += count_bytes(&batch);
             self.check_output_size(total_bytes)?;
             self.charge_memory(count_bytes(&batch))?;
@@ -114,9 +121,37 @@ fn create_stop_error() -> DataFusionError {
     DataFusionError::Execution("the statement has failed or was cancelled".to_owned())
 }
 
-impl Relay for Budget {
-    fn check_progress(&self) -> Result<()> {
-        self.check()
+/// Bytes of a budget, which return to it when this is dropped.
+#[derive(Debug)]
+pub(crate) struct Charge {
+    budget: Arc<Budget>,
+    byte_count: usize,
+}
+
+impl Charge {
+    pub fn new(budget: &Arc<Budget>) -> Self {
+        Self { budget: budget.clone(), byte_count: 0 }
+    }
+
+    pub fn resize(&mut self, byte_count: usize) -> Result<()> {
+        // A bound may have saturated, and the sum of all charges must not wrap.
+        let old_byte_count = std::mem::replace(&mut self.byte_count, byte_count.min(MAX_CHARGE_BYTES));
+        match self.byte_count.cmp(&old_byte_count) {
+            cmp::Ordering::Greater => return self.budget.charge_memory(self.byte_count - old_byte_count),
+            cmp::Ordering::Less => self.budget.release_memory(old_byte_count - self.byte_count),
+            cmp::Ordering::Equal => {}
+        }
+        Ok(())
+    }
+
+    pub fn grow(&mut self, byte_count: usize) -> Result<()> {
+        self.resize(self.byte_count.saturating_add(byte_count))
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.budget.release_memory(self.byte_count);
     }
 }
 

@@ -3,7 +3,7 @@
 pub(crate) mod budget;
 mod merge;
 pub(crate) mod program;
-mod relay;
+pub(crate) mod relay;
 pub(crate) mod rows;
 pub(crate) mod sort_barriers;
 

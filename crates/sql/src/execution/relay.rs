@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use datafusion::arrow::array::RecordBatch;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -12,9 +13,9 @@ use futures::StreamExt;
 use crate::error::Result;
 
 /// What a [`RelayExec`] does.
-pub(super) trait Relay: fmt::Debug + Send + Sync {
+pub(crate) trait Relay: fmt::Debug + Send + Sync {
     /// Runs for each batch. An error ends the plan.
-    fn check_progress(&self) -> Result<()> {
+    fn observe_batch(&self, _: &RecordBatch) -> Result<()> {
         Ok(())
     }
 
@@ -22,7 +23,7 @@ pub(super) trait Relay: fmt::Debug + Send + Sync {
 }
 
 #[derive(Debug)]
-pub(super) struct RelayExec {
+pub(crate) struct RelayExec {
     input: Arc<dyn ExecutionPlan>,
     relay: Arc<dyn Relay>,
     properties: Arc<PlanProperties>,
@@ -68,7 +69,10 @@ impl ExecutionPlan for RelayExec {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let relay = self.relay.clone();
-        let batches = self.input.execute(partition, context)?.map(move |batch| relay.check_progress().and(batch));
+        let batches = self
+            .input
+            .execute(partition, context)?
+            .map(move |batch| batch.and_then(|batch| relay.observe_batch(&batch).map(|()| batch)));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }

@@ -4,7 +4,7 @@ mod arithmetic;
 pub(crate) mod casts;
 pub(crate) mod count_users;
 mod percentiles;
-mod rewrite;
+pub(crate) mod rewrite;
 mod tie_key;
 pub(crate) mod time;
 
@@ -16,14 +16,16 @@ use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
 
 use crate::POSTGRES_VERSION;
 use crate::error::Result;
+use crate::memory::functions::FunctionCharges;
 
 /// Each allocates as much memory as an argument says, outside any budget. The table functions of these names stay.
-const UNBOUNDED_FUNCTIONS: [&str; 5] = ["repeat", "array_repeat", "array_resize", "range", "generate_series"];
+const UNBOUNDED_FUNCTIONS: [&str; 4] = ["array_repeat", "array_resize", "range", "generate_series"];
 
 pub(crate) fn install_functions(state: SessionState) -> Result<SessionState> {
     let mut builder = SessionStateBuilder::new_from_existing(state)
         .with_analyzer_rule(Arc::new(arithmetic::OverflowChecks))
-        .with_analyzer_rule(Arc::new(casts::CastRules));
+        .with_analyzer_rule(Arc::new(casts::CastRules))
+        .with_analyzer_rule(Arc::new(FunctionCharges));
     builder.expr_planners().get_or_insert_default().insert(0, Arc::new(arithmetic::OperandTypes));
     let mut state = builder.build();
     let version = format!("PostgreSQL {POSTGRES_VERSION} (userseq {})", env!("CARGO_PKG_VERSION"));

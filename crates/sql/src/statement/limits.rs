@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectName, Query, SetExpr, Statement, Visit, Visitor,
+    Expr, ObjectName, Query, SetExpr, Statement, TableFactor, Visit, Visitor, visit_expressions,
 };
 use userseq_model::{Error, ErrorCode, Result};
 
@@ -15,7 +15,20 @@ const MAX_EXPRESSION_DEPTH: usize = 256;
 /// Tables, subqueries and operands of set operations.
 const MAX_RELATION_COUNT: usize = 1000;
 const MAX_CUBE_COLUMN_COUNT: usize = 10;
-const MAX_PADDED_LENGTH: u64 = 1000;
+/// The arguments of a table function are evaluated while it is planned, outside the budget. These functions cannot multiply
+/// the size of their arguments.
+const TABLE_ARGUMENT_FUNCTIONS: [&str; 10] = [
+    "arrow_cast",
+    "concat",
+    "current_date",
+    "current_timestamp",
+    "date_trunc",
+    "greatest",
+    "least",
+    "make_date",
+    "now",
+    "to_timestamp",
+];
 
 pub(super) fn check_text(text: &str) -> Result<()> {
     if text.len() > MAX_TEXT_BYTES {
@@ -87,6 +100,16 @@ impl Visitor for Checker {
         self.count_relation()
     }
 
+    fn post_visit_table_factor(&mut self, relation: &TableFactor) -> ControlFlow<String> {
+        match relation {
+            TableFactor::Table { args: Some(arguments), .. } => {
+                visit_expressions(&arguments.args, check_table_argument)
+            }
+            TableFactor::Function { args, .. } => visit_expressions(args, check_table_argument),
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
     fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<String> {
         self.expression_depth += 1;
         if self.expression_depth > MAX_EXPRESSION_DEPTH {
@@ -97,11 +120,6 @@ impl Visitor for Checker {
         if matches!(expression, Expr::Cube(columns) if columns.len() > MAX_CUBE_COLUMN_COUNT) {
             return ControlFlow::Break(format!("a CUBE has over {MAX_CUBE_COLUMN_COUNT} columns"));
         }
-        if is_unbounded_padding(expression) {
-            return ControlFlow::Break(format!(
-                "the length of lpad and rpad must be a constant up to {MAX_PADDED_LENGTH}"
-            ));
-        }
         ControlFlow::Continue(())
     }
 
@@ -111,16 +129,11 @@ impl Visitor for Checker {
     }
 }
 
-fn is_unbounded_padding(expression: &Expr) -> bool {
-    let Expr::Function(call) = expression else { return false };
-    let (FunctionArguments::List(list), Some(name)) = (&call.args, call.name.0.last().and_then(|part| part.as_ident()))
-    else {
-        return false;
-    };
-    let is_bounded = |argument: &FunctionArg| {
-        matches!(argument, FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(length)))
-            if length.to_string().parse().is_ok_and(|length: u64| length <= MAX_PADDED_LENGTH))
-    };
-    ["lpad", "rpad"].iter().any(|padding| name.value.eq_ignore_ascii_case(padding))
-        && !list.args.get(1).is_some_and(is_bounded)
+fn check_table_argument(expression: &Expr) -> ControlFlow<String> {
+    let Expr::Function(call) = expression else { return ControlFlow::Continue(()) };
+    if TABLE_ARGUMENT_FUNCTIONS.iter().any(|name| call.name.to_string().eq_ignore_ascii_case(name)) {
+        return ControlFlow::Continue(());
+    }
+    let names = TABLE_ARGUMENT_FUNCTIONS.join(", ");
+    ControlFlow::Break(format!("the arguments of a table function cannot call {}, only {names}", call.name))
 }
