@@ -63,6 +63,6 @@ SELECT channel, string_agg(event_id, ',' ORDER BY timestamp, event_id) FROM ads 
 -- percentiles
 SELECT campaign, channel, median(bid), percentile_cont(0.9) WITHIN GROUP (ORDER BY bid), stddev(bid) FROM ads GROUP BY 1, 2;
 -- decimal_arithmetic
-SELECT sum(revenue * 1.19), sum(revenue) / count(revenue), sum(revenue * bid), round(avg(revenue), 4), sum(bid * 2 + 1) / 7 FROM ads;
+SELECT sum(revenue * 1.19), sum(revenue) / count(revenue), sum(revenue * bid), round(avg(revenue), 4), sum(bid * 2 + 1) % 7 FROM ads;
 -- no_rows
 SELECT count(*), count(DISTINCT user_id), sum(bid) FROM ads WHERE event_type = 'absent';

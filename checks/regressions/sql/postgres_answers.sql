@@ -25,3 +25,501 @@ SELECT min((timestamp + interval '0.75 seconds')::timestamp(1)) FROM ads
 SELECT count(*) FROM ads WHERE (timestamp AT TIME ZONE 'Asia/Tokyo')::timestamptz < '2025-03-05 00:00:00Z'
 SELECT count(*) FROM ads WHERE timestamp AT TIME ZONE 'UTC' < timestamptz '2025-03-05 00:00:00Z'
 SELECT timestamp '2025-03-09 02:30:00'::timestamptz, timestamp '2025-11-02 01:30:00'::timestamptz
+-- Constant expressions
+SELECT 1 + 2 * 3 ^ 2
+SELECT 2 ^ -1
+SELECT 2 ^ 0.5
+SELECT 2 ^ 62
+SELECT 10 ^ 20
+SELECT power(2, -1)
+SELECT power(1.1, 2)
+SELECT power(1.1, 10)
+SELECT power(10, 19)
+SELECT 5 # 3
+SELECT 5 & 3 | 8
+SELECT 1 << 4
+SELECT -7 % 3
+SELECT 7.5 % 2
+SELECT -7 / 2
+SELECT mod(7, 3)
+SELECT 1.0 / 3 * 3
+SELECT 0.1 + 0.2 = 0.3
+SELECT 0.1::float8 + 0.2 = 0.3
+SELECT 1e3
+SELECT 1e-3
+SELECT 1e40
+SELECT 12345678901234567890
+SELECT -9223372036854775808
+SELECT log(100)
+SELECT log(2, 8)
+SELECT log10(1000)
+SELECT exp(1)
+SELECT cbrt(27)
+SELECT round(2.5)
+SELECT round(3.5::float8)
+SELECT round(-2.5)
+SELECT round(1234.567, -2)
+SELECT round(1234, -2)
+SELECT round(2.675, 2)
+SELECT trunc(2.789, 2)
+SELECT trunc(-2.7)
+SELECT trunc(9007199254740993)
+SELECT floor(-2.5)
+SELECT ceil(2.1)
+SELECT ceiling(2.1)
+SELECT sign(-2.5)
+SELECT gcd(12, 18)
+SELECT factorial(20)
+SELECT pi()
+SELECT greatest(1, 2.5, null)
+SELECT least('a', 'B')
+SELECT nullif(1, 1.0)
+SELECT coalesce(null, 1, 2.5)
+SELECT coalesce(1, '2')
+SELECT CASE WHEN true THEN 1 ELSE '2' END
+SELECT CASE WHEN false THEN 1/0 ELSE 2 END
+SELECT '10' > 9
+SELECT 1 = '01'
+SELECT 1.5 = '1.50'
+SELECT 1 IN ('01', '2')
+SELECT 5 BETWEEN '1' AND '10'
+SELECT true = 't'
+SELECT true::int
+SELECT 2::boolean
+SELECT 'yes'::boolean
+SELECT ' 12 '::int
+SELECT ' 1.5 '::numeric
+SELECT 'NaN'::float8 > 1
+SELECT 'Infinity'::float8
+SELECT 0::float8 = -0::float8
+SELECT true::text
+SELECT true || 'a'
+SELECT 1.50::text
+SELECT 1.5::float8::text
+SELECT 100::float8::text
+SELECT 1e20::float8::text
+SELECT (1.5 + 1.5)::text
+SELECT 'a' || 1.50
+SELECT concat('a', 2::float8)
+SELECT timestamp '2025-03-01 10:00:00'::text
+SELECT timestamptz '2025-03-01 10:00:00.5Z'::text
+SELECT timestamptz '2025-03-01 10:00:00Z' || ''
+SELECT concat(timestamp '2025-03-01 10:00:00')
+SELECT date '2025-03-01'::text
+SELECT time '10:00'::text
+SELECT interval '1 day 2 hours'::text
+SELECT (timestamp '2025-03-02 10:00' - timestamp '2025-03-01')::text
+SELECT timestamp '2025-03-02 10:00' - timestamp '2025-03-01'
+SELECT timestamp '2025-03-01' - timestamp '2025-03-02 10:00:00.5'
+SELECT date '2025-03-02' - date '2025-03-01'
+SELECT date '2025-03-02' - 1
+SELECT date '2025-01-31' + interval '1 month'
+SELECT timestamp '2024-02-29' + interval '1 year'
+SELECT timestamp '2025-03-01' + 2 * interval '1 day'
+SELECT timestamp '2025-03-01' + interval '1 day' * 1.5
+SELECT interval '1 hour' / 2
+SELECT interval '1 day' = interval '24 hours'
+SELECT interval '1 day' > interval '25 hours'
+SELECT interval '1 month' > interval '31 days'
+SELECT interval '1 day' < interval '36 hours'
+SELECT timestamp '2025-03-03' - timestamp '2025-03-01' > interval '1 day'
+SELECT timestamp '2025-03-03' - timestamp '2025-03-01' < interval '3 days'
+SELECT timestamp '2025-03-03' - timestamp '2025-03-01' < interval '1 week'
+SELECT timestamp '2025-03-03' - timestamp '2025-03-01' = interval '2 days'
+SELECT timestamp '2025-05-03' - timestamp '2025-03-01' > interval '1 month'
+SELECT timestamp '2025-03-03' - timestamp '2025-03-01' BETWEEN interval '1 day' AND interval '3 days'
+SELECT timestamp '2025-03-03' - timestamp '2025-03-01' > '1 day'
+SELECT least(timestamp '2025-03-03' - timestamp '2025-03-01', interval '1 day')
+SELECT greatest(interval '1 day', interval '30 hours')
+SELECT timestamp '2025-01-01' + (timestamp '2025-03-03' - timestamp '2025-03-01')
+SELECT (timestamp '2025-03-03' - timestamp '2025-03-01') / 2
+SELECT interval '1.5 days'
+SELECT interval '1.5 months'
+SELECT interval '1' day
+SELECT interval '90' minute
+SELECT interval '1 d'
+SELECT interval '1 m'
+SELECT interval '1h'
+SELECT interval '5'
+SELECT interval '-1 day 2 hours'
+SELECT '30 minutes'::interval
+SELECT timestamp '2025-03-01' + '1 day'
+SELECT extract(epoch FROM interval '1 day 2 hours')
+SELECT extract(epoch FROM interval '1 month')
+SELECT extract(epoch FROM interval '1 year')
+SELECT extract(hour FROM interval '30 hours')
+SELECT extract(minute FROM interval '90 minutes')
+SELECT extract(day FROM interval '30 hours')
+SELECT extract(month FROM interval '14 months')
+SELECT extract(second FROM interval '90.5 seconds')
+SELECT extract(epoch FROM timestamp '2025-03-01 10:00:00.5')
+SELECT extract(epoch FROM timestamptz '2025-03-01 10:00:00.5Z')
+SELECT extract(epoch FROM date '2025-03-01')
+SELECT extract(epoch FROM time '10:00')
+SELECT extract(second FROM timestamp '2025-03-01 10:00:05.5')
+SELECT extract(milliseconds FROM timestamp '2025-03-01 10:00:05.5')
+SELECT extract(microseconds FROM timestamp '2025-03-01 10:00:05.5')
+SELECT extract(isodow FROM date '2025-03-02')
+SELECT extract(isodow FROM date '2025-03-03')
+SELECT extract(dow FROM date '2025-03-02')
+SELECT extract(doy FROM date '2025-03-02')
+SELECT extract(week FROM date '2027-01-01')
+SELECT extract(isoyear FROM date '2027-01-01')
+SELECT extract(quarter FROM date '2025-05-02')
+SELECT extract(hour FROM timestamptz '2025-03-01 10:00Z') / 3
+SELECT extract(month FROM date '2025-05-01') / 2
+SELECT extract(day FROM timestamp '2025-03-11' - timestamp '2025-03-01') / 7
+SELECT date_part('minute', timestamp '2025-03-01 10:45') / 60
+SELECT date_trunc('week', timestamp '2025-03-02 10:00')
+SELECT date_trunc('quarter', timestamp '2025-05-02 10:00')
+SELECT date_trunc('day', timestamptz '2025-03-09 20:00Z')
+SELECT date_trunc('hour', timestamptz '2025-11-02 06:30Z')
+SELECT date_trunc('second', timestamp '1960-03-02 10:00:00.5')
+SELECT date_trunc('DAY', timestamp '2025-03-02 10:00')
+SELECT date_bin('15 minutes', timestamptz '2025-03-02 10:20Z', timestamptz '2001-01-01')
+SELECT date_bin(interval '1 day', timestamptz '2025-07-02 10:20Z', timestamptz '2001-01-01')
+SELECT date_bin('7 days', timestamp '2025-03-02 10:20', timestamp '2001-01-01')
+SELECT date(timestamptz '2025-03-02 01:00Z')
+SELECT timestamptz '2025-03-02 01:00Z'::date
+SELECT timestamptz '2025-03-02 01:00Z'::time
+SELECT '2025-03-02 01:00+09'::timestamp
+SELECT '2025-03-02T01:00:00Z'::timestamp
+SELECT timestamp '2025-03-02 01:00:00+09:00'
+SELECT '2025-03-02 01:00:00 EST'::timestamptz
+SELECT '2025-03-09 02:30:00'::timestamptz
+SELECT '2025-11-02 01:30:00'::timestamptz
+SELECT '2025-03-02 01:00:00.1234567'::timestamp
+SELECT '20250302'::date
+SELECT '2025-3-2'::date
+SELECT timestamp '2025-03-02 01:00' AT TIME ZONE 'EST'
+SELECT date '2025-03-02' + time '10:00'
+SELECT date '2025-03-02' = timestamp '2025-03-02 10:00'
+SELECT date '2025-03-02' IN (timestamptz '2025-03-02')
+SELECT timestamptz '2025-03-02' - date '2025-03-01'
+SELECT timestamptz '2025-03-10' - timestamp '2025-03-08'
+SELECT greatest(timestamp '2025-03-02', timestamptz '2025-03-01')
+SELECT time '23:00' + interval '2 hours'
+SELECT time '23:00' - time '10:00'
+SELECT to_timestamp(1700000000)
+SELECT to_timestamp(1700000000.5)
+SELECT to_timestamp('2025-03-02 10:00', 'YYYY-MM-DD HH24:MI')
+SELECT to_date('02/03/2025', 'DD/MM/YYYY')
+SELECT to_date('2025-03-02', 'YYYY-DD-MM')
+SELECT make_date(2025, 3, 2)
+SELECT to_char(timestamp '2025-03-02 15:04:05', 'YYYY-MM-DD HH12:MI:SS Mon Dy')
+SELECT to_char(date '2025-03-02', 'IYYY-IW')
+SELECT to_char(date '2025-03-02', 'YYYY-MM-DD HH24:MI')
+SELECT to_char(null::timestamp, 'YYYY')
+SELECT length('héllo')
+SELECT char_length('é')
+SELECT octet_length('é')
+SELECT initcap('hello wORLD-foo_bar 1a')
+SELECT left('abcdef', -2)
+SELECT right('abcdef', -2)
+SELECT substr('abcdef', 0, 3)
+SELECT substr('abcdef', -1)
+SELECT substring('abcdef' FROM 2 FOR 3)
+SELECT substring('abcdef' FROM 'c.e')
+SELECT substring('a=12&b' FROM 'a=([0-9]+)')
+SELECT substring('abc123' FROM '2')
+SELECT substring('abcdef' FOR 2)
+SELECT position('' IN 'abc')
+SELECT strpos('héllo', 'l')
+SELECT split_part('a,b,c', ',', -1)
+SELECT split_part('a,b,c', '', 1)
+SELECT split_part('a,b,c', ',', 5)
+SELECT replace('abc', '', 'x')
+SELECT translate('12345', '143', 'ax')
+SELECT translate('aa', 'aa', 'xy')
+SELECT trim('  a  ')
+SELECT trim(E'\ta\n')
+SELECT trim(LEADING 'xy' FROM 'xyabx')
+SELECT btrim('xyaxy', 'xy')
+SELECT lpad('abc', 2)
+SELECT lpad('7', 3, '0')
+SELECT lpad(7::text, 3, '')
+SELECT rpad('é', 3, 'ab')
+SELECT repeat('ab', -1)
+SELECT reverse('héllo')
+SELECT overlay('abcdef' PLACING 'XY' FROM 2 FOR 3)
+SELECT ascii('é')
+SELECT chr(233)
+SELECT md5('a')
+SELECT to_hex(255)
+SELECT encode('abc'::bytea, 'base64')
+SELECT encode('a'::bytea, 'base64')
+SELECT starts_with('a%c', 'a%')
+SELECT concat_ws(',', 'a', null, 'b')
+SELECT 'a' || null
+SELECT 'abc' LIKE 'a_c'
+SELECT 'a_c' LIKE 'a\_c'
+SELECT 'abc' LIKE 'a\_c'
+SELECT 'a\c' LIKE 'a\\c'
+SELECT E'a\nb' LIKE 'a_b'
+SELECT 'É' ILIKE 'é'
+SELECT 'abc' ~ 'B'
+SELECT 'abc' ~* 'B'
+SELECT 'abc' !~ '^b'
+SELECT 'a1' ~ '[[:digit:]]'
+SELECT 'é' ~ '\w'
+SELECT regexp_replace('aaa', 'a', 'b')
+SELECT regexp_replace('aaa', 'a', 'b', 'g')
+SELECT regexp_replace('abc', '(b)', '[\1]')
+SELECT regexp_replace('abc', '(b)', '\1x')
+SELECT regexp_replace('abc', 'b', '$1')
+SELECT regexp_replace('abc', 'b', '$5 off')
+SELECT regexp_replace('abc', 'b', '\&\&')
+SELECT regexp_replace('abc', 'B', 'x', 'i')
+SELECT regexp_match('a=1', '(\w)=(\d)')
+SELECT regexp_match('ab', '(x)?(b)')
+SELECT regexp_match('ab', 'x')
+SELECT (regexp_match('a=1', '=(\d)'))[1]
+SELECT regexp_count('aaa', 'a')
+SELECT regexp_substr('a12', '\d+')
+SELECT regexp_like('abc', 'B', 'i')
+SELECT string_to_array('a,b,,c', ',')
+SELECT string_to_array('', ',')
+SELECT string_to_array('abc', null)
+SELECT (string_to_array('a,b', ','))[3]
+SELECT (ARRAY[1,2,3])[0]
+SELECT (ARRAY[1,2,3])[2:3]
+SELECT (ARRAY[1,2,3])[0:2]
+SELECT array_length(ARRAY[1,2], 1)
+SELECT array_length(ARRAY[]::int[], 1)
+SELECT cardinality(ARRAY[]::int[])
+SELECT array_position(ARRAY['a','b'], 'b')
+SELECT array_remove(ARRAY[1,2,1], 1)
+SELECT array_replace(ARRAY[1,2,1], 1, 3)
+SELECT array_append(ARRAY[1], 2)
+SELECT array_cat(ARRAY[1], null::int[])
+SELECT ARRAY[1] || 2
+SELECT array_to_string(ARRAY[1,null,2], ',')
+SELECT array_to_string(ARRAY[1.50], ',')
+SELECT ARRAY[1,2] @> ARRAY[1]
+SELECT 1 = ANY (ARRAY[2, null])
+SELECT 1 <> ALL (ARRAY[2, null])
+SELECT 1 <> ALL (ARRAY[2, 3])
+SELECT 1 > ANY (ARRAY[0, 3])
+SELECT (1, 2) < (1, 3)
+SELECT (1, null) = (1, 2)
+SELECT (1, 2) IN ((1, 2), (3, 4))
+SELECT (1, null) IS NULL
+SELECT null IS DISTINCT FROM null
+SELECT NOT 1 = 2
+SELECT NOT null IS NULL
+SELECT null::boolean IS NOT TRUE
+SELECT null::int IS NULL = true
+SELECT 1 NOT IN (2, null)
+SELECT 'a' < 'B'
+SELECT 'a ' = 'a'
+SELECT 'a' || 1 + 2
+SELECT $$a'b$$
+SELECT E'a\\b'
+SELECT 0.1::real = 0.1
+SELECT (1, null) < (1, 2)
+SELECT (1, 2) <= (1, 2)
+SELECT (2, null) > (1, 2)
+SELECT (1, null) NOT IN ((1, 2), (3, 4))
+SELECT (1, 2) <> (1, 3)
+SELECT extract(second FROM timestamp '2025-03-01 10:00:05.25' - timestamp '2025-02-01')
+SELECT extract(hour FROM timestamp '2025-01-01 10:00' - timestamp '2025-02-01')
+SELECT (interval '-1 day' + interval '2 hours')::text
+SELECT interval '14 months 1.5 seconds'::text
+SELECT interval '1 month 1 day' * 1.5
+SELECT (interval '1 month' / 7)::text
+SELECT (interval '1 day' / 3)::text
+SELECT CASE interval '1 day' WHEN interval '24 hours' THEN 1 END
+SELECT 0.00001::float8::text
+SELECT 123456789012345678::float8::text
+SELECT (-1.5e-7)::float8::text
+SELECT 1.5::real::text
+SELECT 2::real::text
+SELECT timestamptz '2025-07-01 10:00:00.120+02'::text
+SELECT to_timestamp('2025-03-02 10:00:01', 'YYYY-MM-DD HH24:MI:SS')
+SELECT to_timestamp('2025-03-02', 'YYYY-MM-DD')
+SELECT to_date('25-03-02', 'YY-MM-DD')
+SELECT to_date('69-03-02', 'YY-MM-DD')
+SELECT extract(year FROM date '2025-03-02')::text || '-' || extract(month FROM date '2025-03-02')
+SELECT extract(hour FROM timestamp '2025-03-02 10:00') % 4
+SELECT make_date(extract(year FROM date '2025-03-02')::int, 1, 1)
+SELECT regexp_replace('a$b', '\$', '$$')
+SELECT regexp_match('AB', 'b', 'i')
+SELECT regexp_match(null, 'b')
+SELECT date '2025-03-02' BETWEEN timestamptz '2025-03-01 22:00Z' AND timestamptz '2025-03-02 02:00Z'
+SELECT timestamptz '2025-03-02 02:00Z' BETWEEN date '2025-03-02' AND date '2025-03-03'
+SELECT '1e300'::float8 BETWEEN 0.5 AND 1.5
+SELECT 0.30000000000000004::float8 IN (0.3, 1.5)
+SELECT d::date, count(event_id) FROM generate_series(date '2025-03-01', date '2025-03-12', interval '1 day') AS g(d) LEFT JOIN ads ON timestamp::date = d::date GROUP BY 1
+SELECT d FROM generate_series(timestamptz '2025-03-08', timestamptz '2025-03-11', interval '1 day') d
+SELECT n FROM generate_series(1, 3) n
+SELECT * FROM generate_series(10, 1, -4)
+SELECT * FROM generate_series(timestamp '2025-01-31', timestamp '2025-04-30', interval '1 month')
+SELECT count(*) FROM campaigns c LEFT JOIN ads a ON a.campaign = c.campaign AND a.bid = 5
+SELECT 1 UNION SELECT 2.5
+SELECT 1 UNION SELECT 2 INTERSECT SELECT 2
+VALUES (1, 'a'), (2.5, null)
+WITH a AS MATERIALIZED (SELECT 1 x) SELECT * FROM a
+SELECT count(*) FROM public.ads
+SELECT COUNT(Ads.BID) FROM ADS
+SELECT i FROM (VALUES (interval '36 hours'), (interval '1 day'), (interval '2 days')) v(i) ORDER BY i
+SELECT count(DISTINCT i) FROM (VALUES (interval '24 hours'), (interval '1 day')) v(i)
+SELECT x / 2 FROM (SELECT 1 AS x UNION ALL SELECT 2.5) u
+SELECT 1 EXCEPT SELECT 1.5
+-- Filters, aggregates, windows, joins and subqueries over events
+SELECT count(*) FROM ads WHERE timestamp - timestamptz '2025-03-01' > interval '7 days'
+SELECT count(*) FROM (SELECT timestamp - lag(timestamp) OVER (PARTITION BY user_id ORDER BY timestamp) AS gap FROM ads) g WHERE gap > interval '1 day'
+SELECT count(*) FROM (SELECT timestamp - lag(timestamp) OVER (PARTITION BY user_id ORDER BY timestamp) AS gap FROM ads) g WHERE gap <= interval '2 days'
+SELECT avg(gap), max(gap), sum(gap) FROM (SELECT max(timestamp) - min(timestamp) AS gap FROM ads WHERE bid = 3 GROUP BY user_id) g
+SELECT extract(epoch FROM avg(gap)) FROM (SELECT max(timestamp) - min(timestamp) AS gap FROM ads GROUP BY user_id) g
+SELECT sum(bid) / count(*), avg(bid), avg(revenue), sum(bid) / 7 FROM ads
+SELECT sum(n) / sum(m) FROM (SELECT count(*) FILTER (WHERE event_type = 'click') n, count(*) m FROM ads GROUP BY user_id) x
+SELECT round(avg(bid), 2), round(100.0 * count(bid) / count(*), 2), round(sum(revenue) / count(*), 2) FROM ads
+SELECT stddev(revenue), variance(bid), stddev_pop(bid), var_samp(revenue), covar_pop(bid, revenue), regr_r2(bid, revenue), regr_count(bid, revenue) FROM ads
+SELECT stddev(bid), var_pop(bid), corr(bid, bid), avg(bid) FROM ads WHERE event_id = 'e1'
+SELECT every(is_mobile), bit_or(bid), bit_and(bid) FROM ads
+SELECT count(DISTINCT (user_id, channel)) FROM ads
+SELECT count(DISTINCT (campaign, channel)) FROM ads
+SELECT count(DISTINCT user_id || channel), count(DISTINCT timestamp::date) FROM ads
+SELECT string_agg(DISTINCT channel, ',' ORDER BY channel), array_agg(DISTINCT channel ORDER BY channel) FROM ads
+SELECT array_agg(bid ORDER BY event_id) FILTER (WHERE user_id = '10'), array_agg(bid) FILTER (WHERE false) FROM ads
+SELECT timestamp::text FROM ads WHERE user_id = '10'
+SELECT count(*) FROM ads WHERE timestamp::text LIKE '2025-03-02 1%'
+SELECT count(*) FROM ads WHERE timestamp::date = '2025-03-02'
+SELECT count(*) FROM ads WHERE timestamp::date IN ('2025-03-02', '2025-03-09')
+SELECT count(*) FROM ads WHERE timestamp::date BETWEEN '2025-03-02' AND '2025-03-09'
+SELECT count(*) FROM ads WHERE timestamp BETWEEN '2025-03-02' AND '2025-03-09 12:00'
+SELECT count(*) FROM ads WHERE timestamp IN ('2025-03-01 07:00', '2025-03-01 14:00')
+SELECT count(*) FROM ads WHERE timestamp::time < '06:00'
+SELECT count(*) FROM ads WHERE extract(year FROM timestamp) = 2025
+SELECT count(*) FROM ads WHERE extract(year FROM timestamp - interval '59 days') = 2025
+SELECT count(*) FROM ads WHERE date_trunc('month', timestamp) = '2025-03-01'
+SELECT count(*) FROM ads WHERE date_trunc('day', timestamp) = date '2025-03-10'
+SELECT count(*) FROM ads WHERE floor(revenue) = 100 OR floor(bid / 3.0) = 2
+SELECT count(*) FROM ads WHERE bid = 7.5 OR bid > 80.5
+SELECT count(*) FROM ads WHERE bid::float8 / 10 = 0.3
+SELECT count(*) FROM ads WHERE bid IN ('07', '8')
+SELECT count(*) FROM ads WHERE bid BETWEEN '5' AND '20'
+SELECT count(*) FROM ads WHERE revenue::int = 100
+SELECT count(*) FROM ads WHERE revenue = 100.0000000000001
+SELECT count(*) FROM ads WHERE NOT (bid > 5 AND channel = 'video')
+SELECT count(*) FROM ads WHERE bid * 0 = 0
+SELECT count(*) FROM ads WHERE bid = bid
+SELECT count(*) FROM ads WHERE (bid = 1 OR bid <> 1) IS NULL
+SELECT count(*) FROM ads WHERE (channel IN ('a', 'b') AND channel IN ('c', 'd')) IS NULL
+SELECT count(*) FROM ads WHERE NOT (bid IN (1,2,3,4) AND bid IN (5,6,7,8))
+SELECT count(*) FROM ads WHERE NOT (bid = 1 AND bid = 2)
+SELECT count(*) FROM ads WHERE bid NOT IN (1,2,3,4) OR bid NOT IN (5,6,7,8)
+SELECT count(*) FROM ads WHERE channel LIKE '%'
+SELECT count(*) FROM ads WHERE NOT channel ~ '.*'
+SELECT count(*) FROM ads WHERE channel ~ '^(search|video)$' OR campaign ~ 'n_1'
+SELECT count(*) FROM ads WHERE channel ~* '^SEARCH$'
+SELECT sum(CASE WHEN bid <> 0 THEN 100 / bid END), sum(coalesce(100 / nullif(bid, 0), 0)) FROM ads
+SELECT sum(100 / bid) FILTER (WHERE bid <> 0) FROM ads
+SELECT sum(user_id::int) FROM ads WHERE user_id ~ '^[0-9]+$'
+SELECT sum(bid + 1), sum(bid + 2), sum(DISTINCT bid + 1) FROM ads
+SELECT bid::text FROM ads WHERE user_id = '10' ORDER BY bid
+SELECT bid::text AS bid FROM ads WHERE user_id = '10' ORDER BY bid
+SELECT bid / 10 AS bid, count(*) FROM ads GROUP BY bid
+SELECT bid / 10 AS b, count(*) FROM ads GROUP BY b
+SELECT channel, sum(bid) AS bid FROM ads GROUP BY 1 HAVING sum(bid) > 0 ORDER BY sum(bid)
+SELECT channel, max(bid) AS bid FROM ads GROUP BY 1 HAVING min(bid) < 0
+SELECT timestamp::date, count(*) FROM ads GROUP BY 1 ORDER BY timestamp
+SELECT count FROM (SELECT count(*) FROM ads) x
+SELECT sum, max FROM (SELECT sum(bid), max(bid) FROM ads) x
+SELECT channel, count(*) FROM ads GROUP BY 1 ORDER BY count DESC
+SELECT campaign FROM (SELECT campaign::varchar(10) FROM ads WHERE bid = 1) x
+SELECT bid, bid FROM ads WHERE user_id = '10'
+SELECT a.bid, b.bid FROM ads a JOIN ads b USING (event_id) WHERE a.user_id = '10'
+SELECT 1 FROM ads HAVING count(*) > 0
+SELECT 'a', count(*) FROM ads WHERE false GROUP BY 1
+SELECT channel, event_type, count(DISTINCT user_id) FROM ads GROUP BY channel, ROLLUP (event_type)
+SELECT channel, count(*) FROM ads GROUP BY GROUPING SETS ((channel), (channel))
+SELECT channel, count(*) FROM ads GROUP BY ROLLUP (channel) HAVING channel IS NULL
+SELECT * FROM (SELECT user_id, count(*) FROM ads GROUP BY ROLLUP (user_id)) x WHERE user_id IS NULL
+SELECT event_id FROM ads ORDER BY event_id FETCH FIRST 3 ROWS ONLY
+SELECT event_id FROM ads ORDER BY event_id OFFSET 19950
+SELECT event_id FROM ads ORDER BY event_id LIMIT ALL OFFSET 19950
+SELECT event_id FROM ads ORDER BY bid DESC NULLS LAST, 1 LIMIT 1 + 2
+SELECT DISTINCT channel FROM ads ORDER BY 1 DESC LIMIT 2
+SELECT campaign, max(bid) FROM ads GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
+SELECT user_id, max(revenue) FROM ads GROUP BY 1 ORDER BY 2 DESC NULLS LAST LIMIT 3
+SELECT max(revenue) FROM ads GROUP BY user_id ORDER BY 1 DESC LIMIT 3
+SELECT count(*) FROM (SELECT DISTINCT user_id FROM ads LIMIT 7) x
+SELECT count(*) FROM (SELECT * FROM ads LIMIT 100 OFFSET 19900) x
+SELECT count(*) FROM (SELECT * FROM ads ORDER BY event_id LIMIT 100) x WHERE bid > 50
+SELECT DISTINCT ON (channel) channel, event_id FROM ads ORDER BY channel, revenue DESC NULLS LAST, event_id
+SELECT * FROM (SELECT event_id FROM ads WHERE bid = 1 ORDER BY event_id) x LIMIT 3
+WITH x AS (SELECT campaign, count(*) n FROM ads GROUP BY 1 ORDER BY 2 DESC, 1) SELECT * FROM x LIMIT 3
+SELECT event_id, ntile(4) OVER w, percent_rank() OVER w, cume_dist() OVER w, dense_rank() OVER w FROM ads WHERE bid < -8 WINDOW w AS (PARTITION BY user_id ORDER BY event_id)
+SELECT event_id, ntile(7) OVER (ORDER BY event_id) FROM ads WHERE bid = 3
+SELECT event_id, lag(bid, 2, -1) OVER w, lead(channel, -1, 'x') OVER w, nth_value(bid, 2) OVER w, last_value(bid) OVER w FROM ads WHERE bid < -5 WINDOW w AS (PARTITION BY user_id ORDER BY event_id)
+SELECT event_id, sum(bid) OVER (w ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING), avg(bid) OVER (w ROWS 1 PRECEDING), max(revenue) OVER (w ROWS 2 PRECEDING) FROM ads WHERE bid < -5 WINDOW w AS (PARTITION BY user_id ORDER BY event_id)
+SELECT event_id, sum(bid) OVER (w ORDER BY event_id) FROM ads WHERE bid < -5 WINDOW w AS (PARTITION BY user_id)
+SELECT event_id, count(*) OVER (PARTITION BY user_id ORDER BY bid GROUPS 1 PRECEDING), count(*) OVER (PARTITION BY user_id ORDER BY bid DESC RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING) FROM ads WHERE revenue < 100
+SELECT event_id, count(*) FILTER (WHERE event_type = 'click') OVER (PARTITION BY user_id ORDER BY timestamp) FROM ads WHERE bid < -5
+SELECT event_id, sum(bid) OVER (PARTITION BY user_id ORDER BY timestamp DESC), min(channel) OVER (PARTITION BY user_id ORDER BY timestamp DESC ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) FROM ads WHERE bid < -5
+SELECT event_id, first_value(timestamp) OVER (PARTITION BY user_id ORDER BY timestamp DESC), lag(timestamp) OVER (PARTITION BY user_id ORDER BY timestamp DESC, event_id) FROM ads WHERE bid < -5
+SELECT event_id, array_agg(bid) OVER (PARTITION BY user_id ORDER BY event_id ROWS 2 PRECEDING) FROM ads WHERE bid < -5
+SELECT event_id, sum(9223372036854775807) OVER (PARTITION BY user_id) FROM ads WHERE user_id = '10'
+SELECT d, avg(n) OVER (ORDER BY d RANGE interval '6 days' PRECEDING), n::float8 / sum(n) OVER () FROM (SELECT timestamp::date d, count(*) n FROM ads GROUP BY 1) x
+SELECT channel, rank() OVER (ORDER BY count(*) DESC), count(*) * 100 / sum(count(*)) OVER () FROM ads GROUP BY 1
+SELECT * FROM (SELECT event_id, bid, row_number() OVER (PARTITION BY user_id ORDER BY event_id) n FROM ads) x WHERE n <= 2 AND bid = 3
+SELECT event_id, count(*) OVER () FROM ads ORDER BY 1 LIMIT 2
+SELECT event_id, lead(bid, 3) OVER (ORDER BY event_id) FROM ads ORDER BY 1 LIMIT 2
+SELECT user_id, (SELECT count(*) + 1 FROM ads WHERE ads.user_id = crm.user_id), (SELECT coalesce(sum(bid), -1) FROM ads WHERE ads.user_id = crm.user_id) FROM crm
+SELECT user_id, (SELECT count(DISTINCT channel) FROM ads WHERE ads.user_id = crm.user_id) FROM crm
+SELECT user_id, (SELECT count(*) FROM ads WHERE ads.user_id = crm.user_id HAVING count(*) < 20) FROM crm
+SELECT count(*) FROM crm WHERE EXISTS (SELECT 1 FROM ads WHERE ads.user_id = crm.user_id GROUP BY channel HAVING count(*) > 8)
+SELECT count(*) FROM crm WHERE NOT EXISTS (SELECT 1 FROM ads WHERE ads.user_id = crm.user_id LIMIT 1)
+SELECT count(*) FROM ads a WHERE bid = (SELECT max(bid) FROM ads b WHERE b.user_id = a.user_id)
+SELECT count(*) FROM ads WHERE bid = ANY (SELECT budget / 100 FROM campaigns)
+SELECT count(*) FROM ads WHERE campaign <> ALL (SELECT campaign FROM campaigns)
+SELECT count(*) FROM ads WHERE campaign NOT IN (SELECT campaign FROM campaigns)
+SELECT channel FROM ads GROUP BY 1 HAVING count(*) > (SELECT count(*) / 5 FROM ads)
+SELECT count(*) FROM ads a LEFT JOIN crm c ON a.user_id = c.user_id AND a.bid > 5 WHERE c.tier IS NULL
+SELECT count(*) FROM ads a LEFT JOIN crm c ON a.user_id = c.user_id WHERE coalesce(c.tier, 'x') <> 'tier-1'
+SELECT count(*) FROM ads a FULL JOIN campaigns c ON a.campaign = c.campaign
+SELECT count(*) FROM ads a JOIN campaigns c ON a.bid * 10 BETWEEN c.budget AND c.budget + 50
+SELECT count(*) FROM ads a JOIN crm c ON a.user_id = c.user_id OR a.event_id = 'e' || c.user_id WHERE a.bid = 3
+SELECT count(*) FROM ads a JOIN crm c ON a.bid::text = c.user_id
+SELECT count(*) FROM ads a JOIN campaigns c ON a.revenue = c.budget
+SELECT count(k) FROM ads a LEFT JOIN (SELECT user_id, 1 AS k FROM crm) c USING (user_id)
+SELECT null UNION ALL SELECT max(bid) FROM ads
+SELECT channel FROM ads UNION SELECT tier FROM crm ORDER BY 1 LIMIT 5
+(SELECT bid FROM ads ORDER BY 1 LIMIT 2) UNION ALL (SELECT bid FROM ads ORDER BY 1 DESC LIMIT 2)
+WITH ads AS (SELECT * FROM ads WHERE bid = 1) SELECT count(*) FROM ads
+SELECT count(DISTINCT x) FROM (SELECT bid * 0::float8 AS x FROM ads) y
+SELECT bid * 0::float8, count(*) FROM ads GROUP BY 1
+SELECT sum(revenue * revenue), sum(revenue * revenue * 1.1) FROM ads
+SELECT sum(revenue) * sum(revenue) FROM ads
+SELECT avg(revenue * 0.000001), min(revenue * 1e-15) FROM ads
+SELECT sum(revenue / 3)::numeric(20, 4), sum(revenue % 7) FROM ads
+SELECT channel, sum(revenue) AS revenue, sum(bid) AS bid FROM ads GROUP BY 1 ORDER BY sum(bid) / 2 DESC
+SELECT timestamp::date, count(*) FROM ads GROUP BY timestamp::date ORDER BY timestamp::date
+SELECT date(timestamp), count(*), count(bid) FROM ads GROUP BY date ORDER BY count(bid), 1
+SELECT date_trunc('week', timestamp), count(*) FROM ads GROUP BY date_trunc('week', timestamp) HAVING count(*) > 1 ORDER BY date_trunc('week', timestamp)
+SELECT timestamp::date, row_number() OVER (ORDER BY timestamp, event_id) FROM ads WHERE user_id = '10'
+SELECT DISTINCT timestamp::date FROM ads ORDER BY timestamp::date DESC
+SELECT a.campaign, c.campaign::varchar(3) FROM ads a JOIN campaigns c ON a.campaign = c.campaign WHERE bid = 1
+SELECT *, timestamp::date FROM ads WHERE user_id = '10'
+SELECT max(coalesce(gap, interval '1 day')), min(coalesce(gap, interval '1 day')) FROM (SELECT timestamp - lag(timestamp) OVER (PARTITION BY user_id ORDER BY timestamp) AS gap FROM ads) g
+SELECT sum(gap) / count(*) FROM (SELECT max(timestamp) - min(timestamp) AS gap FROM ads GROUP BY user_id) g
+SELECT count(*) FROM ads WHERE timestamp + bid * interval '1 day' > '2025-04-01'
+SELECT event_id, rank() OVER w2, sum(bid) OVER w1 FROM ads WHERE bid < -5 WINDOW w1 AS (PARTITION BY user_id), w2 AS (w1 ORDER BY bid) ORDER BY count(*) OVER w1, 1
+SELECT x / 3 FROM (SELECT bid AS x FROM ads WHERE bid = 1 UNION ALL SELECT revenue FROM ads WHERE bid = 1) u
+SELECT sum(x) FROM (SELECT 0 AS x UNION ALL SELECT revenue FROM ads) u
+SELECT max(x) FROM (SELECT 0 AS x UNION ALL SELECT revenue FROM ads) u
+SELECT 'a', 0 UNION ALL SELECT channel, avg(bid) FROM ads GROUP BY 1
+SELECT sum(CASE WHEN bid > 0 THEN 1 ELSE 0 END) / count(*), sum(1) / 7, sum(bid::int) / 7 FROM ads
+SELECT sum(bid) FILTER (WHERE false), sum(DISTINCT bid), sum(bid)::text, sum(bid) % 7 FROM ads
+SELECT * FROM (SELECT event_id, bid FROM ads ORDER BY event_id DESC) x WHERE bid = 1 LIMIT 3
+SELECT count(*) FROM (SELECT * FROM ads ORDER BY timestamp) x JOIN crm USING (user_id)
+SELECT event_id, row_number() OVER () FROM (SELECT event_id FROM ads ORDER BY 1 LIMIT 9) x
+SELECT string_agg(event_id, ',') FROM (SELECT event_id FROM ads ORDER BY 1 DESC LIMIT 9) x
+SELECT count(*) FROM ads WHERE NOT ((bid = 1 OR bid = 2) AND (bid = 3 OR bid = 4))
+SELECT count(*) FROM ads WHERE NOT (bid IN (1,2,3,4) AND bid NOT IN (1,2,3,4,5))
+SELECT count(*) FROM ads WHERE (bid = 1 AND bid = 2) IS NULL
+SELECT count(*) FROM ads WHERE (bid > 5 AND bid < 3) IS NULL
+SELECT count(*) FROM ads WHERE timestamp BETWEEN date '2025-03-05' AND date '2025-03-10'
+SELECT count(*) FROM ads WHERE bid::float8 / 10 BETWEEN 0.3 AND 0.7
+SELECT event_id, count(*) OVER (PARTITION BY user_id ORDER BY timestamp RANGE BETWEEN '24 hours' PRECEDING AND CURRENT ROW) FROM ads WHERE user_id = 'bot'

@@ -13,3 +13,30 @@ SELECT '100'::numeric(4, 2)
 SELECT 100::float8::numeric(4, 2)
 SELECT '1e300'::float8::numeric(38, 2)
 SELECT max(revenue::numeric(4, 2)) FROM ads
+-- DataFusion would give other values
+SELECT -2 ^ 2
+SELECT ARRAY[1, 2]::text
+SELECT '\x41'::bytea
+SELECT x'1F'
+SELECT (ARRAY[1, 2, 3])[-1]
+SELECT (ARRAY[1, 2, 3])[2:-1]
+SELECT array_remove(ARRAY[1, NULL], NULL)
+SELECT to_char(timestamp '2025-03-02 10:00' - timestamp '2025-03-01', 'HH24:MI')
+SELECT timestamptz '2025-07-02 01:00Z' AT TIME ZONE 'CET'
+SELECT 1 UNION ALL SELECT '02'
+SELECT DISTINCT length FROM (VALUES (interval '24 hours'), (interval '1 day')) lengths(length)
+SELECT interval '1 day' / 0
+SELECT count(crm.*) FROM ads LEFT JOIN crm USING (user_id)
+SELECT lag(bid, 1, 0.5) OVER (PARTITION BY user_id ORDER BY event_id) FROM ads
+SELECT sum(bid) OVER (w ORDER BY bid) FROM ads WINDOW w AS (ORDER BY timestamp)
+SELECT event_id FROM ads ORDER BY bid FETCH FIRST 3 ROWS WITH TIES
+-- DataFusion would lose the order of a subquery
+SELECT string_agg(event_id, ',') FROM (SELECT event_id FROM ads ORDER BY event_id) sorted
+SELECT row_number() OVER () FROM (SELECT event_id FROM ads ORDER BY event_id) sorted
+SELECT DISTINCT ON (user_id) * FROM (SELECT user_id, bid FROM ads ORDER BY user_id, bid) sorted
+-- DataFusion would give a subquery other rows
+SELECT count(*) FROM crm WHERE EXISTS (SELECT count(*) FROM ads WHERE ads.user_id = crm.user_id)
+SELECT count(*) FROM crm WHERE EXISTS (SELECT 1 FROM ads WHERE ads.user_id = crm.user_id OFFSET 20)
+SELECT count(*) FROM crm WHERE 0 IN (SELECT count(*) FROM ads WHERE ads.user_id = crm.user_id)
+SELECT count(*) FROM ads WHERE 5 NOT IN (SELECT bid FROM ads WHERE bid IS NULL)
+WITH sample AS (SELECT user_id FROM ads WHERE random() < 0.5) SELECT count(*) FROM sample a JOIN sample b USING (user_id)

@@ -28,22 +28,28 @@ def chain_queries(first_query: str, expression: str, count: int) -> str:
 
 GROWING_STATEMENTS = {
     "replace_of_constant": "SELECT length(" + nest_calls("replace({}, 'a', 'aaaaaaaaaaaaaaaa')", "'a'", 12) + ")",
-    "replace_of_column": "SELECT max(" + nest_calls("replace({}, 'a', 'aaaaaaaaaaaaaaaa')", "campaign", 9) + ") FROM ads",
+    "replace_of_column": "SELECT max("
+    + nest_calls("replace({}, 'a', 'aaaaaaaaaaaaaaaa')", "campaign", 9)
+    + ") FROM ads",
     "one_replace": f"SELECT length(replace(repeat('x', 100000), 'x', {LONG_TEXT}))",
-    "regexp_replace": "SELECT max(" + nest_calls("regexp_replace({}, '', 'aaaaaaaaaaaaaaa', 'g')", "campaign", 9) + ") FROM ads",
-    "encode": "SELECT length(" + nest_calls("encode({}::bytea, 'hex')", "repeat('a', 100000)", 18) + ")",
+    "regexp_replace": "SELECT max("
+    + nest_calls("regexp_replace({}, '', 'aaaaaaaaaaaaaaa', 'g')", "campaign", 9)
+    + ") FROM ads",
+    "encode": "SELECT length(" + nest_calls("encode({}::bytea, 'hex')", "repeat('a', 10000000)", 9) + ")",
     "concatenation_of_constant": chain_queries("SELECT repeat('a', 10000000) AS s", "s || s", 11),
     "concatenation_of_column": chain_queries("SELECT repeat(campaign, 50) AS s FROM ads", "s || s", 11),
     "concat": f"SELECT max(concat({'s, ' * 2000} s)) FROM (SELECT DISTINCT repeat(event_id, 100) AS s FROM ads) texts",
     "concat_ws": f"SELECT max(concat_ws({LONG_TEXT}, {'campaign, ' * 100} campaign)) FROM ads",
-    "array_concatenation": chain_queries("SELECT string_to_array(repeat(campaign, 100), '-') AS s FROM ads", "s || s", 11),
+    "array_concatenation": chain_queries(
+        "SELECT string_to_array(repeat(campaign, 100), '-') AS s FROM ads", "s || s", 11
+    ),
     "array_to_string": f"SELECT array_to_string(array_agg(bid), {LONG_TEXT}) FROM ads",
     "repeat": "SELECT max(repeat(campaign, 1000000)) FROM ads",
     "padding": "SELECT max(rpad(campaign, abs(bid) * 100000)) FROM ads",
     "constant_in_each_row": f"SELECT max(CASE WHEN bid > 0 THEN {LONG_TEXT} ELSE channel END) FROM ads",
     "separator": f"SELECT length(string_agg(campaign, {LONG_TEXT})) FROM ads",
     "joined_value": f"SELECT count(DISTINCT text || event_id) FROM ads, {LONG_VALUE}",
-    "subquery_value": f"SELECT max(coalesce(campaign, (SELECT text FROM {LONG_VALUE}))) FROM ads",
+    "subquery_value": f"SELECT coalesce(campaign, (SELECT text FROM {LONG_VALUE})) FROM ads",
     "unnest": f"SELECT part, text FROM (SELECT unnest(string_to_array(text, 'i')) AS part, text FROM {LONG_VALUE}) parts",
     "window_aggregate": "SELECT max(array_length(ids, 1)) FROM (SELECT array_agg(event_id) OVER () AS ids FROM ads) lists",
     "running_aggregate": "SELECT max(ids) FROM (SELECT string_agg(repeat(event_id, 20), ',') OVER (ORDER BY event_id) AS ids FROM ads) lists",
@@ -80,7 +86,7 @@ def test_a_growing_statement_is_refused_within_the_memory_limit(small_cluster: C
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT max(replace(repeat(campaign, 10), 'absent', repeat('x', 5000))), max(lpad(channel, bid + 11, '.')) FROM ads",
+        "SELECT max(replace(repeat(campaign, 10), 'absent', repeat('x', 5000))), max(lpad(channel, bid::int + 11, '.')) FROM ads",
         f"SELECT count(*) FROM ads WHERE campaign <> {LONG_TEXT}",
         "SELECT length(repeat('ab', 1000000) || 'c')",
         """SELECT sum(length(path)) FROM (SELECT string_agg(channel, '>')

@@ -122,7 +122,7 @@ def test_a_statement_reads_one_snapshot_beside_a_feed():
         ("SELECT 1 FROM ads WHERE bid = 1 OR campaign NOT IN (SELECT campaign FROM campaigns)", "EXISTS"),
         ("SELECT 1 / (bid - bid) FROM ads", "Divide by zero"),
         ("SELECT bid * 9223372036854775807 FROM ads", "overflow"),
-        ("SELECT sum(9223372036854775807) FROM ads", "range"),
+        ("SELECT sum(9223372036854775807)::bigint FROM ads", "range"),
         ("SELECT (SELECT bid FROM ads)", "more than one row"),
         ("SELECT lpad('', 2000000000)", "memory budget"),
         ("SELECT a.*, b.bid AS other FROM ads a JOIN ads b USING (channel)", "add a LIMIT"),

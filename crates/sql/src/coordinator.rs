@@ -103,9 +103,10 @@ impl<'a> Coordinator<'a> {
             outputs.0.insert(outputs.0.len(), batches);
         }
         report.lag_seconds = get_lag_seconds(snapshot.watermark, self.service.environment.get_wall_time());
-        let (schema, batches) = (plan.plan.schema().inner(), outputs.0.pop_last().expect("a plan has a stage").1);
+        let batches = outputs.0.pop_last().expect("a plan has a stage").1;
         let read = (!plan.used_scope.datasets.is_empty()).then_some(report);
-        Rows { schema: schema.clone(), batches, read, _budget: Some(self.budget.clone()) }.cast_columns(schema)
+        let schema = self.run_job(async move |_| plan.derive_schema()).await?;
+        Rows { schema: schema.clone(), batches, read, _budget: Some(self.budget.clone()) }.cast_columns(&schema)
     }
 
     pub async fn split_plan(&self, plan: Arc<QueryPlan>) -> Result<Vec<Stage>> {

@@ -18,8 +18,13 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_expr_common::datum;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
+use super::date_part::create_date_part;
+use super::intervals::{INTERVAL_TYPE, is_interval, scale_interval};
 use super::rewrite::rewrite_expressions;
 use crate::error::Result;
+
+/// A sum of these has 38 digits.
+const WIDE_INTEGER_TYPE: DataType = DataType::Decimal128(28, 0);
 
 /// Chooses the types of operands as PostgreSQL does.
 #[derive(Debug)]
@@ -30,18 +35,38 @@ impl ExprPlanner for OperandTypes {
         let (Ok(left_type), Ok(right_type)) = (raw.left.get_type(schema), raw.right.get_type(schema)) else {
             return Ok(PlannerResult::Original(raw));
         };
+        let is_division = raw.op == BinaryOperator::Divide;
+        if (is_division || raw.op == BinaryOperator::Multiply) && is_interval(&left_type) && right_type.is_numeric() {
+            return Ok(PlannerResult::Planned(scale_interval((raw.left, &left_type), is_division, raw.right)));
+        }
+        if raw.op == BinaryOperator::Multiply && left_type.is_numeric() && is_interval(&right_type) {
+            return Ok(PlannerResult::Planned(scale_interval((raw.right, &right_type), false, raw.left)));
+        }
         // Otherwise `1.0 * clicks / impressions` would have five places.
-        if raw.op == BinaryOperator::Divide && (left_type.is_decimal() || right_type.is_decimal()) {
+        if is_division && (left_type.is_decimal() || right_type.is_decimal()) {
             return Ok(PlannerResult::Planned(cast(raw.left, DataType::Float64) / cast(raw.right, DataType::Float64)));
         }
         for (operand, own_type, other_type) in
             [(&mut raw.left, &left_type, &right_type), (&mut raw.right, &right_type, &left_type)]
         {
+            let is_untyped =
+                own_type.is_string() && operand.as_literal().is_some() && raw.op != BinaryOperator::StringConcat;
             match (own_type, other_type) {
+                (_, DataType::Interval(_) | DataType::Duration(_)) if is_untyped => {
+                    *operand = cast(operand.clone(), INTERVAL_TYPE)
+                }
+                (_, DataType::Timestamp(..)) if is_untyped && raw.op == BinaryOperator::Plus => {
+                    *operand = cast(operand.clone(), INTERVAL_TYPE);
+                }
+                (_, DataType::Boolean) if is_untyped => *operand = cast(operand.clone(), DataType::Boolean),
+                // The float would become a decimal, which has a smaller range.
+                (DataType::Decimal128(..), DataType::Float32 | DataType::Float64) => {
+                    *operand = cast(operand.clone(), DataType::Float64);
+                }
                 // Beside a signed integer, a row number would become a decimal.
                 (DataType::UInt64, _) => *operand = cast(operand.clone(), DataType::Int64),
                 // Converting the instant instead would keep a scan from skipping times.
-                (DataType::Date32, DataType::Timestamp(_, Some(_))) => {
+                (DataType::Date32 | DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_))) => {
                     *operand = cast(operand.clone(), other_type.clone())
                 }
                 (DataType::Date32, DataType::Interval(_) | DataType::Duration(_)) => {
@@ -51,6 +76,37 @@ impl ExprPlanner for OperandTypes {
             }
         }
         Ok(PlannerResult::Original(raw))
+    }
+
+    fn plan_extract(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        Ok(PlannerResult::Planned(create_date_part().call(arguments)))
+    }
+}
+
+pub(super) fn create_widen_bigint() -> ScalarUDF {
+    WidenBigint(Signature::any(1, Volatility::Immutable)).into()
+}
+
+/// Wraps the argument of `sum`. A sum of `bigint` is `numeric`, so a quotient of two is not truncated.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct WidenBigint(Signature);
+
+impl ScalarUDFImpl for WidenBigint {
+    fn name(&self) -> &str {
+        "widen_bigint"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
+        let is_bigint = matches!(argument_types[0], DataType::Int64 | DataType::UInt64);
+        Ok(if is_bigint { WIDE_INTEGER_TYPE } else { argument_types[0].clone() })
+    }
+
+    fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        arguments.args[0].cast_to(arguments.return_type(), None)
     }
 }
 
@@ -99,7 +155,7 @@ fn check_sums(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         let Some(argument) = argument else { return Ok(Transformed::no(expression)) };
         let wide_type = match argument.get_type(schema) {
             Ok(DataType::Decimal128(29.., scale)) => DataType::Decimal256(DECIMAL256_MAX_PRECISION, scale),
-            Ok(data_type) if data_type.is_integer() => DataType::Decimal128(28, 0),
+            Ok(data_type) if data_type.is_integer() => WIDE_INTEGER_TYPE,
             _ => return Ok(Transformed::no(expression)),
         };
         *argument = cast(argument.clone(), wide_type);

@@ -9,14 +9,15 @@ use datafusion::common::{DFSchema, exec_datafusion_err, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::planner::TypePlanner;
-use datafusion::logical_expr::{
-    ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, cast, create_udf, lit,
-};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
 
-use super::rewrite::rewrite_expressions;
+use super::intervals::{compare_lengths, is_interval, sort_by_lengths};
+use super::optimizer_guards::guard_expression;
+use super::rewrite::{apply_kernel, rewrite_expressions};
+use super::text::{format_value, parse_timestamp};
 use super::time::{add_local_interval, convert_time_zone, translate_format};
 use crate::error::Result;
 use crate::relations::stored::DECIMAL_TYPE;
@@ -66,11 +67,18 @@ impl AnalyzerRule for CastRules {
     }
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        Ok(plan.transform_up_with_subqueries(|plan| rewrite_expressions(plan, rewrite_conversion))?.data)
+        let rewrite_expression = |expression, schema: &DFSchema| {
+            rewrite_conversion(expression, schema)?
+                .transform_data(|expression| compare_lengths(expression, schema))?
+                .transform_data(|expression| guard_expression(expression, schema))
+        };
+        let rewrite_operator = |plan| rewrite_expressions(plan, rewrite_expression)?.transform_data(sort_by_lengths);
+        Ok(plan.transform_up_with_subqueries(rewrite_operator)?.data)
     }
 }
 
 fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let is_strict_cast = matches!(expression, Expr::Cast(_));
     let (operand, target_type) = match &mut expression {
         Expr::Cast(cast) => (&mut *cast.expr, cast.field.data_type()),
         Expr::TryCast(cast) => (&mut *cast.expr, cast.field.data_type()),
@@ -84,24 +92,29 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
             return Ok(Transformed::yes(cast(sum, DataType::Timestamp(unit, Some(zone)))));
         }
         Expr::ScalarFunction(call)
-            if call.name() == "date_part" && matches!(call.args[1].get_type(schema), Ok(DataType::Duration(_))) =>
+            if ["to_char", "to_date", "to_timestamp"].contains(&call.name()) && call.args.len() == 2 =>
         {
-            // Arrow returns the whole duration in each unit.
-            let unit = call.args[0].as_literal().and_then(|unit| unit.try_as_str()?).map(str::to_ascii_lowercase);
-            return match unit.as_deref() {
-                Some("epoch" | "day") => Ok(Transformed::no(expression)),
-                Some("hour") => Ok(Transformed::yes(expression % lit(24))),
-                Some("minute" | "second") => Ok(Transformed::yes(expression % lit(60))),
-                _ => not_impl_err!("this part of a duration; use epoch, day, hour, minute or second"),
-            };
-        }
-        Expr::ScalarFunction(call) if call.name() == "to_char" => {
+            if call.args[0].get_type(schema).is_ok_and(|value_type| is_interval(&value_type)) {
+                return not_impl_err!("to_char of an interval; cast it to text, or use extract");
+            }
             call.args[1] = translate_format(&call.args[1])?;
             return Ok(Transformed::yes(expression));
         }
         _ => return Ok(Transformed::no(expression)),
     };
     *operand = match (operand.get_type(schema), target_type) {
+        (Ok(source_type), _)
+            if target_type.is_string()
+                && let Some(text) = format_value(operand, &source_type) =>
+        {
+            text
+        }
+        (Ok(source_type), _) if target_type.is_string() && source_type.is_nested() => {
+            return not_impl_err!("an array or a row as text; use array_to_string");
+        }
+        (Ok(source_type), DataType::Timestamp(_, zone)) if source_type.is_string() && is_strict_cast => {
+            parse_timestamp(operand.clone(), zone.clone())
+        }
         (Ok(DataType::Timestamp(_, Some(zone))), DataType::Timestamp(_, None)) if &*zone != "UTC" => {
             convert_time_zone(operand.clone(), zone)
         }
@@ -122,31 +135,23 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
 }
 
 fn round_float(value: Expr) -> Expr {
-    let round_values = Arc::new(|arguments: &[ColumnarValue]| {
-        let values = ColumnarValue::values_to_arrays(arguments)?.remove(0);
-        let rounded = values.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even);
-        Ok(ColumnarValue::Array(Arc::new(rounded)))
-    });
-    create_udf("round_ties_even", vec![DataType::Float64], DataType::Float64, Volatility::Immutable, round_values)
-        .call(vec![cast(value, DataType::Float64)])
+    apply_kernel("round_ties_even", (value, DataType::Float64), DataType::Float64, |values| {
+        Ok(Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even)))
+    })
 }
 
 /// Rounds the significant digits of `value`, 15 for `float8` and 6 for `real`, where Arrow would round a binary product.
 fn convert_float_to_decimal(value: Expr, source_type: &DataType, scale: i8) -> Expr {
     let (digit_count, decimal_type) =
         (if *source_type == DataType::Float64 { 15 } else { 6 }, DataType::Decimal128(38, scale));
-    let result_type = decimal_type.clone();
-    let convert_values = Arc::new(move |arguments: &[ColumnarValue]| {
-        let values = ColumnarValue::values_to_arrays(arguments)?.remove(0);
+    let name = format!("round_{digit_count}_digits_to_scale_{scale}");
+    apply_kernel(&name, (value, DataType::Float64), decimal_type.clone(), move |values| {
         let decimals = values.as_primitive::<Float64Type>().try_unary::<_, Decimal128Type, _>(|value| {
             scale_float(value, digit_count, scale)
                 .ok_or_else(|| exec_datafusion_err!("{value:e} is out of range for numeric(38, {scale})"))
         })?;
-        Ok(ColumnarValue::Array(Arc::new(decimals.with_data_type(decimal_type.clone()))))
-    });
-    let name = format!("round_{digit_count}_digits_to_scale_{scale}");
-    create_udf(&name, vec![DataType::Float64], result_type, Volatility::Immutable, convert_values)
-        .call(vec![cast(value, DataType::Float64)])
+        Ok(Arc::new(decimals.with_data_type(decimal_type.clone())))
+    })
 }
 
 /// Returns the first `digit_count` digits of `value` times `10^scale`, rounded half away from zero, if that fits 38 digits.

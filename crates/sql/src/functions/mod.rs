@@ -3,8 +3,13 @@
 mod arithmetic;
 pub(crate) mod casts;
 pub(crate) mod count_users;
+mod date_part;
+mod intervals;
+mod optimizer_guards;
 mod percentiles;
+mod regexp_match;
 pub(crate) mod rewrite;
+mod text;
 mod tie_key;
 pub(crate) mod time;
 
@@ -33,6 +38,9 @@ pub(crate) fn install_functions(state: SessionState) -> Result<SessionState> {
     state.register_udf(create_udf("version", Vec::new(), DataType::Utf8, Volatility::Immutable, get_version).into())?;
     state.register_udf(time::create_time_zone_function("UTC".into()).into())?;
     state.register_udf(time::create_round_timestamp_function().into())?;
+    state.register_udf(date_part::create_date_part().into())?;
+    state.register_udf(arithmetic::create_widen_bigint().into())?;
+    state.register_udf(regexp_match::create_regexp_match().into())?;
     state.register_udf(tie_key::create_tie_key().into())?;
     for is_continuous in [false, true] {
         state.register_udaf(percentiles::create_percentile(is_continuous).into())?;

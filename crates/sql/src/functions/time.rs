@@ -45,10 +45,10 @@ const FORMAT_PATTERNS: [(&str, &str); 17] = [
     ("US", "%6f"),
 ];
 
-/// Returns the format of DataFusion for `format`, the second argument of `to_char`.
+/// Returns the format of DataFusion for `format`, the second argument of `to_char`, `to_date` or `to_timestamp`.
 pub(super) fn translate_format(format: &Expr) -> Result<Expr> {
     let Some(mut rest) = format.as_literal().and_then(|value| value.try_as_str()?) else {
-        return not_impl_err!("to_char with a format that is not a constant");
+        return not_impl_err!("a format of times that is not a constant");
     };
     let mut translation = String::new();
     while !rest.is_empty() {
@@ -57,7 +57,7 @@ pub(super) fn translate_format(format: &Expr) -> Result<Expr> {
             None if rest.starts_with(['-', '/', ':', '.', ' ']) => (&rest[..1], &rest[..1]),
             _ => {
                 let patterns = FORMAT_PATTERNS.map(|(pattern, _)| pattern).join(", ");
-                return not_impl_err!("{rest:?} in the format of to_char; use {patterns}");
+                return not_impl_err!("{rest:?} in a format of times; use {patterns}");
             }
         };
         translation.push_str(replacement);
@@ -139,8 +139,12 @@ impl ScalarUDFImpl for ZoneConversion {
         let [ColumnarValue::Scalar(zone), times] = &arguments.args[..] else {
             return not_impl_err!("AT TIME ZONE with a zone that is not a constant");
         };
-        let Some(zone) = zone.try_as_str().flatten().and_then(|name| TimeZone::get(name).ok()) else {
-            return exec_err!("unknown time zone {zone}; expected a name such as 'Europe/Paris'");
+        // These are zones with summer time, but fixed offsets in PostgreSQL.
+        let is_ambiguous = |name: &&str| ["CET", "EET", "MET", "WET"].contains(&name.to_ascii_uppercase().as_str());
+        let Some(zone) =
+            zone.try_as_str().flatten().filter(|name| !is_ambiguous(name)).and_then(|name| TimeZone::get(name).ok())
+        else {
+            return not_impl_err!("the time zone {zone}; expected a name such as 'Europe/Paris'");
         };
         let DataType::Timestamp(_, input_zone) = times.data_type() else { unreachable!("return_type has checked it") };
         let convert = |microseconds| {

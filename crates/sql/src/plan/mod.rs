@@ -5,6 +5,8 @@
 
 mod complexity;
 mod keys;
+mod operand_types;
+mod sorts;
 mod split;
 pub(crate) mod stage;
 mod state;
@@ -14,10 +16,13 @@ mod using;
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, plan_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::prelude::SQLOptions;
 use datafusion::sql::parser::Statement as DataFusionStatement;
 use datafusion::sql::sqlparser::ast;
@@ -50,6 +55,14 @@ impl QueryPlan {
         Ok(Self { state, plan, used_scope })
     }
 
+    /// Returns the columns of the result. Until its types are coerced, a union has those of its first operand.
+    pub fn derive_schema(&self) -> Result<SchemaRef> {
+        if !self.plan.exists(|operator| Ok(matches!(operator, LogicalPlan::Union(_))))? {
+            return Ok(self.plan.schema().inner().clone());
+        }
+        Ok(TypeCoercion::new().analyze(self.plan.clone(), self.state.config_options())?.schema().inner().clone())
+    }
+
     /// Returns the stages. The last is central, and computes the result.
     pub fn split(&self) -> Result<Vec<Stage>> {
         split::split_plan(self.state.optimize(&self.plan)?)
@@ -72,10 +85,11 @@ async fn plan_query(state: &SessionState, statement: &Statement) -> Result<Logic
     let plan = state.statement_to_plan(DataFusionStatement::Statement(query.into())).await?;
     complexity::check_complexity(&plan)?;
     plan.apply_with_subqueries(|operator| {
-        subqueries::check_null_handling(operator).map(|()| TreeNodeRecursion::Continue)
+        subqueries::check_subqueries(operator).map(|()| TreeNodeRecursion::Continue)
     })?;
     SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
-    let plan = references.merge_using_columns(plan)?;
+    let plan = sorts::remove_unused_sorts(references.merge_using_columns(plan)?)?;
+    let plan = operand_types::resolve_mixed_types(plan)?;
     if column_names.is_empty() {
         return Ok(plan);
     }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Aggregate, Expr, FetchType, Join, LogicalPlan, SkipType};
 
@@ -38,6 +39,7 @@ struct Splitter {
 impl Splitter {
     fn split(&mut self, plan: LogicalPlan) -> Result<Subplan> {
         let plan = plan.map_subqueries(|subquery| self.broadcast_subquery(subquery))?.data;
+        check_group_keys(&plan)?;
         let inputs = plan.inputs().into_iter().map(|input| self.split(input.clone()));
         let mut inputs = inputs.collect::<Result<Vec<_>>>()?;
         if let Some(relation) = find_provider::<AnalysisRelation>(&plan) {
@@ -116,6 +118,16 @@ impl Splitter {
         self.stages.push(Stage::Analysis(relation));
         Ok(Subplan { plan, keys: None })
     }
+}
+
+/// A day and 24 hours would be two groups. The optimizer has turned `DISTINCT` and `UNION` into aggregations by now.
+fn check_group_keys(plan: &LogicalPlan) -> Result<()> {
+    let LogicalPlan::Aggregate(aggregate) = plan else { return Ok(()) };
+    let keys = &aggregate.schema.fields()[..aggregate.group_expr_len()?];
+    if keys.iter().any(|key| matches!(key.data_type(), DataType::Interval(_))) {
+        return datafusion::common::not_impl_err!("grouping by this interval; group by extract(epoch FROM ...)");
+    }
+    Ok(())
 }
 
 /// Returns the keys of `plan`, if it is distributed given its `inputs`.

@@ -16,6 +16,7 @@ use crate::functions::casts::TypeNames;
 use crate::functions::install_functions;
 use crate::relations::analysis::AnalysisFunction;
 use crate::relations::names::{DATABASE_NAME, DEFAULT_SCHEMA_NAME, Names};
+use crate::relations::series::SeriesFunction;
 use crate::relations::touches::TouchesFunction;
 
 /// The functions and options that all statements share. A node that gets no SQL never builds it.
@@ -37,6 +38,7 @@ static BASE_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     let builder = SessionStateBuilder::new_with_default_features().with_physical_optimizer_rules(list_physical_rules());
     let context = SessionContext::new_with_state(builder.with_config(config).build());
     setup_pg_catalog(&context, DATABASE_NAME, EmptyContextProvider).expect("the default catalog exists");
+    context.register_udtf("generate_series", Arc::new(SeriesFunction));
     install_functions(context.state()).expect("the functions are valid")
 });
 
@@ -48,6 +50,8 @@ pub(super) fn create_state(names: &Arc<Names>, system_catalog: Option<&SystemCat
     catalogs.register_catalog(DATABASE_NAME.to_owned(), Arc::new(catalog));
     let mut config = BASE_STATE.config().clone().with_create_default_catalog_and_schema(false);
     config.options_mut().execution.time_zone = Some(names.scope.time_zone.to_string());
+    // `sorts` decides for datasets. It would refuse some statements that clients send for the system catalog.
+    config.options_mut().sql_parser.enable_subquery_sort_elimination = system_catalog.is_some();
     let builder = SessionStateBuilder::new_from_existing(BASE_STATE.clone());
     let type_names =
         TypeNames { time_zone: names.scope.time_zone.clone(), reads_system_catalog: system_catalog.is_some() };

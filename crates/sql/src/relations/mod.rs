@@ -6,5 +6,6 @@ mod matchers;
 pub(crate) mod names;
 mod pruning;
 mod reader;
+pub(crate) mod series;
 pub(crate) mod stored;
 pub(crate) mod touches;

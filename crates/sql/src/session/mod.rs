@@ -109,7 +109,7 @@ impl Session {
                 let types = (1..=count.unwrap_or(0)).map(|number| types.get(&format!("${number}")).cloned().flatten());
                 return Ok(Description {
                     parameter_types: types.collect(),
-                    schema: Some(plan.plan.schema().inner().clone()),
+                    schema: Some(run_guarded(|| plan.derive_schema())?.map_err(convert_error)?),
                 });
             }
             Command::Explain => PLAN_COLUMN.to_owned(),

@@ -1,18 +1,23 @@
 //! Rewrites or refuses the syntax to which DataFusion gives another meaning than PostgreSQL.
 
-use std::collections::HashSet;
 use std::iter::from_fn;
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgumentList, FunctionArguments, Ident, Query, Select,
-    SelectItem, SetExpr, SetOperator, SetQuantifier, Statement, TableFactor, Value, VisitMut, VisitorMut,
+    AccessExpr, BinaryOperator, DataType, Expr, Fetch, Function, FunctionArg, FunctionArgumentList, FunctionArguments,
+    Ident, LimitClause, Query, Select, SetExpr, SetOperator, SetQuantifier, Statement, Subscript, TableAliasColumnDef,
+    TableFactor, UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions, visit_relations,
 };
 use regex::Regex;
 use userseq_model::{Error, Result};
 
+use super::calls::{fill_template, translate_call};
+use super::normalize_name;
+use super::row_comparisons::expand_row_comparison;
+use super::select_list::{name_columns, resolve_sort_names};
 use super::type_modifiers::apply_type_modifier;
+use super::windows::expand_windows;
 use crate::functions::time::TIME_ZONE_FUNCTION_NAME;
 
 pub(super) fn translate_tree(tree: &mut Statement) -> Result<()> {
@@ -22,38 +27,45 @@ pub(super) fn translate_tree(tree: &mut Statement) -> Result<()> {
 
 struct Translator;
 
-type Flow = ControlFlow<&'static str>;
+/// Breaks with what is not supported.
+pub(super) type Flow<T = ()> = ControlFlow<&'static str, T>;
 
 impl VisitorMut for Translator {
     type Break = &'static str;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> Flow {
-        check_set_operations(&query.body)
+        check_set_operations(&query.body)?;
+        check_random_queries(query)?;
+        convert_fetch(query)
     }
 
-    /// DataFusion refuses two columns of one name, and names a cast like its operand.
-    fn pre_visit_select(&mut self, select: &mut Select) -> Flow {
-        let mut names = HashSet::new();
-        for (item, position) in select.projection.iter_mut().zip(1..) {
-            let SelectItem::UnnamedExpr(expression) = &*item else { continue };
-            let mut operand = expression;
-            while let Expr::Cast { expr, .. } | Expr::Nested(expr) = operand {
-                operand = expr;
-            }
-            if !names.insert(operand.to_string()) {
-                *item = SelectItem::ExprWithAlias {
-                    expr: expression.clone(),
-                    alias: Ident::new(format!("column{position}")),
-                };
-            }
+    fn post_visit_query(&mut self, query: &mut Query) -> Flow {
+        if let SetExpr::Select(select) = &*query.body {
+            expand_windows(&mut query.order_by, &select.named_window)?;
         }
+        resolve_sort_names(query)
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> Flow {
+        name_columns(select);
         Flow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> Flow {
+        expand_windows(&mut select.projection, &select.named_window)?;
+        expand_windows(&mut select.qualify, &select.named_window)
     }
 
     fn pre_visit_table_factor(&mut self, relation: &mut TableFactor) -> Flow {
         match relation {
             TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
                 Flow::Break("TABLESAMPLE; filter on md5(user_id) to sample users")
+            }
+            TableFactor::Table { name, args: Some(_), alias: Some(alias), .. }
+                if name.to_string().eq_ignore_ascii_case("generate_series") && alias.columns.is_empty() =>
+            {
+                alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+                Flow::Continue(())
             }
             _ => Flow::Continue(()),
         }
@@ -73,6 +85,34 @@ impl VisitorMut for Translator {
                     false => Expr::InList { expr: left.clone(), list, negated: false },
                 };
             }
+            // DataFusion's `ANY` of an array yields false for null.
+            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
+                if let Expr::Array(array) = &**right
+                    && !array.elem.is_empty() =>
+            {
+                *expression = Expr::InList { expr: left.clone(), list: array.elem.clone(), negated: false };
+            }
+            Expr::BinaryOp { .. } | Expr::InList { .. } => return expand_row_comparison(expression),
+            Expr::Value(constant) if matches!(constant.value, Value::HexStringLiteral(_)) => {
+                return Flow::Break("bit strings");
+            }
+            Expr::Cast { expr, data_type: DataType::Bytea, .. } if matches!(&**expr, Expr::Value(text) if text.to_string().contains('\\')) =>
+            {
+                return Flow::Break("escapes in bytea; use decode");
+            }
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr }
+                if matches!(**expr, Expr::BinaryOp { op: BinaryOperator::PGExp, .. }) =>
+            {
+                return Flow::Break("-x ^ y, which means (-x) ^ y in PostgreSQL; add parentheses");
+            }
+            Expr::CompoundFieldAccess { access_chain, .. } if access_chain.iter().any(has_negative_subscript) => {
+                return Flow::Break("a negative subscript; use array_element or array_slice to count from the end");
+            }
+            Expr::Substring { expr, substring_from: Some(pattern), substring_for: None, .. } if matches!(&**pattern, Expr::Value(constant) if matches!(constant.value, Value::SingleQuotedString(_))) =>
+            {
+                *expression = fill_template("(regexp_match($1, $2))[1]", &[*expr.clone(), *pattern.clone()]);
+            }
+            Expr::Function(_) => return translate_call(expression),
             Expr::AtTimeZone { timestamp, time_zone } => {
                 *expression = create_call(TIME_ZONE_FUNCTION_NAME, [*time_zone.clone(), *timestamp.clone()]);
             }
@@ -89,6 +129,66 @@ fn check_set_operations(body: &SetExpr) -> Flow {
     }
     check_set_operations(left)?;
     check_set_operations(right)
+}
+
+/// A `WITH` query runs once for each use, so the uses of a random sample would have different rows.
+fn check_random_queries(query: &Query) -> Flow {
+    let find_random_call = |expression: &Expr| match expression {
+        Expr::Function(call)
+            if ["random", "uuid"].iter().any(|name| call.name.to_string().eq_ignore_ascii_case(name)) =>
+        {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    let mut random_names = Vec::new();
+    for definition in query.with.iter().flat_map(|with| &with.cte_tables) {
+        let reads_random_query = random_names.iter().any(|name: &String| count_uses(&definition.query, name) > 0);
+        if reads_random_query || visit_expressions(&definition.query, find_random_call).is_break() {
+            random_names.push(normalize_name(&definition.alias.name));
+        }
+    }
+    match random_names.iter().any(|name| count_uses(query, name) > 1) {
+        true => Flow::Break("several uses of a WITH query that calls random; filter on md5(user_id) to sample users"),
+        false => Flow::Continue(()),
+    }
+}
+
+fn count_uses(query: &Query, relation_name: &str) -> usize {
+    let mut use_count = 0;
+    let _ = visit_relations(query, |name| {
+        use_count += usize::from(
+            matches!(&name.0[..], [part] if part.as_ident().map(normalize_name).as_deref() == Some(relation_name)),
+        );
+        ControlFlow::<()>::Continue(())
+    });
+    use_count
+}
+
+fn convert_fetch(query: &mut Query) -> Flow {
+    let Some(fetch) = query.fetch.take() else { return Flow::Continue(()) };
+    let no_limit = LimitClause::LimitOffset { limit: None, offset: None, limit_by: Vec::new() };
+    match (fetch, query.limit_clause.get_or_insert(no_limit)) {
+        (
+            Fetch { with_ties: false, percent: false, quantity },
+            LimitClause::LimitOffset { limit: limit @ None, .. },
+        ) => {
+            *limit = Some(quantity.unwrap_or_else(|| fill_template("1", &[])));
+            Flow::Continue(())
+        }
+        _ => Flow::Break("FETCH with WITH TIES, PERCENT or LIMIT; filter on rank()"),
+    }
+}
+
+fn has_negative_subscript(access: &AccessExpr) -> bool {
+    let is_negative = |bound: &Expr| matches!(bound, Expr::UnaryOp { op: UnaryOperator::Minus, .. });
+    match access {
+        AccessExpr::Subscript(Subscript::Index { index }) => is_negative(index),
+        AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, .. }) => {
+            lower_bound.iter().chain(upper_bound).any(is_negative)
+        }
+        AccessExpr::Dot(_) => false,
+    }
 }
 
 /// Returns the items of an array such as `{a,"b c",NULL}`.

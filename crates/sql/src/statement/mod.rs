@@ -1,10 +1,14 @@
 //! Parses statements.
 
+mod calls;
 mod dialect;
 mod limits;
 mod parameters;
+mod row_comparisons;
+mod select_list;
 mod system_catalog;
 mod type_modifiers;
+mod windows;
 
 use std::sync::Arc;
 

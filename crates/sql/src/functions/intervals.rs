@@ -1,0 +1,136 @@
+//! Compares and scales intervals. Arrow would compare their months first and then their days, so that 36 hours are less than a day.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, DurationMicrosecondArray, IntervalMonthDayNanoArray};
+use datafusion::arrow::compute::try_binary;
+use datafusion::arrow::datatypes::{
+    DataType, DurationMicrosecondType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
+    TimeUnit,
+};
+use datafusion::arrow::error::ArrowError;
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::Transformed;
+use datafusion::logical_expr::{
+    Case, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, cast, create_udf,
+};
+use userseq_model::MICROS_PER_DAY;
+
+use super::rewrite::apply_kernel;
+use crate::error::Result;
+
+pub(super) const INTERVAL_TYPE: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+/// The type of the difference of two timestamps.
+pub(super) const DURATION_TYPE: DataType = DataType::Duration(TimeUnit::Microsecond);
+pub(super) const DAYS_PER_MONTH: i64 = 30;
+
+pub(super) fn is_interval(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Interval(_) | DataType::Duration(_))
+}
+
+/// Makes `expression` compare the lengths of its operands, if those are intervals.
+pub(super) fn compare_lengths(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+    let (operands, returns_operand): (Vec<&mut Expr>, _) = match &mut expression {
+        Expr::BinaryExpr(binary)
+            if matches!(binary.op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom) =>
+        {
+            (vec![&mut binary.left, &mut binary.right], false)
+        }
+        Expr::Between(test) => (vec![&mut test.expr, &mut test.low, &mut test.high], false),
+        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
+            (when_then_expr.iter_mut().map(|(test, _)| &mut **test).chain([&mut **value]).collect(), false)
+        }
+        Expr::InList(test) => (test.list.iter_mut().chain([&mut *test.expr]).collect(), false),
+        Expr::ScalarFunction(call) if ["greatest", "least", "nullif"].contains(&call.name()) => {
+            (call.args.iter_mut().collect(), true)
+        }
+        Expr::AggregateFunction(call) if call.params.distinct || ["min", "max"].contains(&call.func.name()) => {
+            (call.params.args.iter_mut().collect(), true)
+        }
+        Expr::WindowFunction(call) => {
+            let (is_extreme, parameters) = (["min", "max"].contains(&call.fun.name()), &mut call.params);
+            let keys = parameters.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut parameters.partition_by);
+            (keys.chain(parameters.args.iter_mut().filter(|_| is_extreme)).collect(), true)
+        }
+        _ => return Ok(Transformed::no(expression)),
+    };
+    let mut is_changed = false;
+    for operand in operands.into_iter().filter(|operand| operand.get_type(schema).is_ok_and(|it| it == INTERVAL_TYPE)) {
+        let length = measure_interval(operand.clone(), schema);
+        (*operand, is_changed) = (if returns_operand { cast(length, INTERVAL_TYPE) } else { length }, true);
+    }
+    Ok(Transformed::new_transformed(expression, is_changed))
+}
+
+/// Makes `plan` order intervals by their lengths, if it is a sort.
+pub(super) fn sort_by_lengths(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Sort(sort) = &mut plan else { return Ok(Transformed::no(plan)) };
+    let schema = sort.input.schema();
+    for key in sort.expr.iter_mut().filter(|key| key.expr.get_type(schema).is_ok_and(|it| it == INTERVAL_TYPE)) {
+        key.expr = measure_interval(key.expr.clone(), schema);
+    }
+    Ok(Transformed::yes(plan))
+}
+
+fn measure_interval(interval: Expr, schema: &DFSchema) -> Expr {
+    match interval {
+        Expr::Cast(cast) if cast.expr.get_type(schema).is_ok_and(|it| it == DURATION_TYPE) => *cast.expr,
+        interval => apply_kernel("interval_length", (interval, INTERVAL_TYPE), DURATION_TYPE, |intervals| {
+            let measure = |interval: IntervalMonthDayNano| {
+                let day_count = i64::from(interval.months) * DAYS_PER_MONTH + i64::from(interval.days);
+                let length =
+                    day_count.checked_mul(MICROS_PER_DAY).and_then(|it| it.checked_add(interval.nanoseconds / 1000));
+                length.ok_or_else(create_range_error)
+            };
+            Ok(Arc::new(
+                intervals
+                    .as_primitive::<IntervalMonthDayNanoType>()
+                    .try_unary::<_, DurationMicrosecondType, _>(measure)?,
+            ))
+        }),
+    }
+}
+
+/// Multiplies or divides `interval` by `number`. The fraction of a month goes to the days, and that of a day to the time.
+pub(super) fn scale_interval((interval, interval_type): (Expr, &DataType), is_division: bool, number: Expr) -> Expr {
+    let interval_type = if matches!(interval_type, DataType::Duration(_)) { DURATION_TYPE } else { INTERVAL_TYPE };
+    let scale = move |value: f64, number: f64| if is_division { value / number } else { value * number };
+    let scale_values = Arc::new(move |arguments: &[ColumnarValue]| {
+        let arrays = ColumnarValue::values_to_arrays(arguments)?;
+        let numbers = arrays[1].as_primitive::<Float64Type>();
+        if let Some(durations) = arrays[0].as_primitive_opt::<DurationMicrosecondType>() {
+            let results: DurationMicrosecondArray =
+                try_binary(durations, numbers, |duration, number| convert_number(scale(duration as f64, number)))?;
+            return Ok(ColumnarValue::Array(Arc::new(results)));
+        }
+        let intervals = arrays[0].as_primitive::<IntervalMonthDayNanoType>();
+        let results: IntervalMonthDayNanoArray = try_binary(intervals, numbers, |interval, number| {
+            let months = scale(interval.months.into(), number);
+            let days =
+                scale(interval.days.into(), number) + (months.fract() * DAYS_PER_MONTH as f64 * 1e6).round() / 1e6;
+            let microseconds =
+                scale((interval.nanoseconds / 1000) as f64, number) + days.fract() * MICROS_PER_DAY as f64;
+            let nanoseconds = convert_number::<i64>(microseconds)?.checked_mul(1000).ok_or_else(create_range_error)?;
+            Ok(IntervalMonthDayNano::new(convert_number(months.trunc())?, convert_number(days.trunc())?, nanoseconds))
+        })?;
+        Ok(ColumnarValue::Array(Arc::new(results) as ArrayRef))
+    });
+    let name = if is_division { "divide_interval" } else { "multiply_interval" };
+    create_udf(
+        name,
+        vec![interval_type.clone(), DataType::Float64],
+        interval_type.clone(),
+        Volatility::Immutable,
+        scale_values,
+    )
+    .call(vec![cast(interval, interval_type), cast(number, DataType::Float64)])
+}
+
+fn convert_number<T: TryFrom<i128>>(number: f64) -> Result<T, ArrowError> {
+    T::try_from(number.round_ties_even() as i128).ok().filter(|_| number.is_finite()).ok_or_else(create_range_error)
+}
+
+fn create_range_error() -> ArrowError {
+    ArrowError::ComputeError("the interval is out of range, or was divided by zero".to_owned())
+}

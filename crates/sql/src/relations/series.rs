@@ -1,0 +1,30 @@
+//! `generate_series` of timestamps, which DataFusion takes only in nanoseconds.
+
+use std::sync::Arc;
+
+use datafusion::catalog::{TableFunctionArgs, TableFunctionImpl, TableProvider};
+use datafusion::common::ScalarValue;
+use datafusion::common::plan_datafusion_err;
+use datafusion::functions_table::generate_series::GenerateSeriesFunc;
+use datafusion::logical_expr::{Expr, lit};
+
+use crate::error::Result;
+
+#[derive(Debug)]
+pub(crate) struct SeriesFunction;
+
+impl TableFunctionImpl for SeriesFunction {
+    fn call_with_args(&self, arguments: TableFunctionArgs) -> Result<Arc<dyn TableProvider>> {
+        let convert_bound = |bound: &Expr| match bound.as_literal() {
+            Some(ScalarValue::TimestampMicrosecond(Some(time), zone)) => {
+                let time = time
+                    .checked_mul(1000)
+                    .ok_or_else(|| plan_datafusion_err!("{bound} is out of range for a series"))?;
+                Ok(lit(ScalarValue::TimestampNanosecond(Some(time), zone.clone())))
+            }
+            _ => Ok(bound.clone()),
+        };
+        let bounds = arguments.exprs().iter().map(convert_bound).collect::<Result<Vec<_>>>()?;
+        GenerateSeriesFunc {}.call_with_args(TableFunctionArgs::new(&bounds, arguments.session()))
+    }
+}

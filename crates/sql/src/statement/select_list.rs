@@ -1,0 +1,108 @@
+//! Names the columns of a `SELECT`, and resolves the names in its `ORDER BY`, as PostgreSQL does.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, visit_expressions, visit_expressions_mut,
+};
+
+use super::dialect::Flow;
+use super::normalize_name;
+
+/// A call has the name of its function, and a cast that of its operand.
+fn derive_name(expression: &Expr) -> Option<String> {
+    match expression {
+        Expr::Identifier(name) => Some(normalize_name(name)),
+        Expr::CompoundIdentifier(names) => names.last().map(normalize_name),
+        Expr::Cast { expr, .. } | Expr::Nested(expr) => derive_name(expr),
+        Expr::Function(call) => call.name.0.last()?.as_ident().map(normalize_name),
+        Expr::Extract { .. } => Some("extract".to_owned()),
+        Expr::Case { .. } => Some("case".to_owned()),
+        _ => None,
+    }
+}
+
+fn is_column(expression: &Expr) -> bool {
+    matches!(expression, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+}
+
+/// Gives each computed column a name. DataFusion refuses two of one name, so a later one gets its position as a suffix.
+pub(super) fn name_columns(select: &mut Select) {
+    let (mut names, mut columns, mut has_wildcard) = (HashSet::new(), HashSet::new(), false);
+    for item in &select.projection {
+        match item {
+            SelectItem::ExprWithAlias { alias, .. } => _ = names.insert(normalize_name(alias)),
+            SelectItem::UnnamedExpr(expression) => {
+                names.extend(derive_name(expression).filter(|_| is_column(expression)))
+            }
+            _ => has_wildcard = true,
+        }
+    }
+    for (item, position) in select.projection.iter_mut().zip(1..) {
+        let SelectItem::UnnamedExpr(expression) = &*item else { continue };
+        if is_column(expression) && columns.insert(expression.to_string()) {
+            continue;
+        }
+        let is_in_wildcard = has_wildcard && matches!(expression, Expr::Cast { .. } | Expr::Nested(_));
+        let name = match derive_name(expression) {
+            Some(name) if !is_in_wildcard && names.insert(name.clone()) => name,
+            Some(name) => format!("{name}_{position}"),
+            None => format!("column{position}"),
+        };
+        *item = SelectItem::ExprWithAlias { expr: expression.clone(), alias: Ident::with_quote('"', name) };
+    }
+}
+
+/// Only a bare name in `ORDER BY` means a column of the output. DataFusion would also prefer it within an expression.
+pub(super) fn resolve_sort_names(query: &mut Query) -> Flow {
+    let (SetExpr::Select(select), Some(OrderByKind::Expressions(keys))) =
+        (&*query.body, query.order_by.as_mut().map(|order| &mut order.kind))
+    else {
+        return Flow::Continue(());
+    };
+    let definitions = Vec::from_iter(select.projection.iter().filter_map(|item| match item {
+        SelectItem::ExprWithAlias { expr, alias } => Some((expr, alias)),
+        _ => None,
+    }));
+    let is_hidden_input = |name: &str| {
+        let mut definitions = definitions.iter().filter(|(_, alias)| normalize_name(alias) == name);
+        definitions.any(|(expression, _)| !is_column(expression) && has_column(expression, name))
+    };
+    for key in keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_) | Expr::Value(_))) {
+        if let Some((_, alias)) = definitions.iter().find(|(expression, _)| **expression == key.expr) {
+            key.expr = Expr::Identifier((*alias).clone());
+            continue;
+        }
+        visit_expressions_mut(&mut key.expr, |operand| match operand {
+            Expr::Identifier(name) if is_hidden_input(&normalize_name(name)) => {
+                let Some(table) = find_only_table(select) else {
+                    return Flow::Break("an input column in ORDER BY that has the name of an output; add its table");
+                };
+                *operand = Expr::CompoundIdentifier(vec![table.clone(), name.clone()]);
+                Flow::Continue(())
+            }
+            _ => Flow::Continue(()),
+        })?;
+    }
+    Flow::Continue(())
+}
+
+fn has_column(expression: &Expr, name: &str) -> bool {
+    let find_column = |operand: &Expr| match is_column(operand) && derive_name(operand).is_some_and(|it| it == name) {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    };
+    visit_expressions(expression, find_column).is_break()
+}
+
+fn find_only_table(select: &Select) -> Option<&Ident> {
+    let [from] = &select.from[..] else { return None };
+    match from.joins.is_empty().then_some(&from.relation)? {
+        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
+            Some(&alias.name)
+        }
+        TableFactor::Table { name, args: None, .. } => name.0.last()?.as_ident(),
+        _ => None,
+    }
+}
