@@ -18,6 +18,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::future::join;
+use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -82,6 +83,10 @@ async fn wait_for_role_change(voter: &RunningVoter, leading_term: Option<u64>) -
             metrics.running_state.clone().map_err(io::Error::other)?;
             let term = metrics.state.is_leader().then_some(metrics.current_term);
             if term != leading_term {
+                if leading_term.is_some() {
+                    let quorum_silence = metrics.last_quorum_acked.as_ref().map(|time| time.elapsed());
+                    tracing::warn!(new_term = metrics.current_term, ?quorum_silence, "no longer leading the catalog");
+                }
                 return Ok(term);
             }
         }
