@@ -192,7 +192,7 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
                 }
                 used_columns
             };
-            used_columns = environment.run_blocking_at(JobPriority::Unbudgeted, run_pass).await;
+            used_columns = environment.run_blocking_at(JobPriority::Low, run_pass).await;
         }
         _ = replicas.warm_up_requests.first_pass_completion.set(());
         tokio::time::sleep(MIN_PASS_INTERVAL).await;
