@@ -1,6 +1,9 @@
 //! The global allocator, and what keeps it from holding more memory than the process needs.
 
-use std::sync::LazyLock;
+use std::ops::Range;
+use std::sync::{LazyLock, OnceLock};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
 
 use mimalloc::MiMalloc;
 
@@ -14,6 +17,14 @@ const MAX_SMALL_PAGE_HEAP_BYTES: usize = 512 << 20;
 const MIN_HUGE_PAGE_LIMIT_BYTES: usize = 1_000_000_000;
 /// By default the allocator returns only whole huge pages, which leaves a fragmented heap more than half larger.
 const MIN_PURGED_KIBIBYTES: u8 = 64;
+/// The time between two splits of huge pages, unless memory is short.
+const SPLIT_INTERVAL: Duration = Duration::from_secs(5);
+/// Splitting takes at most one part in this many of a core while memory is short, and a quarter of that otherwise.
+const SPLIT_PAUSE_FACTOR: u32 = 25;
+/// The kernel blocks changes of the process's mappings while it splits this much. Smaller mappings are no arenas.
+const SPLIT_STEP_BYTES: usize = 32 << 20;
+
+static SPLITTING_THREAD: OnceLock<Thread> = OnceLock::new();
 
 /// The address of the allocator's first arena, if this is first read while allocations still come from its start.
 static HEAP_START: LazyLock<usize> = LazyLock::new(|| {
@@ -34,7 +45,44 @@ pub fn adapt_to_memory_limit(limit_bytes: u64) {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, MIN_PURGED_KIBIBYTES.into());
     if limit_bytes < MIN_HUGE_PAGE_LIMIT_BYTES as u64 {
         use_small_pages(MIN_HUGE_PAGE_LIMIT_BYTES);
+    } else {
+        SPLITTING_THREAD.get_or_init(|| thread::spawn(split_periodically).thread().clone());
     }
+}
+
+/// The kernel frees the returned part of a huge page only once it splits that, which it postpones until it has almost no
+/// other memory to reclaim. Until then the part is neither resident nor available, and such parts add a quarter to a node.
+fn split_periodically() {
+    loop {
+        let start = Instant::now();
+        let mappings = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+        for arena in mappings.lines().filter_map(parse_arena) {
+            for address in arena.clone().step_by(SPLIT_STEP_BYTES) {
+                split_partial_huge_pages(address..arena.end.min(address + SPLIT_STEP_BYTES));
+            }
+        }
+        let pause = start.elapsed() * SPLIT_PAUSE_FACTOR;
+        thread::sleep(pause);
+        thread::park_timeout(SPLIT_INTERVAL.max(3 * pause));
+    }
+}
+
+/// Returns the addresses of a line of `/proc/self/maps`, if it describes a large mapping of writable, anonymous memory.
+fn parse_arena(line: &str) -> Option<Range<usize>> {
+    let [addresses, "rw-p", _, _, "0", ..] = Vec::from_iter(line.split_whitespace())[..] else { return None };
+    let (start, end) = addresses.split_once('-')?;
+    let addresses = usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?;
+    (addresses.len() >= SPLIT_STEP_BYTES).then_some(addresses)
+}
+
+/// Huge pages that are mapped whole stay as they are, unless `addresses` ends inside one.
+fn split_partial_huge_pages(addresses: Range<usize>) {
+    let start = std::ptr::without_provenance_mut(addresses.start);
+    // SAFETY: as in `use_small_pages`, also if the range has been unmapped meanwhile.
+    #[cfg(target_os = "linux")]
+    let _ = unsafe { rustix::mm::madvise(start, addresses.len(), rustix::mm::Advice::LinuxCold) };
+    #[cfg(not(target_os = "linux"))]
+    let _: *mut () = start;
 }
 
 /// Applies to the first `byte_count` bytes of the heap.
@@ -52,4 +100,23 @@ fn use_small_pages(byte_count: usize) {
 /// size of a busy node.
 pub fn release_free_memory() {
     mimalloc::collect(true);
+    SPLITTING_THREAD.get().inspect(|thread| thread.unpark());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_large_anonymous_writable_mappings_are_arenas() {
+        let lines = [
+            "20000000-60000000 rw-p 00000000 00:00 0 ",
+            "20000000-60000000 rw-p 00000000 00:00 0    [anon:mimalloc]",
+            "20000000-20100000 rw-p 00000000 00:00 0 ",
+            "20000000-60000000 ---p 00000000 00:00 0 ",
+            "20000000-60000000 rw-p 00000000 fe:00 81   /usr/bin/userseq",
+        ];
+        let arena = Some(0x2000_0000..0x6000_0000);
+        assert_eq!(lines.map(parse_arena), [arena.clone(), arena, None, None, None]);
+    }
 }
