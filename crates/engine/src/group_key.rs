@@ -50,12 +50,11 @@ pub(crate) fn encode_value(value: GroupValue, key: &mut Vec<u8>) {
         }
         GroupValue::Text(text) => {
             key.push(TEXT_TAG);
-            for part in text.as_bytes().split(|byte| *byte == 0) {
-                key.extend_from_slice(part);
-                key.extend([0, 1]);
+            match text.as_bytes().iter().fold(false, |has_zero, byte| has_zero | (*byte == 0)) {
+                true => key.extend_from_slice(text.replace('\0', "\0\u{1}").as_bytes()),
+                false => key.extend_from_slice(text.as_bytes()),
             }
-            key.pop();
-            key.push(0);
+            key.extend([0, 0]);
         }
     }
 }

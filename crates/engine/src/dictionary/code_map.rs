@@ -10,6 +10,7 @@ use userseq_storage::{Run, StorageError};
 
 use super::{SharedDictionary, Strings};
 use crate::memory::{TemporaryCharge, abort_scan, charge_shared_growth};
+use crate::scan::simd::prefetch_address;
 
 /// Consecutive codes cost several times less each than scattered ones. So once one code in this many has been asked
 /// for, all are translated.
@@ -120,6 +121,15 @@ impl CodeMap {
             Ids::Eager(ids) => Some(ids[code]),
             Ids::Lazy(map) => map.find_id(code),
         }
+    }
+
+    /// Prepares for [`Self::get_id`], and returns `code`.
+    #[inline(always)]
+    pub fn prefetch_id(&self, code: u32) -> u32 {
+        if let Ids::Lazy(map) = &self.ids {
+            prefetch_address(map.entries.as_ptr().wrapping_add(code as usize).cast());
+        }
+        code
     }
 
     #[inline(always)]

@@ -202,6 +202,12 @@ impl Plan {
         self.selections[selection_index].matcher.accepts_type[type_id as usize]
     }
 
+    /// Returns the earliest and the latest time of the scanned runs.
+    pub fn find_data_times(&self) -> Option<(Timestamp, Timestamp)> {
+        let time_ranges = self.runs.iter().map(|run| run.view.run().time_range());
+        time_ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
+    }
+
     /// Returns the number of rows of the scanned runs, which bounds the number of events.
     pub fn count_rows(&self) -> usize {
         self.runs.iter().map(|run| run.view.run().event_count()).sum()

@@ -85,7 +85,10 @@ impl GroupOutput {
             }
             let find_top = |ranking| self.rows.find_top(tasks, ranking, search.needed_count);
             let tops: Vec<_> = search.rankings.iter().map(find_top).collect::<Result<_, _>>()?;
-            let filter = GroupFilter::new(tops.iter().flat_map(TopGroups::iter_hashes), u64::MAX);
+            if self.second_pass.is_none() {
+                return Ok(self.rows.select_top_groups(tasks, &tops)?.into());
+            }
+            let filter = GroupFilter::new(self.rows.list_hashes(&tops), u64::MAX);
             return Ok(self.select_candidates(tasks, filter.into())?.into());
         }
         let Some(list_len) = search.get_first_list_len() else { return self.draw_sample(tasks) };

@@ -32,6 +32,12 @@ impl Ranking {
         (size != 0 || indexes.any(|index| get_counter(index) != 0)).then_some(size)
     }
 
+    /// Returns whether the counter at `index`, which is one of `counters`, is a term of the size.
+    #[inline]
+    pub fn is_term(&self, index: usize) -> bool {
+        (index - self.counters.start).checked_sub(self.offset).is_some_and(|distance| distance % self.stride == 0)
+    }
+
     /// Returns whether a group of at most `size` certainly comes after one of at least `other_size`, which has a row.
     #[inline]
     pub fn is_outranked(&self, size: i128, other_size: i128) -> bool {

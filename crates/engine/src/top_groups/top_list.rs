@@ -1,23 +1,22 @@
 //! Keeps the largest of many groups, which several threads offer.
 
-use std::cmp::Ordering;
+use std::cmp::{Ordering, Reverse};
 
 use super::Ranking;
-use crate::memory::reserve_charged;
+use crate::memory::{TemporaryCharge, push_charged, reserve_charged, write_charged};
 use crate::scan::KeyReader;
 
 /// A group and its size on this node.
 #[derive(Clone, Copy)]
 pub(super) struct SizedGroup<V> {
     pub size: i128,
-    pub hash: u32,
     /// The words for a [`KeyReader`].
     pub values: V,
 }
 
 /// The groups that can be among the first `len`, and others until it is pruned.
 pub(super) struct TopList<V> {
-    len: usize,
+    pub len: usize,
     ranking: Ranking,
     pub groups: Vec<SizedGroup<V>>,
     /// The last of the first `len` groups at the latest pruning, and how many groups that kept.
@@ -71,13 +70,37 @@ impl<V: AsRef<[u32]> + Copy> TopList<V> {
 
     pub fn prune(&mut self, reader: &KeyReader) {
         if self.groups.len() > self.len {
-            self.groups.select_nth_unstable_by(self.len - 1, |left, right| compare_groups(left, right, reader));
-            let (cutoff, mut index) = (self.groups[self.len - 1], 0);
-            self.groups.retain(|group| {
-                index += 1;
-                index <= self.len || !is_after(group, &cutoff, &self.ranking, reader)
-            });
+            let size = self.groups.select_nth_unstable_by_key(self.len - 1, |group| Reverse(group.size)).1.size;
+            let (_charge, mut tied) = (TemporaryCharge::begin(), Vec::new());
+            if self.ranking.tolerance == 0 {
+                self.groups.retain(|group| {
+                    if group.size == size {
+                        push_charged(&mut tied, *group);
+                    }
+                    group.size > size
+                });
+                let first_indexes = find_first_values(&tied, self.len - self.groups.len(), reader);
+                self.groups.extend(first_indexes.into_iter().map(|index| tied[index]));
+            }
+            let cutoff = self.groups[self.len - 1];
+            if self.ranking.tolerance > 0 {
+                self.groups.retain(|group| !self.ranking.is_outranked(group.size, size));
+            }
             (self.cutoff, self.pruned_len) = (Some(cutoff), self.groups.len());
         }
     }
+}
+
+/// Returns the indexes of the `len` of `groups` that have the first values, with that of the last of those at the end.
+/// Each value is read once, since that misses the cache.
+fn find_first_values(groups: &[SizedGroup<impl AsRef<[u32]>>], len: usize, reader: &KeyReader) -> Vec<usize> {
+    let (_charge, mut keys, mut entries) = (TemporaryCharge::begin(), Vec::new(), Vec::new());
+    reserve_charged(&mut entries, groups.len());
+    for (index, group) in groups.iter().enumerate() {
+        let start = keys.len();
+        write_charged(&mut keys, |keys| reader.encode_values(group.values.as_ref(), keys));
+        entries.push((start..keys.len(), index));
+    }
+    entries.select_nth_unstable_by_key(len - 1, |(key, _)| &keys[key.clone()]);
+    entries[..len].iter().map(|(_, index)| *index).collect()
 }

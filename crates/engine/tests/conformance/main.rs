@@ -3,6 +3,7 @@
 //! Each dataset is kept in several layouts at once. Their answers must have the same bits, and an older snapshot must
 //! keep its answers through later commits and merges.
 
+mod attribution;
 mod bot_budget;
 mod fuzz;
 mod huge_user;

@@ -10,7 +10,7 @@ use crate::scan::{GroupSums, Plan};
 
 /// The fraction bits of a number of conversions, and of a value, which is in trillionths. An integer is too, so that
 /// widening its property to a decimal changes no digit.
-const FRACTION_BITS: [u32; 2] = [64, 8];
+pub(super) const FRACTION_BITS: [u32; 2] = [64, 8];
 /// Values must add up to less than this, in absolute terms, for their fixed-point sums not to overflow.
 const MAX_VALUE_SUM: i128 = Amount::SCALE << 78;
 

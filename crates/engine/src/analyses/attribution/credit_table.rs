@@ -8,14 +8,20 @@ use super::credit::{FixedCredit, Rate, scale_rate};
 use super::touches::Touches;
 use crate::control::get_heap_bytes;
 use crate::scan::Groups;
-use crate::scan::simd::{ROUNDING_OFFSET, round_to_integer};
+use crate::scan::simd::ROUNDING_OFFSET;
 
-/// Half the limit of [`round_to_integer`].
-const MAX_NARROW_CREDIT: f64 = (1u64 << 50) as f64;
+/// Half the limit of [`round_product`].
+pub(super) const MAX_NARROW_CREDIT: f64 = (1u64 << 50) as f64;
 /// Leaves room for the credit of one more span, which has at most a chunk of touches.
-const NARROW_CAPACITY: f64 = (1u64 << 62) as f64;
+pub(super) const NARROW_CAPACITY: f64 = (1u64 << 62) as f64;
 /// The low bits of a [`FixedCredit`] that a narrow one lacks.
-const DROPPED_BITS: [u32; 2] = [20, 10];
+pub(super) const DROPPED_BITS: [u32; 2] = [20, 10];
+
+/// Returns the factors from a [`Rate`] to the units of the narrow sums if `is_narrow`, and otherwise of the wide ones.
+#[inline(always)]
+pub(super) fn get_narrow_scales(is_narrow: bool) -> Rate {
+    scale_rate(DROPPED_BITS.map(|bits| if is_narrow { 1.0 / f64::from(1u32 << bits) } else { 1.0 }))
+}
 
 /// Weighted credit of ordinary size is summed in 64 bits, which is twice as fast as in 128. Larger credit is rounded
 /// to the same unit, and narrow sums move exactly into the wide ones, so the total is the same whichever takes a credit.
@@ -71,7 +77,7 @@ impl CreditTable {
     #[inline(always)]
     fn add_spans<S: Simd>(&mut self, simd: S, touches: &Touches, rates: &[Rate], is_narrow: bool) {
         let dropped_bits = if is_narrow { DROPPED_BITS } else { [0; 2] };
-        let scales = scale_rate(dropped_bits.map(|bits| 1.0 / f64::from(1u32 << bits)));
+        let scales = get_narrow_scales(is_narrow);
         grow_to(&mut self.narrow, touches.group_count);
         for span in touches.get_spans() {
             let (groups, weights) = (&touches.groups[span.get_indexes()], &touches.weights[span.get_indexes()]);
@@ -111,6 +117,12 @@ fn widen_credit(narrow: [i64; 2]) -> FixedCredit {
     FixedCredit::from_counters(&[0, 1].map(|index| i128::from(narrow[index]) << DROPPED_BITS[index]))
 }
 
+/// Rounds an exact product below 2^51 in magnitude to the nearest integer.
+#[inline(always)]
+fn round_product(rate: f64, weight: f64) -> i64 {
+    rate.mul_add(weight, ROUNDING_OFFSET).to_bits().wrapping_sub(ROUNDING_OFFSET.to_bits()) as i64
+}
+
 #[inline(always)]
 fn add_narrow_credits<S: Simd>(simd: S, sums: &mut [[i64; 2]], groups: &[u32], weights: &[f64], rate: Rate) {
     let ((group_blocks, other_groups), (weight_blocks, other_weights)) =
@@ -118,9 +130,9 @@ fn add_narrow_credits<S: Simd>(simd: S, sums: &mut [[i64; 2]], groups: &[u32], w
     let rates = f64x8::block_splat(f64x2::load_array(simd, rate));
     for (groups, weights) in group_blocks.iter().zip(weight_blocks) {
         let weights = f64x4::load_array_ref(simd, weights);
-        let credits = weights.zip_low(weights).combine(weights.zip_high(weights)) * rates;
-        let (low, high) =
-            ((credits + ROUNDING_OFFSET).bitcast::<i64x8<S>>() - ROUNDING_OFFSET.to_bits() as i64).split();
+        let credits =
+            weights.zip_low(weights).combine(weights.zip_high(weights)).mul_add_precise(rates, ROUNDING_OFFSET);
+        let (low, high) = (credits.bitcast::<i64x8<S>>() - ROUNDING_OFFSET.to_bits() as i64).split();
         for (group, credit) in groups.iter().zip([low.split().0, low.split().1, high.split().0, high.split().1]) {
             let sum = &mut sums[*group as usize];
             (i64x2::load_array_ref(simd, sum) + credit).store_array(sum);
@@ -128,7 +140,7 @@ fn add_narrow_credits<S: Simd>(simd: S, sums: &mut [[i64; 2]], groups: &[u32], w
     }
     for (group, weight) in other_groups.iter().zip(other_weights) {
         let sum = &mut sums[*group as usize];
-        *sum = [sum[0] + round_to_integer(rate[0] * weight), sum[1] + round_to_integer(rate[1] * weight)];
+        *sum = [sum[0] + round_product(rate[0], *weight), sum[1] + round_product(rate[1], *weight)];
     }
 }
 
@@ -137,10 +149,14 @@ fn add_wide_credits(sums: &mut [FixedCredit], groups: &[u32], weights: &[f64], r
     for (group, weight) in groups.iter().zip(weights) {
         let mut counters = [0; 2];
         for index in 0..2 {
-            let credit = (rate[index] * weight).round_ties_even();
-            // A conversion to 128 bits is a library call.
-            let is_small = credit.abs() < NARROW_CAPACITY;
-            counters[index] = (if is_small { (credit as i64).into() } else { credit as i128 }) << shifts[index];
+            let rounded: i128 = match rate[index] * weight {
+                // Narrow sums may take such a credit on another replica.
+                credit if credit.abs() < 1.5 * MAX_NARROW_CREDIT => round_product(rate[index], *weight).into(),
+                credit if credit.abs() < NARROW_CAPACITY => (credit.round_ties_even() as i64).into(),
+                // A conversion to 128 bits is a library call.
+                credit => credit as i128,
+            };
+            counters[index] = rounded << shifts[index];
         }
         sums[*group as usize] += FixedCredit::from_counters(&counters);
     }

@@ -8,29 +8,30 @@ use crate::scan::RawTimes;
 use crate::scan::simd::{ROUNDING_OFFSET, vectorize};
 
 /// Shorter durations, up to 142 years, fit the fraction bits of a float.
-const MAX_AGE: i64 = 1 << 52;
+pub(super) const MAX_AGE: i64 = 1 << 52;
 /// Weights are computed and summed this many at a time.
 pub(super) const WEIGHT_LANES: usize = 8;
 /// A fixed-point weight is summed as two integers of this many bits.
 const LIMB_BITS: u32 = 48;
 /// The weight 1 in fixed point.
 pub(super) const UNIT_WEIGHT: i128 = 1 << (2 * LIMB_BITS);
-/// The Taylor polynomial for `2^x` on [-0.5, 0.5], by degree. It is as precise as a float, because the error of a
-/// purchase's share remains when a refund cancels its value.
-const EXP2_COEFFICIENTS: [f64; 13] = [
+/// Adding them to a weight leaves the high limb in the low bits, and adding them to the rest the low limb.
+const LIMB_OFFSETS: [f64; 2] = [ROUNDING_OFFSET / (1u64 << LIMB_BITS) as f64, ROUNDING_OFFSET / UNIT_WEIGHT as f64];
+/// `2^x` on [-0.5, 0.5], interpolated at Chebyshev nodes, by degree. It is about as precise as a float, because the
+/// error of a purchase's share remains when a refund cancels its value.
+#[allow(clippy::approx_constant)]
+const EXP2_COEFFICIENTS: [f64; 11] = [
     1.0,
-    std::f64::consts::LN_2,
-    2.402_265_069_591_007_2e-1,
-    5.550_410_866_482_158e-2,
-    9.618_129_107_628_477e-3,
-    1.333_355_814_642_844_3e-3,
-    1.540_353_039_338_161e-4,
-    1.525_273_380_405_984_1e-5,
-    1.321_548_679_014_431e-6,
-    1.017_808_600_923_97e-7,
-    7.054_911_620_801_123e-9,
-    4.445_538_271_870_811_6e-10,
-    2.567_843_599_348_820_6e-11,
+    6.931_471_805_599_462e-1,
+    2.402_265_069_591_007_5e-1,
+    5.550_410_866_465_167e-2,
+    9.618_129_107_618_665e-3,
+    1.333_355_820_079_459_2e-3,
+    1.540_353_042_477_652_9e-4,
+    1.525_267_292_485_073_7e-5,
+    1.321_545_163_322_143_4e-6,
+    1.020_590_541_376_559_5e-7,
+    7.070_977_866_508_139e-9,
 ];
 
 /// Returns `2^(left * right)` for a product from -1000 to 0, using only operations that IEEE 754 defines exactly.
@@ -44,23 +45,63 @@ fn exp2(left: f64, right: f64) -> f64 {
     f64::from_bits(power.to_bits().wrapping_add(rounded.to_bits() << 52))
 }
 
+/// Equals [`exp2`] in each lane.
+#[inline(always)]
+fn exp2_vectors<S: Simd>(simd: S, left: [f64x8<S>; 2], right: f64) -> [f64x8<S>; 2] {
+    let ([coefficients @ .., highest], offset) = (EXP2_COEFFICIENTS, f64x8::splat(simd, ROUNDING_OFFSET));
+    let (mut rounded, mut fractions, mut powers) = (left, left, [f64x8::splat(simd, highest); 2]);
+    for index in 0..2 {
+        rounded[index] = left[index].mul_add_precise(right, offset);
+        fractions[index] = left[index].mul_add_precise(right, offset - rounded[index]);
+    }
+    for coefficient in coefficients.into_iter().rev() {
+        for index in 0..2 {
+            powers[index] = powers[index].mul_add_precise(fractions[index], coefficient);
+        }
+    }
+    for index in 0..2 {
+        powers[index] = (powers[index].bitcast::<i64x8<S>>() + (rounded[index].bitcast::<i64x8<S>>() << 52)).bitcast();
+    }
+    powers
+}
+
 /// The weights of touches, relative to one at `reference_time`.
 #[derive(Clone, Copy)]
 pub(super) struct Decay {
     pub reference_time: Timestamp,
     exponent_per_micro: f64,
+    negligible_age: f64,
 }
 
 impl Decay {
     #[inline]
     pub fn new(half_life: i64, reference_time: Timestamp) -> Self {
-        Self { reference_time, exponent_per_micro: -1.0 / half_life as f64 }
+        Self { reference_time, exponent_per_micro: -1.0 / half_life as f64, negligible_age: 900.0 * half_life as f64 }
     }
 
     /// Returns the weight of a touch at `time`, which precedes the reference time by at most 1,000 half-lives.
     #[inline]
     pub fn get_weight(self, time: Timestamp) -> f64 {
         exp2((self.reference_time - time) as f64, self.exponent_per_micro)
+    }
+
+    /// Returns an age whose weight is 0 in fixed point, and earns no credit at any rate.
+    #[inline(always)]
+    pub fn get_negligible_age(self) -> f64 {
+        self.negligible_age
+    }
+
+    /// Returns a power of two that is at least the weight at `time`, which has the limits of [`Self::get_weight`].
+    #[inline(always)]
+    pub fn bound_weight(self, time: Timestamp) -> f64 {
+        let rounded = (self.reference_time - time) as f64 * self.exponent_per_micro + ROUNDING_OFFSET;
+        f64::from_bits(2f64.to_bits().wrapping_add(rounded.to_bits() << 52))
+    }
+
+    /// Equals [`Self::get_weight`] in each lane, for touches that precede the reference time by `ages`.
+    #[inline(always)]
+    pub fn compute_vectors<S: Simd>(self, simd: S, ages: [f64x8<S>; 2]) -> [f64x8<S>; 2] {
+        exp2_vectors(simd, ages, self.exponent_per_micro)
     }
 
     /// Writes the [`Self::get_weight`] of each of `times`.
@@ -99,35 +140,41 @@ impl Decay {
     }
 }
 
-/// Converts `weight`, which is from 0 to 1, to fixed point.
+/// Converts `weight`, which is from 0 to 1, to fixed point. It is at least 1, so that every touch shows in a sum.
 pub(super) fn to_fixed_weight(weight: f64) -> i128 {
-    (weight * UNIT_WEIGHT as f64) as i128
+    ((weight * UNIT_WEIGHT as f64) as i128).max(1)
 }
 
-/// Sums the first `len` of `weights` in fixed point. `len` is from 1 to 2^15, and [`WEIGHT_LANES`] more elements follow.
+/// Sums the first `len` of `weights` in fixed point, each as 1 at least. `len` is from 1 to 2^14, and [`WEIGHT_LANES`]
+/// more elements follow.
 #[inline(always)]
 pub(super) fn sum_weights<S: Simd>(simd: S, weights: &[f64], len: usize) -> i128 {
-    /// Adding them to a weight leaves the high limb in the low bits, and adding them to the rest the low limb.
-    const OFFSETS: [f64; 2] = [ROUNDING_OFFSET / (1u64 << LIMB_BITS) as f64, ROUNDING_OFFSET / UNIT_WEIGHT as f64];
+    const MIN_WEIGHT: f64 = 1.0 / UNIT_WEIGHT as f64;
     let (vectors, last_index) = (weights.as_chunks::<WEIGHT_LANES>().0, (len - 1) / WEIGHT_LANES);
     let is_used = i64x8::from_fn(simd, |lane| lane as i64).simd_lt((len - last_index * WEIGHT_LANES) as i64);
-    let last_weights = is_used.select(f64x8::load_array_ref(simd, &vectors[last_index]), f64x8::splat(simd, 0.0));
-    let [mut high_sums, mut low_sums] = split_weights(last_weights, OFFSETS);
+    let last_weights = f64x8::load_array_ref(simd, &vectors[last_index]).max(MIN_WEIGHT);
+    let [mut high_sums, mut low_sums] = split_weights(is_used.select(last_weights, f64x8::splat(simd, 0.0)));
     for weights in &vectors[..last_index] {
-        let [high, low] = split_weights(f64x8::load_array_ref(simd, weights), OFFSETS);
+        let [high, low] = split_weights(f64x8::load_array_ref(simd, weights).max(MIN_WEIGHT));
         (high_sums, low_sums) = (high_sums + high, low_sums + low);
     }
-    let sum_offsets =
-        |limb: usize| (OFFSETS[limb].to_bits() as i64).wrapping_mul(len.next_multiple_of(WEIGHT_LANES) as i64);
-    (i128::from(high_sums.reduce_sum().wrapping_sub(sum_offsets(0))) << LIMB_BITS)
-        + i128::from(low_sums.reduce_sum().wrapping_sub(sum_offsets(1)))
+    join_limbs([high_sums.reduce_sum(), low_sums.reduce_sum()], len.next_multiple_of(WEIGHT_LANES))
 }
 
 /// Returns the high and the low limbs of `weights`, each plus the bits of its offset.
 #[inline(always)]
-fn split_weights<S: Simd>(weights: f64x8<S>, [high_offset, low_offset]: [f64; 2]) -> [i64x8<S>; 2] {
-    let high = weights + high_offset;
-    [high.bitcast(), ((weights - (high - high_offset)) + low_offset).bitcast()]
+pub(super) fn split_weights<S: Simd>(weights: f64x8<S>) -> [i64x8<S>; 2] {
+    // The second offset is a multiple of the high limb's unit, so only the last subtraction rounds.
+    let high = weights + LIMB_OFFSETS[0];
+    [high.bitcast(), (weights - (high - (LIMB_OFFSETS[0] + LIMB_OFFSETS[1]))).bitcast()]
+}
+
+/// Returns the fixed-point sum of `count` weights, from the wrapping `sums` of their [limbs](split_weights).
+#[inline(always)]
+pub(super) fn join_limbs(sums: [i64; 2], count: usize) -> i128 {
+    let get_limb =
+        |limb: usize| sums[limb].wrapping_sub((LIMB_OFFSETS[limb].to_bits() as i64).wrapping_mul(count as i64));
+    (i128::from(get_limb(0)) << LIMB_BITS) + i128::from(get_limb(1))
 }
 
 #[cfg(test)]

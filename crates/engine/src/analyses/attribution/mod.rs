@@ -1,10 +1,11 @@
 //! Attribution. First and last touch are one search per conversion, and [`single_touch`] does those in bulk if the
 //! query has no other model. The others are in [`shares`], [`shapley`] and [`journeys`], and each takes time near-linear
-//! in touches plus conversions.
+//! in touches plus conversions. [`fused_decay`] takes most users of a query that has only time decay.
 
 mod credit;
 mod credit_table;
 mod decay;
+mod fused_decay;
 mod journeys;
 mod markov;
 mod models;
@@ -65,9 +66,10 @@ impl GroupedAnalysis for Attribution {
     }
 
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
-        match SingleTouchScanner::new(scan.plan, self) {
+        let is_sampling = scan.request.query().sample.is_some();
+        match SingleTouchScanner::new(scan.plan, self, is_sampling) {
             Some(scanner) => scan.scan_groups(scanner),
-            None => scan.scan_groups(AttributionScanner::new(scan.plan, self)),
+            None => scan.scan_groups(AttributionScanner::new(scan.plan, self, is_sampling)),
         }
     }
 

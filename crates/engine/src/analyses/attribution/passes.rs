@@ -32,7 +32,7 @@ pub(super) struct ClassPasses {
 }
 
 impl ClassPasses {
-    /// Adds to each of `weight_sums` the number of touches in its window and, with `decay`, their fixed-point weights.
+    /// Adds to each of `weight_sums` the number of touches in its window or, with `decay`, their fixed-point weights.
     /// Returns the number of touches that lie in any window.
     pub fn sum_weights(
         &mut self,
@@ -110,7 +110,7 @@ impl ClassPasses {
 
 /// A sum that keeps its rounding errors, so that subtracting a large term restores the small ones.
 #[derive(Default)]
-struct CompensatedSum {
+pub(super) struct CompensatedSum {
     sum: Rate,
     error: Rate,
 }
@@ -118,7 +118,7 @@ struct CompensatedSum {
 impl CompensatedSum {
     /// Adds `term` and returns the new sum.
     #[inline(always)]
-    fn add(&mut self, term: Rate) -> Rate {
+    pub fn add(&mut self, term: Rate) -> Rate {
         std::array::from_fn(|index| {
             let (previous, sum) = (self.sum[index], self.sum[index] + term[index]);
             let rounded_term = sum - previous;

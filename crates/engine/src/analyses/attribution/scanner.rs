@@ -6,8 +6,10 @@ use userseq_model::Timestamp;
 use userseq_model::query::{Attribution, UNBOUNDED_RANGE};
 
 use super::CONVERSION;
+use super::fused_decay::FusedDecay;
 use super::models::{Models, PREFETCHED_CONVERSION_COUNT};
 use super::tier::{Conversion, ConversionBatch, Tier};
+use crate::ScanError;
 use crate::control::get_heap_bytes;
 use crate::memory::reserve_exact_charged;
 use crate::scan::{self, GroupSums, KeySplit, ListedEvent, Plan, Probe, Scanner, SortedRuns, UnitPart, User};
@@ -29,10 +31,12 @@ pub(crate) struct AttributionScanner {
     conversion_keys: Vec<(u32, u32)>,
     key_conversions: Vec<Conversion>,
     models: Models,
+    fused_decay: Option<FusedDecay>,
 }
 
 impl AttributionScanner {
-    pub fn new(plan: &Arc<Plan>, attribution: &Attribution) -> Self {
+    /// The clones of a scanner share their sums, unless it `is_sampling`.
+    pub fn new(plan: &Arc<Plan>, attribution: &Attribution, is_sampling: bool) -> Self {
         Self {
             plan: plan.clone(),
             tiers: Tier::list(attribution),
@@ -44,6 +48,7 @@ impl AttributionScanner {
             conversion_keys: Vec::new(),
             key_conversions: Vec::new(),
             models: Models::new(plan, attribution),
+            fused_decay: FusedDecay::new(plan, attribution).filter(|_| !is_sampling),
         }
     }
 
@@ -138,6 +143,11 @@ impl Scanner for AttributionScanner {
         self.part = part;
     }
 
+    fn take_users(&mut self, batch: &mut scan::UserBatch) -> Result<(), ScanError> {
+        let fused_decay = self.fused_decay.as_mut().filter(|_| self.part.index == 0);
+        fused_decay.map_or(Ok(()), |scanner| scanner.take_users(batch))
+    }
+
     fn narrow_batch(&self, batch: &mut scan::UserBatch) {
         if self.part.index > 0 {
             let count_rows = |user: u32| {
@@ -213,10 +223,12 @@ impl Scanner for AttributionScanner {
             + get_heap_bytes(&self.conversion_keys)
             + get_heap_bytes(&self.key_conversions)
             + self.models.memory_bytes()
+            + self.fused_decay.as_ref().map_or(0, FusedDecay::memory_bytes)
     }
 
     /// A row has two counters per model, followed for the Markov model by the ends of journeys.
     fn finish(self, output: &mut GroupSums) {
+        self.fused_decay.into_iter().for_each(|scanner| scanner.finish(output));
         let Models { grouper, journeys, tables, totals, .. } = self.models;
         totals.add_to_sums(output);
         journeys.iter().for_each(|journeys| journeys.add_transitions_to_sums(&grouper, output));

@@ -23,7 +23,7 @@ use crate::memory::push_charged;
 use crate::scan::{Grouper, Groups, Series};
 
 /// With more touches per conversion, their credits are too small for the narrow sums of a [`CreditTable`].
-const MAX_NARROW_TOUCHES: usize = 1 << 14;
+pub(super) const MAX_NARROW_TOUCHES: usize = 1 << 14;
 
 /// Which touches count, and for how much.
 pub(super) struct Weighting {
@@ -39,7 +39,7 @@ pub(super) struct Shares {
     passes: TierPasses,
     /// The shares of the first and the last touch under the position-based model, in millionths.
     position_weights: [i64; 2],
-    /// Per conversion: the number of its touches plus, with decay, their fixed-point weights.
+    /// Per conversion: the number of its touches or, with decay, their fixed-point weights.
     weight_sums: Vec<i128>,
     /// Under the position-based model: the sum, before each conversion, of the fixed-point parts of the rates. Only
     /// the remainders are summed as floats, so that an end touch can give back the rate of a middle one exactly.
@@ -62,16 +62,18 @@ struct TierPasses {
     tied_credits: Vec<(usize, FixedCredit)>,
 }
 
+/// Returns whether a conversion can match the matcher of a touch, whatever the data.
+pub(super) fn has_own_touches(attribution: &Attribution) -> bool {
+    attribution.touches.iter().any(|touch| match (&touch.matcher.event_types, &attribution.conversion.event_types) {
+        (Some(touch_types), Some(types)) => touch_types.iter().any(|name| types.contains(name)),
+        _ => true,
+    })
+}
+
 impl Shares {
     pub fn new(attribution: &Attribution) -> Self {
-        let has_own_touches = attribution.touches.iter().any(|touch| {
-            match (&touch.matcher.event_types, &attribution.conversion.event_types) {
-                (Some(touch_types), Some(types)) => touch_types.iter().any(|name| types.contains(name)),
-                _ => true,
-            }
-        });
         Self {
-            passes: TierPasses { has_own_touches, ..TierPasses::default() },
+            passes: TierPasses { has_own_touches: has_own_touches(attribution), ..TierPasses::default() },
             position_weights: attribution.position_weights,
             weight_sums: Vec::new(),
             fixed_rate_sums: Vec::new(),
@@ -202,8 +204,8 @@ impl TierPasses {
         for ((conversion, count), sum) in batch.conversions.iter().zip(counts).zip(sums) {
             *count -= i128::from(*count > 0 && own_touches.contains(conversion));
             if *count > 0 {
-                *sum += *count
-                    * (1 + weighting.decay.map_or(0, |decay| to_fixed_weight(decay.get_weight(conversion.time()))));
+                *sum +=
+                    *count * weighting.decay.map_or(1, |decay| to_fixed_weight(decay.get_weight(conversion.time())));
             }
         }
     }
@@ -291,7 +293,7 @@ impl TierPasses {
 
 /// Converts a positive sum of weights, several times faster than `as` does.
 #[inline]
-fn to_float(sum: i128) -> f64 {
+pub(super) fn to_float(sum: i128) -> f64 {
     (sum >> 63) as i64 as f64 * (1u64 << 63) as f64 + (sum as i64 & i64::MAX) as f64
 }
 

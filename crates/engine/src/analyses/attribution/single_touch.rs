@@ -6,12 +6,14 @@ use userseq_model::query::{Attribution, AttributionModel};
 
 use super::super::grow_to;
 use super::CONVERSION;
-use super::credit::{Totals, WholeCredit};
+use super::credit::{FRACTION_BITS, Totals, WholeCredit};
 use super::tier::Tier;
 use super::touch_search::TouchSearch;
 use crate::ScanError;
 use crate::control::get_heap_bytes;
-use crate::scan::{BatchScanner, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, Plan, UserBatch, WorkList};
+use crate::scan::{
+    BatchScanner, Cursors, EventRef, EventSums, GroupSums, Grouper, MemoryCheck, Plan, UserBatch, WorkList,
+};
 
 /// Conversions are attributed once this many are listed.
 const PENDING_CONVERSION_COUNT: usize = 256;
@@ -24,13 +26,15 @@ pub(crate) struct SingleTouchScanner {
     grouper: Grouper,
     /// Indexed by group, then model.
     credits: Vec<WholeCredit>,
+    /// If present, it replaces `grouper` and `credits`.
+    sums: Option<EventSums>,
     totals: Totals,
 }
 
 impl SingleTouchScanner {
     /// Returns the scanner, unless the attribution has other models, or a conversion's touches depend on more than
-    /// its user and time.
-    pub fn new(plan: &Arc<Plan>, attribution: &Attribution) -> Option<Self> {
+    /// its user and time. Its clones share their sums, unless it `is_sampling`.
+    pub fn new(plan: &Arc<Plan>, attribution: &Attribution, is_sampling: bool) -> Option<Self> {
         let Attribution { models, touches, .. } = attribution;
         let is_supported =
             models.iter().all(|model| matches!(model, AttributionModel::FirstTouch | AttributionModel::LastTouch))
@@ -43,13 +47,14 @@ impl SingleTouchScanner {
             models: models.clone(),
             grouper: Grouper::for_breakdown(plan, models.len() * size_of::<WholeCredit>()),
             credits: Vec::new(),
+            sums: EventSums::new(plan, models.len(), FRACTION_BITS).filter(|_| !is_sampling),
             totals: Totals::default(),
         })
     }
 
     /// Credits the touches of the conversions of `search`, and removes these.
     fn attribute_conversions<'a>(&mut self, search: &mut TouchSearch<'a>, selections: &[Cursors<'a>]) {
-        let Self { plan, tiers, models, grouper, credits, totals } = self;
+        let Self { plan, tiers, models, grouper, credits, sums, totals } = self;
         search
             .conversions
             .iter_mut()
@@ -75,6 +80,16 @@ impl SingleTouchScanner {
                 values.assign_selected(
                     search.conversions.iter().map(|conversion| (conversion.has_touch(), conversion.value)),
                 );
+                // Every model attributes the same conversions.
+                if model_index == 0 {
+                    let mut attributed = WholeCredit::default();
+                    values.iter().for_each(|value| attributed.add_conversion(*value));
+                    totals.add_attributed(attributed.to_fixed());
+                }
+                if let Some(sums) = sums {
+                    sums.add_events(model_index, &touches, &values);
+                    continue;
+                }
                 grouper.list_groups(&touches, &mut groups);
                 let credits = grow_to(credits, grouper.group_count() * models.len());
                 for (group, value) in groups.iter().zip(&values) {
@@ -108,19 +123,20 @@ impl BatchScanner for SingleTouchScanner {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.grouper.memory_bytes() + get_heap_bytes(&self.credits)
+        self.grouper.memory_bytes()
+            + get_heap_bytes(&self.credits)
+            + self.sums.as_ref().map_or(0, EventSums::memory_bytes)
     }
 
-    fn finish(mut self, output: &mut GroupSums) {
+    fn finish(self, output: &mut GroupSums) {
         let mut row = Vec::new();
         for (group, credits) in self.credits.chunks(self.models.len()).enumerate() {
             if credits.iter().any(|credit| credit.conversion_count > 0) {
-                // Every model attributes the same conversions.
-                self.totals.add_attributed(credits[0].to_fixed());
                 row.splice(.., credits.iter().flat_map(|credit| credit.to_fixed().to_counters()));
                 self.grouper.add_to_sums(group, &row, output);
             }
         }
         self.totals.add_to_sums(output);
+        self.sums.into_iter().for_each(|sums| sums.finish(output));
     }
 }

@@ -15,13 +15,13 @@ use crate::control::get_heap_bytes;
 use crate::memory::{push_charged, reserve_exact_charged, sort_charged};
 use crate::scan::Grouper;
 
-const EPOCH_HALF_LIVES: i64 = 36;
+pub(super) const EPOCH_HALF_LIVES: i64 = 36;
 /// A smaller sum of weights has too few bits. The last touch of every conversion in a retried epoch weighs more.
-const MIN_WEIGHT_SUM: i128 = UNIT_WEIGHT >> (EPOCH_HALF_LIVES + 2);
+pub(super) const MIN_WEIGHT_SUM: i128 = UNIT_WEIGHT >> (EPOCH_HALF_LIVES + 2);
 /// An older touch earns less than the precision of any result, even of the largest value, and is not read.
 const READ_HALF_LIVES: i64 = 150;
 /// Larger values get epochs of their own, where their rounding errors cannot reach the credit of small ones.
-const MAX_ORDINARY_VALUE: u128 = 1 << 60;
+pub(super) const MAX_ORDINARY_VALUE: u128 = 1 << 60;
 
 #[derive(Clone)]
 pub(super) struct TimeDecay {

@@ -104,16 +104,16 @@ impl Touches {
         }
     }
 
-    /// Adds 1 for each touch to the sum of its segment, and also its fixed-point weight if `has_weights`. Returns
-    /// their number.
+    /// Adds to the sum of each touch's segment its fixed-point weight if `has_weights`, and otherwise 1. Returns their
+    /// number.
     #[inline]
     pub fn add_to_segments(&self, has_weights: bool, segment_sums: &mut [i128]) -> usize {
         dispatch!(Level::new(), simd => {
             let mut touch_count = 0;
             for span in self.get_spans() {
                 let (start, len) = (span.start as usize, span.get_indexes().len());
-                let weight_sum = if has_weights { sum_weights(simd, &self.weights[start..], len) } else { 0 };
-                segment_sums[span.segment as usize] += weight_sum + len as i128;
+                let weight_sum = if has_weights { sum_weights(simd, &self.weights[start..], len) } else { len as i128 };
+                segment_sums[span.segment as usize] += weight_sum;
                 touch_count += len;
             }
             touch_count

@@ -49,6 +49,11 @@ pub(crate) trait Scanner: Clone + Send + Sync + 'static {
 
     fn select_part(&mut self, _part: UnitPart) {}
 
+    /// Adds some users of `batch` to the state without their pieces, and removes them from it.
+    fn take_users(&mut self, _batch: &mut UserBatch) -> Result<(), ScanError> {
+        Ok(())
+    }
+
     /// Removes from `batch` users and rows that cannot affect the result, before their pieces are built.
     fn narrow_batch(&self, _batch: &mut UserBatch) {}
 
@@ -73,6 +78,10 @@ impl<S: Scanner> BatchScanner for S {
     }
 
     fn scan_batch(&mut self, mut batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        self.take_users(&mut batch)?;
+        if batch.users.is_empty() {
+            return Ok(());
+        }
         self.narrow_batch(&mut batch);
         let (users, user_count) = (batch.list_users(), batch.users.len());
         for index in 0..user_count {

@@ -131,6 +131,12 @@ impl Source<'_> {
         self.test.prefetch_row(row);
     }
 
+    /// Prepares for reading the fields of `row`.
+    #[inline(always)]
+    pub fn prefetch_fields(&self, row: usize) {
+        EventRef { source: self, row, time: 0 }.prefetch_fields(self.fields.len());
+    }
+
     /// Prepares for reading the key of `row`, and for testing it.
     #[inline(always)]
     pub fn prefetch_key(&self, row: usize) {

@@ -28,6 +28,8 @@ pub(crate) struct Source<'a> {
     pub section: Section<'a>,
     /// Identifies the section within the unit.
     pub section_id: u32,
+    /// The index of the section's run in the plan.
+    pub run_index: usize,
     /// Receives an error from a column that is read only on demand. The unit's result is then discarded.
     pub error: &'a OnceCell<StorageError>,
 }
@@ -133,6 +135,7 @@ impl<'a> SectionContext<'a> {
             long_gaps: LongGaps::default(),
             section: input.section,
             section_id,
+            run_index: input.run_index,
             error,
         };
         Ok(Some((entries, has_matches, source)))

@@ -8,7 +8,7 @@ use userseq_model::query::MAX_BREAKDOWN_FIELDS;
 
 use super::code_order::CodeOrder;
 use crate::scan::events::source::FieldColumn;
-use crate::scan::{Chunk, ChunkBuffer, Plan, simd};
+use crate::scan::{Chunk, ChunkBuffer, LocalKey, Plan, simd};
 
 /// The most counters that a thread keeps for the codes of one run, unless there is only one field.
 const MAX_RUN_INDEX_COUNT: usize = 4 << 20;
@@ -47,6 +47,14 @@ impl IdLayout {
         (minor_count == 1 || fits).then_some(Self { main_index, radixes, minor_count, max_run_index_count })
     }
 
+    /// Returns a bound on the indexes of the ids so far.
+    pub fn count_indexes(&self, plan: &Plan) -> usize {
+        let dictionary = plan.breakdown[self.main_index].dictionary().expect("the main field is text");
+        let index_count = (dictionary.read().entries().len() + 1) * self.minor_count as usize;
+        assert!(u32::try_from(index_count).is_ok(), "the breakdown has {index_count} indexes, which exceeds 32 bits");
+        index_count
+    }
+
     /// `get_id` returns the id of the field at an index of the breakdown.
     #[inline]
     pub fn pack_ids(&self, get_id: impl Fn(usize) -> u32) -> u32 {
@@ -69,6 +77,13 @@ impl IdLayout {
                 || pairs.for_each(|(group, id)| *group = *group * radix + *id),
             );
         }
+    }
+
+    #[inline]
+    pub fn unpack_key(&self, index: u32) -> LocalKey {
+        let (mut key, ids) = (LocalKey::default(), self.unpack_ids(index).into_iter().enumerate());
+        ids.filter(|(_, id)| *id != 0).for_each(|(index, id)| key.set_value(index, id.into()));
+        key
     }
 
     /// Returns the id of each field.

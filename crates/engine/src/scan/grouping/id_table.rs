@@ -31,14 +31,24 @@ pub(crate) struct IdTable {
     pub layout: IdLayout,
     /// The number of counters in a row.
     width: usize,
+    id_count: usize,
+    /// A table has either counts in `narrow`, or signed amounts in `shifted`, whose low `shifts` bits are left out.
     narrow: Vec<u32>,
-    /// What does not fit in `narrow`, at the same indexes. It is empty or as long.
+    shifted: Vec<i64>,
+    shifts: Vec<u32>,
+    /// What does not fit in those, at the same indexes. It is empty or as long.
     wide: Vec<i128>,
 }
 
 impl SharedIdTables {
     pub fn new(layout: IdLayout) -> Self {
         Self { layout, ..Self::default() }
+    }
+
+    /// Makes the tables take [amounts](IdTable::add_shifted_rows) in place of counts, with one of `shifts` per counter.
+    pub fn with_shifts(self, shifts: &[u32]) -> Self {
+        self.tables.iter().for_each(|table| table.lock().shifts = shifts.to_vec());
+        self
     }
 
     pub fn from_table(table: IdTable) -> Self {
@@ -59,7 +69,7 @@ impl SharedIdTables {
     /// Removes the tables and returns their sum.
     pub fn take_sum(&self) -> IdTable {
         let mut tables = Vec::from_iter(self.tables.iter().map(|table| std::mem::take(&mut *table.lock())));
-        tables.sort_by_key(|table| table.narrow.len());
+        tables.sort_by_key(|table| table.id_count);
         let mut sum = tables.pop().expect("there are tables");
         tables.iter().for_each(|table| sum.add_table(table));
         IdTable { layout: self.layout, ..sum }
@@ -77,11 +87,14 @@ fn grow_counters<T: Copy + Default>(counters: &mut Vec<T>, len: usize) {
 
 impl IdTable {
     fn grow(&mut self, width: usize, id_count: usize) {
-        assert!(self.width == width || self.narrow.is_empty(), "a row has {width} counters, expected {}", self.width);
-        self.width = width;
-        grow_counters(&mut self.narrow, width * id_count);
+        assert!(self.width == width || self.id_count == 0, "a row has {width} counters, expected {}", self.width);
+        (self.width, self.id_count) = (width, self.id_count.max(id_count));
+        match self.shifts.is_empty() {
+            true => grow_counters(&mut self.narrow, width * id_count),
+            false => grow_counters(&mut self.shifted, width * id_count),
+        }
         if !self.wide.is_empty() {
-            grow_counters(&mut self.wide, self.narrow.len());
+            grow_counters(&mut self.wide, width * id_count);
         }
     }
 
@@ -91,7 +104,7 @@ impl IdTable {
 
     /// Returns a bound on the ids that have a row.
     pub fn id_count(&self) -> usize {
-        self.narrow.len() / self.width.max(1)
+        self.id_count
     }
 
     pub fn count_rows(&self) -> usize {
@@ -104,7 +117,7 @@ impl IdTable {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        get_heap_bytes(&self.narrow) + get_heap_bytes(&self.wide)
+        get_heap_bytes(&self.narrow) + get_heap_bytes(&self.shifted) + get_heap_bytes(&self.wide)
     }
 
     /// Adds each of `rows` to the first counters of its element of `ids`.
@@ -138,10 +151,34 @@ impl IdTable {
         carry_indexes.into_iter().for_each(|index| self.add_wide(index, 1 << u32::BITS));
     }
 
+    /// Adds each of `rows`, shifted left by the table's shifts, to the counters from `first_offset` on of its element of
+    /// `ids`.
+    pub fn add_shifted_rows<const LEN: usize>(&mut self, first_offset: usize, ids: &[u32], rows: &[[i64; LEN]]) {
+        for (position, (id, row)) in ids.iter().zip(rows).enumerate() {
+            let later_id = *ids.get(position + PREFETCH_DISTANCE).unwrap_or(id);
+            prefetch_address(self.shifted.as_ptr().wrapping_add(later_id as usize * self.width).cast());
+            let start = *id as usize * self.width + first_offset;
+            row.iter().zip(start..).for_each(|(addend, index)| self.add_shifted(index, *addend));
+        }
+    }
+
+    #[inline(always)]
+    fn add_shifted(&mut self, index: usize, addend: i64) {
+        match self.shifted[index].checked_add(addend) {
+            Some(sum) => self.shifted[index] = sum,
+            None => self.add_wide(index, i128::from(addend) << self.shifts[index % self.width]),
+        }
+    }
+
     /// Adds `addend` to the counter at `offset` in the row of `id`.
     #[inline]
     pub fn add_counter(&mut self, id: u32, offset: usize, addend: i128) {
         self.add_at(id as usize * self.width + offset, addend);
+    }
+
+    /// Like [`Self::add_counter`], for a table with shifts. It does not shift `addend`.
+    pub fn add_wide_counter(&mut self, id: u32, offset: usize, addend: i128) {
+        self.add_wide(id as usize * self.width + offset, addend);
     }
 
     #[inline]
@@ -152,9 +189,10 @@ impl IdTable {
         }
     }
 
+    #[cold]
     fn add_wide(&mut self, index: usize, addend: i128) {
         if self.wide.is_empty() {
-            grow_counters(&mut self.wide, self.narrow.len());
+            grow_counters(&mut self.wide, self.width * self.id_count);
         }
         self.wide[index] = self.wide[index].wrapping_add(addend);
     }
@@ -179,6 +217,7 @@ impl IdTable {
                 }
             }
         }
+        other.shifted.iter().enumerate().for_each(|(index, addend)| self.add_shifted(index, *addend));
         let wide_addends = other.wide.iter().enumerate().filter(|(_, addend)| **addend != 0);
         wide_addends.for_each(|(index, addend)| self.add_wide(index, *addend));
     }
@@ -186,7 +225,36 @@ impl IdTable {
     #[inline(always)]
     pub fn get_counter(&self, id: usize, offset: usize) -> i128 {
         let index = id * self.width + offset;
-        self.wide.get(index).unwrap_or(&0).wrapping_add(self.narrow[index].into())
+        let counter = match self.narrow.get(index) {
+            Some(count) => i128::from(*count),
+            None => i128::from(self.shifted[index]) << self.shifts[offset],
+        };
+        self.wide.get(index).unwrap_or(&0).wrapping_add(counter)
+    }
+
+    /// For the rows from `first_id` on, sets `is_nonzero` if the counter at `offset` is, and adds that to `sums` if given.
+    pub fn read_column(&self, first_id: usize, offset: usize, is_nonzero: &mut [bool], sums: Option<&mut [i128]>) {
+        #[inline(always)]
+        fn add_counters(counters: impl Iterator<Item = i128>, is_nonzero: &mut [bool], sums: Option<&mut [i128]>) {
+            let Some(sums) = sums else {
+                return is_nonzero
+                    .iter_mut()
+                    .zip(counters)
+                    .for_each(|(is_nonzero, counter)| *is_nonzero |= counter != 0);
+            };
+            for ((is_nonzero, sum), counter) in is_nonzero.iter_mut().zip(sums).zip(counters) {
+                (*is_nonzero, *sum) = (*is_nonzero | (counter != 0), sum.wrapping_add(counter));
+            }
+        }
+        let start = first_id * self.width;
+        if !self.wide.is_empty() {
+            add_counters((first_id..).map(|id| self.get_counter(id, offset)).take(is_nonzero.len()), is_nonzero, sums);
+        } else if let Some(shift) = self.shifts.get(offset) {
+            let (rows, factor) = (self.shifted[start..].chunks_exact(self.width), 1i128 << shift);
+            add_counters(rows.map(|row| factor.wrapping_mul(row[offset].into())), is_nonzero, sums);
+        } else {
+            add_counters(self.narrow[start..].chunks_exact(self.width).map(|row| row[offset].into()), is_nonzero, sums);
+        }
     }
 
     /// Sets `row` to the counters of `id`, and returns whether it has any.
@@ -211,7 +279,8 @@ impl IdTable {
 
     pub fn remove_row(&mut self, id: usize) {
         let indexes = id * self.width..(id + 1) * self.width;
-        self.narrow[indexes.clone()].fill(0);
+        self.narrow.get_mut(indexes.clone()).unwrap_or_default().fill(0);
+        self.shifted.get_mut(indexes.clone()).unwrap_or_default().fill(0);
         self.wide.get_mut(indexes).unwrap_or_default().fill(0);
     }
 }

@@ -2,6 +2,7 @@
 
 mod code_groups;
 pub(super) mod code_order;
+pub(super) mod event_sums;
 pub(super) mod group_selector;
 pub(super) mod group_sums;
 pub(super) mod grouper;
@@ -13,4 +14,5 @@ pub(super) mod key_split;
 mod key_table;
 pub(super) mod local_key;
 mod run_codes;
+pub(super) mod run_sums;
 pub(super) mod slots;

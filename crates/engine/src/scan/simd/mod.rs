@@ -17,8 +17,8 @@ pub(crate) use self::compare::{add_range_matches, interpolate_row, search_rows};
 pub(crate) use self::periods::{MAX_EQUAL_PERIODS, build_period_finder, find_occupied_periods, find_packed_periods};
 pub(crate) use self::segments::find_segments;
 pub(crate) use self::unpack::{
-    OUTPUT_SLACK, compress_values, list_set_bits, mark_nonzero, number_rows, unpack_codes, unpack_numbers,
-    unpack_raw_values,
+    NarrowUnpacker, OUTPUT_SLACK, WideUnpacker, compress_values, list_set_bits, mark_nonzero, number_rows,
+    unpack_codes, unpack_numbers, unpack_raw_values,
 };
 
 /// Adding it to a float below 2^51 in magnitude leaves no fraction bits.

@@ -23,7 +23,7 @@ const BLOCK_BYTES: usize = 16;
 /// Eight values span a whole number of bytes, so the byte permutation and the shifts are the same for every vector.
 macro_rules! define_unpacker {
     ($name:ident, $vector:ident, $lane:ty, $lane_count:literal, $max_width:ident) => {
-        pub(super) struct $name<'a, S: Simd> {
+        pub(crate) struct $name<'a, S: Simd> {
             column: &'a PackedColumn<'a>,
             row: usize,
             /// From the byte of `row` on; empty if the values are too wide for a lane.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::key_index::KeyIndex;
 use super::rounds::ROW_BYTES;
 use super::top_list::{SizedGroup, TopList, is_after};
-use super::{GroupPartial, Ranking};
+use super::{GroupFilter, GroupPartial, Ranking};
 use crate::ScanError;
 use crate::group_table::{GroupTable, GroupTableBuilder, add_counters};
 use crate::memory::{TemporaryCharge, reserve_charged, write_charged};
@@ -175,10 +175,10 @@ impl GroupRows {
             let groups = rows.sum_sizes(index, &ranking);
             let (cutoff, reader) = (shared_list.lock().cutoff, KeyReader::new(&rows.plan));
             let is_kept = |group: &&_| !cutoff.is_some_and(|cutoff| is_after(group, &cutoff, &ranking, &reader));
-            let copy_group = |&SizedGroup { size, hash, values }: &SizedGroup<&[u32]>| {
+            let copy_group = |&SizedGroup { size, values }: &SizedGroup<&[u32]>| {
                 let mut words = ValueWords::default();
                 words[..values.len()].copy_from_slice(values);
-                SizedGroup { size, hash, values: words }
+                SizedGroup { size, values: words }
             };
             let kept_groups = Vec::from_iter(groups.iter().filter(is_kept).map(copy_group));
             drop(charge);
@@ -205,7 +205,7 @@ impl GroupRows {
                 Some(index) => groups[index].size = groups[index].size.wrapping_add(size),
                 None => {
                     reserve_charged(&mut groups, indexes.len());
-                    groups.push(SizedGroup { size, hash: row.hash(), values: row.values() });
+                    groups.push(SizedGroup { size, values: row.values() });
                 }
             }
         });
@@ -234,6 +234,28 @@ impl GroupRows {
         let mut parts = self.select_id_rows(tasks, is_selected.clone())?;
         let sum_partition = move |rows: &Self, index: usize| rows.sum_rows(index, |row| is_selected(row.hash()));
         parts.extend(self.map_partitions(tasks, partitions, self.count_thread_rows(), sum_partition)?);
+        tasks.run_charged(|| build_table(&parts))
+    }
+
+    /// Returns the hashes of the groups of `tops`.
+    pub(super) fn list_hashes(&self, tops: &[TopGroups]) -> Vec<u32> {
+        let reader = KeyReader::new(&self.plan);
+        tops.iter().flat_map(|top| &top.groups).map(|group| reader.hash_values(&group.values)).collect()
+    }
+
+    /// Returns the complete rows of the groups of `tops`, and perhaps of a few others.
+    pub(super) fn select_top_groups(
+        self: &Arc<Self>,
+        tasks: Tasks,
+        tops: &[TopGroups],
+    ) -> Result<GroupTable, ScanError> {
+        let mut parts = vec![tasks.run_charged(|| self.select_top_id_rows(tops))?];
+        if self.count_thread_rows() > 0 {
+            let filter = GroupFilter::new(self.list_hashes(tops), u64::MAX);
+            let sum_partition =
+                move |rows: &Self, index: usize| rows.sum_rows(index, |row| filter.contains(row.hash()));
+            parts.extend(self.map_partitions(tasks, 0..PARTITION_COUNT, self.count_thread_rows(), sum_partition)?);
+        }
         tasks.run_charged(|| build_table(&parts))
     }
 
@@ -300,10 +322,4 @@ fn build_table(parts: &[SummedRows]) -> GroupTable {
         }
     }
     builder.build()
-}
-
-impl TopGroups {
-    pub fn iter_hashes(&self) -> impl Iterator<Item = u32> {
-        self.groups.iter().map(|group| group.hash)
-    }
 }

@@ -41,10 +41,7 @@ impl Grouper {
         if let Numbering::Codes(codes) = &self.numbering {
             codes.code_map.translate_all();
         }
-        let index_count =
-            self.count_ids(layout.main_index).expect("the main field is text") * layout.minor_count as usize;
-        assert!(u32::try_from(index_count).is_ok(), "the breakdown has {index_count} indexes, which exceeds 32 bits");
-        index_count
+        layout.count_indexes(&self.plan)
     }
 
     /// Replaces each of `groups` by its index under `layout`.

@@ -306,11 +306,7 @@ impl Grouper {
         match &self.numbering {
             Numbering::Hashed(groups) => groups.get_key(group),
             Numbering::Ids { layout: None, .. } => LocalKey::from_id(group as u32),
-            Numbering::Ids { layout: Some(layout), .. } => {
-                let (mut key, ids) = (LocalKey::default(), layout.unpack_ids(group as u32).into_iter().enumerate());
-                ids.filter(|(_, id)| *id != 0).for_each(|(index, id)| key.set_value(index, id.into()));
-                key
-            }
+            Numbering::Ids { layout: Some(layout), .. } => layout.unpack_key(group as u32),
             Numbering::Codes(_) => unreachable!("groups of codes are translated in bulk"),
             Numbering::Direct { radixes, .. } => {
                 LocalKey::from_digits(self.restore_id_order(group), radixes, self.fields.len())
