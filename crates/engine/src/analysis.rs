@@ -120,13 +120,16 @@ impl Scan<'_> {
         Ok(self.create_output(GroupRows::scan(self.get_tasks(), self.plan, scanner)?))
     }
 
-    /// Adds `count` to the `sums` of an earlier pass, if there was one.
+    /// Adds `count` to the `sums` of an earlier pass, if there was one. `scanner` must count the same, and gets the users
+    /// whose part of the projection is not built.
     pub fn collect_projected_groups(
         &self,
-        mut sums: Vec<GroupSums>,
+        sums: Vec<GroupSums>,
         count: ProjectedCount,
+        scanner: impl BatchScanner<Output = GroupSums>,
     ) -> Result<ScanOutput, ScanError> {
-        sums.push(count.count_groups(self.get_tasks())?);
+        let scan_runs = || GroupRows::sum_threads(self.get_tasks(), self.plan, scanner);
+        let sums = count.count_groups(self.get_tasks(), sums, scan_runs)?;
         let rows = self.get_tasks().run_charged(|| Arc::new(GroupRows::new(self.plan, sums)))?;
         Ok(ScanOutput::Groups(self.create_output(rows)))
     }

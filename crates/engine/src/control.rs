@@ -51,6 +51,15 @@ pub struct PoolUsage {
     pub queue_time: Duration,
 }
 
+/// How far the projections that a scan could use were built.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ProjectionState {
+    /// They had all the users that they are going to have.
+    Built,
+    /// It has read the runs for some or all users instead, and so was slower than it is going to be.
+    Incomplete,
+}
+
 /// A larger memory budget in bytes, and a guard that is dropped with the last clone of the [`ScanControl`].
 type Extension = Option<(usize, Box<dyn Send + Sync>)>;
 
@@ -66,6 +75,7 @@ struct State {
     order: OnceLock<ScanOrder>,
     pool_usage: Mutex<PoolUsage>,
     tail: Mutex<Tail>,
+    projection_state: Mutex<Option<ProjectionState>>,
 }
 
 impl ScanControl {
@@ -93,6 +103,7 @@ impl ScanControl {
             order,
             pool_usage,
             tail,
+            projection_state: Mutex::default(),
         }))
     }
 
@@ -127,6 +138,16 @@ impl ScanControl {
         update(&mut self.0.pool_usage.lock());
     }
 
+    /// Returns nothing unless a projection was admitted for the scan.
+    pub fn get_projection_state(&self) -> Option<ProjectionState> {
+        *self.0.projection_state.lock()
+    }
+
+    pub(crate) fn record_projection_state(&self, state: ProjectionState) {
+        let mut known_state = self.0.projection_state.lock();
+        *known_state = Some(state).max(*known_state);
+    }
+
     /// Stops the scan, also within the events of one user.
     pub fn cancel(&self) {
         self.0.is_cancelled.store(true, Ordering::Relaxed);
@@ -140,7 +161,7 @@ impl ScanControl {
 
     /// Returns the parts of the `inputs` of a finished scan that its result covers.
     pub fn list_kept_inputs(&self, inputs: &[(Snapshot, HashRange)]) -> Vec<(Snapshot, HashRange)> {
-        let kept_range = HashRange::new(0, self.lock_tail().last_kept_hash.unwrap_or(u64::MAX));
+        let kept_range = self.lock_tail().get_kept_range();
         inputs.iter().filter_map(|(snapshot, range)| Some((snapshot.clone(), range.intersect(kept_range)?))).collect()
     }
 

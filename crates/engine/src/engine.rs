@@ -1,6 +1,7 @@
 //! Runs one request on this node's part of a snapshot.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use userseq_model::{HashRange, catch_panic};
@@ -91,6 +92,26 @@ impl Engine {
         }
     }
 
+    /// Makes a scan build `row_count` rows of any cell of a projection, in place of the default. It must follow the
+    /// other settings. No answer depends on it.
+    pub fn with_scan_build_budget(self, row_count: usize) -> Self {
+        self.projections.min_scan_budget_rows.store(row_count, Ordering::Relaxed);
+        self
+    }
+
+    /// A scan builds only small changes of a projection. Where more is missing it reads the runs, and passes the id of
+    /// the dataset and the hash ranges to `observer`, which should have [`Self::build_projection`] called in the
+    /// background. Only the first observer is kept.
+    pub fn observe_projection_misses(&self, observer: impl Fn(u64, Vec<HashRange>) + Send + Sync + 'static) {
+        self.projections.miss_observer.get_or_init(|| Box::new(observer));
+    }
+
+    /// Returns the ascending ranges of the users of `dataset_id` for whom its projections are built, or all users if it
+    /// has none.
+    pub fn list_projected_ranges(&self, dataset_id: u64) -> Vec<HashRange> {
+        self.projections.list_projected_ranges(dataset_id)
+    }
+
     /// Returns the definitions of the projections that queries have caused.
     pub fn list_projections(&self) -> Vec<ProjectionDefinition> {
         self.projections.list_definitions()
@@ -100,26 +121,23 @@ impl Engine {
     pub fn prepare_projections(&self, current: &Snapshot, next: &Snapshot) -> Result<(), ScanError> {
         self.projections.list_projections_of(current).into_iter().try_for_each(|(definition, ranges)| {
             let ranges = ranges.into_iter().filter_map(|range| range.intersect(next.hash_range()));
-            self.build_projection(
-                &definition,
-                &Vec::from_iter(ranges.map(|range| (next.clone(), range))),
-                BuildPriority::Upcoming,
-            )
+            let inputs = Vec::from_iter(ranges.map(|range| (next.clone(), range)));
+            self.build_projection(&definition, &inputs, BuildPriority::Upcoming).map(drop)
         })
     }
 
-    /// Builds what is missing of a projection for `inputs`, unless others need its memory more.
+    /// Builds what is missing of a projection for `inputs`. Returns `false` if the cache had no room.
     pub fn build_projection(
         &self,
         definition: &ProjectionDefinition,
         inputs: &[(Snapshot, HashRange)],
         priority: BuildPriority,
-    ) -> Result<(), ScanError> {
+    ) -> Result<bool, ScanError> {
         let (tasks, thread_count) =
             (Tasks { pool: &self.pool, control: &ScanControl::new(usize::MAX) }, self.pool.worker_count());
         *tasks.control.lock_reservation() = self.memory.reserve(0)?;
         let Some(inputs) = Inputs::new(inputs, &self.dictionaries, &self.projections, thread_count) else {
-            return Ok(());
+            return Ok(true);
         };
         let outcome = catch_panic(|| build_projection(tasks, &inputs, definition, priority))?;
         tasks.control.lock_reservation().shrink_to(0);

@@ -24,6 +24,8 @@ pub(crate) struct Tail {
     has_started_pass: bool,
     last_visited_hash: Option<u64>,
     pub last_kept_hash: Option<u64>,
+    /// The only users whom the next pass visits, if an earlier one has counted the others. The ranges ascend.
+    pub remaining_ranges: Option<Vec<HashRange>>,
 }
 
 impl Tail {
@@ -40,13 +42,17 @@ impl Tail {
         (self.has_started_pass, self.last_kept_hash) = (true, last_kept_hash);
     }
 
+    pub fn get_kept_range(&self) -> HashRange {
+        HashRange::new(0, self.last_kept_hash.unwrap_or(u64::MAX))
+    }
+
     pub fn end_pass(&mut self) {
         self.units = Vec::new();
     }
 
     /// Returns whether `unit` is kept, and keeps it for good if so.
     pub fn claim_unit(&mut self, unit: HashRange) -> bool {
-        let Some(kept_range) = HashRange::new(0, self.last_kept_hash.unwrap_or(u64::MAX)).intersect(unit) else {
+        let Some(kept_range) = self.get_kept_range().intersect(unit) else {
             return false;
         };
         assert_eq!(kept_range, unit, "the scan was shortened inside a unit");

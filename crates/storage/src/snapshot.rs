@@ -30,6 +30,11 @@ impl WeakRunView {
         self.run.as_ptr() == Arc::as_ptr(run)
     }
 
+    /// Returns whether some snapshot may still have the run, with any mask.
+    pub fn is_run_alive(&self) -> bool {
+        self.run.strong_count() > 0
+    }
+
     /// Returns whether some snapshot may still have the view.
     pub fn is_alive(&self) -> bool {
         self.run.strong_count() > 0 && self.mask.as_ref().is_none_or(|mask| mask.strong_count() > 0)
@@ -47,6 +52,16 @@ impl RunView {
     pub fn is_referred_by(&self, other: &WeakRunView) -> bool {
         (Arc::as_ptr(&self.run), self.hash_range, self.mask.as_ref().map(Arc::as_ptr))
             == (other.run.as_ptr(), other.hash_range, other.mask.as_ref().map(Weak::as_ptr))
+    }
+
+    /// Returns whether `other` identifies this view or one that differs only in its hidden rows.
+    pub fn has_rows_of(&self, other: &WeakRunView) -> bool {
+        other.has_run(&self.run) && self.hash_range == other.hash_range
+    }
+
+    /// Returns the number of hidden rows in the whole run.
+    pub fn count_hidden_rows(&self) -> usize {
+        self.mask.as_ref().map_or(0, |mask| mask.hidden_count())
     }
 
     /// Returns the run.

@@ -97,6 +97,7 @@ impl Follower {
                 }
                 Some(Action::Deletions { sequence, filters }) => {
                     self.apply_deletions(state, store, sequence, filters).await?;
+                    self.replicas.projection_builder.request_update(store.key());
                     self.replicas.warm_up_requests.add_dataset(dataset.id);
                 }
                 None => {
@@ -192,6 +193,7 @@ impl Follower {
             store.apply_unless_frozen(epoch, || store.apply_load(sequence, load))
         };
         store.run_job(&self.context, apply).await?;
+        self.replicas.projection_builder.request_update(store.key());
         self.replicas.notify_change();
         // The staged slices can be deleted, and the base swapped, as soon as the load is in the manifest.
         store.flush_request.notify_one();

@@ -156,6 +156,7 @@ impl Replicas {
         context.environment().spawn(early_flush::request_early_flushes(replicas.clone(), idle_record_request));
         context.environment().spawn(report::report_progress(replicas.clone()));
         context.environment().spawn(maintenance::release_snapshots(replicas.clone()));
+        context.environment().spawn(projections::build_missed_cells(replicas.clone()));
         context.environment().spawn(warm_up::warm_up_datasets(replicas.clone()));
         replicas
     }

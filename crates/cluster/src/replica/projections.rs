@@ -1,23 +1,48 @@
-//! Has the engine build its projections before queries need them: for the runs of a merge or a load before these serve,
-//! after rows were hidden, and after a restart, for which their definitions are stored.
+//! Has the engine build its projections in the background: for the runs of a merge or a load before these serve, after rows
+//! were hidden, for the users that scans keep reading from the runs, and after a restart, for which their definitions
+//! are stored.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
 use userseq_catalog::DatasetId;
 use userseq_engine::{BuildPriority, Engine, ProjectionDefinition};
 use userseq_model::HashRange;
-use userseq_runtime::frame;
-use userseq_storage::Snapshot;
+use userseq_runtime::{JobPriority, frame};
+use userseq_storage::{RunView, Snapshot};
 
-use super::state::OpenStore;
+use super::Replicas;
+use super::state::{OpenStore, ReplicaKey};
 use crate::context::Context;
+use crate::query::subtract_ranges;
 
 const PATH: &str = "used-projections";
+/// A cell is built once this many scans have missed it within the period. One takeover is not worth a build.
+const MIN_MISS_COUNT: usize = 2;
+const MISS_PERIOD: Duration = Duration::from_secs(30);
+/// Bounds the work for misses while the cache has no room.
+const MIN_BUILD_INTERVAL: Duration = Duration::from_millis(250);
+/// Scans build the parts of new runs with a smaller share of a store's events. Those are mostly the runs of a flush,
+/// whose CPU time would delay the live feed.
+const MIN_PREPARED_EVENTS_DIVISOR: usize = 256;
+
+#[derive(Default)]
+struct BuildRequests {
+    /// By the dataset and the hash range of a cell.
+    miss_counts: Mutex<BTreeMap<(DatasetId, HashRange), usize>>,
+    /// The stores that have new masks.
+    changed_stores: Mutex<BTreeSet<ReplicaKey>>,
+    change: Notify,
+}
 
 #[derive(Default)]
 pub(crate) struct ProjectionBuilder {
     engine: OnceLock<Arc<Engine>>,
+    requests: Arc<BuildRequests>,
     /// The content of the file, once it is read.
     stored_definitions: Mutex<Option<Vec<ProjectionDefinition>>>,
     /// The datasets whose stored definitions the engine has been given.
@@ -29,10 +54,54 @@ impl ProjectionBuilder {
     pub fn set_engine(&self, context: &Context, engine: &Arc<Engine>) {
         let weak_engine = Arc::downgrade(self.engine.get_or_init(|| engine.clone()));
         context.settings().store.run_observer.set_callback(move |current, next| {
+            if !has_large_new_runs(current, next) {
+                return;
+            }
             if let Some(Err(error)) = weak_engine.upgrade().map(|engine| engine.prepare_projections(current, next)) {
                 tracing::debug!(%error, "the projections of new runs were not built");
             }
         });
+        let requests = self.requests.clone();
+        engine.observe_projection_misses(move |dataset_id, ranges| {
+            let mut miss_counts = requests.miss_counts.lock();
+            ranges.into_iter().for_each(|range| *miss_counts.entry((DatasetId(dataset_id), range)).or_default() += 1);
+            requests.change.notify_one();
+        });
+    }
+
+    /// Has the projections of a store follow its new masks, before the snapshot that has them is published.
+    pub(super) fn request_update(&self, key: ReplicaKey) {
+        if self.engine.get().is_some_and(|engine| !engine.list_projections().is_empty()) {
+            self.requests.changed_stores.lock().insert(key);
+            self.requests.change.notify_one();
+        }
+    }
+
+    /// Serves the requests that are due. Blocks.
+    fn serve_requests(&self, replicas: &Replicas) {
+        let (Some(engine), table) = (self.engine.get(), replicas.get_table()) else { return };
+        let list_stores = |dataset_id, range| {
+            Vec::from_iter(table.iter_replicas(dataset_id, range).filter_map(|replica| replica.get_store()))
+        };
+        let keys = std::mem::take(&mut *self.requests.changed_stores.lock());
+        for store in keys.iter().flat_map(|key| list_stores(key.dataset_id, key.range)) {
+            let snapshot = store.preview_snapshot();
+            if let Err(error) = engine.prepare_projections(&snapshot, &snapshot) {
+                tracing::debug!(%error, "the projections of a store were not updated");
+            }
+        }
+        let mut missed_ranges = BTreeMap::<DatasetId, Vec<HashRange>>::new();
+        for ((dataset_id, range), _) in
+            self.requests.miss_counts.lock().extract_if(.., |_, count| *count >= MIN_MISS_COUNT)
+        {
+            missed_ranges.entry(dataset_id).or_default().push(range);
+        }
+        for (dataset_id, ranges) in missed_ranges {
+            // The cells of different projections may overlap.
+            let ranges = subtract_ranges(&[HashRange::FULL], &subtract_ranges(&[HashRange::FULL], &ranges));
+            let stores = list_stores(dataset_id, HashRange::FULL);
+            self.build_projections(&replicas.context, (dataset_id, &stores), &ranges, BuildPriority::Needed);
+        }
     }
 
     /// Builds the projections of a dataset for the users in the disjoint `ranges`. Blocks.
@@ -58,8 +127,9 @@ impl ProjectionBuilder {
             Vec::from_iter(ranges.map(|range| (snapshot.clone(), range)))
         };
         let inputs = Vec::from_iter(stores.iter().flat_map(|store| list_inputs(store.preview_snapshot())));
-        if let Err(error) =
-            definitions.iter().try_for_each(|definition| engine.build_projection(definition, &inputs, priority))
+        if let Err(error) = definitions
+            .iter()
+            .try_for_each(|definition| engine.build_projection(definition, &inputs, priority).map(drop))
         {
             tracing::debug!(%dataset_id, %error, "a projection was not built");
         }
@@ -85,5 +155,28 @@ impl ProjectionBuilder {
                 Err(error) => tracing::warn!("{PATH} was not written: {error}"),
             }
         }
+    }
+}
+
+fn has_large_new_runs(current: &Snapshot, next: &Snapshot) -> bool {
+    let is_new = |view: &&RunView| current.runs().iter().all(|other| !Arc::ptr_eq(other.run(), view.run()));
+    let new_count: usize = next.runs().iter().filter(is_new).map(|view| view.run().event_count()).sum();
+    new_count * MIN_PREPARED_EVENTS_DIVISOR >= next.runs().iter().map(|view| view.run().event_count()).sum()
+}
+
+/// These builds are not in the background budget. Until they end, each query costs several times as much, which would
+/// shrink that budget further.
+pub(super) async fn build_missed_cells(replicas: Arc<Replicas>) {
+    let (requests, mut period_start) = (&replicas.projection_builder.requests, Instant::now());
+    loop {
+        requests.change.notified().await;
+        let owner = replicas.clone();
+        let serve_requests = move || owner.projection_builder.serve_requests(&owner);
+        replicas.context.environment().run_blocking_at(JobPriority::Unbudgeted, serve_requests).await;
+        if period_start.elapsed() >= MISS_PERIOD {
+            requests.miss_counts.lock().clear();
+            period_start = Instant::now();
+        }
+        tokio::time::sleep(MIN_BUILD_INTERVAL).await;
     }
 }

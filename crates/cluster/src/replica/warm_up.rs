@@ -178,7 +178,7 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
                                 build_projections(
                                     target,
                                     &target.list_added_ranges(step_index),
-                                    BuildPriority::Speculative,
+                                    BuildPriority::Speculative(step_index),
                                 );
                             }
                         }

@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use userseq_model::query::Field;
 use userseq_model::{HashRange, MICROS_PER_DAY, PropertyType, Timestamp};
 use userseq_storage::{RunView, Snapshot, StorageError};
 
-use super::build::{BUILD_BYTES_PER_ROW, MAX_PLANE_COUNT};
+use super::budget::{BuildBudget, BuildError};
+use super::build::MAX_PLANE_COUNT;
 use super::cache::{Admission, Origin, Projection, ProjectionCache, Request, Subject};
-use super::cell::{Cell, overlaps_times};
+use super::cell::{Cell, CellParts, overlaps_times};
 use super::columns::BoundColumn;
 use super::rows::{Attribute, RowSource};
 use crate::dictionary::DictionaryCache;
@@ -40,6 +42,10 @@ pub(super) struct BoundProjection {
     cell_counts: Vec<usize>,
     /// The memory of its ids.
     pub id_bytes: usize,
+    /// An estimate of the requested rows.
+    row_count: usize,
+    /// The clock of the cache when a query last asked for it.
+    pub request_time: u64,
 }
 
 pub(super) struct BoundCell {
@@ -50,8 +56,23 @@ pub(super) struct BoundCell {
     pub run_indexes: Range<usize>,
 }
 
-/// A projection and its attributes.
-type Choice = (Arc<Projection>, Vec<Attribute>);
+impl BoundProjection {
+    pub fn get_parts(
+        &self,
+        cell_index: usize,
+        times: &Range<Timestamp>,
+        budget: &mut BuildBudget,
+    ) -> Result<CellParts<'_>, BuildError> {
+        let BoundCell { cell, run_indexes, .. } = &self.cells[cell_index];
+        cell.get_parts((&self.source, run_indexes.clone()), times, budget)
+    }
+
+    /// Returns whether most cells are not built, and too large for a scan to build them.
+    pub fn is_mostly_missing(&self, cache: &ProjectionCache) -> bool {
+        self.row_count > cache.min_scan_budget_rows.load(Ordering::Relaxed).saturating_mul(self.cells.len())
+            && 2 * self.cells.iter().filter(|cell| cell.cell.is_usable(&self.source)).count() < self.cells.len()
+    }
+}
 
 /// The rows that a projection has in one snapshot.
 #[derive(Default)]
@@ -59,8 +80,6 @@ struct RowCounts {
     total: usize,
     /// In the runs that overlap the requested times.
     requested: usize,
-    /// Bounds those of one user who has blocks to themselves.
-    largest_user: usize,
 }
 
 impl<'a> Inputs<'a> {
@@ -125,11 +144,10 @@ impl<'a> Inputs<'a> {
         let scale_rows = |((snapshot, range), counts): (&(Snapshot, HashRange), &RowCounts)| {
             (counts.requested as u128 * range.width() / snapshot.hash_range().width()) as usize
         };
-        let max_build_rows = (self.cache.capacity_bytes / 2 / BUILD_BYTES_PER_ROW).min(u32::MAX as usize / 2);
+        let max_build_rows = self.cache.get_max_build_rows();
         let cell_rows = (max_build_rows / self.thread_count / 2).clamp(CELL_ROWS.start, CELL_ROWS.end);
         let cell_rows = self.cache.forced_cell_rows.unwrap_or(cell_rows);
-        let fits_build =
-            |counts: &RowCounts| counts.requested.min(2 * cell_rows + counts.largest_user) <= max_build_rows;
+        let fits_build = |counts: &RowCounts| counts.requested.min(2 * cell_rows) <= max_build_rows;
         if !row_counts.iter().all(fits_build) || attributes.iter().map(count_planes).sum::<usize>() > MAX_PLANE_COUNT {
             return Ok(None);
         }
@@ -153,7 +171,9 @@ impl<'a> Inputs<'a> {
             }
             _ => {}
         }
-        let Some((projection, attributes)) = self.choose_projection(&subject, admission, key.as_ref(), attributes)?
+        let (request_time, row_count, requested_count) = (admission.request_time, request.row_count, attributes.len());
+        let Some(projection) = self.choose_projection(&subject, &admission, key.as_ref()) else { return Ok(None) };
+        let Some(attributes) = self.choose_attributes((&subject, &projection), &admission.attributes, attributes)?
         else {
             return Ok(None);
         };
@@ -180,84 +200,81 @@ impl<'a> Inputs<'a> {
             views: self.views.clone(),
             event_types: subject.event_types.clone(),
             key,
+            needed_attribute_count: match origin {
+                Origin::Query => requested_count,
+                Origin::WarmUp => attributes.len(),
+            },
             attributes,
             has_exact_times: subject.parent.is_some(),
             has_overlaps: subject.parent.as_ref().is_none_or(|parent| parent.parent.is_none()),
         };
         let id_bytes = projection.key_ids.as_ref().filter(|_| starts.is_none()).map_or(0, |ids| ids.memory_bytes());
-        Ok(Some(BoundProjection { subject, source, cells, cell_counts, id_bytes }))
+        Ok(Some(BoundProjection { subject, source, cells, cell_counts, id_bytes, row_count, request_time }))
     }
 
-    /// Returns the admitted projection if it has the `needed` attributes, or else a new one if those are worth it.
+    /// Returns the admitted projection or, if there is none with the ids of `key`, a new one.
     fn choose_projection(
         &self,
         subject: &Subject,
-        Admission { projection, attributes: requested }: Admission,
+        admission: &Admission,
         key: Option<&BoundColumn>,
-        mut needed: Vec<BoundColumn>,
-    ) -> Result<Option<Choice>, StorageError> {
-        if let Some(projection) = &projection
-            && let Some(attributes) = self.bind_columns(projection, key, &needed)?
-        {
-            let is_missing = |field: &Field| attributes.iter().all(|attribute| attribute.column.field != *field);
-            let mut missing_fields =
-                needed.iter().map(|column| &column.field).filter(|field| is_missing(field)).peekable();
-            if missing_fields.peek().is_none() {
-                return Ok(Some((projection.clone(), attributes)));
-            }
-            // Attributes that do not fit together would otherwise replace each other with every query.
-            let plane_count = attributes.last().map_or(0, |attribute| attribute.planes.end);
-            let added_count: usize = needed.iter().filter(|column| is_missing(&column.field)).map(count_planes).sum();
-            if plane_count + added_count > MAX_PLANE_COUNT
-                || !missing_fields.all(|field| requested.contains(&(field.clone(), true)))
-            {
-                return Ok(None);
-            }
-            needed.retain(|column| is_missing(&column.field));
-            needed.extend(attributes.into_iter().map(|attribute| attribute.column));
-        }
-        for (field, _) in requested.iter().filter(|(field, _)| subject.key.as_ref() != Some(field)) {
-            let plane_count: usize = needed.iter().map(count_planes).sum();
-            if needed.iter().all(|column| column.field != *field)
-                && let Some(column) = self.bind_attribute(field)?
-                && plane_count + count_planes(&column) <= MAX_OPTIONAL_PLANE_COUNT
-            {
-                needed.push(column);
-            }
-        }
-        let describe = |column: &BoundColumn| (column.field.clone(), column.get_id_space(), count_planes(column));
-        let new_projection = Projection::new(key.map(BoundColumn::get_id_space), needed.iter().map(describe).collect());
-        let new_projection = Arc::new(new_projection);
-        if needed.iter().map(count_planes).sum::<usize>() > MAX_PLANE_COUNT
-            || !self.cache.replace_projection(subject, projection.as_ref(), &new_projection)
-        {
-            return Ok(None);
-        }
-        Ok(self.bind_columns(&new_projection, key, &needed)?.map(|attributes| (new_projection, attributes)))
+    ) -> Option<Arc<Projection>> {
+        let has_ids = |projection: &Arc<Projection>| {
+            key.zip(projection.key_ids.as_ref()).is_none_or(|(key, ids)| key.has_id_space(ids))
+        };
+        admission.projection.clone().filter(has_ids).or_else(|| {
+            let projection = Arc::new(Projection::new(key.map(BoundColumn::get_id_space)));
+            self.cache.replace_projection(subject, admission.projection.as_ref(), &projection).then_some(projection)
+        })
     }
 
-    /// Returns the attributes of `projection`, of which `known` may have some. Returns nothing if its ids are outdated.
-    fn bind_columns(
+    /// Returns the attributes for new parts of `projection`, `columns` first. It adds those to the projection, or returns
+    /// nothing if they are not worth a new build. `requested` is [`Admission::attributes`].
+    fn choose_attributes(
         &self,
-        projection: &Projection,
-        key: Option<&BoundColumn>,
-        known: &[BoundColumn],
+        (subject, projection): (&Subject, &Projection),
+        requested: &[(Field, bool)],
+        mut columns: Vec<BoundColumn>,
     ) -> Result<Option<Vec<Attribute>>, StorageError> {
-        if key.zip(projection.key_ids.as_ref()).is_some_and(|(key, ids)| !key.has_id_space(ids)) {
+        let (fields, needed_count) = (projection.attributes.lock().clone(), columns.len());
+        let is_new = |column: &&BoundColumn| fields.iter().flatten().all(|field| *field != column.field);
+        let is_worth_build = |column: &BoundColumn| requested.contains(&(column.field.clone(), true));
+        if fields.is_some() && !columns.iter().filter(is_new).all(is_worth_build) {
             return Ok(None);
         }
-        let (mut attributes, mut planes) = (Vec::new(), 0..0);
-        for (field, ids, plane_count) in &projection.attributes {
-            let known_column = known.iter().find(|column| column.field == *field).cloned();
-            let column = if known_column.is_some() { known_column } else { self.bind_attribute(field)? };
-            let Some(column) = column.filter(|column| count_planes(column) <= *plane_count && column.has_id_space(ids))
-            else {
-                return Ok(None);
-            };
-            planes = planes.end..planes.end + plane_count;
-            attributes.push(Attribute { column, planes: planes.clone() });
+        let is_extended = fields.is_none() || columns.iter().any(|column| is_new(&column));
+        let sum_planes = |columns: &[BoundColumn]| columns.iter().map(count_planes).sum::<usize>();
+        let has_field = |columns: &[BoundColumn], field: &Field| columns.iter().any(|column| column.field == *field);
+        for field in fields.iter().flatten() {
+            if !has_field(&columns, field) {
+                columns.extend(self.bind_attribute(field)?);
+            }
         }
-        Ok(Some(attributes))
+        // Attributes that do not fit together would otherwise replace each other with every query.
+        if is_extended && sum_planes(&columns) > MAX_PLANE_COUNT {
+            return Ok(None);
+        }
+        // Their dictionaries may have grown.
+        while columns.len() > needed_count && sum_planes(&columns) > MAX_PLANE_COUNT {
+            columns.pop();
+        }
+        for (field, _) in requested.iter().filter(|(field, _)| is_extended && subject.key.as_ref() != Some(field)) {
+            if !has_field(&columns, field)
+                && let Some(column) = self.bind_attribute(field)?
+                && sum_planes(&columns) + count_planes(&column) <= MAX_OPTIONAL_PLANE_COUNT
+            {
+                columns.push(column);
+            }
+        }
+        if is_extended || fields.is_some_and(|fields| fields.len() != columns.len()) {
+            *projection.attributes.lock() = Some(columns.iter().map(|column| column.field.clone()).collect());
+        }
+        let mut planes = 0..0;
+        let create_attribute = |column: BoundColumn| {
+            planes = planes.end..planes.end + count_planes(&column);
+            Attribute { column, planes: planes.clone() }
+        };
+        Ok(Some(columns.into_iter().map(create_attribute).collect()))
     }
 }
 
@@ -278,20 +295,12 @@ fn count_rows(snapshot: &Snapshot, event_types: &[String], times: &Range<Timesta
     let mut counts = RowCounts::default();
     for view in snapshot.runs() {
         let (run, type_codes) = (view.run(), RowSource::list_type_codes(event_types, view));
-        let (mut row_count, mut user_rows, mut largest_user) = (0, 0, 0);
-        for (index, info) in
-            run.blocks().iter().enumerate().filter(|(_, info)| info.hash_range().intersect(view.hash_range()).is_some())
-        {
-            let block_rows: usize = type_codes.iter().filter_map(|code| run.count_section_rows(index, *code)).sum();
-            let continues_user = index > 0 && run.blocks()[index - 1].last_hash == info.first_hash;
-            user_rows = if continues_user { user_rows + block_rows } else { block_rows };
-            (row_count, largest_user) = (row_count + block_rows, largest_user.max(user_rows));
-        }
+        let blocks = run.blocks().iter().enumerate();
+        let blocks = blocks.filter(|(_, info)| info.hash_range().intersect(view.hash_range()).is_some());
+        let sections = blocks.flat_map(|(index, _)| type_codes.iter().map(move |code| (index, *code)));
+        let row_count: usize = sections.filter_map(|(index, code)| run.count_section_rows(index, code)).sum();
         counts.total += row_count;
-        if overlaps_times(run, times) {
-            counts.requested += row_count;
-            counts.largest_user += largest_user;
-        }
+        counts.requested += if overlaps_times(run, times) { row_count } else { 0 };
     }
     counts
 }

@@ -7,8 +7,8 @@ use std::ops::Range;
 use userseq_model::{HashRange, Timestamp};
 use userseq_storage::{Block, RunReader, Section, StorageError};
 
-use super::part::{PackedNumbers, Part, PartSection, RANK_WORD_COUNT, WORD_BITS, gallop};
-use super::rows::{RowChunk, RowSource};
+use super::part::{PackedNumbers, Part, PartAttribute, PartSection, RANK_WORD_COUNT, WORD_BITS, gallop, pack_flags};
+use super::rows::{Attribute, RowChunk, RowSource};
 use super::time_scale::TimeScale;
 use crate::memory::{TemporaryCharge, abort_if_cancelled, charge_growth, push_charged};
 use crate::scan::simd;
@@ -20,7 +20,6 @@ pub(super) const MAX_PLANE_COUNT: usize = u16::BITS as usize;
 const TIME_SAMPLE_COUNT: usize = 2048;
 /// With more possible keys for each row, a comparison sort is faster than a counting sort.
 const MAX_COUNTED_KEYS_PER_ROW: usize = 16;
-const HIDDEN_KEY: u32 = u32::MAX;
 /// How many rows ahead the counting sort prefetches.
 const PREFETCH_DISTANCE: usize = 16;
 
@@ -57,15 +56,14 @@ struct Entry {
 }
 
 /// Consecutive rows of one user, among those of all inputs.
-struct Span {
-    user: u32,
-    start: u32,
-    end: u32,
+pub(super) struct Span {
+    pub user: u32,
+    pub start: u32,
+    pub end: u32,
 }
 
 /// The rows of all inputs.
 struct DecodedRows {
-    /// [`HIDDEN_KEY`] for a hidden row.
     keys: Vec<u32>,
     /// The attributes, above the bucket.
     values: Vec<u32>,
@@ -118,6 +116,12 @@ pub(super) fn build_part(source: &RowSource, run_indexes: &[usize], cell: HashRa
     }
     let first_time = sections.iter().map(|section| section.time_range.0).min().unwrap_or(0);
     let last_time = sections.iter().map(|section| section.time_range.1).max().unwrap_or(0);
+    let mut planes = planes.into_iter();
+    let create_attribute = |Attribute { column, planes: indexes }: &Attribute| PartAttribute {
+        field: column.field.clone(),
+        ids: column.get_id_space(),
+        planes: planes.by_ref().take(indexes.len()).collect(),
+    };
     Ok(Part {
         views: run_indexes.iter().map(|index| source.views[*index].downgrade()).collect(),
         sections,
@@ -127,7 +131,7 @@ pub(super) fn build_part(source: &RowSource, run_indexes: &[usize], cell: HashRa
         scale,
         buckets,
         exact_times,
-        planes,
+        attributes: source.attributes.iter().map(create_attribute).collect(),
         segment_ends,
         segment_ranks,
         segment_users: PackedNumbers::new(&segment_users, user_count),
@@ -135,6 +139,7 @@ pub(super) fn build_part(source: &RowSource, run_indexes: &[usize], cell: HashRa
         group_ends,
         overlaps: Default::default(),
         links: Default::default(),
+        visibilities: Default::default(),
         last_use_time: Default::default(),
         memory: Default::default(),
     })
@@ -226,7 +231,7 @@ fn choose_scale(inputs: &[Input], row_count: usize) -> Result<TimeScale, Storage
     Ok(TimeScale::fit_samples(&mut samples))
 }
 
-/// Returns the rows of `entries` in the order of their users and times.
+/// Returns the rows of `entries` in the order of their users, times and inputs.
 fn order_by_time(entries: &[Entry], inputs: &[Input]) -> Result<Vec<Span>, StorageError> {
     let timestamps = inputs.iter().map(|input| input.section.timestamps()).collect::<Result<Vec<_>, _>>()?;
     let get_time = |entry: &Entry, index: u32| {
@@ -246,8 +251,10 @@ fn order_by_time(entries: &[Entry], inputs: &[Input]) -> Result<Vec<Span>, Stora
                 .map(|(index, entry)| Reverse((get_time(entry, entry.start), index, entry.start))),
         );
         while let Some(Reverse((_, index, start))) = rests.pop() {
-            let (entry, max_time) =
-                (&user_entries[index], rests.peek().map_or(Timestamp::MAX, |Reverse((time, ..))| *time));
+            let entry = &user_entries[index];
+            let max_time = rests
+                .peek()
+                .map_or(Timestamp::MAX, |Reverse((time, next_index, _))| time - i64::from(*next_index < index));
             let is_before = |index: usize| get_time(entry, index as u32) <= max_time;
             let end = if is_before(entry.end as usize - 1) {
                 entry.end
@@ -287,26 +294,22 @@ fn decode_rows(
             );
             keys.extend_from_slice(&chunk.keys[..rows.len()]);
             times.extend_from_slice(&chunk.times[..if source.has_exact_times { rows.len() } else { 0 }]);
-            if section.hidden_rows.is_some_and(|hidden_rows| hidden_rows.count_ones(rows.clone()) > 0) {
-                let hidden_keys = keys[start..].iter_mut().zip(rows).filter(|(_, row)| !section.is_visible(*row));
-                hidden_keys.for_each(|(key, _)| *key = HIDDEN_KEY);
-            }
         });
     }
     Ok(DecodedRows { keys, values, times })
 }
 
-/// Returns a record for each visible row of `spans`, stably sorted by key; the distinct keys; and the row after each.
+/// Returns a record for each row of `spans`, stably sorted by key; the distinct keys; and the row after each.
 /// `create_record` takes the user and the index of a row.
 #[inline]
-fn sort_rows<T: Copy + Default>(
+pub(super) fn sort_rows<T: Copy + Default>(
     spans: &[Span],
     keys: &[u32],
     create_record: impl Fn(u32, usize) -> T,
 ) -> (Vec<T>, Vec<u32>, Vec<u32>) {
     let key_count = simd::vectorize(
         #[inline(always)]
-        || keys.iter().fold(0, |count, key| key.wrapping_add(1).max(count)) as usize,
+        || keys.iter().fold(0, |count, key| (key + 1).max(count)) as usize,
     );
     let (mut group_keys, mut group_ends) = (Vec::new(), Vec::new());
     let mut add_group = |key: u32, row_count: usize| {
@@ -317,7 +320,7 @@ fn sort_rows<T: Copy + Default>(
     let records = if key_count > MAX_COUNTED_KEYS_PER_ROW * keys.len() {
         let mut rows = Vec::with_capacity(keys.len());
         for span in spans {
-            let indexes = (span.start as usize..span.end as usize).filter(|index| keys[*index] != HIDDEN_KEY);
+            let indexes = span.start as usize..span.end as usize;
             rows.extend(indexes.map(|index| (keys[index], create_record(span.user, index))));
         }
         rows.sort_by_key(|(key, _)| *key);
@@ -325,25 +328,21 @@ fn sort_rows<T: Copy + Default>(
         rows.iter().map(|(_, record)| *record).collect()
     } else {
         charge_growth(key_count * size_of::<u32>());
-        // Hidden rows sort last, and are cut off.
-        let (mut positions, get_slot) = (vec![0u32; key_count + 1], |key: u32| key_count.min(key as usize));
-        keys.iter().for_each(|key| positions[get_slot(*key)] += 1);
-        let row_count = keys.len() - positions[key_count] as usize;
-        positions[key_count] = row_count as u32;
-        for (position, key) in positions[..key_count].iter_mut().zip(0..).filter(|(count, _)| **count > 0) {
+        let mut positions = vec![0u32; key_count];
+        keys.iter().for_each(|key| positions[*key as usize] += 1);
+        for (position, key) in positions.iter_mut().zip(0..).filter(|(count, _)| **count > 0) {
             *position = add_group(key, *position as usize) - *position;
         }
         let mut records = vec![T::default(); keys.len()];
         for span in spans {
             for index in span.start as usize..span.end as usize {
-                let later_position = positions[get_slot(*keys.get(index + PREFETCH_DISTANCE).unwrap_or(&0))];
+                let later_position = positions[*keys.get(index + PREFETCH_DISTANCE).unwrap_or(&0) as usize];
                 simd::prefetch_address(records.as_ptr().wrapping_add(later_position as usize).cast());
-                let position = &mut positions[get_slot(keys[index])];
+                let position = &mut positions[keys[index] as usize];
                 records[*position as usize] = create_record(span.user, index);
                 *position += 1;
             }
         }
-        records.truncate(row_count);
         records
     };
     group_keys.shrink_to_fit();
@@ -371,9 +370,4 @@ fn transpose_records(records: &[Record], buckets: &mut [u16], planes: &mut [Vec<
             }
         },
     );
-}
-
-#[inline(always)]
-fn pack_flags(get_flag: impl Fn(usize) -> bool) -> u64 {
-    (0..WORD_BITS).fold(0, |word, offset| word | u64::from(get_flag(offset)) << offset)
 }

@@ -3,18 +3,21 @@
 //! A build costs about ten scans of the same rows. So a projection is admitted once that many queries have asked for it,
 //! or sooner if they are a large share of all. It displaces only those that save half as much or less.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use userseq_model::query::Field;
 use userseq_model::{HashRange, Timestamp};
 
+use super::budget::MIN_SCAN_BUDGET_ROWS;
+use super::build::BUILD_BYTES_PER_ROW;
 use super::cell::Cell;
 use super::columns::IdSpace;
 use super::part::Part;
-use crate::MemoryPool;
+use crate::{MemoryPool, ProjectionState, ScanControl};
 
 /// A request weighs half as much after this many scans.
 const HALF_LIFE_SCAN_COUNT: f64 = 4000.0;
@@ -38,6 +41,12 @@ const MIN_MEASURED_ROW_COUNT: usize = 1 << 16;
 /// Cells are kept while their number is off by less than these factors: too few, and too many.
 const CELL_COUNT_TOLERANCES: (usize, usize) = (2, 16);
 
+/// A background build displaces only the parts whose last use was this many scans before that of the new ones.
+pub(super) const DISPLACED_AGE: i64 = 128;
+
+/// Takes a dataset and the hash ranges of cells that a scan has read from the runs, because they were not built.
+type MissObserver = Box<dyn Fn(u64, Vec<HashRange>) + Send + Sync>;
+
 /// What a projection holds, apart from its attributes.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Subject {
@@ -51,15 +60,15 @@ pub(super) struct Subject {
 
 pub(super) struct Projection {
     pub key_ids: Option<IdSpace>,
-    /// The field, the ids and the number of planes of each.
-    pub attributes: Vec<(Field, IdSpace, usize)>,
+    /// Those of new parts, once they are chosen. Older parts still serve the queries that need no others.
+    pub attributes: Mutex<Option<Vec<Field>>>,
     /// By the hash range of a store.
     cells: Mutex<BTreeMap<HashRange, Arc<[Arc<Cell>]>>>,
 }
 
 impl Projection {
-    pub fn new(key_ids: Option<IdSpace>, attributes: Vec<(Field, IdSpace, usize)>) -> Self {
-        Self { key_ids, attributes, cells: Mutex::default() }
+    pub fn new(key_ids: Option<IdSpace>) -> Self {
+        Self { key_ids, attributes: Mutex::default(), cells: Mutex::default() }
     }
 
     /// Returns the cells of the store with `hash_range`, of which there should be `cell_count`, or about as many.
@@ -100,10 +109,10 @@ struct Demand {
     subject: Subject,
     score: Score,
     attribute_scores: Vec<(Field, Score)>,
-    /// The clock and the start of the time range of the latest requests, the last first.
-    requests: VecDeque<(u64, Timestamp)>,
+    /// The clock, the start of the time range and the rows of the latest requests, the last first.
+    requests: VecDeque<(u64, Timestamp, usize)>,
     bytes_per_row: f64,
-    /// What the rows of the latest requests take.
+    /// What the rows of the largest of those take.
     expected_bytes: usize,
     projection: Option<Arc<Projection>>,
 }
@@ -131,6 +140,8 @@ pub(super) struct Admission {
     /// The attributes that queries of the same events have used, with whether they are worth a new build. The most
     /// requested come first.
     pub attributes: Vec<(Field, bool)>,
+    /// The clock at the last recorded request.
+    pub request_time: u64,
 }
 
 /// The counters of the projections of a node.
@@ -144,6 +155,8 @@ pub struct ProjectionStatistics {
     pub chain_scan_count: u64,
     /// The rows that were added to them, evicted ones included.
     pub built_row_count: u64,
+    /// The scans that have read the runs for all or some users, because a projection was not built for them.
+    pub missed_scan_count: u64,
 }
 
 pub(crate) struct ProjectionCache {
@@ -152,17 +165,39 @@ pub(crate) struct ProjectionCache {
     pub(super) capacity_bytes: usize,
     /// Overrides the rows of a cell, and admits every request.
     pub(super) forced_cell_rows: Option<usize>,
+    /// See [`MIN_SCAN_BUDGET_ROWS`].
+    pub(crate) min_scan_budget_rows: AtomicUsize,
+    pub(crate) miss_observer: OnceLock<MissObserver>,
     /// Counts the scans of all queries.
     clock: AtomicU64,
     scan_count: AtomicU64,
     chain_scan_count: AtomicU64,
+    missed_scan_count: AtomicU64,
     pub(super) built_row_count: AtomicU64,
 }
 
 impl ProjectionCache {
     pub fn new(memory: MemoryPool, capacity_bytes: usize, forced_cell_rows: Option<usize>) -> Self {
-        let (demands, clock, scan_count, chain_scan_count, built_row_count) = Default::default();
-        Self { demands, memory, capacity_bytes, forced_cell_rows, clock, scan_count, chain_scan_count, built_row_count }
+        let (demands, miss_observer, clock, scan_count, chain_scan_count, missed_scan_count, built_row_count) =
+            Default::default();
+        let min_scan_budget_rows = forced_cell_rows.map_or(MIN_SCAN_BUDGET_ROWS, |_| usize::MAX).into();
+        Self {
+            demands,
+            memory,
+            capacity_bytes,
+            forced_cell_rows,
+            min_scan_budget_rows,
+            miss_observer,
+            clock,
+            scan_count,
+            chain_scan_count,
+            missed_scan_count,
+            built_row_count,
+        }
+    }
+
+    pub(super) fn get_max_build_rows(&self) -> usize {
+        (self.capacity_bytes / 2 / BUILD_BYTES_PER_ROW).min(u32::MAX as usize / 2)
     }
 
     /// Must be called for each scan.
@@ -180,7 +215,7 @@ impl ProjectionCache {
         let mut demand = take_demand(&mut demands, request.subject, now);
         match request.origin {
             // A funnel asks for its starts again if its later steps are refused.
-            Origin::Query if demand.requests.front().is_some_and(|(time, _)| *time == now) => {}
+            Origin::Query if demand.requests.front().is_some_and(|(time, ..)| *time == now) => {}
             Origin::Query if self.forced_cell_rows.is_none() => demand.record_request(request, now, 1.0),
             Origin::WarmUp if !demand.requests.is_empty() => {}
             _ => demand.record_request(request, now, MIN_ADMITTED_SCORE),
@@ -198,7 +233,7 @@ impl ProjectionCache {
             end -= 1;
             demands[end].projection = None;
         }
-        let projection = demand.projection.clone();
+        let (projection, request_time) = (demand.projection.clone(), demand.requests[0].0);
         demands.push(demand);
 
         let mut attributes: Vec<(Field, f64)> = Vec::new();
@@ -213,7 +248,7 @@ impl ProjectionCache {
         }
         attributes.sort_by(|left, right| right.1.total_cmp(&left.1));
         let attributes = attributes.into_iter().map(|(field, score)| (field, score >= MIN_EXTENSION_SCORE)).collect();
-        is_admitted.then_some(Admission { projection, attributes })
+        is_admitted.then_some(Admission { projection, attributes, request_time })
     }
 
     /// Records that a query of `subject` has used the attributes `fields`, without asking for a projection.
@@ -252,8 +287,15 @@ impl ProjectionCache {
         self.chain_scan_count.fetch_add(has_chains.into(), Ordering::Relaxed);
     }
 
-    pub(super) fn has_spare_room(&self) -> bool {
-        self.trim(usize::MAX) <= self.capacity_bytes / 4 * 3
+    pub(super) fn record_misses(&self, control: &ScanControl, subject: &Subject, cell_ranges: Vec<HashRange>) {
+        control.record_projection_state(ProjectionState::Incomplete);
+        self.missed_scan_count.fetch_add(1, Ordering::Relaxed);
+        self.miss_observer.get().inspect(|observe| observe(subject.dataset_id, cell_ranges));
+    }
+
+    /// Drops parts that were last used long before `use_time`, and returns whether the others take at most `max_bytes`.
+    pub(super) fn make_room(&self, max_bytes: usize, use_time: i64) -> bool {
+        self.trim_before(max_bytes, use_time - DISPLACED_AGE) <= max_bytes
     }
 
     pub(super) fn evict_excess(&self) {
@@ -290,6 +332,11 @@ impl ProjectionCache {
     /// Drops dead parts, and then the least recently used ones until the others take at most `max_bytes`. Returns what
     /// they take.
     fn trim(&self, max_bytes: usize) -> usize {
+        self.trim_before(max_bytes, i64::MAX)
+    }
+
+    /// Like [`Self::trim`], but keeps the parts that were used from `min_kept_time` on.
+    fn trim_before(&self, max_bytes: usize, min_kept_time: i64) -> usize {
         let (cells, mut parts) = (self.list_cells(), Vec::new());
         for cell in &cells {
             cell.collect_garbage();
@@ -299,9 +346,10 @@ impl ProjectionCache {
         }
         let mut byte_count: usize = parts.iter().map(|(_, part, _)| part.memory.lock().byte_count()).sum();
         if byte_count > max_bytes {
-            parts.sort_by_key(|(time, ..)| *time);
-            for (_, part, cell) in parts {
-                if byte_count > max_bytes {
+            // The small parts of a cell are useless without its largest.
+            parts.sort_by_key(|(time, part, cell)| (*time, Reverse(cell.hash_range), part.row_count));
+            for (time, part, cell) in parts {
+                if byte_count > max_bytes && time < min_kept_time {
                     cell.parts.lock().retain(|other| !Arc::ptr_eq(other, &part));
                     byte_count = byte_count.saturating_sub(part.memory.lock().byte_count());
                 }
@@ -321,6 +369,7 @@ impl ProjectionCache {
             byte_count: self.trim(usize::MAX),
             scan_count: self.scan_count.load(Ordering::Relaxed),
             chain_scan_count: self.chain_scan_count.load(Ordering::Relaxed),
+            missed_scan_count: self.missed_scan_count.load(Ordering::Relaxed),
             built_row_count: self.built_row_count.load(Ordering::Relaxed),
         }
     }
@@ -331,7 +380,7 @@ impl ProjectionCache {
             Some((
                 demand.subject.clone(),
                 demand.projection.clone()?,
-                demand.requests.iter().map(|(_, time)| *time).min()?,
+                demand.requests.iter().map(|(_, time, _)| *time).min()?,
             ))
         };
         self.demands.lock().iter().filter_map(describe).collect()
@@ -362,14 +411,15 @@ impl Demand {
     fn is_worth_build(&self, now: u64) -> bool {
         let (score, (request_count, scan_count)) = (self.score.get_value(now), ADMITTED_BURST);
         score >= if self.subject.parent.is_some() { MIN_EXTENSION_SCORE } else { MIN_ADMITTED_SCORE }
-            || self.requests.get(request_count - 1).is_some_and(|(time, _)| now.saturating_sub(*time) < scan_count)
+            || self.requests.get(request_count - 1).is_some_and(|(time, ..)| now.saturating_sub(*time) < scan_count)
     }
 
     fn record_request(&mut self, request: &Request, now: u64, weight: f64) {
-        self.expected_bytes = (request.row_count as f64 * self.bytes_per_row) as usize;
         self.score.add(now, weight);
         self.requests.truncate(REMEMBERED_RANGE_COUNT - 1);
-        self.requests.push_front((now, request.start_time));
+        self.requests.push_front((now, request.start_time, request.row_count));
+        let row_count = self.requests.iter().map(|(.., row_count)| *row_count).fold(0, usize::max);
+        self.expected_bytes = (row_count as f64 * self.bytes_per_row) as usize;
         self.record_attributes(request.attributes.iter(), now, weight);
     }
 

@@ -1,7 +1,7 @@
 //! The parts of a projection in one hash range, a *cell*.
 //!
-//! A part is valid for a snapshot that has all of its runs with the same hidden rows. So a new delta run adds a small
-//! part, and leaves the others as they are.
+//! A part is valid for a snapshot that has all of its runs whichever rows it hides. So a new delta run adds a small
+//! part, and neither that nor a deletion changes the others.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -12,12 +12,12 @@ use parking_lot::Mutex;
 use userseq_model::{HashRange, MICROS_PER_DAY, Timestamp};
 use userseq_storage::{Run, RunView, Snapshot, StorageError, WeakRunView};
 
+use super::budget::{BuildBudget, BuildError};
 use super::build::build_part;
-use super::cache::ProjectionCache;
-use super::links::{Link, list_links};
 use super::overlap::Overlap;
 use super::part::{Part, Relations};
 use super::rows::RowSource;
+use super::visibility::Visibility;
 
 /// A query reads all rows of a part, so runs that span more time than this do not share one.
 const MAX_MERGED_SPAN: i64 = 46 * MICROS_PER_DAY;
@@ -31,8 +31,10 @@ const MAX_SMALL_PART_COUNT: usize = 8;
 
 pub(super) struct Cell {
     pub hash_range: HashRange,
-    /// Held during a build, so that concurrent queries wait for it.
+    /// Held while a scan builds small parts, so that concurrent scans wait for those.
     build_lock: Mutex<()>,
+    /// Held by a background build, so that another does not repeat it. No scan waits for it.
+    pub background_lock: userseq_storage::sync::Mutex<()>,
     pub parts: Mutex<Vec<Arc<Part>>>,
 }
 
@@ -40,10 +42,13 @@ pub(super) struct Cell {
 pub(super) struct BoundPart {
     pub part: Arc<Part>,
     pub run_indexes: Vec<usize>,
+    /// Absent if its runs have no masks.
+    pub visibility: Option<Arc<Visibility>>,
 }
 
 /// Parts that together have each visible row of a cell in some time range exactly once.
-pub(super) struct CellParts {
+pub(super) struct CellParts<'a> {
+    pub source: &'a RowSource,
     /// The largest first.
     pub parts: Vec<BoundPart>,
     /// For each part: its overlap with each earlier one.
@@ -52,54 +57,102 @@ pub(super) struct CellParts {
 
 impl Cell {
     pub fn new(hash_range: HashRange) -> Self {
-        Self { hash_range, build_lock: Mutex::default(), parts: Mutex::default() }
+        Self { hash_range, build_lock: Mutex::default(), background_lock: Default::default(), parts: Mutex::default() }
     }
 
-    /// Returns the parts for the rows in `times` of the runs `run_indexes` of `source`, and builds the missing ones.
-    /// Callers that set `is_exclusive` wait for each other, so as to build them once.
-    pub fn get_parts(
+    /// Returns the parts for the rows in `times` of the runs `run_indexes` of `source`, and builds what is missing.
+    pub fn get_parts<'a>(
         &self,
-        (source, run_indexes): (&RowSource, Range<usize>),
+        (source, run_indexes): (&'a RowSource, Range<usize>),
         times: &Range<Timestamp>,
-        cache: &ProjectionCache,
-        is_exclusive: bool,
-    ) -> Result<CellParts, StorageError> {
-        let _guard = is_exclusive.then(|| self.build_lock.lock());
-        let mut free_indexes = Vec::from_iter(
-            run_indexes.filter(|index| source.views[*index].hash_range().intersect(self.hash_range).is_some()),
-        );
-        let mut cached_parts = self.parts.lock().clone();
-        cached_parts.sort_by_key(|part| Reverse(part.row_count));
-        let mut parts = Vec::new();
-        for part in cached_parts {
-            let find_run = |view| free_indexes.iter().copied().find(|index| source.views[*index].is_referred_by(view));
-            if let Some(run_indexes) = part.views.iter().map(find_run).collect::<Option<Vec<usize>>>() {
-                free_indexes.retain(|index| !run_indexes.contains(index));
-                parts.push(BoundPart { part, run_indexes });
-            }
+        budget: &mut BuildBudget,
+    ) -> Result<CellParts<'a>, BuildError> {
+        let _guard = budget.is_exclusive.then(|| self.build_lock.lock());
+        let (mut parts, mut missing_indexes) = self.bind_cached_parts((source, run_indexes), times, budget.use_time);
+        missing_indexes.retain(|index| {
+            let view = &source.views[*index];
+            overlaps_times(view.run(), times) && view.count_hidden_rows() < view.run().event_count()
+        });
+        budget
+            .charge_new_rows(missing_indexes.iter().map(|index| source.estimate_rows(*index, self.hash_range)).sum())?;
+        for run_indexes in group_runs(&source.views, missing_indexes, self.hash_range) {
+            let bound = BoundPart {
+                part: build_part(source, &run_indexes, self.hash_range)?.into(),
+                run_indexes,
+                visibility: None,
+            };
+            self.add_part(source, &bound, budget);
+            parts.push(bound);
         }
-        free_indexes.retain(|index| overlaps_times(source.views[*index].run(), times));
-        for run_indexes in group_runs(&source.views, free_indexes, self.hash_range) {
-            let part = Arc::new(build_part(source, &run_indexes, self.hash_range)?);
-            part.last_use_time.store(cache.get_time(), Ordering::Relaxed);
-            cache.built_row_count.fetch_add(part.row_count as u64, Ordering::Relaxed);
-            if cache.charge_part(&part) {
-                self.parts.lock().push(part.clone());
-            }
-            parts.push(BoundPart { part, run_indexes });
+        parts.retain(|BoundPart { part, .. }| part.row_count > 0 && has_times(part, times));
+        for bound in &mut parts {
+            bound.visibility = get_visibility(source, bound, budget)?;
         }
-        parts.retain(|BoundPart { part, .. }| part.times.start < times.end && times.start < part.times.end);
-        parts.iter().for_each(|bound| bound.part.last_use_time.store(cache.get_time(), Ordering::Relaxed));
-        parts.retain(|bound| bound.part.row_count > 0);
+        parts.retain(|bound| bound.get_start_time() < times.end.min(bound.part.times.end));
         parts.sort_by_key(|bound| (Reverse(bound.part.row_count), bound.run_indexes[0]));
         let list_overlaps = |index: usize| {
             let (own, others) = (&parts[index], parts[..index].iter().filter(|_| source.has_overlaps));
             let get_overlap = |other: &BoundPart| {
-                get_relation((&own.part, &own.part.overlaps), &other.part, cache, || Overlap::new(source, own, other))
+                get_relation((&own.part, &own.part.overlaps), &other.part, budget, || Overlap::new(source, own, other))
             };
             others.map(get_overlap).collect()
         };
-        Ok(CellParts { overlaps: (0..parts.len()).map(list_overlaps).collect::<Result<_, _>>()?, parts })
+        Ok(CellParts { source, overlaps: (0..parts.len()).map(list_overlaps).collect::<Result<_, _>>()?, parts })
+    }
+
+    /// Returns usable parts for disjoint sets of the runs `run_indexes`, and the other runs of the cell.
+    fn bind_cached_parts(
+        &self,
+        (source, run_indexes): (&RowSource, Range<usize>),
+        times: &Range<Timestamp>,
+        use_time: i64,
+    ) -> (Vec<BoundPart>, Vec<usize>) {
+        let mut free_indexes = Vec::from_iter(
+            run_indexes.filter(|index| source.views[*index].hash_range().intersect(self.hash_range).is_some()),
+        );
+        let (mut cached_parts, mut parts) = (self.parts.lock().clone(), Vec::new());
+        cached_parts.sort_by_key(|part| Reverse(part.row_count));
+        for part in cached_parts {
+            // This also keeps the parts of runs that are about to serve.
+            if has_times(&part, times) || part.row_count == 0 {
+                part.last_use_time.fetch_max(use_time, Ordering::Relaxed);
+            }
+            let find_run = |view| free_indexes.iter().copied().find(|index| source.views[*index].has_rows_of(view));
+            if let Some(run_indexes) = part.views.iter().map(find_run).collect::<Option<Vec<usize>>>()
+                && source.is_usable_part(&part)
+            {
+                free_indexes.retain(|index| !run_indexes.contains(index));
+                parts.push(BoundPart { part, run_indexes, visibility: None });
+            }
+        }
+        (parts, free_indexes)
+    }
+
+    /// Caches the new part of `bound` if there is memory, in place of those that have no other runs.
+    fn add_part(&self, source: &RowSource, BoundPart { part, run_indexes, .. }: &BoundPart, budget: &BuildBudget) {
+        part.last_use_time.store(budget.use_time, Ordering::Relaxed);
+        budget.cache.built_row_count.fetch_add(part.row_count as u64, Ordering::Relaxed);
+        if budget.cache.charge_part(part) {
+            let is_covered =
+                |view: &WeakRunView| run_indexes.iter().any(|index| source.views[*index].has_rows_of(view));
+            let mut parts = self.parts.lock();
+            let _replaced_parts = Vec::from_iter(parts.extract_if(.., |other| other.views.iter().all(is_covered)));
+            parts.push(part.clone());
+            drop(parts);
+        }
+    }
+
+    pub fn count_cached_rows(&self) -> usize {
+        self.parts.lock().iter().map(|part| part.row_count).sum()
+    }
+
+    /// Returns whether `source` can use the largest part.
+    pub fn is_usable(&self, source: &RowSource) -> bool {
+        self.parts.lock().iter().max_by_key(|part| part.row_count).is_some_and(|part| source.is_usable_part(part))
+    }
+
+    pub fn get_last_use_time(&self) -> Option<i64> {
+        self.parts.lock().iter().map(|part| part.last_use_time.load(Ordering::Relaxed)).max()
     }
 
     /// Returns whether some part has a run of `snapshot`.
@@ -111,39 +164,67 @@ impl Cell {
     /// Drops the parts that no snapshot can use any more.
     pub fn collect_garbage(&self) {
         let mut parts = self.parts.lock();
-        let _dead_parts = Vec::from_iter(parts.extract_if(.., |part| !part.views.iter().all(|view| view.is_alive())));
+        let _dead_parts =
+            Vec::from_iter(parts.extract_if(.., |part| !part.views.iter().all(WeakRunView::is_run_alive)));
         drop(parts);
     }
+}
+
+impl BoundPart {
+    /// Returns a lower bound on the times of the visible rows.
+    pub fn get_start_time(&self) -> Timestamp {
+        self.visibility.as_ref().map_or(self.part.times.start, |visibility| visibility.start_time)
+    }
+}
+
+fn has_times(part: &Part, times: &Range<Timestamp>) -> bool {
+    part.times.start < times.end && times.start < part.times.end
 }
 
 pub(super) fn overlaps_times(run: &Run, times: &Range<Timestamp>) -> bool {
     run.time_range().0 < times.end && run.time_range().1 >= times.start
 }
 
-/// Returns the links from `second`, a part of the second step of a funnel, to `other`.
-pub(super) fn get_links(
-    second: (&RowSource, &BoundPart),
-    other: (&RowSource, &BoundPart),
-    cache: &ProjectionCache,
-) -> Result<Arc<Vec<Link>>, StorageError> {
-    get_relation((&second.1.part, &second.1.part.links), &other.1.part, cache, || list_links(second, other))
+/// Returns the visibility of `bound` under the masks of `source`, if it has any, and adds it if it is missing.
+fn get_visibility(
+    source: &RowSource,
+    bound: &BoundPart,
+    budget: &mut BuildBudget,
+) -> Result<Option<Arc<Visibility>>, BuildError> {
+    let (views, visibilities) = (bound.run_indexes.iter().map(|index| &source.views[*index]), &bound.part.visibilities);
+    if views.clone().all(|view| view.count_hidden_rows() == 0) {
+        return Ok(None);
+    }
+    let has_masks =
+        |known: &Arc<Visibility>| views.clone().zip(&known.views).all(|(view, known)| view.is_referred_by(known));
+    if let Some(known) = visibilities.lock().iter().find(|known| has_masks(known)) {
+        return Ok(Some(known.clone()));
+    }
+    let visibility = Arc::new(Visibility::new(source, bound, budget)?);
+    visibilities.lock().retain(|known| known.views.iter().all(WeakRunView::is_alive) && !has_masks(known));
+    visibilities.lock().push(visibility.clone());
+    if !budget.cache.charge_part(&bound.part) {
+        visibilities.lock().retain(|known| !has_masks(known));
+    }
+    Ok(Some(visibility))
 }
 
 /// Returns the value that the `relations` of `part` have for `other`, and adds it if it is missing.
-fn get_relation<T>(
+pub(super) fn get_relation<T>(
     (part, relations): (&Part, &Relations<T>),
     other: &Arc<Part>,
-    cache: &ProjectionCache,
+    budget: &mut BuildBudget,
     compute: impl FnOnce() -> Result<T, StorageError>,
-) -> Result<Arc<T>, StorageError> {
+) -> Result<Arc<T>, BuildError> {
     let is_other = |known: &Weak<Part>| known.as_ptr() == Arc::as_ptr(other);
     if let Some((_, value)) = relations.lock().iter().find(|(known, _)| is_other(known)) {
         return Ok(value.clone());
     }
+    budget.charge_rows(part.row_count.min(other.row_count))?;
     let value = Arc::new(compute()?);
     relations.lock().retain(|(known, _)| known.strong_count() > 0 && !is_other(known));
     relations.lock().push((Arc::downgrade(other), value.clone()));
-    if !cache.charge_part(part) {
+    if !budget.cache.charge_part(part) {
         relations.lock().retain(|(known, _)| !is_other(known));
     }
     Ok(value)

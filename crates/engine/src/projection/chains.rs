@@ -14,12 +14,10 @@ use foldhash::HashMap;
 use userseq_model::Timestamp;
 use userseq_storage::StorageError;
 
-use super::cache::ProjectionCache;
-use super::cell::{BoundPart, CellParts, get_links};
+use super::cell::{BoundPart, CellParts};
 use super::exact_times::{ExactRow, read_buckets};
-use super::links::Link;
+use super::links::{Link, PartLinks};
 use super::part::{Part, WORD_BITS, gallop};
-use super::rows::RowSource;
 use crate::scan::NEVER;
 use crate::scan::simd::{prefetch_address, vectorize};
 
@@ -29,8 +27,7 @@ const PREFETCH_DISTANCE: usize = 48;
 
 /// The parts of one step in a cell.
 pub(super) struct StepParts<'a> {
-    pub source: &'a RowSource,
-    pub cell_parts: CellParts,
+    pub cell_parts: CellParts<'a>,
     /// For each part: the rows that match the step.
     pub masks: Vec<Vec<u64>>,
 }
@@ -38,8 +35,7 @@ pub(super) struct StepParts<'a> {
 /// The chains of one part of the second step.
 #[derive(Default)]
 pub(super) struct PartChains {
-    /// Indexed by step, and then by its part. The second step has none.
-    links: Vec<Vec<Arc<Vec<Link>>>>,
+    links: PartLinks,
     /// Per chain: the time of its start, less up to [`Chains::start_error`].
     start_times: Vec<Timestamp>,
     /// Per chain: the time of its last event. It is empty at the second step.
@@ -158,7 +154,9 @@ impl Starts<'_> {
         let (user, key, bucket) = (part.get_user(row), part.get_key(row), part.buckets[row]);
         let exact_rows = match self.exact_rows.entry((part_index, user, bucket)) {
             Entry::Occupied(entry) => entry.into_mut(),
-            entry => entry.insert_entry(read_buckets(self.step.source, bound, vec![(user, bucket)])?).into_mut(),
+            entry => {
+                entry.insert_entry(read_buckets(self.step.cell_parts.source, bound, vec![(user, bucket)])?).into_mut()
+            }
         };
         let rank = row - gallop(first_row..row, |row| part.buckets[row] < bucket);
         Ok(exact_rows[exact_rows.partition_point(|exact| exact.key < key) + rank].time)
@@ -166,17 +164,9 @@ impl Starts<'_> {
 }
 
 impl<'a> Chains<'a> {
-    /// `steps` are at least two. It builds the links that are missing.
-    pub fn new(steps: &'a [StepParts<'a>], window: i64, cache: &ProjectionCache) -> Result<Self, StorageError> {
-        let mut parts = Vec::new();
-        for second in &steps[1].cell_parts.parts {
-            let list_step_links = |(index, step): (usize, &StepParts)| {
-                let others = step.cell_parts.parts.iter().filter(|_| index != 1);
-                others.map(|other| get_links((steps[1].source, second), (step.source, other), cache)).collect()
-            };
-            let links = steps.iter().enumerate().map(list_step_links).collect::<Result<_, _>>()?;
-            parts.push(PartChains { links, ..PartChains::default() });
-        }
+    /// `steps` are at least two, and `links` those of the parts of the second.
+    pub fn new(steps: &'a [StepParts<'a>], links: Vec<PartLinks>, window: i64) -> Self {
+        let parts = links.into_iter().map(|links| PartChains { links, ..PartChains::default() }).collect();
         let start_parts = &steps[0].cell_parts.parts;
         let start_error = start_parts.iter().map(|bound| bound.part.scale.get_width()).max().unwrap_or(0);
         let starts = Starts {
@@ -184,7 +174,7 @@ impl<'a> Chains<'a> {
             masks: vec![RankedMask::default(); start_parts.len()],
             exact_rows: HashMap::default(),
         };
-        Ok(Self { steps, window, start_error, parts, starts })
+        Self { steps, window, start_error, parts, starts }
     }
 
     /// Sets the starts in the part `part_index` for the next [`Self::find_second_step`].

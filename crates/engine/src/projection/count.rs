@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
-use userseq_model::HashRange;
-use userseq_storage::StorageError;
+use userseq_model::query::Field;
 
+use super::budget::{BuildBudget, BuildError};
 use super::cache::ProjectionCache;
 use super::cell::{BoundPart, CellParts};
 use super::chains::Chains;
 use super::columns::BoundColumn;
 use super::kernels::{GroupCounts, IdPrefix, grow_buffer, select_prefixes};
+use super::links::get_chain_links;
 use super::selection::ProjectedSelection;
-use crate::ScanError;
 use crate::memory::{TemporaryCharge, abort_if_cancelled, charge_growth};
 use crate::scan::simd::find_segments;
-use crate::scan::{GroupSums, LocalKey, Plan, SharedIdTables};
+use crate::scan::{GroupSums, IdTable, LocalKey, Plan, SharedIdTables};
 use crate::tasks::Tasks;
+use crate::{ProjectionState, ScanError};
 
 /// What a pass allocates for a row of a part, in bits, and for one with an exact time.
 const BUFFER_BITS_PER_ROW: (usize, usize) = (6, 200);
@@ -31,7 +32,7 @@ pub(crate) struct ProjectedCount {
     /// The column of each field of the breakdown.
     pub(super) breakdown: Vec<BoundColumn>,
     /// The prefixes that select each combination of the breakdown's attributes, in the order of the tables' layout.
-    pub(super) passes: Vec<Vec<IdPrefix>>,
+    pub(super) passes: Vec<Vec<(Field, IdPrefix)>>,
     pub(super) tables: Arc<SharedIdTables>,
 }
 
@@ -46,7 +47,13 @@ struct UserCounter {
 
 impl UserCounter {
     /// Counts the rows in `mask` of the part at `index`. It must follow those of all earlier parts.
-    fn add_part(&mut self, CellParts { parts, overlaps }: &CellParts, index: usize, mask: &[u64], counts_events: bool) {
+    fn add_part(
+        &mut self,
+        CellParts { parts, overlaps, .. }: &CellParts,
+        index: usize,
+        mask: &[u64],
+        counts_events: bool,
+    ) {
         grow_buffer(&mut self.segments, parts.len());
         let (part, (earlier_segments, segments)) = (&parts[index].part, self.segments.split_at_mut(index));
         let segments = &mut grow_buffer(&mut segments[0], part.word_count())[..part.word_count()];
@@ -64,38 +71,77 @@ impl UserCounter {
 }
 
 impl ProjectedCount {
-    /// Counts all users or, after another pass of the same scan, those whom that has kept.
-    pub fn count_groups(mut self, tasks: Tasks) -> Result<GroupSums, ScanError> {
-        let kept_range = HashRange::new(0, tasks.control.lock_tail().last_kept_hash.unwrap_or(u64::MAX));
+    /// Returns whether it counts all steps of a funnel.
+    pub fn has_chains(&self) -> bool {
+        self.steps.len() > 1
+    }
+
+    /// Adds to `sums` the users that the scan still covers. `scan_runs` must count them from the runs, and is called
+    /// with the scan restricted to the cells that are not built, if there are any.
+    pub fn count_groups(
+        mut self,
+        tasks: Tasks,
+        mut sums: Vec<GroupSums>,
+        scan_runs: impl FnOnce() -> Result<Vec<GroupSums>, ScanError>,
+    ) -> Result<Vec<GroupSums>, ScanError> {
+        let kept_range = tasks.control.lock_tail().get_kept_range();
         for cells in self.steps.iter_mut().map(|step| &mut step.projection.cells) {
             cells.retain_mut(|cell| {
                 cell.hash_range.intersect(kept_range).map(|range| cell.hash_range = range).is_some()
             });
         }
         let count = Arc::new(self);
-        let (units, shared_count) = (count.steps[0].projection.cells.iter().map(|cell| cell.hash_range), count.clone());
-        let outcome = tasks.map_units(units.collect(), move |index| Ok(shared_count.count_cell(index)?));
+        let (starts, shared_count) = (&count.steps[0].projection, count.clone());
+        let count_cell = move |index| Ok((index, BuildError::extract_storage_error(shared_count.count_cell(index))?));
+        let outcome = tasks.map_units(starts.cells.iter().map(|cell| cell.hash_range).collect(), count_cell);
         count.cache.evict_excess();
-        let cell_sizes = outcome?;
+        let (mut cell_sizes, mut missing_ranges, mut deferred_ranges) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, outcome) in outcome? {
+            let cell = &starts.cells[index];
+            deferred_ranges.extend(matches!(outcome, Err(BuildError::Deferred)).then_some(cell.cell.hash_range));
+            match outcome {
+                Ok(sizes) => cell_sizes.push(sizes),
+                Err(_) => missing_ranges.push(cell.hash_range),
+            }
+        }
         for (index, ProjectedSelection { projection, .. }) in count.steps.iter().enumerate() {
             let [row_count, byte_count] = [0, 1].map(|size| cell_sizes.iter().map(|sizes| sizes[index][size]).sum());
             count.cache.record_size(&projection.subject, row_count, byte_count + projection.id_bytes);
         }
-        count.cache.record_scan(count.steps.len() > 1);
-        tasks.run_charged(|| count.build_sums())
+        tasks.control.record_projection_state(ProjectionState::Built);
+        if !deferred_ranges.is_empty() {
+            count.cache.record_misses(tasks.control, &starts.subject, deferred_ranges);
+        }
+        if !missing_ranges.is_empty() {
+            missing_ranges.sort_unstable();
+            tasks.control.lock_tail().remaining_ranges = Some(missing_ranges);
+            let outcome = scan_runs();
+            tasks.control.lock_tail().remaining_ranges = None;
+            sums.extend(outcome?);
+        }
+        count.cache.record_scan(count.has_chains());
+        let own_sums = tasks.run_charged(|| count.build_sums(&mut sums))?;
+        sums.push(own_sums);
+        Ok(sums)
     }
 
-    /// Returns the rows and the bytes of the parts of each step.
-    fn count_cell(&self, cell_index: usize) -> Result<Vec<[usize; 2]>, StorageError> {
+    /// Returns the rows and the bytes of the parts of each step. A deferred cell has added nothing to the tables.
+    fn count_cell(&self, cell_index: usize) -> Result<Vec<[usize; 2]>, BuildError> {
         let _charge = TemporaryCharge::begin();
-        let steps =
-            self.steps.iter().map(|step| step.match_cell(cell_index, &self.cache)).collect::<Result<Vec<_>, _>>()?;
+        let budget = &mut BuildBudget::for_scan(
+            &self.cache,
+            self.steps[0].projection.cells[cell_index].cell.count_cached_rows(),
+        );
+        let parts = self.steps.iter().map(|step| step.get_parts(cell_index, budget)).collect::<Result<Vec<_>, _>>()?;
+        let links = get_chain_links(&parts, budget)?;
+        let steps = self.steps.iter().zip(parts).map(|(step, parts)| step.match_cell(cell_index, parts));
+        let steps = steps.collect::<Result<Vec<_>, _>>()?;
         let count_buffer_bytes = |BoundPart { part, .. }: &BoundPart| {
             (part.row_count * BUFFER_BITS_PER_ROW.0 + part.exact_times.len() * BUFFER_BITS_PER_ROW.1) / 8
                 + part.group_keys.len() * 3 * size_of::<u32>()
         };
         charge_growth(steps.iter().flat_map(|step| &step.cell_parts.parts).map(count_buffer_bytes).sum());
-        let mut chains = (steps.len() > 1).then(|| Chains::new(&steps, self.window, &self.cache)).transpose()?;
+        let mut chains = self.has_chains().then(|| Chains::new(&steps, links, self.window));
         let (mut counter, mut pass_mask) = (UserCounter::default(), Vec::new());
         for (prefixes, pass_index) in self.passes.iter().zip(0..) {
             abort_if_cancelled();
@@ -142,8 +188,8 @@ impl ProjectedCount {
         let Some(max_key) = keys.iter().copied().max() else { return false };
         let id_count = (max_key + 1).checked_mul(pass_count).expect("the layout bounds the ids") as usize;
         keys.iter_mut().for_each(|key| *key = *key * pass_count + pass_index);
-        let width = self.steps.len() + usize::from(self.counts_events);
-        let mut table = self.tables.lock_table(width, id_count.max(self.tables.layout.max_run_index_count));
+        let mut table =
+            self.tables.lock_table(self.count_counters(), id_count.max(self.tables.layout.max_run_index_count));
         if self.counts_events {
             table.add_rows(keys, rows)
         } else {
@@ -152,14 +198,19 @@ impl ProjectedCount {
         true
     }
 
-    fn build_sums(&self) -> GroupSums {
+    /// `other_sums` are those of the scan's other passes. A scan has one table by id, so the result may take theirs over.
+    fn build_sums(&self, other_sums: &mut [GroupSums]) -> GroupSums {
         let (mut sums, mut table) = (GroupSums::default(), self.tables.take_sum());
-        if self.steps.len() > 1 {
+        if self.has_chains() {
             table.subtract_next_counters();
         }
         let has_key = self.steps[0].projection.source.key.is_some();
         if has_key && self.breakdown.iter().all(|column| column.get_dictionary().is_some()) {
-            sums.add_id_tables(Arc::new(SharedIdTables::from_table(table)));
+            let tables = SharedIdTables::from_table(table);
+            for other_tables in other_sums.iter_mut().filter_map(|sums| sums.id_tables.take()) {
+                self.add_table(&tables, &other_tables.take_sum());
+            }
+            sums.add_id_tables(Arc::new(tables));
             return sums;
         }
         let (row_count, mut row) = (table.count_rows(), Vec::new());
@@ -174,5 +225,28 @@ impl ProjectedCount {
         }
         sums.flush(&self.plan);
         sums
+    }
+
+    /// Adds `other`, which may have another layout, to `tables`.
+    fn add_table(&self, tables: &SharedIdTables, other: &IdTable) {
+        let convert_id = |id: usize| {
+            let ids = other.layout.unpack_ids(id as u32);
+            (id, tables.layout.pack_ids(|index| ids[index]))
+        };
+        let ids = (0..other.id_count()).filter(|id| other.has_row(*id)).map(convert_id);
+        let id_count = ids.clone().map(|(_, id)| id as usize + 1).max().unwrap_or(0);
+        let (mut table, mut row) = (tables.lock_table(self.count_counters(), id_count), Vec::new());
+        for (other_id, id) in ids {
+            other.read_row(other_id, &mut row);
+            assert!(row.iter().skip(table.width()).all(|counter| *counter == 0), "the passes have different counters");
+            row.iter()
+                .take(table.width())
+                .enumerate()
+                .for_each(|(offset, counter)| table.add_counter(id, offset, *counter));
+        }
+    }
+
+    fn count_counters(&self) -> usize {
+        self.steps.len() + usize::from(self.counts_events)
     }
 }

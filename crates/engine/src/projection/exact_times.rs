@@ -12,18 +12,25 @@ use super::cell::BoundPart;
 use super::kernels::match_buckets;
 use super::part::{WORD_BITS, gallop};
 use super::rows::{RowChunk, RowSource};
-use crate::memory::{TemporaryCharge, abort_if_cancelled, push_charged};
+use crate::memory::{TemporaryCharge, abort_if_cancelled, push_charged, sort_charged};
 use crate::scan::simd;
 
-/// A visible row of a run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// A row of a run.
+#[derive(Clone, Copy)]
 pub(super) struct ExactRow {
     pub user: u32,
     pub key: u32,
     pub time: Timestamp,
+    pub is_hidden: bool,
 }
 
-/// Sets `mask` to the rows of `bound` in `times`, which must overlap those of the part.
+impl ExactRow {
+    pub fn get_order(&self) -> (u32, u32, Timestamp) {
+        (self.user, self.key, self.time)
+    }
+}
+
+/// Sets `mask` to the rows of `bound` in `times`, which must overlap those of the part. It may include hidden rows.
 pub(super) fn match_times(
     source: &RowSource,
     bound: &BoundPart,
@@ -55,10 +62,10 @@ pub(super) fn match_times(
     Ok(())
 }
 
-/// Returns the sorted rows that the runs of a part have for `requests`, each a user and a bucket. They stay charged.
+/// Returns the stably sorted rows that the runs of a part have for `requests`, each a user and a bucket. They stay charged.
 pub(super) fn read_buckets(
     source: &RowSource,
-    BoundPart { part, run_indexes }: &BoundPart,
+    BoundPart { part, run_indexes, .. }: &BoundPart,
     mut requests: Vec<(u32, u16)>,
 ) -> Result<Vec<ExactRow>, StorageError> {
     requests.sort_unstable();
@@ -87,15 +94,12 @@ pub(super) fn read_buckets(
             let start = simd::search_rows(timestamps, rows.clone(), section_times, times.start.max(own.time_range.0));
             let end = timestamps.gallop(start..rows.end, |time| time < times.end);
             section.visit_chunks(start..end, chunk, |rows, chunk| {
-                for offset in (0..rows.len()).filter(|offset| section.is_visible(rows.start + offset)) {
-                    push_charged(
-                        &mut exact_rows,
-                        ExactRow { user, key: chunk.keys[offset], time: chunk.times[offset] },
-                    );
+                for (row, (&key, &time)) in rows.zip(chunk.keys.iter().zip(&chunk.times)) {
+                    push_charged(&mut exact_rows, ExactRow { user, key, time, is_hidden: section.is_hidden(row) });
                 }
             });
         }
     }
-    exact_rows.sort_unstable();
+    sort_charged(&mut exact_rows, |left, right| left.get_order().cmp(&right.get_order()));
     Ok(exact_rows)
 }

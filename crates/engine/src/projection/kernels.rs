@@ -4,9 +4,10 @@ use std::ops::{Range, RangeInclusive};
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u16x32};
+use userseq_model::query::Field;
 
 use super::part::{Part, WORD_BITS};
-use crate::scan::simd::{prefetch_address, vectorize};
+use crate::scan::simd::{deposit_bits, prefetch_address, vectorize};
 
 /// The words that a filter processes together, which fit the first-level cache.
 const BLOCK_WORD_COUNT: usize = 128;
@@ -44,43 +45,48 @@ pub(super) fn match_buckets(
     });
 }
 
-/// The ids of an attribute whose bits in `planes` equal `value`.
-#[derive(Clone, Debug, PartialEq)]
+/// The ids of an attribute that equal `value` without their lowest `free_bit_count` bits.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct IdPrefix {
-    pub planes: Range<usize>,
+    pub free_bit_count: usize,
     pub value: usize,
 }
 
 impl IdPrefix {
-    /// Clears in `words`, those of `part` from `start` on, the rows that lack the prefix.
+    /// Clears in `words`, those of the attribute's `planes` from `start` on, the rows that lack the prefix.
     #[inline(always)]
-    fn retain_rows(&self, part: &Part, start: usize, words: &mut [u64]) {
-        for (plane, bit) in part.planes[self.planes.clone()].iter().zip(0..) {
+    fn retain_rows(self, planes: &[Vec<u64>], start: usize, words: &mut [u64]) {
+        let planes = planes.get(self.free_bit_count..).unwrap_or_default();
+        if self.value >> planes.len() != 0 {
+            return words.fill(0);
+        }
+        for (plane, bit) in planes.iter().zip(0..) {
             let inversion = ((self.value >> bit & 1) as u64).wrapping_sub(1);
             words.iter_mut().zip(&plane[start..]).for_each(|(word, bits)| *word &= bits ^ inversion);
         }
     }
 }
 
-/// Returns the fewest prefixes that cover exactly the `accepted` ids of an attribute with `planes`. They may also cover
-/// ids beyond `accepted`, which no row has.
-pub(super) fn list_prefixes(accepted: &[bool], planes: Range<usize>) -> Vec<IdPrefix> {
-    let (mut prefixes, mut open_prefixes) = (Vec::new(), vec![(planes.len(), 0)]);
+/// Returns the fewest prefixes that cover exactly the `accepted` ids of an attribute. They may also cover ids beyond
+/// `accepted`, which no row has.
+pub(super) fn list_prefixes(accepted: &[bool]) -> Vec<IdPrefix> {
+    let (mut prefixes, mut open_prefixes) =
+        (Vec::new(), vec![(accepted.len().next_power_of_two().ilog2() as usize, 0)]);
     while let Some((free_bits, value)) = open_prefixes.pop() {
         let mut flags = accepted.iter().skip(value << free_bits).take(1 << free_bits);
         if !flags.clone().any(|flag| *flag) {
             continue;
         }
         match flags.all(|flag| *flag) {
-            true => prefixes.push(IdPrefix { planes: planes.start + free_bits..planes.end, value }),
+            true => prefixes.push(IdPrefix { free_bit_count: free_bits, value }),
             false => open_prefixes.extend([2 * value, 2 * value + 1].map(|value| (free_bits - 1, value))),
         }
     }
     prefixes
 }
 
-/// Clears in `mask` the rows of `part` that have none of `prefixes`.
-pub(super) fn retain_prefixes(part: &Part, prefixes: &[IdPrefix], mask: &mut [u64]) {
+/// Clears in `mask` the rows that have none of `prefixes` in the attribute with `planes`.
+pub(super) fn retain_prefixes(planes: &[Vec<u64>], prefixes: &[IdPrefix], mask: &mut [u64]) {
     vectorize(
         #[inline(always)]
         || {
@@ -90,7 +96,7 @@ pub(super) fn retain_prefixes(part: &Part, prefixes: &[IdPrefix], mask: &mut [u6
                 matches.fill(0);
                 for prefix in prefixes {
                     prefix_matches.copy_from_slice(mask);
-                    prefix.retain_rows(part, start, prefix_matches);
+                    prefix.retain_rows(planes, start, prefix_matches);
                     matches.iter_mut().zip(&*prefix_matches).for_each(|(word, bits)| *word |= bits);
                 }
                 mask.copy_from_slice(matches);
@@ -100,13 +106,14 @@ pub(super) fn retain_prefixes(part: &Part, prefixes: &[IdPrefix], mask: &mut [u6
 }
 
 /// Sets `output` to the rows in `mask` of `part` that have all of `prefixes`.
-pub(super) fn select_prefixes(part: &Part, prefixes: &[IdPrefix], mask: &[u64], output: &mut [u64]) {
+pub(super) fn select_prefixes(part: &Part, prefixes: &[(Field, IdPrefix)], mask: &[u64], output: &mut [u64]) {
+    let prefixes = Vec::from_iter(prefixes.iter().map(|(field, prefix)| (part.get_planes(field), *prefix)));
     vectorize(
         #[inline(always)]
         || {
             for (output, start) in output.chunks_mut(BLOCK_WORD_COUNT).zip((0..).step_by(BLOCK_WORD_COUNT)) {
                 output.copy_from_slice(&mask[start..][..output.len()]);
-                prefixes.iter().for_each(|prefix| prefix.retain_rows(part, start, output));
+                prefixes.iter().for_each(|(planes, prefix)| prefix.retain_rows(planes, start, output));
             }
         },
     );
@@ -114,24 +121,18 @@ pub(super) fn select_prefixes(part: &Part, prefixes: &[IdPrefix], mask: &[u64], 
 
 /// Clears in `mask` the rows of `part` whose user is not in `users`.
 pub(super) fn retain_users(part: &Part, users: Range<u32>, mask: &mut [u64]) {
-    let (mut segment, mut is_open_selected) = (0, false);
-    let is_selected = |segment: usize| users.contains(&part.segment_users.get(segment));
-    for (word, ends) in mask.iter_mut().zip(&part.segment_ends) {
-        // Each segment that starts in this word toggles the bits from its start on, if it differs from the one before.
-        let (mut rows, mut remaining_ends, mut later_rows) =
-            (u64::from(is_open_selected).wrapping_neg(), *ends, u64::MAX);
-        loop {
-            let is_next_selected = is_selected(segment);
-            rows ^= later_rows & u64::from(is_next_selected != is_open_selected).wrapping_neg();
-            is_open_selected = is_next_selected;
-            if remaining_ends == 0 {
-                break;
-            }
-            later_rows = !(remaining_ends ^ (remaining_ends - 1));
-            (segment, remaining_ends) = (segment + 1, remaining_ends & (remaining_ends - 1));
+    let mut segments = part.segment_users.match_range(users);
+    segments.extend([0; 2]);
+    dispatch!(Level::new(), simd => {
+        let mut rank = 0;
+        for (word, ends) in mask.iter_mut().zip(&part.segment_ends) {
+            let bits = u128::from(segments[rank / WORD_BITS + 1]) << WORD_BITS | u128::from(segments[rank / WORD_BITS]);
+            let bits = (bits >> (rank % WORD_BITS)) as u64;
+            // The rows of a segment are the bit after its last row less that of its first.
+            *word &= (deposit_bits(simd, bits, *ends) << 1).wrapping_sub(deposit_bits(simd, bits, ends << 1 | 1));
+            rank += ends.count_ones() as usize;
         }
-        *word &= rows;
-    }
+    });
 }
 
 /// Rows of one or two counts, each with its key. A key may have several.
@@ -201,10 +202,10 @@ mod tests {
     fn prefixes_cover_exactly_the_accepted_ids() {
         for bits in 0..1u32 << 7 {
             let accepted = Vec::from_iter((0..7).map(|id| bits >> id & 1 != 0));
-            let prefixes = list_prefixes(&accepted, 2..5);
-            let has_id = |id: usize| prefixes.iter().any(|prefix| id >> (prefix.planes.start - 2) == prefix.value);
+            let prefixes = list_prefixes(&accepted);
+            let has_id = |id: usize| prefixes.iter().any(|prefix| id >> prefix.free_bit_count == prefix.value);
             assert_eq!(Vec::from_iter((0..7).map(has_id)), accepted);
         }
-        assert_eq!(list_prefixes(&[true; 7], 2..5), [IdPrefix { planes: 5..5, value: 0 }]);
+        assert_eq!(list_prefixes(&[true; 7]), [IdPrefix { free_bit_count: 3, value: 0 }]);
     }
 }

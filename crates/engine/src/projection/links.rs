@@ -1,11 +1,13 @@
 //! For each event of the second step of a funnel, the rows of another step that can precede or follow it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use userseq_storage::StorageError;
 
-use super::cell::BoundPart;
-use super::exact_times::{ExactRow, read_buckets};
+use super::budget::{BuildBudget, BuildError};
+use super::cell::{BoundPart, CellParts, get_relation};
+use super::exact_times::read_buckets;
 use super::overlap::visit_matching_segments;
 use super::part::gallop;
 use super::rows::RowSource;
@@ -20,11 +22,26 @@ pub(super) struct Link {
     pub end: u32,
 }
 
+/// The links of one part of the second step: indexed by step, and then by its part. The second step has none.
+pub(super) type PartLinks = Vec<Vec<Arc<Vec<Link>>>>;
+
+/// Returns the links of each part of the second of `steps`, if there is one, and builds those that are missing.
+pub(super) fn get_chain_links(steps: &[CellParts], budget: &mut BuildBudget) -> Result<Vec<PartLinks>, BuildError> {
+    let get_part_links = |second: &BoundPart| {
+        let get_step_links = |(index, step): (usize, &CellParts)| {
+            let get_links = |other: &BoundPart| {
+                let compute = || list_links((steps[1].source, second), (step.source, other));
+                get_relation((&second.part, &second.part.links), &other.part, budget, compute)
+            };
+            step.parts.iter().filter(|_| index != 1).map(get_links).collect()
+        };
+        steps.iter().enumerate().map(get_step_links).collect()
+    };
+    steps.get(1).iter().flat_map(|step| &step.parts).map(get_part_links).collect()
+}
+
 /// Returns the ascending links from `second` to `other`: backward if that has starts, and otherwise forward.
-pub(super) fn list_links(
-    second: (&RowSource, &BoundPart),
-    other: (&RowSource, &BoundPart),
-) -> Result<Vec<Link>, StorageError> {
+fn list_links(second: (&RowSource, &BoundPart), other: (&RowSource, &BoundPart)) -> Result<Vec<Link>, StorageError> {
     let (part, other_part, _charge) = (&*second.1.part, &*other.1.part, TemporaryCharge::begin());
     let (mut links, mut tied_links) = (Vec::new(), Vec::new());
     let (mut rank_hint, mut other_rank_hint) = (0, 0);
@@ -48,19 +65,20 @@ pub(super) fn list_links(
             position = gallop(position..end, |row| other_part.buckets[row] < bucket);
             if position < end && other_part.buckets[position] == bucket {
                 let user = other_part.segment_users.get(other_segment);
-                push_charged(&mut tied_links, (ExactRow { user, key, time }, links.len()));
+                push_charged(&mut tied_links, ((user, key, time), links.len()));
             }
             push_charged(&mut links, Link { row: row as u32, start: start as u32, end: position as u32 });
         }
     })?;
     // The stable sort leaves the links of a user in the order of their keys and times, like the rows.
-    tied_links.sort_by_key(|(last, _)| last.user);
-    let requests = tied_links.iter().map(|(last, _)| (last.user, other_part.scale.get_bucket(last.time)));
+    tied_links.sort_by_key(|((user, ..), _)| *user);
+    let requests = tied_links.iter().map(|((user, _, time), _)| (*user, other_part.scale.get_bucket(*time)));
     let (exact_rows, mut start) = (read_buckets(other.0, other.1, requests.collect())?, 0);
-    for (last, index) in tied_links {
-        let first = ExactRow { time: other_part.scale.get_times(other_part.scale.get_bucket(last.time)).start, ..last };
-        start = gallop(start..exact_rows.len(), |index| exact_rows[index] < first);
-        links[index].end += (gallop(start..exact_rows.len(), |index| exact_rows[index] <= last) - start) as u32;
+    for (last @ (user, key, time), index) in tied_links {
+        let first = (user, key, other_part.scale.get_times(other_part.scale.get_bucket(time)).start);
+        start = gallop(start..exact_rows.len(), |index| exact_rows[index].get_order() < first);
+        let end = gallop(start..exact_rows.len(), |index| exact_rows[index].get_order() <= last);
+        links[index].end += (end - start) as u32;
     }
     links.retain(|link| link.start < link.end);
     links.shrink_to_fit();

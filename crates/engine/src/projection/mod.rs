@@ -9,10 +9,12 @@
 //! [linked](links) to each other's. Its [chains] are then bitmaps too.
 //!
 //! A projection is divided by user hash into [cells](cell), and a cell by run into [parts](part), whose
-//! [overlaps](overlap) make a user count once. The [cache] chooses the projections from the queries that arrive. No
-//! answer depends on them. `journal/projections.md` has the measurements and the rejected designs.
+//! [overlaps](overlap) make a user count once. Hidden rows change only a part's [visibility]. The [cache] chooses the
+//! projections from the queries that arrive, and a scan builds no more of them than its [budget]. No answer depends on
+//! them. `journal/projections.md` has the measurements and the rejected designs.
 
 mod binding;
+mod budget;
 mod build;
 mod cache;
 mod cell;
@@ -28,6 +30,7 @@ mod planning;
 mod rows;
 mod selection;
 mod time_scale;
+mod visibility;
 mod warm_up;
 
 pub(crate) use self::binding::Inputs;

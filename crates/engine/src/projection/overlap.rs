@@ -10,9 +10,12 @@ use super::cell::BoundPart;
 use super::part::{Part, WORD_BITS, gallop};
 use super::rows::RowSource;
 use crate::control::get_heap_bytes;
+use crate::memory::{TemporaryCharge, push_charged};
 use crate::scan::{Bitmap, simd};
 
 const NO_USER: u32 = u32::MAX;
+/// Finding the row of one segment costs as much as a pass over this many words of a part.
+const WORDS_PER_SEGMENT_SEARCH: usize = 8;
 
 pub(super) struct Overlap {
     /// For each of the two parts: the last rows of the shared segments.
@@ -21,26 +24,26 @@ pub(super) struct Overlap {
 }
 
 /// The words of a bitmap that are not 0.
-struct SparseWords {
+#[derive(Default)]
+pub(super) struct SparseWords {
     indexes: Vec<u32>,
     words: Vec<u64>,
 }
 
 impl Overlap {
-    /// The time is near-linear in the size of `first`, which should be the smaller.
     pub fn new(source: &RowSource, first: &BoundPart, second: &BoundPart) -> Result<Self, StorageError> {
-        let (part, other, mut shared, mut other_shared) =
-            (&*first.part, &*second.part, Bitmap::default(), Bitmap::default());
+        let (mut shared, mut other_shared, _charge) = (Vec::new(), Vec::new(), TemporaryCharge::begin());
         visit_matching_segments((source, first), (source, second), |_, segment, other_segment| {
-            shared.insert(segment);
-            other_shared.insert(other_segment);
+            push_charged(&mut shared, segment as u32);
+            push_charged(&mut other_shared, other_segment as u32);
         })?;
-        let sides = [(&shared, part), (&other_shared, other)].map(|(segments, part)| SparseWords::new(segments, part));
-        Ok(Self { sides, segment_count: shared.count_indexes() })
+        let sides = [(&shared, first), (&other_shared, second)];
+        let sides = sides.map(|(segments, bound)| SparseWords::from_segments(segments, &bound.part));
+        Ok(Self { sides, segment_count: shared.len() })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.sides.iter().map(|side| get_heap_bytes(&side.indexes) + get_heap_bytes(&side.words)).sum()
+        self.sides.iter().map(SparseWords::memory_bytes).sum()
     }
 
     /// Removes from `segments` of the first part those that `other_segments` of the second has. Both have a bit at the
@@ -70,25 +73,85 @@ impl Overlap {
 }
 
 impl SparseWords {
-    fn new(segments: &Bitmap, part: &Part) -> Self {
-        let rows = segments.deposit(&part.segment_ends).into_words();
-        let (mut indexes, mut words): (Vec<_>, Vec<_>) = (0..).zip(rows).filter(|(_, word)| *word != 0).unzip();
+    pub fn from_words(words: Vec<u64>) -> Self {
+        let (mut indexes, mut words): (Vec<_>, Vec<_>) = (0..).zip(words).filter(|(_, word)| *word != 0).unzip();
         indexes.shrink_to_fit();
         words.shrink_to_fit();
         Self { indexes, words }
     }
+
+    /// Returns the last row of each of the ascending `segments` of `part`.
+    fn from_segments(segments: &[u32], part: &Part) -> Self {
+        if segments.len() * WORDS_PER_SEGMENT_SEARCH > part.word_count() {
+            let segments = Bitmap::from_iter(segments.iter().map(|segment| *segment as usize));
+            return Self::from_words(segments.deposit(&part.segment_ends).into_words());
+        }
+        let (mut rows, mut rank_hint) = (Self::default(), 0);
+        for row in segments.iter().map(|segment| part.find_rows(*segment as usize, &mut rank_hint).end - 1) {
+            if rows.indexes.last() != Some(&((row / WORD_BITS) as u32)) {
+                rows.indexes.push((row / WORD_BITS) as u32);
+                rows.words.push(0);
+            }
+            rows.words[rows.indexes.len() - 1] |= 1 << (row % WORD_BITS);
+        }
+        rows
+    }
+
+    pub fn subtract_from(&self, mask: &mut [u64]) {
+        self.indexes.iter().zip(&self.words).for_each(|(index, word)| mask[*index as usize] &= !word);
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        get_heap_bytes(&self.indexes) + get_heap_bytes(&self.words)
+    }
 }
 
 /// Passes to `visit` each segment of `first`, in ascending order and after its key, with the segment of `second` that
-/// has its user and, unless that part has no key, its key.
+/// has its user and, unless that part has no key, its key. The time is near-linear in the smaller part, except that a
+/// `second` without a key takes a quick pass over the segments of `first`.
 pub(super) fn visit_matching_segments(
     first: (&RowSource, &BoundPart),
     second: (&RowSource, &BoundPart),
     mut visit: impl FnMut(u32, usize, usize),
 ) -> Result<(), StorageError> {
-    let (part, other, other_users, mut other_group) = (&*first.1.part, &*second.1.part, match_users(first, second)?, 0);
+    let (part, other, has_key) = (&*first.1.part, &*second.1.part, second.0.key.is_some());
+    if part.row_count <= other.row_count {
+        join_segments((part, other), has_key, &match_users(first, second)?, visit);
+        return Ok(());
+    }
+    let own_users = match_users(second, first)?;
+    if has_key || first.0.key.is_none() {
+        join_segments((other, part), has_key, &own_users, |key, other_segment, segment| {
+            visit(key, segment, other_segment)
+        });
+    } else if own_users.iter().any(|user| *user != NO_USER) {
+        // Without a key, the segment of a user is their number.
+        let mut other_segments = vec![NO_USER; part.user_count];
+        let pairs = own_users.iter().zip(0..).filter(|(user, _)| **user != NO_USER);
+        pairs.for_each(|(user, segment)| other_segments[*user as usize] = segment);
+        let (mut group, mut rank_hint) = (0, 0);
+        for segment in 0..part.find_segment(part.row_count) {
+            let other_segment = other_segments[part.segment_users.get(segment) as usize];
+            if other_segment != NO_USER {
+                let row = part.find_rows(segment, &mut rank_hint).start;
+                group = gallop(group..part.group_ends.len(), |index| part.group_ends[index] as usize <= row);
+                visit(part.group_keys[group], segment, other_segment as usize);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// `other_users` is the result of [`match_users`], and `has_key` is that of `other`.
+fn join_segments(
+    (part, other): (&Part, &Part),
+    has_key: bool,
+    other_users: &[u32],
+    mut visit: impl FnMut(u32, usize, usize),
+) {
+    let mut other_group = 0;
     for (group, &own_key) in part.group_keys.iter().enumerate() {
-        let key = if second.0.key.is_some() { own_key } else { 0 };
+        let key = if has_key { own_key } else { 0 };
         other_group = gallop(other_group..other.group_keys.len(), |index| other.group_keys[index] < key);
         if other.group_keys.get(other_group) != Some(&key) {
             continue;
@@ -104,7 +167,6 @@ pub(super) fn visit_matching_segments(
             }
         }
     }
-    Ok(())
 }
 
 /// Returns for each user of `first` their number in `second`, or [`NO_USER`]. Users are equal only if their ids are:

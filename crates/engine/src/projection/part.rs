@@ -1,20 +1,25 @@
 //! The rows that some runs have in one cell, ordered by key, user and time.
 //!
-//! A *segment* is the rows of one key and one user, and a *group* those of one key. Hidden rows are left out.
+//! A *segment* is the rows of one key and one user, and a *group* those of one key. Hidden rows are included.
+//! Rows of equal times are in the order of [`Part::sections`], and then of their section.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::AtomicI64;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use userseq_model::query::Field;
 use userseq_model::{HashRange, Timestamp};
 use userseq_storage::{Block, RunReader, Section, StorageError, WeakRunView};
 
+use super::columns::{BoundColumn, IdSpace};
 use super::links::Link;
 use super::overlap::Overlap;
 use super::time_scale::TimeScale;
+use super::visibility::Visibility;
 use crate::Reservation;
 use crate::control::get_heap_bytes;
+use crate::scan::simd::vectorize;
 
 pub(super) const WORD_BITS: usize = u64::BITS as usize;
 /// The words of a bitmap between two stored ranks.
@@ -33,7 +38,7 @@ pub(super) struct Part {
     pub buckets: Vec<u16>,
     /// Empty unless the projection [has them](super::rows::RowSource::has_exact_times).
     pub exact_times: Vec<Timestamp>,
-    pub planes: Vec<Vec<u64>>,
+    pub attributes: Vec<PartAttribute>,
     /// Marks the last row of each segment.
     pub segment_ends: Vec<u64>,
     /// The number of segments that end before every [`RANK_WORD_COUNT`]th word.
@@ -48,10 +53,19 @@ pub(super) struct Part {
     pub overlaps: Relations<Overlap>,
     /// For the second step of a funnel: the links to the parts of the other steps.
     pub links: Relations<Vec<Link>>,
-    /// The clock of the cache at the last use.
-    pub last_use_time: AtomicU64,
+    /// One for each combination of masks that a retained snapshot has.
+    pub visibilities: Mutex<Vec<Arc<Visibility>>>,
+    /// The clock of the cache at the last use, or less if the part is speculative. The least are evicted first.
+    pub last_use_time: AtomicI64,
     /// Covers [`Self::memory_bytes`], while a cache keeps the part.
     pub memory: Mutex<Reservation>,
+}
+
+pub(super) struct PartAttribute {
+    pub field: Field,
+    pub ids: IdSpace,
+    /// One bitmap for each bit of the ids, the lowest first. Higher bits are 0.
+    pub planes: Vec<Vec<u64>>,
 }
 
 /// Values that were computed from a part and one other each.
@@ -94,6 +108,15 @@ impl PartSection {
 impl Part {
     pub fn word_count(&self) -> usize {
         self.segment_ends.len()
+    }
+
+    pub fn has_attribute(&self, column: &BoundColumn) -> bool {
+        self.attributes.iter().any(|own| own.field == column.field && column.has_id_space(&own.ids))
+    }
+
+    /// `field` must be an attribute.
+    pub fn get_planes(&self, field: &Field) -> &[Vec<u64>] {
+        &self.attributes.iter().find(|own| own.field == *field).expect("a bound part has the needed attributes").planes
     }
 
     /// Returns the index of the segment of `row`. For the row count, that is the number of segments.
@@ -155,7 +178,9 @@ impl Part {
             + get_heap_bytes(&self.buckets)
             + get_heap_bytes(&self.exact_times)
             + self.links.lock().iter().map(|(_, links)| get_heap_bytes(links)).sum::<usize>()
-            + self.planes.iter().chain([&self.segment_ends]).map(get_heap_bytes).sum::<usize>()
+            + self.attributes.iter().flat_map(|attribute| &attribute.planes).map(get_heap_bytes).sum::<usize>()
+            + get_heap_bytes(&self.segment_ends)
+            + self.visibilities.lock().iter().map(|visibility| visibility.hidden_rows.memory_bytes()).sum::<usize>()
             + [&self.segment_ranks, &self.group_keys, &self.group_ends].map(get_heap_bytes).iter().sum::<usize>()
             + get_heap_bytes(&self.segment_users.bytes)
             + self.overlaps.lock().iter().map(|(_, overlap)| overlap.memory_bytes()).sum::<usize>()
@@ -164,7 +189,7 @@ impl Part {
 
 /// Numbers of as few whole bytes as their bound needs.
 pub(super) struct PackedNumbers {
-    /// Padded, so that every number can be read as a `u32`.
+    /// Padded to a multiple of [`WORD_BITS`] numbers, each of which can be read as a `u32`.
     bytes: Vec<u8>,
     number_bytes: usize,
 }
@@ -173,7 +198,7 @@ impl PackedNumbers {
     /// Each of `numbers` must be below `bound`.
     pub fn new(numbers: &[u32], bound: usize) -> Self {
         let number_bytes = bound.saturating_sub(1).max(1).ilog2() as usize / 8 + 1;
-        let mut bytes = vec![0; numbers.len() * number_bytes + size_of::<u32>()];
+        let mut bytes = vec![0; numbers.len().next_multiple_of(WORD_BITS) * number_bytes + size_of::<u32>()];
         for (index, number) in numbers.iter().enumerate() {
             bytes[index * number_bytes..][..size_of::<u32>()].copy_from_slice(&number.to_le_bytes());
         }
@@ -185,6 +210,39 @@ impl PackedNumbers {
         let bytes = self.bytes[index * self.number_bytes..].first_chunk().expect("the bytes are padded");
         u32::from_le_bytes(*bytes) & u32::MAX >> (u32::BITS as usize - 8 * self.number_bytes)
     }
+
+    /// Returns a bitmap of the numbers that lie in `range`. It may have bits past the last number.
+    pub fn match_range(&self, range: Range<u32>) -> Vec<u64> {
+        match self.number_bytes {
+            1 => match_numbers::<1>(&self.bytes, range),
+            2 => match_numbers::<2>(&self.bytes, range),
+            3 => match_numbers::<3>(&self.bytes, range),
+            _ => match_numbers::<4>(&self.bytes, range),
+        }
+    }
+}
+
+fn match_numbers<const BYTES: usize>(bytes: &[u8], range: Range<u32>) -> Vec<u64> {
+    let (blocks, len) = (bytes.as_chunks::<BYTES>().0.as_chunks::<WORD_BITS>().0, range.len() as u32);
+    let mut words = vec![0; blocks.len()];
+    vectorize(
+        #[inline(always)]
+        || {
+            for (word, numbers) in words.iter_mut().zip(blocks) {
+                *word = pack_flags(|offset| {
+                    let mut number = [0; size_of::<u32>()];
+                    number[..BYTES].copy_from_slice(&numbers[offset]);
+                    u32::from_le_bytes(number).wrapping_sub(range.start) < len
+                });
+            }
+        },
+    );
+    words
+}
+
+#[inline(always)]
+pub(super) fn pack_flags(get_flag: impl Fn(usize) -> bool) -> u64 {
+    (0..WORD_BITS).fold(0, |word, offset| word | u64::from(get_flag(offset)) << offset)
 }
 
 /// Returns the first of `indexes` for which `is_before` is false. Its cost is logarithmic in the distance from the start.

@@ -40,7 +40,7 @@ pub(crate) enum Counted<'a> {
 
 impl ProjectedCount {
     /// Plans a count by the breakdown of `scan`, in its range. Returns nothing if no projection can answer it, or none is
-    /// worth its build yet.
+    /// built yet.
     pub fn new(scan: &Scan, counted: Counted) -> Result<Option<Self>, ScanError> {
         let (plan, query) = (scan.plan, scan.request.query());
         let fields = &query.breakdown;
@@ -99,6 +99,16 @@ impl ProjectedCount {
             _ => request.bind(inputs, plan.range.clone(), None)?.map(|selection| vec![selection]),
         };
         let Some(steps) = steps else { return Ok(None) };
+        // Unlike the pass over the missing cells, a plain scan can be shortened for a takeover.
+        if let Some(step) = steps.iter().map(|step| &step.projection).find(|step| step.is_mostly_missing(inputs.cache))
+        {
+            inputs.cache.record_misses(
+                scan.control,
+                &step.subject,
+                step.cells.iter().map(|cell| cell.cell.hash_range).collect(),
+            );
+            return Ok(None);
+        }
 
         let source = &steps[0].projection.source;
         let list_pass_prefixes = |pass_index: u32| {
@@ -107,7 +117,7 @@ impl ProjectedCount {
                 .zip(layout.unpack_ids(pass_index))
                 .enumerate()
                 .filter(|(index, _)| Some(*index) != key_index);
-            ids.map(|(_, (field, id))| IdPrefix { planes: source.get_planes(field), value: id as usize }).collect()
+            ids.map(|(_, (field, id))| (field.clone(), IdPrefix { free_bit_count: 0, value: id as usize })).collect()
         };
         if let Some((index, key)) = key_index.zip(source.key.as_ref()) {
             breakdown[index] = key.clone();

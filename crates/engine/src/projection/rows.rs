@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use userseq_model::Timestamp;
-use userseq_model::query::Field;
-use userseq_storage::{Block, PackedColumn, PropertyView, RunView, Section, StorageError};
+use userseq_model::{HashRange, Timestamp};
+use userseq_storage::{Block, BlockInfo, PackedColumn, PropertyView, RunView, Section, StorageError};
 
 use super::columns::{BoundColumn, CHUNK_ROWS, RowBuffer};
+use super::part::Part;
 use crate::scan::{simd, split_rows};
 
 /// The runs of one scan, and the columns of a projection in them.
@@ -16,7 +16,10 @@ pub(super) struct RowSource {
     /// Sorted.
     pub event_types: Vec<String>,
     pub key: Option<BoundColumn>,
+    /// Those of new parts.
     pub attributes: Vec<Attribute>,
+    /// A cached part is usable if it has this many of the first `attributes`.
+    pub needed_attribute_count: usize,
     /// Whether it is that of a later step of a funnel.
     pub has_exact_times: bool,
     /// Whether its users are counted.
@@ -53,7 +56,7 @@ pub(super) struct SectionRows<'a> {
     pub timestamps: PackedColumn<'a>,
     pub row_offsets: PackedColumn<'a>,
     /// Has a 1 for each hidden row.
-    pub hidden_rows: Option<PackedColumn<'a>>,
+    hidden_rows: Option<PackedColumn<'a>>,
     key: Option<PropertyView<'a>>,
     attributes: Vec<PropertyView<'a>>,
 }
@@ -63,10 +66,20 @@ impl RowSource {
         self.attributes.last().map_or(0, |attribute| attribute.planes.end)
     }
 
-    /// Returns the planes of `field`, which must be an attribute.
-    pub fn get_planes(&self, field: &Field) -> Range<usize> {
-        let attribute = self.attributes.iter().find(|attribute| attribute.column.field == *field);
-        attribute.expect("a projection has the requested attributes").planes.clone()
+    pub fn is_usable_part(&self, part: &Part) -> bool {
+        self.attributes[..self.needed_attribute_count].iter().all(|attribute| part.has_attribute(&attribute.column))
+    }
+
+    /// Estimates the rows that the run `run_index` has in `hash_range`, without reading it.
+    pub fn estimate_rows(&self, run_index: usize, hash_range: HashRange) -> usize {
+        let view = &self.views[run_index];
+        let (run, type_codes) = (view.run(), Self::list_type_codes(&self.event_types, view));
+        let estimate_block = |(index, info): (usize, &BlockInfo)| {
+            let width = info.hash_range().intersect(hash_range)?.intersect(view.hash_range())?.width();
+            let row_count: usize = type_codes.iter().filter_map(|code| run.count_section_rows(index, *code)).sum();
+            Some((row_count as u128 * width / info.hash_range().width()) as usize)
+        };
+        run.blocks().iter().enumerate().filter_map(estimate_block).sum()
     }
 
     /// Returns the codes of the projection's event types in the run of `view`.
@@ -119,7 +132,7 @@ impl SectionRows<'_> {
         }
     }
 
-    pub fn is_visible(&self, row: usize) -> bool {
-        self.hidden_rows.is_none_or(|hidden_rows| hidden_rows.get(row) == 0)
+    pub fn is_hidden(&self, row: usize) -> bool {
+        self.hidden_rows.is_some_and(|hidden_rows| hidden_rows.get(row) != 0)
     }
 }

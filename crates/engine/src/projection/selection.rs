@@ -7,8 +7,9 @@ use userseq_model::query::{Condition, Field, Matcher, Predicate};
 use userseq_storage::StorageError;
 
 use super::binding::{BoundCell, BoundProjection, Inputs};
+use super::budget::{BuildBudget, BuildError};
 use super::cache::{Origin, ProjectionCache, Subject};
-use super::cell::BoundPart;
+use super::cell::{BoundPart, CellParts};
 use super::chains::StepParts;
 use super::columns::{BoundColumn, is_projectable};
 use super::exact_times::match_times;
@@ -30,7 +31,7 @@ pub(super) struct ProjectedSelection {
     pub projection: BoundProjection,
     times: Range<Timestamp>,
     /// A row must have one prefix of each.
-    conditions: Vec<Vec<IdPrefix>>,
+    conditions: Vec<(Field, Vec<IdPrefix>)>,
     skips_null_key: bool,
 }
 
@@ -97,21 +98,23 @@ impl SelectionRequest {
         let Self { subject, key, attributes, conditions, skips_null_key } = self;
         let projection = inputs.bind_projection(subject, (key, attributes), (&times, starts), Origin::Query)?;
         Ok(projection.map(|projection| {
-            let conditions =
-                conditions.iter().map(|(field, accepted)| list_prefixes(accepted, projection.source.get_planes(field)));
+            let conditions = conditions.into_iter().map(|(field, accepted)| (field, list_prefixes(&accepted)));
             ProjectedSelection { conditions: conditions.collect(), projection, times, skips_null_key }
         }))
     }
 }
 
 impl ProjectedSelection {
-    /// Returns the parts of the cell at `cell_index` with their matches. Those of a later step of a funnel may also have
-    /// other times and users, which its chains never reach.
-    pub fn match_cell(&self, cell_index: usize, cache: &ProjectionCache) -> Result<StepParts<'_>, StorageError> {
-        let (source, cell) = (&self.projection.source, &self.projection.cells[cell_index]);
-        let cell_parts = cell.cell.get_parts((source, cell.run_indexes.clone()), &self.times, cache, true)?;
+    pub fn get_parts(&self, cell_index: usize, budget: &mut BuildBudget) -> Result<CellParts<'_>, BuildError> {
+        self.projection.get_parts(cell_index, &self.times, budget)
+    }
+
+    /// Returns `cell_parts`, those of the cell at `cell_index`, with their matches. Those of a later step of a funnel may
+    /// also have other times and users, which its chains never reach.
+    pub fn match_cell<'a>(&self, cell_index: usize, cell_parts: CellParts<'a>) -> Result<StepParts<'a>, StorageError> {
+        let cell = &self.projection.cells[cell_index];
         let masks = cell_parts.parts.iter().map(|bound| self.match_rows(cell, bound)).collect::<Result<_, _>>()?;
-        Ok(StepParts { source, cell_parts, masks })
+        Ok(StepParts { cell_parts, masks })
     }
 
     fn match_rows(&self, cell: &BoundCell, bound: &BoundPart) -> Result<Vec<u64>, StorageError> {
@@ -120,9 +123,12 @@ impl ProjectedSelection {
         if source.has_exact_times {
             part.select_all_rows(&mut mask);
         } else {
-            match_times(source, bound, &self.times, &mut mask)?;
+            match_times(source, bound, &(self.times.start.max(bound.get_start_time())..self.times.end), &mut mask)?;
         }
-        self.conditions.iter().for_each(|prefixes| retain_prefixes(part, prefixes, &mut mask));
+        bound.visibility.iter().for_each(|visibility| visibility.hidden_rows.subtract_from(&mut mask));
+        self.conditions
+            .iter()
+            .for_each(|(field, prefixes)| retain_prefixes(part.get_planes(field), prefixes, &mut mask));
         if self.skips_null_key && part.group_keys[0] == 0 {
             let null_count = part.group_ends[0] as usize;
             mask[..null_count / WORD_BITS].fill(0);

@@ -1,17 +1,18 @@
-//! Builds the projections that queries are going to need: after a restart, and for runs that are about to serve.
+//! Builds the projections that queries are going to need: after a restart or a miss, and for runs that are about to serve.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde::{Deserialize, Serialize};
 use userseq_model::query::{Field, UNBOUNDED_RANGE};
-use userseq_model::{HashRange, MICROS_PER_DAY, Property, Timestamp};
+use userseq_model::{HashRange, MICROS_PER_DAY, Property, Timestamp, catch_panic};
 use userseq_storage::{Snapshot, StorageError};
 
 use super::binding::{BoundProjection, Inputs};
-use super::cache::{Origin, ProjectionCache, Subject};
-use super::cell::{Cell, get_links};
+use super::budget::{BuildBudget, BuildError};
+use super::cache::{DISPLACED_AGE, Origin, ProjectionCache, Subject};
+use super::cell::Cell;
+use super::links::get_chain_links;
 use crate::ScanError;
-use crate::memory::abort_scan;
 use crate::tasks::Tasks;
 
 /// What a node must remember to build a projection again. It has no values of events or of queries.
@@ -26,15 +27,17 @@ pub struct ProjectionDefinition {
     start_time: Timestamp,
 }
 
-/// Why a projection is built before a query asks.
+/// Why a projection is built before a query asks. No query waits for such a build.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BuildPriority {
-    /// The next query reads these users. The scan threads build it, and such queries wait for them.
+    /// The next query reads these users. Their parts displace those that are not in use, and are built by as many new
+    /// threads as the engine has. The other priorities use only the caller's thread.
     Needed,
-    /// The runs are about to serve. The caller's thread builds it, and no query waits.
+    /// The runs are about to serve. Their parts may exceed the capacity until those of the earlier runs are dropped.
     Upcoming,
-    /// A takeover may read these users. Like [`Self::Upcoming`], but only while the cache has spare room.
-    Speculative,
+    /// A takeover or a change of shares may read these users. The number, from 1, grows as that gets less likely. Their
+    /// parts displace those with a higher one.
+    Speculative(usize),
 }
 
 type IndexedProperty = (usize, Property);
@@ -61,6 +64,17 @@ impl ProjectionCache {
         projections
     }
 
+    /// Returns the ascending ranges of the users for whom every projection of `dataset_id` has parts, apart from the
+    /// projections that have none.
+    pub fn list_projected_ranges(&self, dataset_id: u64) -> Vec<HashRange> {
+        let mut projections = self.list_used_ranges(|cell| !cell.parts.lock().is_empty());
+        projections.retain(|(definition, ranges)| definition.dataset_id == dataset_id && !ranges.is_empty());
+        projections.iter().fold(vec![HashRange::FULL], |common_ranges, (_, ranges)| {
+            let intersect = |common: HashRange| ranges.iter().filter_map(move |range| range.intersect(common));
+            common_ranges.into_iter().flat_map(intersect).collect()
+        })
+    }
+
     fn list_used_ranges(&self, is_used: impl Fn(&Cell) -> bool) -> Vec<(ProjectionDefinition, Vec<HashRange>)> {
         let mut projections = Vec::new();
         for (subject, projection, start_time) in self.list_projections() {
@@ -79,7 +93,7 @@ impl ProjectionCache {
             let definition = ProjectionDefinition {
                 dataset_id: subject.dataset_id,
                 steps,
-                attributes: projection.attributes.iter().map(|(field, ..)| to_property(field)).collect(),
+                attributes: projection.attributes.lock().iter().flatten().map(to_property).collect(),
                 start_time: start_time - start_time.rem_euclid(MICROS_PER_DAY),
             };
             projections.push((definition, ranges));
@@ -94,38 +108,70 @@ impl ProjectionCache {
     }
 }
 
-/// Builds the missing parts of `definition` for `inputs`, if the cache has room.
+/// Builds what is missing of `definition` for `inputs`. Returns `false` if the cache had no room for some of it.
 pub(crate) fn build_projection(
     tasks: Tasks,
     inputs: &Inputs,
     definition: &ProjectionDefinition,
     priority: BuildPriority,
-) -> Result<(), ScanError> {
-    let (times, cache) = (definition.start_time..UNBOUNDED_RANGE.end, Arc::clone(inputs.cache));
-    let Some(steps) = tasks.run_charged(|| bind_steps(inputs, definition))?? else { return Ok(()) };
-    let (cell_count, is_parallel) = (steps[0].cells.len(), priority == BuildPriority::Needed);
-    let build_cell = move |cell_index: usize| {
-        if priority == BuildPriority::Speculative && !cache.has_spare_room() {
-            return Ok(());
+) -> Result<bool, ScanError> {
+    let (times, cache) = (definition.start_time..UNBOUNDED_RANGE.end, &**inputs.cache);
+    let Some(mut steps) = tasks.run_charged(|| bind_steps(inputs, definition))?? else { return Ok(true) };
+    if priority == BuildPriority::Upcoming {
+        // A merge does not wait for the other runs to get a new attribute.
+        steps.iter_mut().for_each(|step| step.source.needed_attribute_count = 0);
+    }
+    let build_cell = |cell_index: usize| {
+        let max_cache_bytes = priority.get_max_cache_bytes(cache.capacity_bytes);
+        let budget =
+            &mut BuildBudget { cache, remaining_rows: usize::MAX, use_time: 0, max_cache_bytes, is_exclusive: false };
+        let mut parts = Vec::new();
+        for step in &steps {
+            budget.use_time = priority.get_use_time(step, &step.cells[cell_index].cell);
+            parts.push(step.get_parts(cell_index, &times, budget)?);
         }
-        let get_parts = |BoundProjection { source, cells, .. }: &BoundProjection| {
-            let cell = &cells[cell_index];
-            cell.cell.get_parts((source, cell.run_indexes.clone()), &times, &cache, is_parallel)
-        };
-        let parts = steps.iter().map(get_parts).collect::<Result<Vec<_>, _>>()?;
-        let other_index = if steps.len() > 2 { 2 } else { 0 };
-        for second in parts.get(1).iter().flat_map(|second| &second.parts) {
-            for other in &parts[other_index].parts {
-                get_links((&steps[1].source, second), (&steps[other_index].source, other), &cache)?;
-            }
-        }
-        Ok::<_, StorageError>(())
+        get_chain_links(&parts, budget).map(drop)
     };
-    tasks.map_indexes(0..cell_count, is_parallel, move |index| {
-        build_cell(index).unwrap_or_else(|error| abort_scan(error.into()))
-    })?;
-    inputs.cache.evict_excess();
-    Ok(())
+    let (cells, next_index) = (&steps[0].cells, AtomicUsize::new(0));
+    let build_cells = || {
+        let claim_index = || Some(next_index.fetch_add(1, Ordering::Relaxed)).filter(|index| *index < cells.len());
+        std::iter::from_fn(claim_index).try_fold(true, |is_complete, index| {
+            let _guard = (priority != BuildPriority::Upcoming).then(|| cells[index].cell.background_lock.lock());
+            let outcome = catch_panic(|| tasks.run_charged(|| build_cell(index)))??;
+            Ok::<_, ScanError>(
+                !matches!(BuildError::extract_storage_error(outcome)?, Err(BuildError::Deferred)) && is_complete,
+            )
+        })
+    };
+    // Unlike the scan threads, these have the niceness of the caller.
+    let thread_count = if priority == BuildPriority::Needed { inputs.thread_count.min(cells.len()) } else { 1 };
+    let outcome = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((1..thread_count).map(|_| scope.spawn(build_cells)));
+        let outcomes = threads.into_iter().map(|thread| thread.join().expect("a build catches its panics"));
+        [build_cells()].into_iter().chain(outcomes).try_fold(true, |is_complete, outcome| Ok(outcome? && is_complete))
+    });
+    cache.evict_excess();
+    outcome
+}
+
+impl BuildPriority {
+    /// The rest of `capacity_bytes` is for the cells that are being built, and for new runs.
+    fn get_max_cache_bytes(self, capacity_bytes: usize) -> Option<usize> {
+        match self {
+            Self::Needed => Some(capacity_bytes / 16 * 15),
+            Self::Upcoming => None,
+            Self::Speculative(_) => Some(capacity_bytes / 8 * 7),
+        }
+    }
+
+    fn get_use_time(self, projection: &BoundProjection, cell: &Cell) -> i64 {
+        let request_time = projection.request_time as i64;
+        match self {
+            Self::Needed => request_time,
+            Self::Upcoming => cell.get_last_use_time().unwrap_or(request_time),
+            Self::Speculative(number) => request_time - 2 * DISPLACED_AGE * number as i64,
+        }
+    }
 }
 
 /// Returns a projection for each step of `definition`, if the cache admits all.

@@ -145,6 +145,12 @@ impl Layout {
         Ok(self.stores.iter().try_for_each(Store::compact)?)
     }
 
+    /// Drops the runs that only snapshots before `sequence` read.
+    pub fn release_snapshots(&self, sequence: u64) -> Result<()> {
+        self.stores.iter().for_each(|store| store.set_floor(Sequence(sequence)));
+        Ok(self.stores.iter().try_for_each(|store| store.flush().map(drop))?)
+    }
+
     pub fn get_snapshots(&mut self, sequence: u64) -> Result<Vec<Snapshot>> {
         self.apply_pending_commits()?;
         Ok(self.stores.iter().map(|store| store.snapshot(Sequence(sequence))).collect::<Result<_, _>>()?)

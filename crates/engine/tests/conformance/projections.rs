@@ -28,12 +28,14 @@ const PROPERTIES: [(&str, PropertyType); 5] = [
     ("is_viewable", PropertyType::Boolean),
 ];
 
-/// One layout and one engine, which must answer every query from a projection.
+/// One layout and one engine, which must answer every query from a projection unless it has a `build_probability`.
 struct ProjectedDataset {
     layout: Layout,
     engine: Arc<Engine>,
     random: Random,
     sequence: u64,
+    /// The chance that the projections are built before a query, for a random range of users.
+    build_probability: Option<f64>,
 }
 
 impl ProjectedDataset {
@@ -43,6 +45,19 @@ impl ProjectedDataset {
             engine: engine.into(),
             random: create_random(seed),
             sequence: 0,
+            build_probability: None,
+        })
+    }
+
+    /// Returns whether the cache had room.
+    fn build_projections(&mut self, hash_range: HashRange, priority: BuildPriority) -> Result<bool> {
+        let snapshots = self.layout.get_snapshots(self.sequence)?.into_iter();
+        let inputs =
+            snapshots.filter_map(|snapshot| Some((snapshot.clone(), snapshot.hash_range().intersect(hash_range)?)));
+        let inputs = Vec::from_iter(inputs);
+        let mut definitions = self.engine.list_projections().into_iter();
+        definitions.try_fold(true, |has_room, definition| {
+            Ok(self.engine.build_projection(&definition, &inputs, priority)? && has_room)
         })
     }
 
@@ -78,6 +93,17 @@ impl TestDataset for ProjectedDataset {
     }
 
     fn run_query(&mut self, schema: &Schema, json: &str, _: Timestamp) -> Result<(QueryResult, Timestamp)> {
+        if let Some(probability) = self.build_probability {
+            // The first execution admits the projection.
+            let first_result = self.scan_stores(schema, json)?;
+            if self.random.random_bool(probability) {
+                let hash_range = HashRange::new(self.random.random::<u64>() / 4, !(self.random.random::<u64>() / 4));
+                let priority = pick(&mut self.random, &[BuildPriority::Needed, BuildPriority::Speculative(1)]);
+                self.build_projections(hash_range, priority)?;
+            }
+            ensure!(self.scan_stores(schema, json)? == first_result, "a build changed the answer to {json}");
+            return Ok((first_result, 0));
+        }
         let count_scans = |engine: &Engine| match engine.get_projection_statistics() {
             statistics
                 if json.contains("hold_constant")
@@ -92,6 +118,11 @@ impl TestDataset for ProjectedDataset {
         ensure!(count_scans(&self.engine) > scan_count, "no projection answered {json}");
         Ok((result, 0))
     }
+}
+
+/// Only an engine with a memory limit counts the bytes of its projections.
+fn create_engine(thread_count: usize) -> Engine {
+    Engine::new(thread_count).with_memory_limit(1 << 30)
 }
 
 /// Most times lie in a few bursts, so that the buckets which a range cuts have many rows.
@@ -208,6 +239,8 @@ fn generate_scenario(random: &mut Random) -> Result<Scenario> {
             Operation::Commit(CommitKind::Replacement { range: replaced_range, base_sequence: 0 }, Vec::new()),
             Operation::Commit(CommitKind::Deletion(DeletionFilter::Users(erased_users)), Vec::new()),
             Operation::Commit(CommitKind::Deletion(DeletionFilter::Before(draw_time(random, 0..1))), Vec::new()),
+            // These replace most of the first live events.
+            Operation::Commit(CommitKind::Bulk, generate_events(random, first_id + 2030..first_id + 2300, 0..days.end)),
             Operation::Compact,
         ];
         operations.push(Operation::Commit(CommitKind::Bulk, generate_events(random, first_id..first_id + 1500, days)));
@@ -234,6 +267,24 @@ fn projections_match_the_reference() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn partly_built_projections_match_the_reference() -> Result<()> {
+    let (mut built_count, mut mixed_count) = (0, 0);
+    for seed in list_seeds(24) {
+        let random = &mut create_random(seed);
+        let engine = create_engine(pick(random, &[0, 3])).with_max_eager_code_count(pick(random, &[20, 1000]));
+        let engine = engine.with_forced_projections(pick(random, &[100, 400]), pick(random, &[400 << 10, usize::MAX]));
+        let dataset = ProjectedDataset::new(seed, engine.with_scan_build_budget(pick(random, &[0, 40])))?;
+        let mut dataset = ProjectedDataset { build_probability: Some(0.8), ..dataset };
+        generate_scenario(random)?.check(&mut dataset).map_err(|error| error.context(format!("seed {seed}")))?;
+        let statistics = dataset.engine.get_projection_statistics();
+        built_count += statistics.chain_scan_count;
+        mixed_count += statistics.missed_scan_count.min(statistics.scan_count);
+    }
+    assert!(built_count > 0 && mixed_count > 0, "{built_count} scans of chains, {mixed_count} with missing cells");
+    Ok(())
+}
+
 fn create_loaded_dataset(engine: Engine) -> Result<(ProjectedDataset, Schema)> {
     let schema = Schema::with_properties(PROPERTIES)?;
     let mut dataset = ProjectedDataset { layout: Layout::create_plain()?, ..ProjectedDataset::new(0, engine)? };
@@ -243,35 +294,119 @@ fn create_loaded_dataset(engine: Engine) -> Result<(ProjectedDataset, Schema)> {
 
 const REACH: &str = r#"{"type": "count", "events": {}, "breakdown": ["campaign"]}"#;
 
+/// Runs `json`, and returns the scans that have used a projection, those that have missed one, and the built rows.
+fn scan_and_count(dataset: &mut ProjectedDataset, schema: &Schema, json: &str) -> Result<(u64, u64, u64)> {
+    dataset.scan_stores(schema, json)?;
+    let statistics = dataset.engine.get_projection_statistics();
+    Ok((statistics.scan_count, statistics.missed_scan_count, statistics.built_row_count))
+}
+
+fn create_projected_dataset(engine: Engine) -> Result<(ProjectedDataset, Schema)> {
+    let (mut dataset, schema) = create_loaded_dataset(engine)?;
+    (0..3).try_for_each(|_| dataset.scan_stores(&schema, REACH).map(drop))?;
+    ensure!(dataset.build_projections(HashRange::FULL, BuildPriority::Needed)?, "the cache has no room");
+    Ok((dataset, schema))
+}
+
 #[test]
-fn the_third_query_builds_a_projection_and_a_delta_adds_only_its_own_rows() -> Result<()> {
+fn the_third_query_requests_a_build_and_a_scan_adds_only_a_small_delta() -> Result<()> {
     let (mut dataset, schema) = create_loaded_dataset(Engine::new(0))?;
-    let run_query = |dataset: &mut ProjectedDataset| -> Result<_> {
-        dataset.scan_stores(&schema, REACH)?;
-        let statistics = dataset.engine.get_projection_statistics();
-        Ok((statistics.scan_count, statistics.built_row_count))
-    };
-    for expected in [(0, 0), (0, 0), (1, 5000), (2, 5000)] {
-        assert_eq!(run_query(&mut dataset)?, expected);
+    let (sender, misses) = std::sync::mpsc::channel();
+    dataset.engine.observe_projection_misses(move |_, ranges| sender.send(ranges[0]).unwrap());
+    for expected in [(0, 0, 0), (0, 0, 0), (0, 1, 0)] {
+        assert_eq!(scan_and_count(&mut dataset, &schema, REACH)?, expected);
     }
+    assert_eq!(Vec::from_iter(misses.try_iter()), [HashRange::FULL]);
+    dataset.build_projections(HashRange::FULL, BuildPriority::Needed)?;
+    assert_eq!(scan_and_count(&mut dataset, &schema, REACH)?, (1, 1, 5000));
     dataset.commit(&schema, CommitKind::Live, &generate_events(&mut create_random(1), 5000..5010, 0..DAY_COUNT))?;
-    assert_eq!(run_query(&mut dataset)?, (3, 5010));
+    assert_eq!(scan_and_count(&mut dataset, &schema, REACH)?, (2, 1, 5010));
+    dataset.commit(&schema, CommitKind::Live, &generate_events(&mut create_random(2), 6000..9000, 0..DAY_COUNT))?;
+    assert_eq!(scan_and_count(&mut dataset, &schema, REACH)?, (3, 2, 5010));
+    Ok(())
+}
+
+#[test]
+fn hidden_rows_rebuild_nothing_and_leave_the_memory_with_their_run() -> Result<()> {
+    let (mut dataset, schema) = create_projected_dataset(create_engine(0))?;
+    let byte_count = dataset.engine.get_projection_statistics().byte_count;
+    dataset.commit(&schema, CommitKind::Deletion(DeletionFilter::Before(6 * MICROS_PER_DAY)), &[])?;
+    assert_eq!(scan_and_count(&mut dataset, &schema, REACH)?, (1, 1, 5000));
+    dataset.commit(&schema, CommitKind::Deletion(DeletionFilter::Users(["5".to_owned()].into())), &[])?;
+    assert_eq!(scan_and_count(&mut dataset, &schema, REACH)?, (2, 1, 5000));
+    dataset.commit(&schema, CommitKind::Bulk, &generate_events(&mut create_random(1), 0..100, 0..DAY_COUNT))?;
+    assert_eq!(scan_and_count(&mut dataset, &schema, REACH)?, (3, 1, 5100));
+    assert!(dataset.engine.get_projection_statistics().byte_count > byte_count);
+    dataset.compact(&schema)?;
+    dataset.layout.release_snapshots(dataset.sequence)?;
+    assert_eq!(dataset.engine.get_projection_statistics().byte_count, 0);
+    Ok(())
+}
+
+#[test]
+fn a_new_attribute_leaves_the_parts_to_the_queries_without_it() -> Result<()> {
+    const FILTERED_REACH: &str = r#"{"type": "count", "breakdown": ["campaign"],
+        "events": {"where": [{"property": "device", "op": "eq", "value": "d1"}]}}"#;
+    let (mut dataset, schema) = create_projected_dataset(create_engine(0))?;
+    let expected = dataset.scan_stores(&schema, FILTERED_REACH)?;
+    assert_eq!(scan_and_count(&mut dataset, &schema, FILTERED_REACH)?, (0, 2, 5000));
+    assert_eq!(scan_and_count(&mut dataset, &schema, REACH)?, (1, 2, 5000));
+    let byte_count = dataset.engine.get_projection_statistics().byte_count;
+    dataset.build_projections(HashRange::FULL, BuildPriority::Needed)?;
+    assert_eq!(dataset.run_query(&schema, FILTERED_REACH, 0)?.0, expected);
+    let statistics = dataset.engine.get_projection_statistics();
+    assert_eq!((statistics.missed_scan_count, statistics.built_row_count), (2, 10_000));
+    assert!(statistics.byte_count < byte_count * 3 / 2, "{statistics:?} after {byte_count} bytes");
+    Ok(())
+}
+
+#[test]
+fn a_speculative_build_displaces_only_less_likely_users() -> Result<()> {
+    let create_dataset = |capacity_bytes| -> Result<_> {
+        let (mut dataset, schema) = create_loaded_dataset(
+            create_engine(0).with_forced_projections(100, capacity_bytes).with_scan_build_budget(0),
+        )?;
+        dataset.scan_stores(&schema, REACH).map(|_| dataset)
+    };
+    let mut dataset = create_dataset(usize::MAX)?;
+    dataset.build_projections(HashRange::FULL, BuildPriority::Needed)?;
+    let mut dataset = create_dataset(dataset.engine.get_projection_statistics().byte_count * 3 / 4)?;
+    let halves = Vec::from_iter(HashRange::FULL.split(2));
+    assert!(dataset.build_projections(halves[0], BuildPriority::Speculative(2))?);
+    assert!(!dataset.build_projections(halves[1], BuildPriority::Speculative(3))?);
+    assert!(dataset.build_projections(halves[1], BuildPriority::Speculative(1))?);
+    assert!(!dataset.build_projections(halves[0], BuildPriority::Speculative(2))?);
+    assert!(dataset.build_projections(halves[0], BuildPriority::Needed)?);
+    Ok(())
+}
+
+#[test]
+fn a_user_who_is_too_large_for_a_build_leaves_only_their_cell_to_the_runs() -> Result<()> {
+    let (mut dataset, schema) = create_loaded_dataset(Engine::new(0))?;
+    let mut events = generate_events(&mut create_random(1), 5000..35_000, 0..DAY_COUNT);
+    events.iter_mut().for_each(|event| event.user_id = OwnedId::Integer(7));
+    dataset.commit(&schema, CommitKind::Bulk, &events)?;
+    let expected = dataset.scan_stores(&schema, REACH)?;
+    dataset.engine = create_engine(0).with_forced_projections(5000, 1 << 20).into();
+    assert_eq!(dataset.run_query(&schema, REACH, 0)?.0, expected);
+    let statistics = dataset.engine.get_projection_statistics();
+    assert!((1..5000).contains(&statistics.built_row_count) && statistics.missed_scan_count == 0, "{statistics:?}");
     Ok(())
 }
 
 #[test]
 fn a_projection_gives_its_memory_to_a_query_and_is_built_again() -> Result<()> {
     const LIMIT_BYTES: usize = 64 << 20;
-    let (mut dataset, schema) = create_loaded_dataset(Engine::new(0).with_memory_limit(LIMIT_BYTES))?;
-    let expected = dataset.scan_stores(&schema, REACH)?;
-    dataset.scan_stores(&schema, REACH)?;
-    assert_eq!(dataset.run_query(&schema, REACH, 0)?.0, expected);
+    let (mut dataset, schema) = create_projected_dataset(Engine::new(0).with_memory_limit(LIMIT_BYTES))?;
+    let (expected, _) = dataset.run_query(&schema, REACH, 0)?;
     let (pool, byte_count) = (dataset.engine.memory_pool(), dataset.engine.get_projection_statistics().byte_count);
     assert!(byte_count > 2 * 5000 && pool.reserved_bytes() >= byte_count, "{byte_count} bytes");
     let other_bytes = pool.reserved_bytes() - byte_count;
     let reservations = [pool.reserve(LIMIT_BYTES / 2)?, pool.reserve(LIMIT_BYTES / 2 - other_bytes)?];
     assert_eq!(dataset.engine.get_projection_statistics().byte_count, 0);
     drop(reservations);
+    assert_eq!(dataset.scan_stores(&schema, REACH)?, expected);
+    dataset.build_projections(HashRange::FULL, BuildPriority::Needed)?;
     assert_eq!(dataset.run_query(&schema, REACH, 0)?.0, expected);
     assert_eq!(dataset.engine.get_projection_statistics().built_row_count, 2 * 5000);
     Ok(())
@@ -298,7 +433,7 @@ fn a_restart_and_a_merge_leave_nothing_to_build_for_the_next_query() -> Result<(
     const FUNNEL: &str = r#"{"type": "funnel", "breakdown": ["campaign"], "hold_constant": {"property": "campaign", "steps": [1, 2]},
         "steps": [{"event": "impression", "where": [{"property": "device", "op": "eq", "value": "d1"}]},
                   {"event": "click"}, {"event": "purchase"}]}"#;
-    let create_engine = || Engine::new(2).with_forced_projections(1000, usize::MAX);
+    let create_engine = || create_engine(2).with_forced_projections(1000, usize::MAX);
     let (mut dataset, schema) = create_loaded_dataset(create_engine())?;
     dataset.commit(&schema, CommitKind::Live, &generate_events(&mut create_random(1), 5000..5500, 0..DAY_COUNT))?;
     let (expected, _) = dataset.run_query(&schema, FUNNEL, 0)?;
@@ -312,9 +447,9 @@ fn a_restart_and_a_merge_leave_nothing_to_build_for_the_next_query() -> Result<(
 
     let definitions = std::mem::replace(&mut dataset.engine, create_engine().into()).list_projections();
     let inputs = [(dataset.layout.get_snapshots(dataset.sequence)?.remove(0), HashRange::FULL)];
-    definitions
-        .iter()
-        .try_for_each(|definition| dataset.engine.build_projection(definition, &inputs, BuildPriority::Needed))?;
+    definitions.iter().try_for_each(|definition| {
+        dataset.engine.build_projection(definition, &inputs, BuildPriority::Needed).map(drop)
+    })?;
     assert_eq!((definitions.len(), dataset.engine.list_projections()), (3, definitions));
     check_query(&mut dataset)?;
 

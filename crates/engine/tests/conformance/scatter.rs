@@ -24,10 +24,10 @@ const MEMORY_BUDGET_BYTES: usize = 1 << 30;
 static ENGINES: LazyLock<[Engine; 4]> = LazyLock::new(|| {
     [
         // It has room for few projections, so it keeps evicting them.
-        Engine::new(0).with_forced_projections(50, 200 << 10),
+        Engine::new(0).with_memory_limit(1 << 40).with_forced_projections(50, 200 << 10),
         Engine::new(0).with_max_eager_code_count(2),
         Engine::new(3).with_max_eager_code_count(8),
-        Engine::new(2).with_forced_projections(300, 64 << 20),
+        Engine::new(2).with_forced_projections(300, 64 << 20).with_scan_build_budget(300),
     ]
 });
 static NEXT_QUERY_ID: AtomicU64 = AtomicU64::new(0);

@@ -112,12 +112,12 @@ impl GroupedAnalysis for Count {
         if self.is_first_only || !self.measures.is_empty() {
             return scan.scan_groups(MeasureScanner::new(scan.plan, self));
         }
+        let scanner = CountScanner::new(scan.plan, None);
         if self.sum.is_none()
             && let Some(count) = ProjectedCount::new(scan, Counted::Events(&self.events))?
         {
-            return scan.collect_projected_groups(Vec::new(), count);
+            return scan.collect_projected_groups(Vec::new(), count, scanner);
         }
-        let scanner = CountScanner::new(scan.plan, None);
         if self.interval.is_none() || scan.request.query().sample.is_some() {
             return scan.scan_groups(scanner);
         }

@@ -31,6 +31,28 @@ pub(super) struct FirstStepScanner<S> {
     start_counting: StartCounting,
 }
 
+/// The scanner of chains for a pass that counts only the first step.
+#[derive(Clone)]
+pub(super) struct NoChains;
+
+impl BatchScanner for NoChains {
+    type Output = GroupSums;
+
+    fn scan_set(&mut self, _: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        check_memory(0)
+    }
+
+    fn scan_batch(&mut self, _: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        check_memory(0)
+    }
+
+    fn memory_bytes(&self) -> usize {
+        0
+    }
+
+    fn finish(self, _: &mut GroupSums) {}
+}
+
 #[derive(Clone)]
 struct BitmapCounter {
     grouper: Box<Grouper>,

@@ -80,11 +80,12 @@ impl GroupedAnalysis for Funnel {
     }
 
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
-        if let Some(depths) = strategy::project_depths(scan, self)? {
-            return scan.collect_projected_groups(Vec::new(), depths);
-        }
         let strategy = Strategy::list_applicable(scan.plan, self)[0];
-        strategy.scan(self, scan, strategy.project_starts(scan, self)?)
+        let projected = match strategy::project_depths(scan, self)? {
+            None => strategy.project_starts(scan, self)?,
+            depths => depths,
+        };
+        strategy.scan(self, scan, projected)
     }
 
     /// Builds the rows from the number of users at each depth, from 1.

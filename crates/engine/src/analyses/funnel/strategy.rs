@@ -4,7 +4,7 @@ use userseq_model::query::{Attempts, Funnel, MAX_FUNNEL_STEPS, StepOrder};
 
 use super::Steps;
 use super::batch_search::BatchFunnelScanner;
-use super::first_step::{FirstStepScanner, StartCounting, project_starts};
+use super::first_step::{FirstStepScanner, NoChains, StartCounting, project_starts};
 use super::forward_join::ForwardJoinScanner;
 use super::held_chains;
 use super::list_search::MAX_GROUPS;
@@ -107,17 +107,22 @@ impl Strategy {
         }
     }
 
-    /// `starts` is the result of [`Self::project_starts`], or nothing.
-    pub fn scan(self, funnel: &Funnel, scan: &Scan, starts: Option<ProjectedCount>) -> Result<ScanOutput, ScanError> {
+    /// `projected` is the result of [`Self::project_starts`] or of [`project_depths`], or nothing.
+    pub fn scan(
+        self,
+        funnel: &Funnel,
+        scan: &Scan,
+        projected: Option<ProjectedCount>,
+    ) -> Result<ScanOutput, ScanError> {
         let plan = scan.plan;
-        let start_counting = match (&starts, self) {
+        let start_counting = match (projected.as_ref().filter(|count| !count.has_chains()), self) {
             (Some(_), _) => StartCounting::Projection,
             (None, Self::StartSearch | Self::HeldStarts) => StartCounting::AllUsers,
             (None, Self::BatchSearch) if !plan.breakdown.is_empty() => StartCounting::SmallUsersWithoutChains,
             (None, _) => StartCounting::UsersWithoutChains,
         };
         let (pass, omits_first_step) = (
-            ChainPass { funnel, scan, starts, start_counting },
+            ChainPass { funnel, scan, projected, start_counting },
             matches!(start_counting, StartCounting::AllUsers | StartCounting::Projection),
         );
         match (self, funnel.steps.len()) {
@@ -167,17 +172,20 @@ pub(super) fn project_depths(scan: &Scan, funnel: &Funnel) -> Result<Option<Proj
 struct ChainPass<'a> {
     funnel: &'a Funnel,
     scan: &'a Scan<'a>,
-    starts: Option<ProjectedCount>,
+    projected: Option<ProjectedCount>,
     start_counting: StartCounting,
 }
 
 impl ChainPass<'_> {
     fn run(self, scanner: impl BatchScanner<Output = GroupSums>) -> Result<ScanOutput, ScanError> {
-        let Self { funnel, scan, starts, start_counting } = self;
+        let Self { funnel, scan, projected, start_counting } = self;
         let scanner = FirstStepScanner::new(scan.plan, funnel, scanner, start_counting);
-        match starts {
+        match projected {
+            Some(depths) if depths.has_chains() => scan.collect_projected_groups(Vec::new(), depths, scanner),
             Some(starts) => {
-                scan.collect_projected_groups(GroupRows::sum_threads(scan.get_tasks(), scan.plan, scanner)?, starts)
+                let sums = GroupRows::sum_threads(scan.get_tasks(), scan.plan, scanner)?;
+                let scanner = FirstStepScanner::new(scan.plan, funnel, NoChains, StartCounting::AllUsers);
+                scan.collect_projected_groups(sums, starts, scanner)
             }
             None => scan.scan_groups(scanner),
         }

@@ -43,7 +43,7 @@ fn run_strategies(request: &ScanRequest, snapshot: &Snapshot) -> Vec<(Method, Qu
     };
     let depths = project_depths(&scan, funnel).unwrap();
     let mut answers = Vec::from_iter(
-        depths.map(|depths| ((None, true), conclude(scan.collect_projected_groups(Vec::new(), depths)))),
+        depths.map(|depths| ((None, true), conclude(Strategy::General.scan(funnel, &scan, Some(depths))))),
     );
     for strategy in Strategy::list_applicable(plan, funnel) {
         for starts in strategy.project_starts(&scan, funnel).unwrap().map(Some).into_iter().chain([None]) {

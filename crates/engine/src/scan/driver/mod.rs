@@ -90,10 +90,11 @@ fn run_units(
     visit: impl Fn(&OpenUnit) -> Result<usize, ScanError> + Send + Sync + 'static,
 ) -> Result<(), ScanError> {
     let max_part_count = if let UnitDivision::Whole { max_part_count } = division { max_part_count } else { 1 };
+    let ranges = control.lock_tail().remaining_ranges.clone().unwrap_or_else(|| vec![HashRange::FULL]);
     let scan = Arc::new(Scan {
         division,
         plan: plan.clone(),
-        units: plan_units(plan, pool.worker_count(), max_part_count),
+        units: plan_units(plan, &ranges, pool.worker_count(), max_part_count),
         control: control.clone(),
         accounts: (0..pool.worker_count()).map(|_| MemoryAccount::new(control)).collect(),
         error: Mutex::new(None),

@@ -46,15 +46,19 @@ pub(crate) struct BlockAddress {
     pub block_index: usize,
 }
 
-/// Returns the parts of disjoint units with all scanned users. With several threads the largest come first, so that a bot does not start
-/// last. Otherwise they are in hash order, which leaves the most for another replica to take over.
-pub(crate) fn plan_units(plan: &Plan, thread_count: usize, max_part_count: usize) -> Vec<Unit> {
+/// Returns the parts of disjoint units with the scanned users in the ascending `ranges`. With several threads the
+/// largest come first, so that a bot does not start last.
+/// Otherwise they are in hash order, which leaves the most for another replica to take over.
+pub(crate) fn plan_units(plan: &Plan, ranges: &[HashRange], thread_count: usize, max_part_count: usize) -> Vec<Unit> {
     let mut units = Vec::new();
     for (input_index, (snapshot, input_range)) in plan.inputs.iter().enumerate() {
         let blocks = list_blocks(plan, input_index);
-        let mut input_units = cut_units(snapshot.hash_range(), &blocks);
-        input_units
-            .retain_mut(|unit| unit.hash_range.intersect(*input_range).map(|range| unit.hash_range = range).is_some());
+        let cut_unit = |unit: Unit| {
+            let ranges =
+                ranges.iter().filter_map(move |range| range.intersect(unit.hash_range)?.intersect(*input_range));
+            ranges.map(move |hash_range| Unit { hash_range, ..unit.clone() })
+        };
+        let mut input_units = Vec::from_iter(cut_units(snapshot.hash_range(), &blocks).into_iter().flat_map(cut_unit));
         for block in &blocks {
             let first_index = input_units.partition_point(|unit| unit.hash_range.last < block.hash_range.first);
             for unit in &mut input_units[first_index..] {
