@@ -104,13 +104,12 @@ impl Client {
         self.ingest_batches(index, Some(index), self.generate_batches(1, row_count)).await
     }
 
-    /// Like [`Self::ingest_via`], for new rows with the event types and timestamps of the first write. Their commit is
+    /// Like [`Self::ingest_via`], for the rows of the first write with other users. Their commit is
     /// then the only catalog command that they need.
     pub async fn ingest_similar_rows_via(&self, index: usize) -> u64 {
         let first_batch = self.record.lock().history.writes[0].batches[0].clone();
         let batch = self.generate_batches(1, first_batch.len()).remove(0);
-        let EventBatch { timestamps, event_types, .. } = first_batch;
-        self.ingest_batches(index, None, vec![EventBatch { timestamps, event_types, ..batch }]).await
+        self.ingest_batches(index, None, vec![EventBatch { user_ids: batch.user_ids, ..first_batch }]).await
     }
 
     async fn ingest_batches(&self, mut index: usize, retry_index: Option<usize>, batches: Vec<EventBatch>) -> u64 {
