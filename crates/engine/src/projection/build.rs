@@ -117,10 +117,12 @@ pub(super) fn build_part(source: &RowSource, run_indexes: &[usize], cell: HashRa
     let first_time = sections.iter().map(|section| section.time_range.0).min().unwrap_or(0);
     let last_time = sections.iter().map(|section| section.time_range.1).max().unwrap_or(0);
     let mut planes = planes.into_iter();
-    let create_attribute = |Attribute { column, planes: indexes }: &Attribute| PartAttribute {
-        field: column.field.clone(),
-        ids: column.get_id_space(),
-        planes: planes.by_ref().take(indexes.len()).collect(),
+    let create_attribute = |Attribute { column, planes: indexes }: &Attribute| {
+        let planes = Vec::from_iter(planes.by_ref().take(indexes.len()));
+        let count_values =
+            |index: usize| planes.iter().fold(0, |word, plane: &Vec<u64>| word | plane[index]).count_ones() as usize;
+        let has_nulls = (0..word_count).map(count_values).sum::<usize>() < row_count;
+        PartAttribute { field: column.field.clone(), ids: column.get_id_space(), planes, has_nulls }
     };
     Ok(Part {
         views: run_indexes.iter().map(|index| source.views[*index].downgrade()).collect(),

@@ -22,8 +22,7 @@ use crate::scan::NEVER;
 use crate::scan::simd::{prefetch_address, vectorize};
 
 const NO_START: Timestamp = -NEVER;
-/// How many links ahead the buckets of their starts are prefetched.
-const PREFETCH_DISTANCE: usize = 48;
+const PREFETCH_BYTES: usize = 2048;
 
 /// The parts of one step in a cell.
 pub(super) struct StepParts<'a> {
@@ -251,7 +250,8 @@ impl<'a> Chains<'a> {
                 vectorize(
                     #[inline(always)]
                     move || {
-                        for &Link { row, start, end } in &links[..] {
+                        for link @ &Link { row, start, end, .. } in &links[..] {
+                            prefetch_later_link(link);
                             let (row, next_row) = (row as usize, step_mask.find_first_from(start));
                             let time =
                                 select_unpredictable(next_row < end, times[next_row.min(end - 1) as usize], NEVER);
@@ -296,6 +296,11 @@ fn add_event(flags: &mut [u8], times: &mut [Timestamp], row: usize, time: Timest
     }
 }
 
+#[inline(always)]
+fn prefetch_later_link(link: &Link) {
+    prefetch_address(std::ptr::from_ref(link).cast::<u8>().wrapping_add(PREFETCH_BYTES));
+}
+
 fn has_bit(words: &[u64], index: usize) -> bool {
     words[index / WORD_BITS] >> (index % WORD_BITS) & 1 != 0
 }
@@ -322,20 +327,20 @@ fn raise_start_times(
     vectorize(
         #[inline(always)]
         move || {
-            for (index, link) in links.iter().enumerate() {
-                let later_end = links.get(index + PREFETCH_DISTANCE).map_or(0, |link| link.end);
-                prefetch_address(buckets.as_ptr().wrapping_add(later_end as usize).wrapping_sub(1).cast());
+            for link in links {
+                prefetch_later_link(link);
                 let end = mask.find_end_before(link.end);
                 let (has_start, start_time) = (end > link.start, &mut start_times[link.row as usize]);
-                let bucket = select_unpredictable(
-                    has_start,
-                    buckets[select_unpredictable(has_start, end, link.end) as usize - 1],
-                    1,
+                let is_earlier_row = has_start & (end < link.end);
+                let bucket = *select_unpredictable(
+                    is_earlier_row,
+                    buckets.get(end.wrapping_sub(1) as usize).unwrap_or(&0),
+                    &link.last_bucket,
                 );
                 *start_time = select_unpredictable(has_start, scale.get_start(bucket), NO_START).max(*start_time);
                 if bucket.wrapping_add(1) <= 1 {
                     std::hint::cold_path();
-                    undecided_rows.push(link.row);
+                    undecided_rows.extend(has_start.then_some(link.row));
                 }
             }
         },

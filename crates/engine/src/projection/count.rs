@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use userseq_model::query::Field;
 
 use super::budget::{BuildBudget, BuildError};
@@ -34,14 +35,16 @@ pub(crate) struct ProjectedCount {
     /// The prefixes that select each combination of the breakdown's attributes, in the order of the tables' layout.
     pub(super) passes: Vec<Vec<(Field, IdPrefix)>>,
     pub(super) tables: Arc<SharedIdTables>,
+    /// The buffers that no thread is using.
+    pub(super) idle_buffers: Mutex<Vec<(UserCounter, Vec<u64>)>>,
 }
 
 /// Counts a user once in a group, over all parts of a cell.
 #[derive(Default)]
-struct UserCounter {
+pub(super) struct UserCounter {
     /// Per part: the segments that count there.
     segments: Vec<Vec<u64>>,
-    shared_bits: Vec<u64>,
+    shared_bits: Vec<u8>,
     counts: GroupCounts,
 }
 
@@ -94,6 +97,7 @@ impl ProjectedCount {
         let (starts, shared_count) = (&count.steps[0].projection, count.clone());
         let count_cell = move |index| Ok((index, BuildError::extract_storage_error(shared_count.count_cell(index))?));
         let outcome = tasks.map_units(starts.cells.iter().map(|cell| cell.hash_range).collect(), count_cell);
+        count.idle_buffers.lock().clear();
         count.cache.evict_excess();
         let (mut cell_sizes, mut missing_ranges, mut deferred_ranges) = (Vec::new(), Vec::new(), Vec::new());
         for (index, outcome) in outcome? {
@@ -142,9 +146,16 @@ impl ProjectedCount {
         };
         charge_growth(steps.iter().flat_map(|step| &step.cell_parts.parts).map(count_buffer_bytes).sum());
         let mut chains = self.has_chains().then(|| Chains::new(&steps, links, self.window));
-        let (mut counter, mut pass_mask) = (UserCounter::default(), Vec::new());
+        let (mut counter, mut pass_mask) = self.idle_buffers.lock().pop().unwrap_or_default();
         for (prefixes, pass_index) in self.passes.iter().zip(0..) {
             abort_if_cancelled();
+            let lacks_rows = |(field, prefix): &(Field, IdPrefix)| {
+                prefix.value == 0
+                    && steps[0].cell_parts.parts.iter().all(|bound| !bound.part.get_attribute(field).has_nulls)
+            };
+            if prefixes.iter().any(lacks_rows) {
+                continue;
+            }
             for (index, (bound, mask)) in steps[0].cell_parts.parts.iter().zip(&steps[0].masks).enumerate() {
                 if !prefixes.is_empty() {
                     select_prefixes(
@@ -173,6 +184,7 @@ impl ProjectedCount {
                 has_users = self.add_to_table(&mut counter.counts, pass_index, step_index);
             }
         }
+        self.idle_buffers.lock().push((counter, pass_mask));
         let measure_parts = |parts: &[BoundPart]| {
             parts
                 .iter()

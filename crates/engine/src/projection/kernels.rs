@@ -107,7 +107,7 @@ pub(super) fn retain_prefixes(planes: &[Vec<u64>], prefixes: &[IdPrefix], mask: 
 
 /// Sets `output` to the rows in `mask` of `part` that have all of `prefixes`.
 pub(super) fn select_prefixes(part: &Part, prefixes: &[(Field, IdPrefix)], mask: &[u64], output: &mut [u64]) {
-    let prefixes = Vec::from_iter(prefixes.iter().map(|(field, prefix)| (part.get_planes(field), *prefix)));
+    let prefixes = Vec::from_iter(prefixes.iter().map(|(field, prefix)| (&part.get_attribute(field).planes, *prefix)));
     vectorize(
         #[inline(always)]
         || {

@@ -20,6 +20,8 @@ pub(super) struct Link {
     pub row: u32,
     pub start: u32,
     pub end: u32,
+    /// For a link to starts: the bucket of the last of the rows, which would otherwise cost a cache miss.
+    pub last_bucket: u16,
 }
 
 /// The links of one part of the second step: indexed by step, and then by its part. The second step has none.
@@ -57,7 +59,10 @@ fn list_links(second: (&RowSource, &BoundPart), other: (&RowSource, &BoundPart))
             if other.0.has_exact_times {
                 position = gallop(position..end, |row| other_part.exact_times[row] < time);
                 if position < end {
-                    push_charged(&mut links, Link { row: row as u32, start: position as u32, end: end as u32 });
+                    push_charged(
+                        &mut links,
+                        Link { row: row as u32, start: position as u32, end: end as u32, last_bucket: 0 },
+                    );
                 }
                 continue;
             }
@@ -67,7 +72,10 @@ fn list_links(second: (&RowSource, &BoundPart), other: (&RowSource, &BoundPart))
                 let user = other_part.segment_users.get(other_segment);
                 push_charged(&mut tied_links, ((user, key, time), links.len()));
             }
-            push_charged(&mut links, Link { row: row as u32, start: start as u32, end: position as u32 });
+            push_charged(
+                &mut links,
+                Link { row: row as u32, start: start as u32, end: position as u32, last_bucket: 0 },
+            );
         }
     })?;
     // The stable sort leaves the links of a user in the order of their keys and times, like the rows.
@@ -81,6 +89,7 @@ fn list_links(second: (&RowSource, &BoundPart), other: (&RowSource, &BoundPart))
         links[index].end += (end - start) as u32;
     }
     links.retain(|link| link.start < link.end);
+    links.iter_mut().for_each(|link| link.last_bucket = other_part.buckets[link.end as usize - 1]);
     links.shrink_to_fit();
     Ok(links)
 }

@@ -7,6 +7,7 @@ use fearless_simd::{Level, dispatch};
 use userseq_storage::StorageError;
 
 use super::cell::BoundPart;
+use super::kernels::grow_buffer;
 use super::part::{Part, WORD_BITS, gallop};
 use super::rows::RowSource;
 use crate::control::get_heap_bytes;
@@ -14,6 +15,8 @@ use crate::memory::{TemporaryCharge, push_charged};
 use crate::scan::{Bitmap, simd};
 
 const NO_USER: u32 = u32::MAX;
+/// So many bits fit a word that starts at any bit of a byte.
+const MAX_WORD_BIT_COUNT: u32 = 56;
 /// Finding the row of one segment costs as much as a pass over this many words of a part.
 const WORDS_PER_SEGMENT_SEARCH: usize = 8;
 
@@ -38,7 +41,7 @@ impl Overlap {
             push_charged(&mut other_shared, other_segment as u32);
         })?;
         let sides = [(&shared, first), (&other_shared, second)];
-        let sides = sides.map(|(segments, bound)| SparseWords::from_segments(segments, &bound.part));
+        let sides = sides.map(|(segments, bound)| SparseWords::from_segments(segments, &bound.part).split_full_words());
         Ok(Self { sides, segment_count: shared.len() })
     }
 
@@ -48,36 +51,48 @@ impl Overlap {
 
     /// Removes from `segments` of the first part those that `other_segments` of the second has. Both have a bit at the
     /// last row of a segment. `buffer` is scratch space.
-    pub fn subtract_segments(&self, segments: &mut [u64], other_segments: &[u64], buffer: &mut Vec<u64>) {
-        buffer.clear();
-        buffer.resize(self.segment_count / WORD_BITS + 2, 0);
-        let ([side, other_side], buffer) = (&self.sides, &mut buffer[..]);
+    pub fn subtract_segments(&self, segments: &mut [u64], other_segments: &[u64], buffer: &mut Vec<u8>) {
+        let ([side, other_side], buffer) =
+            (&self.sides, grow_buffer(buffer, self.segment_count / 8 + size_of::<u64>()));
         dispatch!(Level::new(), simd => {
-            let (mut rank, mut open_word) = (0, 0);
+            let (mut position, mut open_bits, mut open_count) = (0, 0, 0);
             for (index, word) in other_side.indexes.iter().zip(&other_side.words) {
-                let bits = simd::extract_bits(simd, other_segments[*index as usize], *word);
-                let (bits, next_rank) = (u128::from(bits) << (rank % WORD_BITS), rank + word.count_ones() as usize);
-                open_word |= bits as u64;
-                buffer[rank / WORD_BITS] = open_word;
-                let is_full = next_rank / WORD_BITS > rank / WORD_BITS;
-                (open_word, rank) = (std::hint::select_unpredictable(is_full, (bits >> WORD_BITS) as u64, open_word), next_rank);
+                prefetch_later_words(index, word);
+                open_bits |= simd::extract_bits(simd, other_segments[*index as usize], *word) << open_count;
+                buffer[position..position + size_of::<u64>()].copy_from_slice(&open_bits.to_le_bytes());
+                let bit_count = open_count + word.count_ones() as usize;
+                (position, open_bits, open_count) = (position + bit_count / 8, open_bits >> (bit_count & !7), bit_count % 8);
             }
-            (buffer[rank / WORD_BITS], rank) = (open_word, 0);
+            let mut rank = 0;
             for (index, word) in side.indexes.iter().zip(&side.words) {
-                let bits = u128::from(buffer[rank / WORD_BITS + 1]) << WORD_BITS | u128::from(buffer[rank / WORD_BITS]);
-                segments[*index as usize] &= !simd::deposit_bits(simd, (bits >> (rank % WORD_BITS)) as u64, *word);
+                prefetch_later_words(index, word);
+                let bits = u64::from_le_bytes(*buffer[rank / 8..].first_chunk().expect("the buffer is padded"));
+                segments[*index as usize] &= !simd::deposit_bits(simd, bits >> (rank % 8), *word);
                 rank += word.count_ones() as usize;
             }
         });
     }
 }
 
-impl SparseWords {
-    pub fn from_words(words: Vec<u64>) -> Self {
-        let (mut indexes, mut words): (Vec<_>, Vec<_>) = (0..).zip(words).filter(|(_, word)| *word != 0).unzip();
+#[inline(always)]
+fn prefetch_later_words(index: &u32, word: &u64) {
+    const DISTANCE: usize = 256;
+    simd::prefetch_address(std::ptr::from_ref(index).wrapping_add(DISTANCE).cast());
+    simd::prefetch_address(std::ptr::from_ref(word).wrapping_add(DISTANCE).cast());
+}
+
+impl FromIterator<(u32, u64)> for SparseWords {
+    fn from_iter<I: IntoIterator<Item = (u32, u64)>>(pairs: I) -> Self {
+        let (mut indexes, mut words): (Vec<_>, Vec<_>) = pairs.into_iter().unzip();
         indexes.shrink_to_fit();
         words.shrink_to_fit();
         Self { indexes, words }
+    }
+}
+
+impl SparseWords {
+    pub fn from_words(words: Vec<u64>) -> Self {
+        (0..).zip(words).filter(|(_, word)| *word != 0).collect()
     }
 
     /// Returns the last row of each of the ascending `segments` of `part`.
@@ -95,6 +110,15 @@ impl SparseWords {
             rows.words[rows.indexes.len() - 1] |= 1 << (row % WORD_BITS);
         }
         rows
+    }
+
+    /// Divides each word with more than [`MAX_WORD_BIT_COUNT`] bits into two of the same index.
+    fn split_full_words(self) -> Self {
+        let split_word = |(index, word): (u32, u64)| {
+            let high_bits = if word.count_ones() > MAX_WORD_BIT_COUNT { word & u64::MAX << u32::BITS } else { 0 };
+            [(index, word ^ high_bits)].into_iter().chain((high_bits != 0).then_some((index, high_bits)))
+        };
+        self.indexes.into_iter().zip(self.words).flat_map(split_word).collect()
     }
 
     pub fn subtract_from(&self, mask: &mut [u64]) {

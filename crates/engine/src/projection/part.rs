@@ -66,6 +66,7 @@ pub(super) struct PartAttribute {
     pub ids: IdSpace,
     /// One bitmap for each bit of the ids, the lowest first. Higher bits are 0.
     pub planes: Vec<Vec<u64>>,
+    pub has_nulls: bool,
 }
 
 /// Values that were computed from a part and one other each.
@@ -115,8 +116,8 @@ impl Part {
     }
 
     /// `field` must be an attribute.
-    pub fn get_planes(&self, field: &Field) -> &[Vec<u64>] {
-        &self.attributes.iter().find(|own| own.field == *field).expect("a bound part has the needed attributes").planes
+    pub fn get_attribute(&self, field: &Field) -> &PartAttribute {
+        self.attributes.iter().find(|own| own.field == *field).expect("a bound part has the needed attributes")
     }
 
     /// Returns the index of the segment of `row`. For the row count, that is the number of segments.

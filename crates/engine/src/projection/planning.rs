@@ -131,6 +131,7 @@ impl ProjectedCount {
             counts_events: matches!(counted, Counted::Events(_)),
             breakdown,
             tables: Arc::new(SharedIdTables::new(layout)),
+            idle_buffers: Default::default(),
         }))
     }
 }

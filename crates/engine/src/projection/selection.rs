@@ -128,7 +128,7 @@ impl ProjectedSelection {
         bound.visibility.iter().for_each(|visibility| visibility.hidden_rows.subtract_from(&mut mask));
         self.conditions
             .iter()
-            .for_each(|(field, prefixes)| retain_prefixes(part.get_planes(field), prefixes, &mut mask));
+            .for_each(|(field, prefixes)| retain_prefixes(&part.get_attribute(field).planes, prefixes, &mut mask));
         if self.skips_null_key && part.group_keys[0] == 0 {
             let null_count = part.group_ends[0] as usize;
             mask[..null_count / WORD_BITS].fill(0);
