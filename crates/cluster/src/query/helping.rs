@@ -43,6 +43,7 @@ pub(super) struct FinishedScan {
     pub width: u128,
     pub seconds: f64,
     pub end_time: Instant,
+    pub has_projection: bool,
 }
 
 /// What this node's recent scans have shown.
@@ -78,6 +79,15 @@ impl ScanHistory {
         displaced_bytes.saturating_sub(self.earlier_displaced_bytes) > (capacity_bytes / MAX_DISPLACED_DIVISOR) as u64
     }
 
+    fn find_scan(&self, order_time: Duration) -> Option<&FinishedScan> {
+        self.scans.iter().filter(|scan| scan.order_time == order_time).max_by_key(|scan| scan.width)
+    }
+
+    /// Returns whether a projection could answer the query that has `order_time`.
+    pub fn has_projection(&self, order_time: Duration) -> bool {
+        self.find_scan(order_time).is_some_and(|scan| scan.has_projection)
+    }
+
     /// Returns `None` unless this node has finished its own share of the query that has `order_time`. `stored_ranges` is
     /// `None` while the node has other scans.
     pub fn create_offer(
@@ -86,7 +96,7 @@ impl ScanHistory {
         warm_ranges: Vec<HashRange>,
         stored_ranges: Option<Vec<HashRange>>,
     ) -> Option<Offer> {
-        let scan = self.scans.iter().filter(|scan| scan.order_time == order_time).max_by_key(|scan| scan.width)?;
+        let scan = self.find_scan(order_time)?;
         let cold_ranges = stored_ranges.filter(|_| scan.end_time.elapsed() >= COLD_TAKEOVER_DELAY).unwrap_or_default();
         let max_width = (scan.width / MAX_WIDTH_DIVISOR) as u64;
         Some(Offer { warm_ranges, cold_ranges, max_width, seconds_per_hash: scan.seconds / scan.width as f64 })
@@ -138,7 +148,13 @@ mod tests {
     }
 
     fn create_scan() -> FinishedScan {
-        FinishedScan { order_time: Duration::ZERO, width: 1000, seconds: 0.1, end_time: Instant::now() }
+        FinishedScan {
+            order_time: Duration::ZERO,
+            width: 1000,
+            seconds: 0.1,
+            end_time: Instant::now(),
+            has_projection: false,
+        }
     }
 
     #[tokio::test(start_paused = true)]

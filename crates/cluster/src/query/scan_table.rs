@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use userseq_engine::ScanControl;
+use userseq_engine::{ProjectionState, ScanControl};
 use userseq_model::HashRange;
 
 use super::helping::Offer;
@@ -55,6 +55,11 @@ impl ScanTable {
 }
 
 impl ListedScan<'_> {
+    /// Returns that of the latest attempt.
+    pub fn get_projection_state(&self) -> Option<ProjectionState> {
+        self.control.as_ref()?.get_projection_state()
+    }
+
     /// Lets `control` shorten the scan from now on. Returns the ranges that it has kept, if it was waiting.
     pub fn start(&mut self, control: &ScanControl) -> Option<Vec<HashRange>> {
         self.control = Some(control.clone());

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use userseq_catalog::DatasetId;
-use userseq_engine::{Engine, MemoryPool, Partial, PoolUsage, ProgramRequest, ScanControl, ScanError, ScanRequest};
+use userseq_engine::{
+    Engine, MemoryPool, Partial, PoolUsage, ProgramRequest, ProjectionState, ScanControl, ScanError, ScanRequest,
+};
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Schema, Sequence};
 use userseq_runtime::Environment;
 use userseq_storage::Snapshot;
@@ -84,9 +86,14 @@ impl Scanner {
         coalesce_ranges(partitions.map(|partition| partition.range).collect())
     }
 
-    /// Returns the coalesced ranges of the dataset that this node stores and has cached.
-    pub fn list_warm_ranges(&self, dataset_id: DatasetId) -> Vec<HashRange> {
-        intersect_ranges(&self.list_stored_ranges(), &self.replicas.warm_up_requests.get_warm_ranges(dataset_id))
+    /// Returns the coalesced ranges that this node stores, and for which it has cached what it has read in `round`.
+    pub fn list_warm_ranges(&self, round: &Round) -> Vec<HashRange> {
+        let has_projection = self.history.lock().has_projection(round.order.time);
+        let cached_ranges = match has_projection {
+            true => self.engine.list_projected_ranges(round.dataset_id.0),
+            false => self.replicas.warm_up_requests.get_warm_ranges(round.dataset_id),
+        };
+        intersect_ranges(&self.list_stored_ranges(), &cached_ranges)
     }
 
     /// Returns an offer to take over users for `round`, unless this node has an earlier scan to do.
@@ -94,8 +101,7 @@ impl Scanner {
         let is_free = self.slots.count_scans_until(&self.slots.get_scan_order(round.order)) == 0;
         let is_idle =
             self.count_running_scans() == 0 && self.replicas.warm_up_requests.first_pass_completion.initialized();
-        let (warm_ranges, stored_ranges) =
-            (self.list_warm_ranges(round.dataset_id), is_idle.then(|| self.list_stored_ranges()));
+        let (warm_ranges, stored_ranges) = (self.list_warm_ranges(round), is_idle.then(|| self.list_stored_ranges()));
         self.history.lock().create_offer(round.order.time, warm_ranges, stored_ranges).filter(|_| is_free)
     }
 
@@ -136,6 +142,7 @@ impl Scanner {
             ..CriticalPath::default()
         };
         critical_path.scan_seconds = critical_path.get_remaining_seconds(start.elapsed());
+        let projection_state = listed.get_projection_state();
         tracing::debug!(
             query = round.work.as_analysis().map(ScanRequest::get_log_id),
             ?critical_path,
@@ -143,6 +150,7 @@ impl Scanner {
             priority = ?round.priority,
             share.is_temporary,
             hash_fraction = share.sum_widths() as f64 / HashRange::FULL.width() as f64,
+            ?projection_state,
             "scanned"
         );
         let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
@@ -154,7 +162,9 @@ impl Scanner {
         let lasting_disk_seconds = if self.has_cache_pressure() { critical_path.disk_seconds } else { 0.0 };
         // The time of a program says nothing about that of an analysis.
         let is_first_round = round.priority == Priority::FirstRound && round.work.as_analysis().is_some();
-        let busy_seconds = if is_first_round { critical_path.scan_seconds + lasting_disk_seconds } else { 0.0 };
+        // A node would look slow for lacking the projections of a wider share, which would then move on to the next.
+        let shows_speed = is_first_round && projection_state != Some(ProjectionState::Incomplete);
+        let busy_seconds = if shows_speed { critical_path.scan_seconds + lasting_disk_seconds } else { 0.0 };
         if is_first_round && share.is_divisible && !share.is_temporary {
             self.replicas.warm_up_requests.record_scan(round.dataset_id, &share.ranges, has_missed_cache);
         }
@@ -166,6 +176,7 @@ impl Scanner {
                 width: share.sum_widths(),
                 seconds,
                 end_time: Instant::now(),
+                has_projection: projection_state.is_some(),
             });
         }
         let cost =

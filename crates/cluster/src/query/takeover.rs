@@ -140,7 +140,7 @@ impl Tree {
     pub(super) async fn take_over(&self, request: TakeOver) -> Result<Option<Aggregate>, Failure> {
         let TakeOver { round, straggler, scan_id, ranges } = request;
         // An earlier offer would be declined.
-        if intersect_ranges(&ranges, &self.scanner.list_warm_ranges(round.dataset_id)).is_empty() {
+        if intersect_ranges(&ranges, &self.scanner.list_warm_ranges(&round)).is_empty() {
             tokio::time::sleep(COLD_TAKEOVER_DELAY).await;
         }
         let Some(offer) = self.scanner.offer_help(&round) else { return Ok(None) };
