@@ -9,10 +9,19 @@ use userseq_model::HashRange;
 use super::helping::Offer;
 use super::plan::subtract_ranges;
 
-enum ScanState {
-    /// For its snapshot or a slot, with the ranges that it keeps.
-    Waiting(Vec<HashRange>),
-    Running(ScanControl),
+struct ScanState {
+    kept_ranges: Vec<HashRange>,
+    /// `None` while the scan waits for its snapshot or a slot.
+    control: Option<ScanControl>,
+}
+
+impl ScanState {
+    /// Returns the part of `range` that no earlier release had. The engine knows of none before the scan started.
+    fn release_hashes(&mut self, range: HashRange) -> Option<HashRange> {
+        let released = range.intersect(HashRange::new(0, self.kept_ranges.last()?.last))?;
+        self.kept_ranges = subtract_ranges(&self.kept_ranges, &[released]);
+        Some(released)
+    }
 }
 
 #[derive(Default)]
@@ -27,7 +36,7 @@ pub(super) struct ListedScan<'a> {
 
 impl ScanTable {
     pub fn add_scan(&self, scan_id: u64, ranges: &[HashRange]) -> ListedScan<'_> {
-        self.0.lock().insert(scan_id, ScanState::Waiting(ranges.to_vec()));
+        self.0.lock().insert(scan_id, ScanState { kept_ranges: ranges.to_vec(), control: None });
         ListedScan { table: self, scan_id, control: None }
     }
 
@@ -39,18 +48,16 @@ impl ScanTable {
         offer: &Offer,
         estimate_seconds: impl FnOnce(&ScanControl) -> Option<f64>,
     ) -> Option<HashRange> {
-        match self.0.lock().get_mut(&scan_id)? {
-            ScanState::Waiting(ranges) => {
-                let last_hash = ranges.last()?.last;
-                let released = HashRange::new(offer.find_min_hash(last_hash)?, last_hash);
-                *ranges = subtract_ranges(ranges, &[released]);
-                Some(released)
-            }
-            ScanState::Running(control) => {
+        let mut scans = self.0.lock();
+        let state = scans.get_mut(&scan_id)?;
+        let first_hash = match &state.control {
+            None => offer.find_min_hash(state.kept_ranges.last()?.last)?,
+            Some(control) => {
                 let own_seconds = estimate_seconds(control);
-                control.shorten(|progress| offer.choose_units(progress, own_seconds))
+                control.shorten(|progress| offer.choose_units(progress, own_seconds))?.first
             }
-        }
+        };
+        state.release_hashes(HashRange::new(first_hash, u64::MAX))
     }
 }
 
@@ -60,13 +67,13 @@ impl ListedScan<'_> {
         self.control.as_ref()?.get_projection_state()
     }
 
-    /// Lets `control` shorten the scan from now on. Returns the ranges that it has kept, if it was waiting.
+    /// Lets `control` shorten the scan from now on. Returns the ranges that it has kept.
     pub fn start(&mut self, control: &ScanControl) -> Option<Vec<HashRange>> {
         self.control = Some(control.clone());
-        match self.table.0.lock().insert(self.scan_id, ScanState::Running(control.clone()))? {
-            ScanState::Waiting(ranges) => Some(ranges),
-            ScanState::Running(_) => None,
-        }
+        let mut scans = self.table.0.lock();
+        let state = scans.get_mut(&self.scan_id)?;
+        state.control = Some(control.clone());
+        Some(state.kept_ranges.clone())
     }
 }
 
@@ -74,5 +81,17 @@ impl Drop for ListedScan<'_> {
     fn drop(&mut self) {
         self.control.iter().for_each(ScanControl::cancel);
         self.table.0.lock().remove(&self.scan_id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_helpers_never_get_the_same_hash() {
+        let mut state = ScanState { kept_ranges: vec![HashRange::new(100, 999)], control: None };
+        let releases = [700, 400, 400].map(|first_hash| state.release_hashes(HashRange::new(first_hash, u64::MAX)));
+        assert_eq!(releases, [Some(HashRange::new(700, 999)), Some(HashRange::new(400, 699)), None]);
     }
 }
