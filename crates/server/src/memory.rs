@@ -60,7 +60,7 @@ fn read_size_field(path: &str, name: &str) -> io::Result<u64> {
 pub(crate) fn start_column_cache(limit_bytes: u64, release_free_memory: fn()) -> Arc<ColumnCache> {
     let cache = Arc::new(ColumnCache::new((limit_bytes / 2) as usize));
     let weak_cache = Arc::downgrade(&cache);
-    let mut governor = CacheGovernor { limit_bytes, release_free_memory, last_shortage: None };
+    let mut governor = CacheGovernor { limit_bytes, release_free_memory, last_shortage: None, displaced_bytes: 0 };
     thread::spawn(move || {
         // A measurement fails while the process has no free descriptor, and the next one makes up for that.
         while let Some(margin_bytes) = weak_cache.upgrade().map(|cache| governor.resize_cache(&cache).unwrap_or(0)) {
@@ -77,6 +77,8 @@ struct CacheGovernor {
     release_free_memory: fn(),
     /// When the cache last had to shrink, and the size that it may regain: what fitted before that shortage began.
     last_shortage: Option<(Instant, u64)>,
+    /// As of the previous measurement.
+    displaced_bytes: u64,
 }
 
 impl CacheGovernor {
@@ -113,6 +115,8 @@ impl CacheGovernor {
 
     fn choose_capacity(&mut self, statistics: CacheStatistics, margin_bytes: i64, now: Instant) -> u64 {
         let (byte_count, tolerance_bytes) = (statistics.byte_count as u64, self.get_tolerance_bytes());
+        let is_too_small =
+            std::mem::replace(&mut self.displaced_bytes, statistics.displaced_bytes) < self.displaced_bytes;
         let capacity_bytes = if margin_bytes < -tolerance_bytes {
             let current_shortage = self.last_shortage.filter(|(time, _)| now - *time < SHORTAGE_PERIOD);
             let regained_bytes = current_shortage.map_or(byte_count.saturating_add_signed(-tolerance_bytes), |it| it.1);
@@ -120,7 +124,11 @@ impl CacheGovernor {
             byte_count.saturating_add_signed(margin_bytes + tolerance_bytes)
         } else {
             let recovered_bytes = statistics.capacity_bytes as u64 + self.limit_bytes / RECOVERY_DIVISOR;
-            let max_bytes = byte_count.max(self.last_shortage.map_or(0, |(_, regained_bytes)| regained_bytes));
+            // A cache that is too small for the scans also takes half of the tolerance, and what others have just freed.
+            let max_bytes = match is_too_small && margin_bytes > -tolerance_bytes / 2 {
+                true => u64::MAX,
+                false => byte_count.max(self.last_shortage.map_or(0, |(_, regained_bytes)| regained_bytes)),
+            };
             byte_count.saturating_add_signed(margin_bytes).max(recovered_bytes.min(max_bytes))
         };
         capacity_bytes.max(self.limit_bytes / MIN_CACHE_DIVISOR)
@@ -133,7 +141,8 @@ mod tests {
 
     /// Returns the capacities after measurements of (seconds, cached bytes, margin), under a limit of 4,096 bytes.
     fn list_capacities<const N: usize>(measurements: [(u64, usize, i64); N]) -> [u64; N] {
-        let mut governor = CacheGovernor { limit_bytes: 4096, release_free_memory: || (), last_shortage: None };
+        let mut governor =
+            CacheGovernor { limit_bytes: 4096, release_free_memory: || (), last_shortage: None, displaced_bytes: 0 };
         let start = Instant::now();
         measurements.map(|(seconds, byte_count, margin_bytes)| {
             let statistics = CacheStatistics { byte_count, capacity_bytes: byte_count, ..CacheStatistics::default() };
@@ -145,6 +154,17 @@ mod tests {
     fn the_cache_shrinks_only_beyond_the_tolerance() {
         let measurements = [100, -256, -300, -4000].map(|margin_bytes| (0, 2000, margin_bytes));
         assert_eq!(list_capacities(measurements), [2100, 2000, 1956, 512]);
+    }
+
+    #[test]
+    fn a_cache_that_evicts_columns_in_use_grows_into_half_of_the_tolerance() {
+        let mut governor =
+            CacheGovernor { limit_bytes: 4096, release_free_memory: || (), last_shortage: None, displaced_bytes: 0 };
+        let capacities = [(1, -100), (1, -100), (2, -200)].map(|(displaced_bytes, margin_bytes)| {
+            let statistics = CacheStatistics { byte_count: 2000, capacity_bytes: 2000, displaced_bytes, read_bytes: 0 };
+            governor.choose_capacity(statistics, margin_bytes, Instant::now())
+        });
+        assert_eq!(capacities, [2004, 2000, 2000]);
     }
 
     #[test]

@@ -21,6 +21,7 @@ mod helping;
 mod plan;
 mod planner;
 mod programs;
+mod projection_limit;
 mod protocol;
 mod reducers;
 mod retention;
