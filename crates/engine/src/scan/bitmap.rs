@@ -201,14 +201,20 @@ fn count_bits(words: &[u64]) -> usize {
 
 /// Iterates over the set bits of `words` in ascending order.
 #[inline]
-fn iter_bits(words: &[u64]) -> impl Iterator<Item = usize> {
-    words.iter().enumerate().flat_map(|(word_index, &(mut word))| {
-        std::iter::from_fn(move || {
+pub(crate) fn iter_bits(words: &[u64]) -> impl Iterator<Item = usize> {
+    words.iter().enumerate().flat_map(|(index, word)| iter_word_bits(*word).map(move |bit| index * WORD_BITS + bit))
+}
+
+#[inline(always)]
+pub(crate) fn iter_word_bits(mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(
+        #[inline(always)]
+        move || {
             let bit = (word != 0).then(|| word.trailing_zeros() as usize)?;
             word &= word - 1;
-            Some(word_index * WORD_BITS + bit)
-        })
-    })
+            Some(bit)
+        },
+    )
 }
 
 #[cfg(test)]

@@ -20,7 +20,7 @@ mod search;
 pub(crate) mod simd;
 mod users;
 
-pub(crate) use bitmap::Bitmap;
+pub(crate) use bitmap::{Bitmap, WORD_BITS, iter_bits, iter_word_bits};
 pub(crate) use conditions::byte_codes::IdSet;
 pub(crate) use conditions::filter::MASK_ROWS;
 pub(crate) use conditions::texts::is_text_match;
@@ -53,6 +53,7 @@ pub(crate) use search::seeker::{Seek, seek_all, seek_near_ends};
 pub(crate) use search::work_list::WorkList;
 pub(crate) use users::User;
 pub(crate) use users::batch::UserBatch;
+pub(crate) use users::finder::{EventFinder, Probes, UserWords, fill_times};
 pub(crate) use users::single_entries::SingleEntries;
 pub(crate) use users::small_users::{MAX_SMALL_USER_ROWS, RowUsers};
 pub(crate) use users::user_set::UserSet;

@@ -11,6 +11,7 @@ mod reader;
 mod section_list;
 #[cfg(test)]
 mod tests;
+mod time_summaries;
 mod user_links;
 mod values;
 
@@ -29,6 +30,8 @@ pub(crate) use index::{IndexDescriptor, KeyMap};
 pub use reader::RunReader;
 pub(crate) use section_list::{SectionList, SharedSection};
 use serde::{Deserialize, Serialize};
+use time_summaries::TimeSummaries;
+pub use time_summaries::{ROWS_PER_TIME_SAMPLE, TimeSamples};
 use user_links::LinkSlots;
 pub use user_links::UserLinks;
 use userseq_model::{DECIMAL_SCALE, HashRange, PropertyType};
@@ -94,6 +97,8 @@ pub(crate) struct SectionDescriptor {
     pub first_timestamps: ColumnDescriptor,
     pub last_timestamps: ColumnDescriptor,
     pub rows: RowColumns,
+    #[serde(skip)]
+    pub time_summaries: TimeSummaries,
 }
 
 /// An immutable run, in memory or in a file. Its columns are read through a [`RunReader`].

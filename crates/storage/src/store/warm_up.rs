@@ -170,6 +170,7 @@ impl Store {
                     section.first_timestamps()?;
                     section.last_timestamps()?;
                     section.timestamps()?;
+                    section.read_time_samples()?;
                     for property in properties {
                         property.read(&reader.container, user_offsets)?;
                         if read_properties.insert(property.index) {

@@ -104,6 +104,8 @@ impl SingleTouchScanner {
 impl BatchScanner for SingleTouchScanner {
     type Output = GroupSums;
 
+    const HAS_LARGE_UNITS: bool = true;
+
     fn scan_batch(&mut self, mut batch: UserBatch, _: MemoryCheck) -> Result<(), ScanError> {
         batch.narrow_to(CONVERSION, &self.plan.range);
         let (mut search, end_time, has_value) =

@@ -81,9 +81,12 @@ fn has_separate_starts(steps: &Steps) -> bool {
         && steps.first_time_selection.is_none()
 }
 
-fn has_large_users(steps: &Steps, users: &UserSet) -> bool {
-    let section = users.find_main_source(0, &steps.start_times).map(|(source, _)| source.section);
-    section.is_some_and(|section| section.row_count() > MAX_SMALL_USER_ROWS * section.entry_count())
+/// A delta has fewer rows for each user than the base, so any section of large users decides, unless it is a bot's.
+fn has_large_users(users: &UserSet) -> bool {
+    users.iter_sources(0).any(|source| {
+        source.section.row_count() > MAX_SMALL_USER_ROWS * source.section.entry_count()
+            && source.section.entry_count() > 1
+    })
 }
 
 /// Returns the count of the first step of `funnel`, if a projection can answer it. With `has_user_visits`, the scanner of
@@ -192,6 +195,8 @@ impl<S: BatchScanner> FirstStepScanner<S> {
 impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
     type Output = GroupSums;
 
+    const HAS_LARGE_UNITS: bool = S::HAS_LARGE_UNITS;
+
     fn scan_set(&mut self, mut users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
         if self.start_counting == StartCounting::Projection {
             users.retain_users_with(self.steps.selections[1])?;
@@ -200,8 +205,7 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
             if self.start_counting == StartCounting::AllUsers {
                 counter.add_users(&self.steps, users.clone(), self.bitmap_counter.as_mut())?;
                 users.retain_users_with(second_selection)?;
-            } else if self.start_counting == StartCounting::UsersWithoutChains || !has_large_users(&self.steps, &users)
-            {
+            } else if self.start_counting == StartCounting::UsersWithoutChains || !has_large_users(&users) {
                 let mut chain_users = users.clone();
                 let other_users = chain_users.split_off_users_without(second_selection)?;
                 // A minority is not worth a pass and a table of groups of its own.

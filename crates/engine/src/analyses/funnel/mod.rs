@@ -16,6 +16,7 @@ mod any_order;
 mod any_order_automaton;
 mod any_order_pass;
 mod batch_search;
+mod chain_bounds;
 mod costs;
 mod counts;
 mod durations;

@@ -118,7 +118,7 @@ impl Strategy {
         let start_counting = match (projected.as_ref().filter(|count| !count.has_chains()), self) {
             (Some(_), _) => StartCounting::Projection,
             (None, Self::StartSearch | Self::HeldStarts) => StartCounting::AllUsers,
-            (None, Self::BatchSearch) if !plan.breakdown.is_empty() => StartCounting::SmallUsersWithoutChains,
+            (None, Self::BatchSearch) => StartCounting::SmallUsersWithoutChains,
             (None, _) => StartCounting::UsersWithoutChains,
         };
         let (pass, omits_first_step) = (
@@ -126,7 +126,10 @@ impl Strategy {
             matches!(start_counting, StartCounting::AllUsers | StartCounting::Projection),
         );
         match (self, funnel.steps.len()) {
-            (Self::BatchSearch, _) => pass.run(BatchFunnelScanner::new(plan, funnel, omits_first_step)),
+            (Self::BatchSearch, _) => {
+                let general = FunnelScanner::<MAX_FUNNEL_STEPS>::new(plan, funnel, Self::ListSearch, omits_first_step);
+                pass.run(BatchFunnelScanner::new(plan, funnel, omits_first_step, general))
+            }
             (Self::ForwardJoin, _) => pass.run(ForwardJoinScanner::new(plan, funnel)),
             (Self::StartSearch, _) => pass.run(StartSearchScanner::new(plan, funnel)),
             (_, ..=4) => pass.run(FunnelScanner::<4>::new(plan, funnel, self, omits_first_step)),

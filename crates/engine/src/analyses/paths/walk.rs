@@ -309,6 +309,8 @@ impl<'a, const IS_FORWARD: bool> Walk<'a, IS_FORWARD> {
 impl BatchScanner for PathScanner {
     type Output = ScannedPaths;
 
+    const HAS_LARGE_UNITS: bool = true;
+
     fn scan_batch(&mut self, batch: UserBatch, _: MemoryCheck) -> Result<(), ScanError> {
         match self.direction {
             Direction::Forward => dispatch!(Level::new(), simd => self.walk_paths::<_, true>(simd, batch)),

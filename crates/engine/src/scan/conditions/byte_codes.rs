@@ -126,6 +126,19 @@ impl<'a> ByteCodeTest<'a> {
         }
         rows.end.min(row + bits.trailing_zeros() as usize)
     }
+
+    /// Returns the row after the last of `rows` that passes, or their start. They must not be empty.
+    #[inline(always)]
+    pub fn find_matches_end<S: Simd>(&self, simd: S, rows: Range<usize>) -> usize {
+        let mut row = rows.end.next_multiple_of(8).saturating_sub(LANE_COUNT);
+        let mut bits = self.match_vector(simd, row) & ((1 << (rows.end - row)) - 1);
+        while (bits == 0) & (row > rows.start) {
+            let row_count = row.min(LANE_COUNT);
+            row -= row_count;
+            bits = self.match_vector(simd, row) & ((1 << row_count) - 1);
+        }
+        rows.start.max(row + (u64::BITS - bits.leading_zeros()) as usize)
+    }
 }
 
 /// A set of dictionary ids, one bit each.

@@ -56,7 +56,14 @@ pub(crate) fn run_scanners<S: BatchScanner>(
         Ok(scanner.memory_bytes())
     };
     let max_part_count = if S::HAS_PARTS && !control.is_sequential() { pool.worker_count() } else { 1 };
-    run_units(pool, plan, control, UnitDivision::Whole { max_part_count }, |_| true, scan_unit)?;
+    run_units(
+        pool,
+        plan,
+        control,
+        UnitDivision::Whole { max_part_count, is_large: S::HAS_LARGE_UNITS },
+        |_| true,
+        scan_unit,
+    )?;
     Ok(scanners.iter().filter_map(|scanner| scanner.lock().take()).collect())
 }
 
@@ -76,7 +83,7 @@ pub(crate) fn visit_units(
 #[derive(Clone, Copy)]
 enum UnitDivision {
     /// All, in each of the unit's parts.
-    Whole { max_part_count: usize },
+    Whole { max_part_count: usize, is_large: bool },
     /// Those of a hash range that makes about one batch.
     ByHash,
 }
@@ -89,12 +96,15 @@ fn run_units(
     is_needed: impl Fn(HashRange) -> bool + Send + Sync + 'static,
     visit: impl Fn(&OpenUnit) -> Result<usize, ScanError> + Send + Sync + 'static,
 ) -> Result<(), ScanError> {
-    let max_part_count = if let UnitDivision::Whole { max_part_count } = division { max_part_count } else { 1 };
+    let (max_part_count, is_large) = match division {
+        UnitDivision::Whole { max_part_count, is_large } => (max_part_count, is_large && !control.is_sequential()),
+        UnitDivision::ByHash => (1, false),
+    };
     let ranges = control.lock_tail().remaining_ranges.clone().unwrap_or_else(|| vec![HashRange::FULL]);
     let scan = Arc::new(Scan {
         division,
         plan: plan.clone(),
-        units: plan_units(plan, &ranges, pool.worker_count(), max_part_count),
+        units: plan_units(plan, &ranges, pool.worker_count(), max_part_count, is_large),
         control: control.clone(),
         accounts: (0..pool.worker_count()).map(|_| MemoryAccount::new(control)).collect(),
         error: Mutex::new(None),

@@ -20,14 +20,22 @@ pub(crate) trait BatchScanner: Clone + Send + Sync + 'static {
     /// Whether several threads may each scan a part of the unit of a bot.
     const HAS_PARTS: bool = false;
 
+    /// Whether the scanner spends so little on a user that opening a unit's runs would be much of its cost.
+    const HAS_LARGE_UNITS: bool = false;
+
     /// Makes the following calls do only the work of `part`.
     fn select_part(&mut self, _part: UnitPart) {}
 
     /// Adds the users of `batch` to the state. A state that one user can grow by much must call `check_memory`.
     fn scan_batch(&mut self, batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError>;
 
-    /// Adds the users of a unit, in batches. A scanner that can count some of them without their pieces replaces it.
+    /// Adds the users of a unit. A scanner that can count some of them without their pieces replaces it.
     fn scan_set(&mut self, users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        self.scan_batches(users, check_memory)
+    }
+
+    /// Adds `users` in batches.
+    fn scan_batches(&mut self, users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
         users.split().try_for_each(|part| {
             self.scan_batch(part.read_batch()?, check_memory)?;
             check_memory(self.memory_bytes())

@@ -9,6 +9,12 @@ use crate::scan::Plan;
 
 /// A unit ends at the first block boundary after this many events.
 const UNIT_EVENT_COUNT: u64 = 400_000;
+/// A *large* unit joins up to this many, while it has fewer than [`LARGE_UNIT_USER_COUNT`] users. Every unit opens all
+/// minor runs, however few of its users they have.
+const MAX_JOINED_UNIT_COUNT: usize = 4;
+const LARGE_UNIT_USER_COUNT: usize = 4096;
+/// Fewer would leave threads idle at the end of a scan.
+const MIN_LARGE_UNITS_PER_THREAD: usize = 4;
 /// A run is *minor* if another one of its hashes has this many times its events. Its blocks end no unit.
 const MINOR_RUN_DIVISOR: usize = 8;
 
@@ -49,7 +55,15 @@ pub(crate) struct BlockAddress {
 /// Returns the parts of disjoint units with the scanned users in the ascending `ranges`. With several threads the
 /// largest come first, so that a bot does not start last.
 /// Otherwise they are in hash order, which leaves the most for another replica to take over.
-pub(crate) fn plan_units(plan: &Plan, ranges: &[HashRange], thread_count: usize, max_part_count: usize) -> Vec<Unit> {
+pub(crate) fn plan_units(
+    plan: &Plan,
+    ranges: &[HashRange],
+    thread_count: usize,
+    max_part_count: usize,
+    is_large: bool,
+) -> Vec<Unit> {
+    let spare_count = plan.count_rows() / (thread_count * MIN_LARGE_UNITS_PER_THREAD * PART_EVENT_COUNT as usize);
+    let max_joined_count = if is_large { 1 << spare_count.clamp(1, MAX_JOINED_UNIT_COUNT).ilog2() } else { 1 };
     let mut units = Vec::new();
     for (input_index, (snapshot, input_range)) in plan.inputs.iter().enumerate() {
         let blocks = list_blocks(plan, input_index);
@@ -58,7 +72,8 @@ pub(crate) fn plan_units(plan: &Plan, ranges: &[HashRange], thread_count: usize,
                 ranges.iter().filter_map(move |range| range.intersect(unit.hash_range)?.intersect(*input_range));
             ranges.map(move |hash_range| Unit { hash_range, ..unit.clone() })
         };
-        let mut input_units = Vec::from_iter(cut_units(snapshot.hash_range(), &blocks).into_iter().flat_map(cut_unit));
+        let mut input_units =
+            Vec::from_iter(cut_units(snapshot.hash_range(), &blocks, max_joined_count).into_iter().flat_map(cut_unit));
         for block in &blocks {
             let first_index = input_units.partition_point(|unit| unit.hash_range.last < block.hash_range.first);
             for unit in &mut input_units[first_index..] {
@@ -113,18 +128,26 @@ fn list_blocks(plan: &Plan, input_index: usize) -> Vec<ScannedBlock> {
     blocks
 }
 
-/// Tiles `hash_range` with units that end where major `blocks` do.
-fn cut_units(hash_range: HashRange, blocks: &[ScannedBlock]) -> Vec<Unit> {
+/// Tiles `hash_range` with units that end where major `blocks` do. Each joins up to `max_joined_count` ordinary ones.
+fn cut_units(hash_range: HashRange, blocks: &[ScannedBlock], max_joined_count: usize) -> Vec<Unit> {
     let mut blocks = Vec::from_iter(blocks.iter().filter(|block| block.is_major));
     blocks.sort_by_key(|block| block.hash_range.last);
     // The last hash and the events of each unit.
     let mut ends: Vec<(u64, u64)> = Vec::new();
+    // Of the last unit: the ordinary units that it joins, the events of the last of those, and its users.
+    let (mut joined_count, mut part_event_count, mut user_count) = (0, 0, 0);
     for block in blocks {
         let (last, event_count) = (block.hash_range.last, block.info.event_count as u64);
-        match ends.last_mut() {
-            Some(end) if end.1 < UNIT_EVENT_COUNT || end.0 == last => *end = (last, end.1 + event_count),
-            _ => ends.push((last, event_count)),
+        if ends.last().is_none_or(|end| part_event_count >= UNIT_EVENT_COUNT && end.0 != last) {
+            if ends.is_empty() || joined_count == max_joined_count || user_count >= LARGE_UNIT_USER_COUNT {
+                ends.push((last, 0));
+                (joined_count, user_count) = (0, 0);
+            }
+            (joined_count, part_event_count) = (joined_count + 1, 0);
         }
+        let end = ends.last_mut().expect("the first block starts a unit");
+        *end = (last, end.1 + event_count);
+        (part_event_count, user_count) = (part_event_count + event_count, user_count + block.info.user_count);
     }
     // After a split, the major runs may have no valid block.
     let last_event_count = ends.pop().map_or(0, |end| end.1);

@@ -122,13 +122,13 @@ impl Piece<'_> {
 }
 
 impl Source<'_> {
-    /// Prepares for streaming the first field, which has narrow codes, from `row` on.
+    /// Prepares for streaming the first field, which has narrow codes, over `rows`.
     #[inline(always)]
-    pub fn prefetch_codes(&self, row: usize) {
+    pub fn prefetch_codes(&self, rows: Range<usize>) {
         if let FieldColumn::Text { codes, .. } = &self.fields[0] {
-            (0..3).for_each(|index| prefetch_row(codes, row + index * STREAM_ROWS / 2));
+            (0..3).for_each(|index| prefetch_row(codes, rows.end.min(rows.start + index * STREAM_ROWS / 2)));
         }
-        self.test.prefetch_row(row);
+        self.test.prefetch_row(rows.start);
     }
 
     /// Prepares for reading the fields of `row`.

@@ -125,6 +125,17 @@ fn load_blocks<S: Simd>(simd: S, bytes: &[u8; 64], offsets: [usize; 4]) -> u8x64
 define_unpacker!(NarrowUnpacker, u32x16, u32, 16, MAX_NARROW_WIDTH);
 define_unpacker!(WideUnpacker, u64x8, u64, 8, MAX_WIDE_WIDTH);
 
+impl<S: Simd> WideUnpacker<'_, S> {
+    /// Continues at `row`, which must be at most the column's length, and a multiple of 8 from the first row.
+    #[inline(always)]
+    pub fn move_to(&mut self, row: usize) {
+        self.row = row;
+        if self.column.width() <= MAX_WIDE_WIDTH {
+            self.bytes = &self.column.bytes()[row * self.column.width() as usize / 8..];
+        }
+    }
+}
+
 /// Defines a function that writes `len` values from `next_vector`, or those whose bit in `mask` is set, and returns
 /// how many it wrote.
 macro_rules! define_store {

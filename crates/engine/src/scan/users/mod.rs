@@ -3,6 +3,7 @@
 pub(super) mod batch;
 mod candidates;
 mod entries;
+pub(super) mod finder;
 mod numbering;
 mod row_bitmaps;
 pub(super) mod single_entries;

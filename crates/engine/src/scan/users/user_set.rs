@@ -13,7 +13,7 @@ use userseq_storage::{StorageError, StoredId};
 use super::entries::EntryChunk;
 use super::sources::{BoundSource, UnitBlock, UnitSources};
 use crate::scan::bitmap::Bitmap;
-use crate::scan::{Cursors, UserBatch};
+use crate::scan::{Cursors, Source, UserBatch};
 
 /// The most users of a batch, give or take a few. The lists of their pieces stay in the second-level cache.
 pub(in crate::scan) const BATCH_USER_COUNT: usize = 4096;
@@ -59,6 +59,11 @@ impl<'a> UserSet<'a> {
     /// Divides the members into sets that each make one [batch](Self::read_batch). None is empty.
     pub fn split(&self) -> impl Iterator<Item = Self> {
         self.members.split(BATCH_USER_COUNT).map(|members| self.with_members(members))
+    }
+
+    /// Iterates over the sources of the selection `selection_index`.
+    pub fn iter_sources(&self, selection_index: usize) -> impl Iterator<Item = &'a Source<'a>> {
+        self.sources.selections[selection_index].iter().map(|bound| &bound.source)
     }
 
     /// Removes and returns the members who certainly have no event of the selection `selection_index`.

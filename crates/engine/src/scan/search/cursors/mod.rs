@@ -30,12 +30,6 @@ pub(crate) struct Cursors<'a> {
     moves: Vec<(u32, u32)>,
 }
 
-pub(crate) struct Positions {
-    /// The first row of each cursor and its time.
-    first_rows: Vec<(u32, Timestamp)>,
-    head_indexes: Vec<u32>,
-}
-
 impl<'a> Cursors<'a> {
     pub fn new(user_count: usize, capacity: usize) -> Self {
         Self {
@@ -79,11 +73,6 @@ impl<'a> Cursors<'a> {
         self.is_filtered |= self.cursors.len() > first_index && !source.test.accepts_all();
     }
 
-    /// Returns a time that no row is later than.
-    pub fn get_max_time(&self) -> Timestamp {
-        self.time_span.map_or(-NEVER, |(_, last_time)| last_time)
-    }
-
     /// Returns whether every row is known to lie in `times`.
     pub fn is_within(&self, times: &std::ops::Range<Timestamp>) -> bool {
         self.time_span.is_none_or(|(first_time, last_time)| times.contains(&first_time) && times.contains(&last_time))
@@ -96,20 +85,6 @@ impl<'a> Cursors<'a> {
     /// Returns whether some row may fail to match.
     pub fn is_filtered(&self) -> bool {
         self.is_filtered
-    }
-
-    pub fn save_positions(&self) -> Positions {
-        let first_rows = self.cursors.iter().map(|cursor| (cursor.start, cursor.first_time)).collect();
-        Positions { first_rows, head_indexes: self.head_indexes.clone() }
-    }
-
-    /// Takes back the rows that were skipped since [`Self::save_positions`] returned `positions`.
-    pub fn restore_positions(&mut self, positions: &Positions) {
-        self.head_indexes.clone_from(&positions.head_indexes);
-        self.cursors
-            .iter_mut()
-            .zip(&positions.first_rows)
-            .for_each(|(cursor, saved)| (cursor.start, cursor.first_time) = *saved);
     }
 
     /// Returns the cursors of all users, in the order in which they were added. Some have no rows.

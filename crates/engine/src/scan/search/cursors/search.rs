@@ -6,10 +6,8 @@ use std::ops::Range;
 use fearless_simd::{Level, dispatch};
 use userseq_model::Timestamp;
 
-use crate::scan::conditions::byte_codes::IdSetReader;
-use crate::scan::events::source::Source;
 use crate::scan::simd::prefetch_row;
-use crate::scan::{Cursor, Cursors, EventRef, IdSet, NEVER, Seek, WorkList, seek_all};
+use crate::scan::{Cursor, Cursors, EventRef, NEVER, Seek, WorkList, seek_all};
 
 /// How many items ahead a loop over a batch loads the rows that it will read.
 const PREFETCH_DISTANCE: usize = 12;
@@ -91,21 +89,6 @@ impl<'a> Cursors<'a> {
     pub fn take_before(&mut self, probes: &[Probe], mut visit: impl FnMut(&Cursor<'a>, Range<usize>)) {
         self.record_moves(probes);
         self.iter_moves().for_each(|(cursor, rows)| visit(cursor, rows));
-    }
-
-    /// Skips the rows before each probe, and adds the groups of their events to `groups`, which is indexed by user.
-    /// The breakdown must be one field that fits an [`IdSet`].
-    pub fn collect_groups_before(&mut self, probes: &[Probe], groups: &mut [IdSet]) {
-        self.record_moves(probes);
-        let (mut later_moves, mut reader) = (self.iter_moves().skip(PREFETCH_DISTANCE), None::<(&Source, IdSetReader)>);
-        dispatch!(Level::new(), simd => for (&Cursor { source, user, .. }, rows) in self.iter_moves() {
-            if let Some((cursor, rows)) = later_moves.next() {
-                cursor.source.prefetch_codes(rows.start);
-            }
-            reader.take_if(|(read_source, _)| !std::ptr::eq(*read_source, source));
-            let (_, reader) = reader.get_or_insert_with(|| (source, IdSetReader::new(&source.fields[0])));
-            groups[user as usize] |= reader.read_ids(simd, rows, &source.test);
-        });
     }
 
     /// Skips the rows before each of `starts`, and ends the cursors as [`Self::truncate_at`] does.

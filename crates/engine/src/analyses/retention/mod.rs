@@ -1,5 +1,7 @@
 //! Counts, per cohort, the users who return in each later period.
 
+mod period_sets;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,6 +10,7 @@ use fearless_simd::{Level, dispatch, u32x16};
 use userseq_model::query::{Retention, RetentionMode, UNBOUNDED_RANGE};
 use userseq_model::{MAX_TIMESTAMP, MIN_TIMESTAMP, Query, QueryResult, Result, RetentionRow, Timestamp};
 
+use self::period_sets::{MAX_SET_PERIODS, PeriodGrid};
 use super::{accumulate_from_end, grow_to};
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
@@ -15,8 +18,8 @@ use crate::calendar::{Calendar, find_ordinal, get_first_date, get_period_start};
 use crate::control::get_heap_bytes;
 use crate::memory::charge_growth;
 use crate::scan::{
-    BatchScanner, ChunkBuffer, Cursor, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, Piece, Plan, Probe, Reads,
-    Selection, Series, UserBatch, simd,
+    BatchScanner, Bitmap, ChunkBuffer, Cursor, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, Piece, Plan, Probe,
+    Probes, Reads, Selection, Series, UserBatch, UserSet, simd,
 };
 use crate::scan_output::ScanOutput;
 use crate::top_groups::{GroupPartial, Ranking};
@@ -41,6 +44,9 @@ struct RetentionScanner {
     /// Per group: the cohort size, then a count per period. With `on_or_after`, a user counts only in the last one.
     counters: Vec<u32>,
     timestamps: ChunkBuffer<Timestamp>,
+    /// Present if the options allow sets of periods to replace the rows of the returns.
+    grid: Option<Arc<PeriodGrid>>,
+    probes: Probes,
 }
 
 /// A user who belongs to a cohort.
@@ -56,9 +62,16 @@ fn get_calendar(plan: &Plan) -> &Calendar {
 }
 
 impl RetentionScanner {
-    fn new(plan: &Arc<Plan>, retention: &Retention) -> Self {
+    fn new(plan: &Arc<Plan>, query: &Query, retention: &Retention) -> Self {
         let period_count = (get_calendar(plan).period_count() + 1).min(retention.periods + 1);
+        let has_period_sets = retention.mode == RetentionMode::On
+            && retention.rolling_period.is_none()
+            && period_count <= MAX_SET_PERIODS
+            && !plan.may_overlap(START, RETURN);
+        let create_grid = |times| PeriodGrid::new(retention.interval, &query.timezone, times, plan.range.start).into();
         Self {
+            grid: plan.find_data_times().filter(|_| has_period_sets).map(create_grid),
+            probes: Probes::default(),
             plan: plan.clone(),
             mode: retention.mode,
             rolling_period: retention.rolling_period,
@@ -67,6 +80,41 @@ impl RetentionScanner {
             counters: Vec::new(),
             timestamps: ChunkBuffer::default(),
         }
+    }
+
+    /// Adds 1 to the size of the cohort of each of `starts`, and returns the index of the counter of its own period.
+    fn add_members(&mut self, starts: &[EventRef]) -> Vec<usize> {
+        let mut groups = Vec::new();
+        self.grouper.list_groups(starts, &mut groups);
+        let add_member = |group: u32| {
+            let offset = group as usize * (self.period_count + 1);
+            grow_to(&mut self.counters, offset + self.period_count + COUNTER_SLACK)[offset] += 1;
+            offset + 1
+        };
+        groups.into_iter().map(add_member).collect()
+    }
+
+    /// Counts `users` from the sets of the periods of their returns. Returns `false` instead if those have none.
+    fn count_period_sets(&mut self, users: &UserSet, grid: &PeriodGrid) -> Result<bool, ScanError> {
+        let [starts, returns] = [START, RETURN].map(|selection| users.create_finder(selection));
+        let Some(sets) = grid.read_sets(&returns)? else { return Ok(false) };
+        for words in users.iter_words() {
+            let probes = &mut self.probes;
+            probes.assign(words, &self.plan.range);
+            starts.find_events::<true>(probes);
+            probes.users.clone_from(&probes.found_users);
+            let members = Bitmap::from(probes.users.clone()).list_indexes();
+            let events = Vec::from_iter(members.iter().map(|index| starts.get_event::<true>(probes, *index as usize)));
+            let calendar = get_calendar(&self.plan);
+            let find_ordinal = |event: &EventRef| calendar.get_ordinal(calendar.find_period(event.time));
+            let ordinals = Vec::from_iter(events.iter().map(find_ordinal));
+            let occupied = grid.find_returns((&returns, &sets), (&members, &ordinals), probes);
+            let (offsets, mask) = (self.add_members(&events), (1 << self.period_count) - 1);
+            dispatch!(Level::new(), simd => for (offset, member) in offsets.into_iter().zip(members) {
+                add_bits(simd, &mut self.counters[offset..], occupied[member as usize] & mask, self.period_count);
+            });
+        }
+        Ok(true)
     }
 
     /// Adds 1 to the count of each period in which a member returns. Each pass takes up to 63 periods of one length.
@@ -179,6 +227,15 @@ fn search_returns(
 impl BatchScanner for RetentionScanner {
     type Output = GroupSums;
 
+    const HAS_LARGE_UNITS: bool = true;
+
+    fn scan_set(&mut self, users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        match self.grid.clone() {
+            Some(grid) if self.count_period_sets(&users, &grid)? => Ok(()),
+            _ => self.scan_batches(users, check_memory),
+        }
+    }
+
     fn scan_batch(&mut self, mut batch: UserBatch, _: MemoryCheck) -> Result<(), ScanError> {
         let probes = batch.find_first_times(START, &self.plan.range);
         if self.mode == RetentionMode::On
@@ -187,15 +244,11 @@ impl BatchScanner for RetentionScanner {
             batch.selections[RETURN].skip_before(&probes);
         }
         let starts = batch.selections[START].list_found_events(&probes);
-        let mut groups = Vec::new();
-        self.grouper.list_groups(&starts, &mut groups);
-        let add_member = |((probe, start), group): ((&Probe, _), u32)| {
-            let offset = group as usize * (self.period_count + 1);
-            grow_to(&mut self.counters, offset + self.period_count + COUNTER_SLACK)[offset] += 1;
-            Member { user: probe.user, start, counts_offset: offset + 1 }
-        };
+        let offsets = self.add_members(&starts);
+        let create_member =
+            |((probe, start), counts_offset): ((&Probe, _), _)| Member { user: probe.user, start, counts_offset };
         let (members, returns) =
-            (Vec::from_iter(probes.iter().zip(starts).zip(groups).map(add_member)), &batch.selections[RETURN]);
+            (Vec::from_iter(probes.iter().zip(starts).zip(offsets).map(create_member)), &batch.selections[RETURN]);
         if self.mode == RetentionMode::On {
             dispatch!(Level::new(), simd => self.count_every_return(simd, returns, &members));
         } else {
@@ -210,7 +263,7 @@ impl BatchScanner for RetentionScanner {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.grouper.memory_bytes() + get_heap_bytes(&self.counters)
+        self.grouper.memory_bytes() + get_heap_bytes(&self.counters) + self.probes.memory_bytes()
     }
 
     fn finish(self, output: &mut GroupSums) {
@@ -231,7 +284,7 @@ impl GroupedAnalysis for Retention {
     }
 
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
-        scan.scan_groups(RetentionScanner::new(scan.plan, self))
+        scan.scan_groups(RetentionScanner::new(scan.plan, scan.request.query(), self))
     }
 
     fn list_rankings(&self) -> Vec<Ranking> {

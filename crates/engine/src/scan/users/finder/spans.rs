@@ -1,0 +1,210 @@
+//! The rows that some probes have in one source, and the passes that narrow them to the rows sought.
+
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, i64x8, u32x16};
+use userseq_model::Timestamp;
+use userseq_storage::{PackedColumn, ROWS_PER_TIME_SAMPLE, TimeSamples};
+
+use crate::scan::Source;
+use crate::scan::simd::{WideUnpacker, prefetch_address, prefetch_row};
+
+/// A power of two, so that a mask replaces the check of an index.
+pub(super) const CAPACITY: usize = 512;
+/// How many elements ahead a pass loads what it will read.
+const PREFETCH_DISTANCE: usize = 32;
+/// The samples, and then the rows, that the last step of a search compares at once.
+const COMPARED_COUNT: usize = 16;
+
+/// Some rows of the entry of one probe.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Span {
+    pub user_index: u32,
+    pub entry: u32,
+    pub start: u32,
+    pub end: u32,
+    /// That of the row on the side that a search is for.
+    pub time: Timestamp,
+}
+
+impl Span {
+    #[inline(always)]
+    pub fn rows(&self) -> Range<usize> {
+        self.start as usize..self.end as usize
+    }
+}
+
+/// A search for the first row that is not before `target`. That is one of the rows from `start` to `end`, inclusive.
+#[derive(Clone, Copy, Default)]
+struct Seek {
+    span_index: u32,
+    start: u32,
+    end: u32,
+    /// A time, and later the least raw value that is not before it.
+    target: i64,
+}
+
+#[derive(Clone)]
+pub(super) struct SpanList {
+    pub spans: [Span; CAPACITY],
+    seeks: [Seek; CAPACITY],
+}
+
+impl SpanList {
+    pub fn new() -> Self {
+        Self { spans: [Span::default(); _], seeks: [Seek::default(); _] }
+    }
+
+    /// If `IS_START`, drops the rows of the first `len` spans that are before `get_bound`, and otherwise those after it.
+    /// Each span must have the time of its row on that side, and its entry a row that is not dropped.
+    #[inline(always)]
+    pub fn narrow_spans<S: Simd, const IS_START: bool>(
+        &mut self,
+        simd: S,
+        len: usize,
+        (timestamps, samples): (PackedColumn, Option<TimeSamples>),
+        get_bound: impl Fn(usize) -> Timestamp,
+    ) {
+        let (Self { spans, seeks }, mut seek_count) = (self, 0);
+        for (span, span_index) in spans[..len].iter().zip(0..) {
+            let (bound, Span { start, end, time, .. }) = (get_bound(span.user_index as usize), *span);
+            seeks[seek_count % CAPACITY] =
+                Seek { span_index, start, end: end - 1, target: bound + i64::from(!IS_START) };
+            seek_count += usize::from(if IS_START { time < bound } else { time > bound });
+        }
+        let seeks = &mut seeks[..seek_count];
+        let (mut unpacker, converter) = (WideUnpacker::new(simd, &timestamps, 0), RawConverter::new(&timestamps));
+        let step_count = samples.map_or(0, |samples| count_fixed_steps(&samples));
+        // The loop has three stages, each of which loads what the next one reads.
+        for index in 0..if seeks.is_empty() { 0 } else { seeks.len() + 2 * PREFETCH_DISTANCE } {
+            if let Some((samples, seek)) = samples.zip(seeks.get(index)) {
+                for row in [seek.start, seek.start.midpoint(seek.end), seek.end] {
+                    prefetch_address(samples.keys.as_ptr().wrapping_add(row as usize / ROWS_PER_TIME_SAMPLE).cast());
+                }
+            }
+            if let Some(seek) = seeks.get_mut(index.wrapping_sub(PREFETCH_DISTANCE)) {
+                seek.target = converter.convert_time(seek.target);
+                if let Some(samples) = samples {
+                    search_samples(simd, seek, samples, step_count);
+                }
+                prefetch_row(&timestamps, seek.start as usize);
+                prefetch_row(&timestamps, seek.end as usize);
+            }
+            if let Some(seek) = seeks.get(index.wrapping_sub(2 * PREFETCH_DISTANCE)) {
+                let (row, span) =
+                    (search_rows(*seek, &timestamps, &mut unpacker), &mut spans[seek.span_index as usize % CAPACITY]);
+                *(if IS_START { &mut span.start } else { &mut span.end }) = row as u32;
+                span.time = timestamps.get(row.wrapping_sub(usize::from(!IS_START)));
+            }
+        }
+    }
+
+    /// Drops the rows before the first match of each of `len` spans if `IS_START`, and otherwise those after the last.
+    /// Removes the spans that have none, and returns the number of the others.
+    pub fn skip_mismatches<const IS_START: bool>(&mut self, len: usize, source: &Source) -> usize {
+        let (spans, test, timestamps, mut kept_count) = (&mut self.spans[..len], &source.test, source.timestamps, 0);
+        let prefetch_test =
+            |span: &Span| test.prefetch_row(if IS_START { span.start } else { span.end.saturating_sub(64) } as usize);
+        spans.iter().take(PREFETCH_DISTANCE).for_each(prefetch_test);
+        let mut is_moved = [false; CAPACITY];
+        dispatch!(Level::new(), simd => for index in 0..len {
+            spans.get(index + PREFETCH_DISTANCE).map(prefetch_test);
+            let mut span = spans[index];
+            let old_rows = span.rows();
+            match IS_START {
+                true => span.start = test.find_match(simd, span.rows()) as u32,
+                false => span.end = test.find_matches_end(simd, span.rows()) as u32,
+            }
+            is_moved[kept_count % CAPACITY] = span.rows().len() < old_rows.len();
+            prefetch_row(&timestamps, select_unpredictable(is_moved[kept_count % CAPACITY], get_outer_row::<IS_START>(&span), 0));
+            spans[kept_count] = span;
+            kept_count += usize::from(span.start < span.end);
+        });
+        for (span, is_moved) in spans[..kept_count].iter_mut().zip(is_moved) {
+            // The first row causes no cache miss.
+            let time = timestamps.get(select_unpredictable(is_moved, get_outer_row::<IS_START>(span), 0));
+            span.time = select_unpredictable(is_moved, time, span.time);
+        }
+        kept_count
+    }
+}
+
+#[inline(always)]
+pub(super) fn get_outer_row<const IS_START: bool>(span: &Span) -> usize {
+    (if IS_START { span.start } else { span.end.wrapping_sub(1) }) as usize
+}
+
+/// Finds the least raw value of a column that is not below a time, which must not be below the column's base.
+struct RawConverter {
+    base: i64,
+    scale: u64,
+    /// Whether the quotient of an offset is rounded to a whole number only if it is one.
+    fits_floats: bool,
+}
+
+impl RawConverter {
+    #[inline(always)]
+    fn new(column: &PackedColumn) -> Self {
+        let fits_floats = column.width() + column.scale().ilog2() < f64::MANTISSA_DIGITS - 1;
+        Self { base: column.base(), scale: column.scale(), fits_floats }
+    }
+
+    #[inline(always)]
+    fn convert_time(&self, time: Timestamp) -> i64 {
+        match self.scale {
+            1 => time - self.base,
+            // SAFETY: the quotient is finite, and no larger than its dividend, which is at most a value of the column.
+            _ if self.fits_floats => unsafe {
+                ((time - self.base) as f64 / self.scale as i64 as f64).ceil().to_int_unchecked()
+            },
+            _ => ((time - self.base) as u64).div_ceil(self.scale) as i64,
+        }
+    }
+}
+
+/// Returns how many steps of bisection leave [`COMPARED_COUNT`] samples of nearly every entry. Every search takes that
+/// many, since the end of a loop that depends on the data would be mispredicted.
+fn count_fixed_steps(samples: &TimeSamples) -> u32 {
+    const MAX_SIZE_RATIO: usize = 3;
+    (MAX_SIZE_RATIO * samples.keys.len() / samples.entry_count / COMPARED_COUNT).next_power_of_two().ilog2().min(4)
+}
+
+/// Moves the bounds of `seek` to the samples around its target.
+#[inline(always)]
+fn search_samples<S: Simd>(simd: S, seek: &mut Seek, TimeSamples { keys, shift, .. }: TimeSamples, step_count: u32) {
+    let target_key = (seek.target >> shift) as u32;
+    // The first sample that is not below the target is one of those from `first` to `first + count`, inclusive.
+    let mut first = (seek.start as usize).div_ceil(ROWS_PER_TIME_SAMPLE);
+    let (mut count, mut step) = ((seek.end as usize).div_ceil(ROWS_PER_TIME_SAMPLE) - first, 0);
+    let end = first + count;
+    while (step < step_count) | (count > COMPARED_COUNT) {
+        let half = count / 2;
+        first = select_unpredictable(keys[first + half] < target_key, first + half, first);
+        (count, step) = (count - half, step + 1);
+    }
+    let is_below = u32x16::from_slice(simd, &keys[first..first + COMPARED_COUNT]).simd_lt(target_key).to_bitmask();
+    let next = first + (is_below & ((1 << count) - 1)).count_ones() as usize;
+    seek.start = seek.start.max(((next * ROWS_PER_TIME_SAMPLE) as u32 + 1).saturating_sub(ROWS_PER_TIME_SAMPLE as u32));
+    // The sample of an equal key may still be before the target.
+    if shift == 0 || next == end || keys[next] != target_key {
+        seek.end = seek.end.min((next * ROWS_PER_TIME_SAMPLE) as u32);
+    }
+}
+
+/// Returns the result of `seek`, whose target is a raw value.
+#[inline(always)]
+fn search_rows<S: Simd>(seek: Seek, timestamps: &PackedColumn, unpacker: &mut WideUnpacker<S>) -> usize {
+    let (mut start, mut end) = (seek.start as usize, seek.end as usize);
+    // Every eighth row starts a byte.
+    while end > start / 8 * 8 + COMPARED_COUNT {
+        let middle = start.midpoint(end);
+        let is_below = (timestamps.get_raw(middle) as i64) < seek.target;
+        (start, end) = (select_unpredictable(is_below, middle + 1, start), select_unpredictable(is_below, end, middle));
+    }
+    unpacker.move_to(start / 8 * 8);
+    let low_bits = unpacker.read_next_raw().bitcast::<i64x8<S>>().simd_lt(seek.target).to_bitmask();
+    let high_bits = unpacker.read_next_raw().bitcast::<i64x8<S>>().simd_lt(seek.target).to_bitmask();
+    start + ((high_bits << 8 | low_bits) >> (start % 8) & ((1 << (end - start)) - 1)).count_ones() as usize
+}
