@@ -145,16 +145,6 @@ impl Engine {
         outcome
     }
 
-    /// Evicts the least recently used projections, by an eighth of their capacity, and builds none in their stead.
-    pub fn lower_projection_limit(&self) {
-        self.projections.lower_limit();
-    }
-
-    /// Undoes half of a call of [`Self::lower_projection_limit`].
-    pub fn raise_projection_limit(&self) {
-        self.projections.raise_limit();
-    }
-
     /// Returns the counters of the projections.
     pub fn get_projection_statistics(&self) -> ProjectionStatistics {
         self.projections.get_statistics()

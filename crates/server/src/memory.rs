@@ -124,7 +124,7 @@ impl CacheGovernor {
             byte_count.saturating_add_signed(margin_bytes + tolerance_bytes)
         } else {
             let recovered_bytes = statistics.capacity_bytes as u64 + self.limit_bytes / RECOVERY_DIVISOR;
-            // A cache that is too small for the scans also takes half of the tolerance, and what others have just freed.
+            // A cache that is too small for the scans also takes half of the tolerance.
             let max_bytes = match is_too_small && margin_bytes > -tolerance_bytes / 2 {
                 true => u64::MAX,
                 false => byte_count.max(self.last_shortage.map_or(0, |(_, regained_bytes)| regained_bytes)),

@@ -21,7 +21,6 @@ mod helping;
 mod plan;
 mod planner;
 mod programs;
-mod projection_limit;
 mod protocol;
 mod reducers;
 mod retention;

@@ -19,7 +19,6 @@ use userseq_storage::Snapshot;
 
 use super::helping::{FinishedScan, Offer, ScanHistory};
 use super::plan::{Share, coalesce_ranges, intersect_ranges};
-use super::projection_limit::adjust_projection_limit;
 use super::protocol::{Aggregate, Cost, Failure, Round, ScanRecord, ShortenScan, Work};
 use super::scan_slots::{MAX_RUNNING_SCANS, Priority, ScanSlots, Slot};
 use super::scan_table::{ListedScan, ScanTable};
@@ -58,8 +57,6 @@ impl Scanner {
         context.environment().spawn(evict_idle_outputs(Arc::clone(&engine)));
         if context.config.thread_count > 0 {
             context.environment().spawn(report_load(context.environment().clone()));
-            let cache = context.settings().store.column_cache.clone();
-            context.environment().spawn(adjust_projection_limit(engine.clone(), cache));
         }
         Self {
             context: Arc::clone(context),

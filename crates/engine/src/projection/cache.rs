@@ -163,8 +163,6 @@ pub(crate) struct ProjectionCache {
     demands: Mutex<Vec<Demand>>,
     memory: MemoryPool,
     pub(super) capacity_bytes: usize,
-    /// The part of the capacity that the cached columns leave.
-    limit_bytes: AtomicUsize,
     /// Overrides the rows of a cell, and admits every request.
     pub(super) forced_cell_rows: Option<usize>,
     /// See [`MIN_SCAN_BUDGET_ROWS`].
@@ -187,7 +185,6 @@ impl ProjectionCache {
             demands,
             memory,
             capacity_bytes,
-            limit_bytes: capacity_bytes.into(),
             forced_cell_rows,
             min_scan_budget_rows,
             miss_observer,
@@ -302,24 +299,7 @@ impl ProjectionCache {
     }
 
     pub(super) fn evict_excess(&self) {
-        self.trim(self.get_limit_bytes());
-    }
-
-    pub(super) fn get_limit_bytes(&self) -> usize {
-        self.limit_bytes.load(Ordering::Relaxed)
-    }
-
-    /// Evicts an eighth of the capacity, but leaves a quarter of it, and makes the rest the limit.
-    pub fn lower_limit(&self) {
-        let limit_bytes = self.trim(self.get_limit_bytes()).saturating_sub(self.capacity_bytes / 8);
-        self.limit_bytes.store(limit_bytes.max(self.capacity_bytes / 4), Ordering::Relaxed);
-        self.evict_excess();
-    }
-
-    /// Adds a sixteenth of the capacity to the limit.
-    pub fn raise_limit(&self) {
-        let limit_bytes = self.get_limit_bytes().saturating_add(self.capacity_bytes / 16);
-        self.limit_bytes.store(limit_bytes.min(self.capacity_bytes), Ordering::Relaxed);
+        self.trim(self.capacity_bytes);
     }
 
     /// Makes the reservation of `part` cover it, and returns whether there was room.

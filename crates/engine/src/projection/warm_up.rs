@@ -122,7 +122,7 @@ pub(crate) fn build_projection(
         steps.iter_mut().for_each(|step| step.source.needed_attribute_count = 0);
     }
     let build_cell = |cell_index: usize| {
-        let max_cache_bytes = priority.get_max_cache_bytes(cache.get_limit_bytes());
+        let max_cache_bytes = priority.get_max_cache_bytes(cache.capacity_bytes);
         let budget =
             &mut BuildBudget { cache, remaining_rows: usize::MAX, use_time: 0, max_cache_bytes, is_exclusive: false };
         let mut parts = Vec::new();
