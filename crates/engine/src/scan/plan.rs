@@ -198,6 +198,11 @@ impl Plan {
             .any(|type_id| self.accepts_type(left, type_id) && self.accepts_type(right, type_id))
     }
 
+    /// Returns the id of the type `type_code` of the run `run_index`.
+    pub fn get_type_id(&self, run_index: usize, type_code: u32) -> u32 {
+        self.runs[run_index].type_ids[type_code as usize]
+    }
+
     pub fn accepts_type(&self, selection_index: usize, type_id: u32) -> bool {
         self.selections[selection_index].matcher.accepts_type[type_id as usize]
     }

@@ -217,6 +217,17 @@ impl<'a> PackedColumn<'a> {
     pub fn get_offset_range(&self, entries: Range<usize>) -> Range<usize> {
         self.get(entries.start) as usize..self.get(entries.end) as usize
     }
+
+    /// Like [`Self::get_offset_range`], for one `entry`.
+    #[inline]
+    pub fn get_entry_range(&self, entry: usize) -> Range<usize> {
+        if 2 * self.width > 57 || self.scale != 1 {
+            std::hint::cold_path();
+            return self.get_offset_range(entry..entry + 1);
+        }
+        let (bits, base) = (Self { mask: u64::MAX, ..*self }.get_raw(entry), self.base as u64);
+        (bits & self.mask).wrapping_add(base) as usize..(bits >> self.width & self.mask).wrapping_add(base) as usize
+    }
 }
 
 impl std::fmt::Debug for PackedColumn<'_> {

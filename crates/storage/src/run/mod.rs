@@ -31,7 +31,7 @@ pub use reader::RunReader;
 pub(crate) use section_list::{SectionList, SharedSection};
 use serde::{Deserialize, Serialize};
 use time_summaries::TimeSummaries;
-pub use time_summaries::{ROWS_PER_TIME_SAMPLE, TimeSamples};
+pub use time_summaries::{ROWS_PER_TIME_SAMPLE, SummaryKey, TimeSamples};
 use user_links::LinkSlots;
 pub use user_links::UserLinks;
 use userseq_model::{DECIMAL_SCALE, HashRange, PropertyType};

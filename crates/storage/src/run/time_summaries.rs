@@ -14,23 +14,56 @@ const MIN_SAMPLED_ENTRY_ROWS: usize = ROWS_PER_TIME_SAMPLE / 2;
 /// A vector of keys can be read at the index of any sample, and after the last.
 const KEY_PADDING: usize = 16;
 
-/// The boundaries between some periods, and the slot for the periods of each entry.
-type PeriodSlot = (Box<[i64]>, Arc<CacheSlot<Vec<u64>>>);
+/// A section counts the requests for at most this many summaries that are not in memory.
+const MAX_MISSING_SUMMARY_COUNT: usize = 8;
+
+/// Names a summary of the times of a section's rows, hidden ones included.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SummaryKey {
+    /// For each entry: the periods that have a row of it.
+    Periods {
+        /// The times that divide the rows into periods.
+        boundaries: Vec<i64>,
+    },
+    /// For each row: the types of the user's adjacent events in the block.
+    AdjacentTypes {
+        /// The types that count, in the order of events that share a timestamp.
+        type_codes: Vec<u32>,
+        /// Whether the events are the later ones.
+        is_forward: bool,
+    },
+}
+
+#[derive(Debug)]
+struct SummarySlot {
+    key: SummaryKey,
+    slot: Arc<CacheSlot<Vec<u64>>>,
+    /// The requests since the summary was last in memory.
+    request_count: usize,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct TimeSummaries {
     samples: CacheSlot<Vec<u32>>,
-    period_slots: Mutex<Vec<PeriodSlot>>,
+    slots: Mutex<Vec<SummarySlot>>,
 }
 
 impl TimeSummaries {
-    fn get_period_slot(&self, boundaries: &[i64]) -> Arc<CacheSlot<Vec<u64>>> {
-        let mut slots = self.period_slots.lock();
-        if let Some((_, slot)) = slots.iter().find(|(known_boundaries, _)| **known_boundaries == *boundaries) {
-            return slot.clone();
-        }
-        slots.retain(|(_, slot)| Arc::strong_count(slot) > 1 || slot.is_loaded());
-        slots.push_mut((boundaries.into(), Arc::default())).1.clone()
+    /// Counts a request, and returns the slot of `key` if it is loaded or has had `min_request_count` requests.
+    fn request_slot(&self, key: SummaryKey, min_request_count: usize) -> Option<Arc<CacheSlot<Vec<u64>>>> {
+        let mut slots = self.slots.lock();
+        let index = slots.iter().position(|known| known.key == key).unwrap_or_else(|| {
+            let is_used = |known: &SummarySlot| Arc::strong_count(&known.slot) > 1 || known.slot.is_loaded();
+            if slots.iter().filter(|known| !is_used(known)).count() >= MAX_MISSING_SUMMARY_COUNT {
+                slots.retain(is_used);
+            }
+            slots.push(SummarySlot { key, slot: Arc::default(), request_count: 0 });
+            slots.len() - 1
+        });
+        let SummarySlot { slot, request_count, .. } = &mut slots[index];
+        let is_granted = slot.is_loaded() || *request_count + 1 >= min_request_count;
+        *request_count = if is_granted { 0 } else { *request_count + 1 };
+        is_granted.then(|| slot.clone())
     }
 }
 
@@ -60,10 +93,15 @@ impl<'a> Section<'a> {
         Ok(Some(TimeSamples { keys, shift, entry_count: self.entry_count() }))
     }
 
-    /// Returns one word for each entry, with a bit for each period in which it has a row, hidden or not. `boundaries`
-    /// divide the section's times into those periods. Unless the words are cached, `compute` makes them.
-    pub fn read_period_sets(&self, boundaries: &[i64], compute: impl FnOnce() -> Vec<u64>) -> Result<&'a [u64]> {
-        let slot = self.descriptor.time_summaries.get_period_slot(boundaries);
-        Ok(self.run.container.get_or_compute(&slot, |_| Ok(compute()))?)
+    /// Returns the summary `key` if it is cached. Otherwise `compute` makes it at the request number `min_request_count`,
+    /// and earlier ones get nothing.
+    pub fn request_summary(
+        &self,
+        key: SummaryKey,
+        min_request_count: usize,
+        compute: impl FnOnce() -> Result<Vec<u64>>,
+    ) -> Result<Option<&'a [u64]>> {
+        let Some(slot) = self.descriptor.time_summaries.request_slot(key, min_request_count) else { return Ok(None) };
+        Ok(Some(self.run.container.get_or_compute(&slot, |_| compute())?))
     }
 }

@@ -178,14 +178,15 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for BatchFunnelScanner<S>
 
     fn scan_set(&mut self, users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
         let finders = Vec::from_iter((0..self.steps.count).map(|step| users.create_finder(step)));
+        let mut other_users = users.create_empty();
         for words in users.iter_words() {
             let skipped_users = match self.grouper.is_trivial() {
                 true => self.count_users(&finders, words),
                 false => self.count_users_by_group(&finders, words),
             };
-            self.general.scan_set(users.select_words(words, &skipped_users), check_memory)?;
+            other_users.insert_words(words, &skipped_users);
         }
-        Ok(())
+        self.general.scan_set(other_users, check_memory)
     }
 
     fn scan_batch(&mut self, batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError> {

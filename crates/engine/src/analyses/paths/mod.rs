@@ -2,6 +2,7 @@
 //! paths of the cluster without sending them all. [`replies`] is a node's side of those rounds. [`flows`] uses them
 //! to count the users of each step.
 
+mod adjacent_types;
 mod buckets;
 mod counts;
 mod flows;
@@ -13,6 +14,7 @@ mod replies;
 mod rounds;
 #[cfg(test)]
 mod tests;
+mod type_paths;
 mod walk;
 
 use std::sync::Arc;

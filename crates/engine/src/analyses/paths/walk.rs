@@ -13,10 +13,13 @@ use super::counts::{PathCounts, ScannedPaths};
 use super::heads::{Head, Heads};
 use super::plain::PlainWalk;
 use super::repeats::find_last_repeat;
+use super::type_paths::TypePaths;
 use super::{ANCHOR, END, EVENTS};
 use crate::ScanError;
 use crate::memory::abort_if_cancelled;
-use crate::scan::{BatchScanner, Cursor, Cursors, EventRef, MemoryCheck, Plan, Probe, UserBatch, WorkList, simd};
+use crate::scan::{
+    BatchScanner, Cursor, Cursors, EventRef, MemoryCheck, Plan, Probe, UserBatch, UserSet, WorkList, simd,
+};
 
 /// The number of paths that are followed together; their state fits the second-level cache.
 const WALK_COUNT: usize = 256;
@@ -38,6 +41,8 @@ pub(crate) struct PathScanner {
     /// The labels of the values seen so far, if the label is not text.
     number_labels: Option<HashMap<i64, u32>>,
     counts: PathCounts,
+    /// Present if the options allow it.
+    type_paths: Option<TypePaths>,
 }
 
 /// The state of one user's path.
@@ -64,6 +69,7 @@ impl PathScanner {
         let type_labels =
             std::iter::once(0).chain(plan.event_types.iter().map(|name| labels.write().intern(name))).collect();
         Self {
+            type_paths: TypePaths::new(plan, paths),
             plan: plan.clone(),
             direction: paths.direction,
             max_len: paths.depth + 1,
@@ -311,6 +317,16 @@ impl BatchScanner for PathScanner {
 
     const HAS_LARGE_UNITS: bool = true;
 
+    fn scan_set(&mut self, mut users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        if let Some(type_paths) = &mut self.type_paths {
+            users = match self.direction {
+                Direction::Forward => type_paths.count_paths::<true>(&users, &self.type_labels, &mut self.counts)?,
+                Direction::Backward => type_paths.count_paths::<false>(&users, &self.type_labels, &mut self.counts)?,
+            };
+        }
+        self.scan_batches(users, check_memory)
+    }
+
     fn scan_batch(&mut self, batch: UserBatch, _: MemoryCheck) -> Result<(), ScanError> {
         match self.direction {
             Direction::Forward => dispatch!(Level::new(), simd => self.walk_paths::<_, true>(simd, batch)),
@@ -321,6 +337,7 @@ impl BatchScanner for PathScanner {
 
     fn memory_bytes(&self) -> usize {
         self.counts.memory_bytes()
+            + self.type_paths.as_ref().map_or(0, TypePaths::memory_bytes)
             + self.number_labels.as_ref().map_or(0, |labels| labels.capacity() * size_of::<(i64, u32)>())
     }
 

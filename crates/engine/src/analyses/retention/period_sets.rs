@@ -6,7 +6,7 @@ use std::ops::Range;
 use fearless_simd::{Level, dispatch};
 use userseq_model::Timestamp;
 use userseq_model::query::Interval;
-use userseq_storage::{PackedColumn, Section, StorageError};
+use userseq_storage::{PackedColumn, Section, StorageError, SummaryKey};
 
 use crate::calendar::{find_ordinal, get_period_start};
 use crate::scan::{EventFinder, NEVER, Probes, WORD_BITS, iter_bits, simd};
@@ -54,8 +54,10 @@ impl PeriodGrid {
         let Some(periods) = periods.collect::<Option<Vec<_>>>() else { return Ok(None) };
         let sets = returns.iter_sources().zip(periods).map(|(source, periods)| {
             let (starts, offsets) = (&self.starts[periods.start..=periods.end], source.section.user_offsets()?);
-            let compute = || compute_sets(&source.timestamps, &offsets, starts);
-            let sets = source.section.read_period_sets(&starts[1..periods.len()], compute)?;
+            let key = SummaryKey::Periods { boundaries: starts[1..periods.len()].to_vec() };
+            let sets =
+                source.section.request_summary(key, 1, || Ok(compute_sets(&source.timestamps, &offsets, starts)))?;
+            let sets = sets.expect("the first request is granted");
             Ok(PeriodSets { first_period: periods.start, sets })
         });
         sets.collect::<Result<_, _>>().map(Some)

@@ -15,6 +15,8 @@ pub(crate) const MAX_WIDTH: u32 = u8::BITS;
 /// The number of entries of one byte shuffle.
 const TABLE_LEN: usize = 16;
 const LANE_COUNT: usize = 32;
+/// These rows usually have all ids of a user.
+const FIRST_READ_ROWS: usize = 4 * LANE_COUNT;
 
 /// Moves every second value of a 16-byte block to the high byte of a 16-bit lane.
 #[derive(Clone, Copy)]
@@ -74,6 +76,8 @@ pub(crate) struct ByteCodeTest<'a> {
     pub codes: PackedColumn<'a>,
     /// One bit per raw value.
     accepted: [u8; LANE_COUNT],
+    /// The first of those bits, as all bits of a byte each.
+    flags: [u8; TABLE_LEN],
 }
 
 impl<'a> ByteCodeTest<'a> {
@@ -83,7 +87,8 @@ impl<'a> ByteCodeTest<'a> {
         for (raw, code) in list_values(&codes).enumerate() {
             accepted[raw / 8] |= u8::from(is_accepted(code as i64)) << (raw % 8);
         }
-        Self { codes, accepted }
+        let flags = std::array::from_fn(|raw| u8::MAX * (accepted[raw / 8] >> (raw % 8) & 1));
+        Self { codes, accepted, flags }
     }
 
     #[inline(always)]
@@ -96,6 +101,9 @@ impl<'a> ByteCodeTest<'a> {
     fn match_vector<S: Simd>(&self, simd: S, row: usize) -> u64 {
         const BITS: [u8; TABLE_LEN] = [1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0];
         let raw_values = read_vector(simd, &self.codes, row);
+        if 1 << self.codes.width() <= TABLE_LEN {
+            return look_up(&self.flags, raw_values).simd_eq(u8::MAX).to_bitmask();
+        }
         let bytes = u8x32::load_array_ref(simd, &self.accepted).swizzle_dyn(raw_values >> 3);
         let bits = look_up(&BITS, raw_values & 7);
         (bytes & bits).simd_eq(bits).to_bitmask()
@@ -149,6 +157,8 @@ pub(crate) struct IdSetReader<'a> {
     codes: PackedColumn<'a>,
     /// The low and the high byte of the set of each raw value.
     tables: [[u8; TABLE_LEN]; 2],
+    /// Those that the column can hold.
+    all_ids: IdSet,
 }
 
 impl<'a> IdSetReader<'a> {
@@ -158,16 +168,28 @@ impl<'a> IdSetReader<'a> {
             FieldColumn::Text { codes, ids } => (*codes, ids.get_ids().expect("the field has few ids")),
             _ => unreachable!("a numeric field has no ids"),
         };
-        let mut tables = [[0; _]; 2];
+        let (mut tables, mut all_ids) = ([[0; _]; 2], 0);
         for (raw, id) in list_values(&codes).map_while(|code| ids.get(code)).enumerate() {
             [tables[0][raw], tables[1][raw]] = IdSet::to_le_bytes(1 << id);
+            all_ids |= 1 << id;
         }
-        Self { codes, tables }
+        Self { codes, tables, all_ids }
     }
 
-    /// Returns the ids of those `rows` that pass `test`.
+    /// Returns the ids of those `rows` that pass `test`. It may stop once it has all of `sought_ids`.
     #[inline(always)]
-    pub fn read_ids<S: Simd>(&self, simd: S, rows: Range<usize>, test: &RowTest) -> IdSet {
+    pub fn read_ids<S: Simd>(&self, simd: S, rows: Range<usize>, test: &RowTest, sought_ids: IdSet) -> IdSet {
+        let (mut ids, mut start, mut len) = (0, rows.start, FIRST_READ_ROWS);
+        while (start < rows.end) & (sought_ids & self.all_ids & !ids != 0) {
+            let end = rows.end.min((start & !7) + len);
+            ids |= self.read_all_ids(simd, start..end, test);
+            (start, len) = (end, 4 * len);
+        }
+        ids
+    }
+
+    #[inline(always)]
+    fn read_all_ids<S: Simd>(&self, simd: S, rows: Range<usize>, test: &RowTest) -> IdSet {
         let zeros = u8x32::splat(simd, 0);
         let (mut low_bytes, mut high_bytes) = (zeros, zeros);
         let (mut row, mut lane_bits) = (rows.start & !7, u64::MAX << (rows.start % 8));
@@ -183,7 +205,7 @@ impl<'a> IdSetReader<'a> {
             low_bytes |= lanes.select(look_up(&self.tables[0], raw_values), zeros);
             high_bytes |= lanes.select(look_up(&self.tables[1], raw_values), zeros);
             (row, lane_bits) = (row + LANE_COUNT, u64::MAX);
-            while test.accepts_all() && row + LANE_COUNT < rows.end {
+            while test.accepts_all() && row + LANE_COUNT <= rows.end {
                 let raw_values = read_vector(simd, &self.codes, row);
                 low_bytes |= look_up(&self.tables[0], raw_values);
                 high_bytes |= look_up(&self.tables[1], raw_values);

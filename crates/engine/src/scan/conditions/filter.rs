@@ -123,16 +123,8 @@ impl<'a> RowTest<'a> {
         rows.end
     }
 
-    /// Returns the row after the last of `rows` that passes, or their start. They must not be empty.
-    #[inline(always)]
-    pub fn find_matches_end<S: Simd>(&self, simd: S, rows: Range<usize>) -> usize {
-        match self {
-            Self::ByteCodes(test) => test.find_matches_end(simd, rows),
-            _ => self.find_matches_end_by_words(rows),
-        }
-    }
-
-    fn find_matches_end_by_words(&self, mut rows: Range<usize>) -> usize {
+    /// Returns the row after the last of `rows` that passes, or their start.
+    pub fn find_matches_end(&self, mut rows: Range<usize>) -> usize {
         let mut probe_rows = FIRST_PROBE_ROWS;
         while !rows.is_empty() {
             let start = rows.start.max(rows.end.saturating_sub(probe_rows));

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use userseq_model::{HashRange, Timestamp};
-use userseq_storage::{StorageError, StoredId};
+use userseq_storage::{Block, StorageError, StoredId};
 
 use super::entries::EntryChunk;
 use super::sources::{BoundSource, UnitBlock, UnitSources};
@@ -59,6 +59,11 @@ impl<'a> UserSet<'a> {
     /// Divides the members into sets that each make one [batch](Self::read_batch). None is empty.
     pub fn split(&self) -> impl Iterator<Item = Self> {
         self.members.split(BATCH_USER_COUNT).map(|members| self.with_members(members))
+    }
+
+    /// Returns the block at `index` of the unit.
+    pub fn get_block(&self, index: usize) -> Block<'a> {
+        self.sources.blocks[index].block
     }
 
     /// Iterates over the sources of the selection `selection_index`.

@@ -182,8 +182,8 @@ impl<'a> IndexedSource<'a> {
                 let span = list.spans[index % CAPACITY];
                 let (min_time, max_time) = (min_times[span.user_index as usize], max_times[span.user_index as usize]);
                 let (entry, far_time) = (span.entry as usize, far_times.get(span.entry as usize));
-                let (start, end) = (row_offsets.get(entry) as u32, row_offsets.get(entry + 1) as u32);
-                list.spans[kept_count % CAPACITY] = Span { start, end, ..span };
+                let rows = row_offsets.get_entry_range(entry);
+                list.spans[kept_count % CAPACITY] = Span { start: rows.start as u32, end: rows.end as u32, ..span };
                 kept_count += usize::from((min_time <= max_time) & if IS_FIRST { far_time >= min_time } else { far_time <= max_time });
             }
             let bounds = if IS_FIRST { min_times } else { max_times };
@@ -219,7 +219,13 @@ impl<'a> IndexedSource<'a> {
     }
 
     /// Adds the groups of the matches in the times of each of `len` spans, whose starts are narrowed, to `groups`.
-    fn collect_groups(&self, probes: &Probes, list: &mut SpanList, len: usize, groups: &mut [IdSet]) {
+    fn collect_groups(
+        &self,
+        probes: &Probes,
+        list: &mut SpanList,
+        len: usize,
+        (groups, possible_groups): (&mut [IdSet], &[IdSet]),
+    ) {
         let (source, last_times, timestamps) = (&self.bound.source, self.bound.outer_times[1], self.get_timestamps());
         let (reader, max_times) = (IdSetReader::new(&source.fields[0]), &probes.max_times[..]);
         dispatch!(Level::new(), simd => {
@@ -234,7 +240,8 @@ impl<'a> IndexedSource<'a> {
             spans.iter().take(PREFETCH_DISTANCE).for_each(|span| source.prefetch_codes(span.rows()));
             for (index, span) in spans.iter().enumerate() {
                 source.prefetch_codes(spans.get(index + PREFETCH_DISTANCE).unwrap_or(span).rows());
-                groups[span.user_index as usize] |= reader.read_ids(simd, span.rows(), &source.test);
+                let user = span.user_index as usize;
+                groups[user] |= reader.read_ids(simd, span.rows(), &source.test, possible_groups[user] & !groups[user]);
             }
         });
     }
@@ -245,22 +252,39 @@ impl<'a> EventFinder<'a> {
         self.sources.iter().map(|source| &source.bound.source)
     }
 
+    /// Like [`Self::iter_sources`], for the index in the unit of the block of each source.
+    pub fn iter_block_indexes(&self) -> impl Iterator<Item = usize> {
+        self.sources.iter().map(|source| source.bound.block_index)
+    }
+
     /// Finds the time of the first event of each probe if `IS_FIRST`, and otherwise that of the last.
     pub fn find_times<const IS_FIRST: bool>(&self, probes: &mut Probes) {
-        self.search_sources::<IS_FIRST, false>(probes);
+        self.search_sources::<IS_FIRST, false>(probes, None);
+    }
+
+    /// Like [`Self::find_times`], in all blocks of the unit but the one at `block_index`.
+    pub fn find_times_outside<const IS_FIRST: bool>(&self, probes: &mut Probes, block_index: usize) {
+        self.search_sources::<IS_FIRST, false>(probes, Some(block_index));
     }
 
     /// Like [`Self::find_times`], but also finds the events for [`Self::get_event`].
     pub fn find_events<const IS_FIRST: bool>(&self, probes: &mut Probes) {
-        self.search_sources::<IS_FIRST, true>(probes);
+        self.search_sources::<IS_FIRST, true>(probes, None);
     }
 
-    fn search_sources<const IS_FIRST: bool, const FINDS_EVENTS: bool>(&self, probes: &mut Probes) {
+    fn search_sources<const IS_FIRST: bool, const FINDS_EVENTS: bool>(
+        &self,
+        probes: &mut Probes,
+        skipped_block: Option<usize>,
+    ) {
         abort_if_cancelled();
         probes.found_users.fill(0);
         for rank in 0..self.sources.len() {
             let source_index = if IS_FIRST { rank } else { self.sources.len() - 1 - rank };
             let (indexed, source) = (&self.sources[source_index], &self.sources[source_index].bound.source);
+            if Some(indexed.bound.block_index) == skipped_block {
+                continue;
+            }
             indexed.visit_spans::<IS_FIRST>(
                 probes,
                 !FINDS_EVENTS && source.test.accepts_all(),
@@ -314,7 +338,7 @@ impl<'a> EventFinder<'a> {
     pub fn collect_groups(&self, probes: &mut Probes, groups: &mut [IdSet], possible_groups: &[IdSet]) {
         for indexed in self.sources.iter().rev() {
             indexed.visit_spans::<true>(probes, false, |probes, list, len| {
-                indexed.collect_groups(probes, list, len, groups);
+                indexed.collect_groups(probes, list, len, (groups, possible_groups));
                 for user in list.spans[..len].iter().map(|span| span.user_index as usize) {
                     probes.users[user / WORD_BITS] &=
                         !(u64::from(groups[user] == possible_groups[user]) << (user % WORD_BITS));
@@ -327,7 +351,7 @@ impl<'a> EventFinder<'a> {
     pub fn count_rows(&self, probes: &Probes) -> usize {
         let mut row_count = 0;
         self.visit_entries(probes, |source_index, _, entry| {
-            row_count += self.sources[source_index].bound.row_offsets.get_offset_range(entry..entry + 1).len();
+            row_count += self.sources[source_index].bound.row_offsets.get_entry_range(entry).len();
         });
         row_count
     }

@@ -6,7 +6,7 @@ use userseq_model::Timestamp;
 
 use super::spans::SpanList;
 use crate::control::get_heap_bytes;
-use crate::scan::bitmap::WORD_BITS;
+use crate::scan::bitmap::{Bitmap, WORD_BITS};
 use crate::scan::{UserSet, simd};
 
 /// The most words of users that are searched together. Their times stay in the second-level cache.
@@ -49,6 +49,12 @@ impl Probes {
         fill_times(&mut self.max_times, users.words, times.end - 1);
     }
 
+    /// Returns the index among the finder's sources of the event that was found for the user at `index`.
+    #[inline]
+    pub fn get_source_index(&self, index: usize) -> usize {
+        self.events[index].0 as usize
+    }
+
     pub fn memory_bytes(&self) -> usize {
         3 * get_heap_bytes(&self.events) + size_of::<SpanList>()
     }
@@ -80,8 +86,13 @@ impl UserSet<'_> {
         parts.map(|(words, first_word)| UserWords { first_word, words })
     }
 
-    /// Returns the set of those of `users`, which are members, who have a bit in `words`.
-    pub fn select_words(&self, users: UserWords, words: &[u64]) -> Self {
-        self.with_members([&vec![0; users.first_word], words].concat().into())
+    /// Adds the users who have a bit in `words`, which are indexed like `users`. They must be users of the same unit.
+    pub fn insert_words(&mut self, users: UserWords, words: &[u64]) {
+        self.members.insert_all(&[&vec![0; users.first_word], words].concat());
+    }
+
+    /// Returns a set of the same unit that has no members.
+    pub fn create_empty(&self) -> Self {
+        self.with_members(Bitmap::default())
     }
 }

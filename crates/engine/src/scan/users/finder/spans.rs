@@ -9,6 +9,7 @@ use userseq_model::Timestamp;
 use userseq_storage::{PackedColumn, ROWS_PER_TIME_SAMPLE, TimeSamples};
 
 use crate::scan::Source;
+use crate::scan::conditions::filter::{FIRST_PROBE_ROWS, RowTest};
 use crate::scan::simd::{WideUnpacker, prefetch_address, prefetch_row};
 
 /// A power of two, so that a mask replaces the check of an index.
@@ -104,24 +105,41 @@ impl SpanList {
     /// Drops the rows before the first match of each of `len` spans if `IS_START`, and otherwise those after the last.
     /// Removes the spans that have none, and returns the number of the others.
     pub fn skip_mismatches<const IS_START: bool>(&mut self, len: usize, source: &Source) -> usize {
-        let (spans, test, timestamps, mut kept_count) = (&mut self.spans[..len], &source.test, source.timestamps, 0);
-        let prefetch_test =
-            |span: &Span| test.prefetch_row(if IS_START { span.start } else { span.end.saturating_sub(64) } as usize);
-        spans.iter().take(PREFETCH_DISTANCE).for_each(prefetch_test);
-        let mut is_moved = [false; CAPACITY];
-        dispatch!(Level::new(), simd => for index in 0..len {
-            spans.get(index + PREFETCH_DISTANCE).map(prefetch_test);
-            let mut span = spans[index];
-            let old_rows = span.rows();
-            match IS_START {
-                true => span.start = test.find_match(simd, span.rows()) as u32,
-                false => span.end = test.find_matches_end(simd, span.rows()) as u32,
+        dispatch!(Level::new(), simd => match &source.test {
+            RowTest::ByteCodes(test) => {
+                // A copy lets the compiler keep the tables in registers.
+                let test = test.clone();
+                self.find_outer_matches::<IS_START>(len, source.timestamps, #[inline(always)] |row| prefetch_row(&test.codes, row), #[inline(always)] |rows| {
+                    if IS_START { test.find_match(simd, rows) } else { test.find_matches_end(simd, rows) }
+                })
             }
-            is_moved[kept_count % CAPACITY] = span.rows().len() < old_rows.len();
-            prefetch_row(&timestamps, select_unpredictable(is_moved[kept_count % CAPACITY], get_outer_row::<IS_START>(&span), 0));
-            spans[kept_count] = span;
+            test => self.find_outer_matches::<IS_START>(len, source.timestamps, |row| test.prefetch_row(row), #[inline(always)] |rows| {
+                if IS_START { test.find_match(simd, rows) } else { test.find_matches_end(rows) }
+            }),
+        })
+    }
+
+    /// `find_bound` returns the new start or end of some rows, and `prefetch` prepares that for rows from a given one.
+    #[inline(always)]
+    fn find_outer_matches<const IS_START: bool>(
+        &mut self,
+        len: usize,
+        timestamps: PackedColumn,
+        prefetch: impl Fn(usize),
+        find_bound: impl Fn(Range<usize>) -> usize,
+    ) -> usize {
+        let (spans, mut is_moved, mut kept_count) = (&mut self.spans, [false; CAPACITY], 0);
+        for span in &spans[..len] {
+            prefetch(if IS_START { span.start } else { span.end.saturating_sub(FIRST_PROBE_ROWS as u32) } as usize);
+        }
+        for index in 0..len {
+            let mut span = spans[index % CAPACITY];
+            let bound = find_bound(span.rows()) as u32;
+            let has_moved = std::mem::replace(if IS_START { &mut span.start } else { &mut span.end }, bound) != bound;
+            prefetch_row(&timestamps, select_unpredictable(has_moved, bound as usize, 0));
+            (spans[kept_count % CAPACITY], is_moved[kept_count % CAPACITY]) = (span, has_moved);
             kept_count += usize::from(span.start < span.end);
-        });
+        }
         for (span, is_moved) in spans[..kept_count].iter_mut().zip(is_moved) {
             // The first row causes no cache miss.
             let time = timestamps.get(select_unpredictable(is_moved, get_outer_row::<IS_START>(span), 0));
