@@ -16,6 +16,7 @@ mod rare_groups;
 mod row_filters;
 mod run_codes;
 mod scatter;
+mod searches;
 mod sparse_logs;
 mod tables;
 mod top_groups;

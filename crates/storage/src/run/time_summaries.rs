@@ -14,8 +14,8 @@ const MIN_SAMPLED_ENTRY_ROWS: usize = ROWS_PER_TIME_SAMPLE / 2;
 /// A vector of keys can be read at the index of any sample, and after the last.
 const KEY_PADDING: usize = 16;
 
-/// A section counts the requests for at most this many summaries that are not in memory.
-const MAX_MISSING_SUMMARY_COUNT: usize = 8;
+/// A run in memory keeps its summaries as long as itself, so those of one section are limited.
+const MAX_SUMMARY_COUNT: usize = 8;
 
 /// Names a summary of the times of a section's rows, hidden ones included.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,15 +52,15 @@ impl TimeSummaries {
     /// Counts a request, and returns the slot of `key` if it is loaded or has had `min_request_count` requests.
     fn request_slot(&self, key: SummaryKey, min_request_count: usize) -> Option<Arc<CacheSlot<Vec<u64>>>> {
         let mut slots = self.slots.lock();
-        let index = slots.iter().position(|known| known.key == key).unwrap_or_else(|| {
-            let is_used = |known: &SummarySlot| Arc::strong_count(&known.slot) > 1 || known.slot.is_loaded();
-            if slots.iter().filter(|known| !is_used(known)).count() >= MAX_MISSING_SUMMARY_COUNT {
-                slots.retain(is_used);
+        if slots.iter().all(|known| known.key != key) {
+            if slots.len() == MAX_SUMMARY_COUNT {
+                let is_unused = |known: &SummarySlot| Arc::strong_count(&known.slot) == 1 && !known.slot.is_loaded();
+                let unused_index = slots.iter().position(is_unused)?;
+                slots.remove(unused_index);
             }
-            slots.push(SummarySlot { key, slot: Arc::default(), request_count: 0 });
-            slots.len() - 1
-        });
-        let SummarySlot { slot, request_count, .. } = &mut slots[index];
+            slots.push(SummarySlot { key: key.clone(), slot: Arc::default(), request_count: 0 });
+        }
+        let SummarySlot { slot, request_count, .. } = slots.iter_mut().find(|known| known.key == key)?;
         let is_granted = slot.is_loaded() || *request_count + 1 >= min_request_count;
         *request_count = if is_granted { 0 } else { *request_count + 1 };
         is_granted.then(|| slot.clone())
@@ -94,7 +94,7 @@ impl<'a> Section<'a> {
     }
 
     /// Returns the summary `key` if it is cached. Otherwise `compute` makes it at the request number `min_request_count`,
-    /// and earlier ones get nothing.
+    /// and earlier ones get nothing. So does a request to a section that has too many other summaries in memory.
     pub fn request_summary(
         &self,
         key: SummaryKey,

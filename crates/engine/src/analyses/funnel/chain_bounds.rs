@@ -13,6 +13,9 @@ use super::Steps;
 use crate::control::get_heap_bytes;
 use crate::scan::{EventFinder, Plan, Probes, WORD_BITS, fill_times, iter_word_bits, simd};
 
+/// From this many users in a word on, a vectorised pass over all its users is the faster one.
+const MIN_DENSE_USER_COUNT: u32 = 20;
+
 /// Users are indexed like [`UserWords`](crate::scan::UserWords).
 #[derive(Clone)]
 pub(super) struct ChainBounds {
@@ -115,10 +118,20 @@ impl ChainBounds {
                 || {
                     for ((users, unsettled_users), (times, max_times)) in users.iter().zip(unsettled_users).zip(chunks)
                     {
-                        for bit in iter_word_bits(*users) {
-                            *unsettled_users |= u64::from(times[bit] + max_lead < max_times[bit]) << bit;
-                            max_times[bit] = max_times[bit].min(times[bit] + max_lead);
+                        let mut lowered_users = 0;
+                        if users.count_ones() >= MIN_DENSE_USER_COUNT {
+                            for (bit, (time, max_time)) in times.iter().zip(max_times).enumerate() {
+                                let is_lowered = (users >> bit & 1 != 0) & (time + max_lead < *max_time);
+                                *max_time = if is_lowered { time + max_lead } else { *max_time };
+                                lowered_users |= u64::from(is_lowered) << bit;
+                            }
+                        } else {
+                            for bit in iter_word_bits(*users) {
+                                lowered_users |= u64::from(times[bit] + max_lead < max_times[bit]) << bit;
+                                max_times[bit] = max_times[bit].min(times[bit] + max_lead);
+                            }
                         }
+                        *unsettled_users |= lowered_users;
                     }
                 },
             );

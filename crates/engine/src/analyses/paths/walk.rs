@@ -24,7 +24,7 @@ use crate::scan::{
 /// The number of paths that are followed together; their state fits the second-level cache.
 const WALK_COUNT: usize = 256;
 /// How many users ahead the rows of a plain path are prefetched.
-const PREFETCH_DISTANCE: usize = 4;
+const PREFETCH_DISTANCE: usize = 12;
 /// After this many repeats in a row, the end of the run is searched for.
 const MAX_VISITED_REPEATS: u32 = 8;
 

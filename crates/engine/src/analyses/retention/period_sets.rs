@@ -46,7 +46,7 @@ impl PeriodGrid {
         Self { first_ordinal, starts: ordinals.map(|ordinal| get_period_start(interval, timezone, ordinal)).collect() }
     }
 
-    /// Returns the sets of each source of `returns`, unless one is filtered or has too many periods.
+    /// Returns the sets of each source of `returns`, unless one is filtered, or has too many periods or summaries.
     pub fn read_sets<'a>(&self, returns: &EventFinder<'a>) -> Result<Option<Vec<PeriodSets<'a>>>, StorageError> {
         let periods = returns
             .iter_sources()
@@ -57,10 +57,9 @@ impl PeriodGrid {
             let key = SummaryKey::Periods { boundaries: starts[1..periods.len()].to_vec() };
             let sets =
                 source.section.request_summary(key, 1, || Ok(compute_sets(&source.timestamps, &offsets, starts)))?;
-            let sets = sets.expect("the first request is granted");
-            Ok(PeriodSets { first_period: periods.start, sets })
+            Ok(sets.map(|sets| PeriodSets { first_period: periods.start, sets }))
         });
-        sets.collect::<Result<_, _>>().map(Some)
+        sets.collect()
     }
 
     fn find_periods(&self, section: Section) -> Option<Range<usize>> {

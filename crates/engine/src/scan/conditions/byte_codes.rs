@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{mask8x32, u8x16, u8x32, u16x16, u64x4};
+use fearless_simd::{i8x32, mask8x32, u8x16, u8x32, u16x16, u64x4};
 use userseq_storage::PackedColumn;
 
 use super::filter::RowTest;
@@ -44,9 +44,9 @@ static EXTRACTIONS: [[Extraction; 2]; MAX_WIDTH as usize + 1] = {
 /// Returns the raw values of 32 rows from `row`, which must be a multiple of 8 and at most the column's length.
 #[inline(always)]
 fn read_vector<S: Simd>(simd: S, column: &PackedColumn, row: usize) -> u8x32<S> {
-    let width = column.width() as usize;
+    let width = column.width().min(MAX_WIDTH) as usize;
     let [even, odd] = &EXTRACTIONS[width];
-    let bytes = &column.bytes()[row / 8 * width..][..LANE_COUNT];
+    let bytes = &column.bytes()[row / 8 * width..row / 8 * width + LANE_COUNT];
     let blocks = u8x16::from_slice(simd, &bytes[..16]).combine(u8x16::from_slice(simd, &bytes[2 * width..][..16]));
     let values = (even.apply(blocks) >> 8) | (odd.apply(blocks) & 0xff00);
     values.bitcast::<u8x32<S>>() & ((1u32 << width) - 1) as u8
@@ -98,15 +98,20 @@ impl<'a> ByteCodeTest<'a> {
     }
 
     #[inline(always)]
-    fn match_vector<S: Simd>(&self, simd: S, row: usize) -> u64 {
+    fn match_lanes<S: Simd>(&self, simd: S, row: usize) -> mask8x32<S> {
         const BITS: [u8; TABLE_LEN] = [1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0];
         let raw_values = read_vector(simd, &self.codes, row);
-        if 1 << self.codes.width() <= TABLE_LEN {
-            return look_up(&self.flags, raw_values).simd_eq(u8::MAX).to_bitmask();
+        if self.codes.width() <= TABLE_LEN.ilog2() {
+            return look_up(&self.flags, raw_values).simd_eq(u8::MAX);
         }
         let bytes = u8x32::load_array_ref(simd, &self.accepted).swizzle_dyn(raw_values >> 3);
         let bits = look_up(&BITS, raw_values & 7);
-        (bytes & bits).simd_eq(bits).to_bitmask()
+        (bytes & bits).simd_eq(bits)
+    }
+
+    #[inline(always)]
+    fn match_vector<S: Simd>(&self, simd: S, row: usize) -> u64 {
+        self.match_lanes(simd, row).to_bitmask()
     }
 
     /// Sets one bit of `masks` for each row from `start` that passes. Bits past the column's end are unspecified.
@@ -152,65 +157,83 @@ impl<'a> ByteCodeTest<'a> {
 /// A set of dictionary ids, one bit each.
 pub(crate) type IdSet = u16;
 
-/// Finds the distinct ids of a text field whose ids all fit an [`IdSet`].
+/// Finds the distinct ids of a text field whose ids all fit an [`IdSet`], among the rows that pass a test.
 pub(crate) struct IdSetReader<'a> {
-    codes: PackedColumn<'a>,
+    pub codes: PackedColumn<'a>,
     /// The low and the high byte of the set of each raw value.
     tables: [[u8; TABLE_LEN]; 2],
-    /// Those that the column can hold.
+    /// The union of those sets.
     all_ids: IdSet,
+    /// What the tables do not decide.
+    test: RowTest<'a>,
 }
 
 impl<'a> IdSetReader<'a> {
-    pub fn new(field: &FieldColumn<'a>) -> Self {
+    pub fn new(field: &FieldColumn<'a>, test: &RowTest<'a>) -> Self {
         let (codes, ids) = match field {
             FieldColumn::ConstantText(id) => (PackedColumn::constant(0, 0), std::slice::from_ref(id)),
             FieldColumn::Text { codes, ids } => (*codes, ids.get_ids().expect("the field has few ids")),
             _ => unreachable!("a numeric field has no ids"),
         };
+        // A test of the same column becomes a part of the tables.
+        let (flags, test) = match test {
+            RowTest::ByteCodes(test) if codes.width() > 0 && std::ptr::eq(test.codes.bytes(), codes.bytes()) => {
+                (test.flags, RowTest::Constant(true))
+            }
+            _ => ([u8::MAX; _], test.clone()),
+        };
         let (mut tables, mut all_ids) = ([[0; _]; 2], 0);
         for (raw, id) in list_values(&codes).map_while(|code| ids.get(code)).enumerate() {
-            [tables[0][raw], tables[1][raw]] = IdSet::to_le_bytes(1 << id);
-            all_ids |= 1 << id;
+            let id_set = IdSet::from(flags[raw] != 0) << id;
+            [tables[0][raw], tables[1][raw]] = id_set.to_le_bytes();
+            all_ids |= id_set;
         }
-        Self { codes, tables, all_ids }
+        Self { codes, tables, all_ids, test }
     }
 
-    /// Returns the ids of those `rows` that pass `test`. It may stop once it has all of `sought_ids`.
+    /// Returns the ids of `rows`. It may stop once it has all of `sought_ids`.
     #[inline(always)]
-    pub fn read_ids<S: Simd>(&self, simd: S, rows: Range<usize>, test: &RowTest, sought_ids: IdSet) -> IdSet {
+    pub fn read_ids<S: Simd>(&self, simd: S, rows: Range<usize>, sought_ids: IdSet) -> IdSet {
         let (mut ids, mut start, mut len) = (0, rows.start, FIRST_READ_ROWS);
         while (start < rows.end) & (sought_ids & self.all_ids & !ids != 0) {
-            let end = rows.end.min((start & !7) + len);
-            ids |= self.read_all_ids(simd, start..end, test);
-            (start, len) = (end, 4 * len);
+            let part = start..rows.end.min((start & !7) + len);
+            (start, len) = (part.end, 2 * len);
+            ids |= match &self.test {
+                RowTest::Constant(true) => self.read_part(
+                    simd,
+                    part,
+                    #[inline(always)]
+                    |_| mask8x32::splat(simd, true),
+                ),
+                RowTest::ByteCodes(test) => self.read_part(
+                    simd,
+                    part,
+                    #[inline(always)]
+                    |row| test.match_lanes(simd, row),
+                ),
+                test => self.read_part(
+                    simd,
+                    part,
+                    #[inline(always)]
+                    |row| mask8x32::from_bitmask(simd, test.match_word(row..rows.end.min(row + LANE_COUNT))),
+                ),
+            };
         }
         ids
     }
 
+    /// `match_lanes` tests the rows from a multiple of 8.
     #[inline(always)]
-    fn read_all_ids<S: Simd>(&self, simd: S, rows: Range<usize>, test: &RowTest) -> IdSet {
-        let zeros = u8x32::splat(simd, 0);
+    fn read_part<S: Simd>(&self, simd: S, rows: Range<usize>, match_lanes: impl Fn(usize) -> mask8x32<S>) -> IdSet {
+        let (zeros, lanes) = (u8x32::splat(simd, 0), i8x32::from_fn(simd, |lane| lane as i8));
         let (mut low_bytes, mut high_bytes) = (zeros, zeros);
-        let (mut row, mut lane_bits) = (rows.start & !7, u64::MAX << (rows.start % 8));
+        let (mut row, mut is_started) = (rows.start & !7, lanes.simd_gt((rows.start % 8) as i8 - 1));
         while row < rows.end {
-            let row_count = LANE_COUNT.min(rows.end - row);
-            lane_bits &= (1 << row_count) - 1;
-            match test {
-                RowTest::Constant(true) => {}
-                RowTest::ByteCodes(test) => lane_bits &= test.match_vector(simd, row),
-                _ => lane_bits &= test.match_word(row..row + row_count),
-            }
-            let (raw_values, lanes) = (read_vector(simd, &self.codes, row), mask8x32::from_bitmask(simd, lane_bits));
-            low_bytes |= lanes.select(look_up(&self.tables[0], raw_values), zeros);
-            high_bytes |= lanes.select(look_up(&self.tables[1], raw_values), zeros);
-            (row, lane_bits) = (row + LANE_COUNT, u64::MAX);
-            while test.accepts_all() && row + LANE_COUNT <= rows.end {
-                let raw_values = read_vector(simd, &self.codes, row);
-                low_bytes |= look_up(&self.tables[0], raw_values);
-                high_bytes |= look_up(&self.tables[1], raw_values);
-                row += LANE_COUNT;
-            }
+            let is_read = is_started & lanes.simd_lt((rows.end - row).min(LANE_COUNT) as i8) & match_lanes(row);
+            let (raw_values, read_bytes) = (read_vector(simd, &self.codes, row), is_read.select(!zeros, zeros));
+            low_bytes |= look_up(&self.tables[0], raw_values) & read_bytes;
+            high_bytes |= look_up(&self.tables[1], raw_values) & read_bytes;
+            (row, is_started) = (row + LANE_COUNT, mask8x32::splat(simd, true));
         }
         let words: u64x4<S> = (low_bytes.zip_low(high_bytes) | low_bytes.zip_high(high_bytes)).bitcast();
         let word = words[0] | words[1] | words[2] | words[3];

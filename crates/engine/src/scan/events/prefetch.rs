@@ -18,8 +18,6 @@ const MIN_SEARCH_MARGIN_ROWS: usize = 20;
 const MAX_SEARCH_MARGIN_ROWS: usize = 96;
 /// The guess is less exact in a longer piece.
 const ROWS_PER_MARGIN_ROW: usize = 64;
-/// The rows to load at the start of a stream. The processor's own prefetcher follows longer ones.
-const STREAM_ROWS: usize = 256;
 
 impl Series<'_> {
     /// Prepares for many searches in `times`, and for reading the events between them.
@@ -122,15 +120,6 @@ impl Piece<'_> {
 }
 
 impl Source<'_> {
-    /// Prepares for streaming the first field, which has narrow codes, over `rows`.
-    #[inline(always)]
-    pub fn prefetch_codes(&self, rows: Range<usize>) {
-        if let FieldColumn::Text { codes, .. } = &self.fields[0] {
-            (0..3).for_each(|index| prefetch_row(codes, rows.end.min(rows.start + index * STREAM_ROWS / 2)));
-        }
-        self.test.prefetch_row(rows.start);
-    }
-
     /// Prepares for reading the fields of `row`.
     #[inline(always)]
     pub fn prefetch_fields(&self, row: usize) {

@@ -22,6 +22,7 @@ use super::sources::BoundSource;
 use crate::memory::{abort_if_cancelled, abort_scan};
 use crate::scan::bitmap::{WORD_BITS, iter_word_bits};
 use crate::scan::conditions::byte_codes::IdSetReader;
+use crate::scan::conditions::filter::RowTest;
 use crate::scan::{EventRef, IdSet, Source, UserSet, simd};
 
 /// From this many users in a word on, comparing the times of all its users with those of a source is worth its cost.
@@ -30,6 +31,8 @@ const MIN_TESTED_USER_COUNT: u32 = 12;
 const MAX_ENTRIES_PER_PREFETCHED_PROBE: usize = 16;
 /// How many spans ahead the codes of their rows are loaded.
 const PREFETCH_DISTANCE: usize = 16;
+/// The narrow codes of this many rows take about a cache line.
+const PREFETCHED_ROWS: u32 = 160;
 
 /// Searches the sources of one selection.
 pub(crate) struct EventFinder<'a> {
@@ -227,7 +230,7 @@ impl<'a> IndexedSource<'a> {
         (groups, possible_groups): (&mut [IdSet], &[IdSet]),
     ) {
         let (source, last_times, timestamps) = (&self.bound.source, self.bound.outer_times[1], self.get_timestamps());
-        let (reader, max_times) = (IdSetReader::new(&source.fields[0]), &probes.max_times[..]);
+        let max_times = &probes.max_times[..];
         dispatch!(Level::new(), simd => {
             let mut kept_count = 0;
             for index in 0..len {
@@ -236,12 +239,19 @@ impl<'a> IndexedSource<'a> {
                 kept_count += usize::from(span.time <= max_times[span.user_index as usize]);
             }
             list.narrow_spans::<_, false>(simd, kept_count, timestamps, #[inline(always)] |user| max_times[user]);
-            let spans = &list.spans[..kept_count];
-            spans.iter().take(PREFETCH_DISTANCE).for_each(|span| source.prefetch_codes(span.rows()));
+            let (spans, reader) = (&list.spans[..kept_count], IdSetReader::new(&source.fields[0], &source.test));
+            let columns = [Some(reader.codes), if let RowTest::ByteCodes(test) = &source.test { Some(test.codes) } else { None }];
+            let prefetch_codes = |span: &Span| {
+                for column in columns.iter().flatten() {
+                    simd::prefetch_row(column, span.start as usize);
+                    simd::prefetch_row(column, span.end.min(span.start + PREFETCHED_ROWS) as usize);
+                }
+            };
+            spans.iter().take(PREFETCH_DISTANCE).for_each(prefetch_codes);
             for (index, span) in spans.iter().enumerate() {
-                source.prefetch_codes(spans.get(index + PREFETCH_DISTANCE).unwrap_or(span).rows());
+                prefetch_codes(spans.get(index + PREFETCH_DISTANCE).unwrap_or(span));
                 let user = span.user_index as usize;
-                groups[user] |= reader.read_ids(simd, span.rows(), &source.test, possible_groups[user] & !groups[user]);
+                groups[user] |= reader.read_ids(simd, span.rows(), possible_groups[user] & !groups[user]);
             }
         });
     }
