@@ -42,6 +42,8 @@ REPAIR_TIMEOUT_SECONDS = 1800
 SECONDS_PER_DAY = 86_400
 # Several drivers send the first day of the feed in this time.
 FILL_SECONDS = 900
+# The base swaps of a night are spread evenly over half an hour. The phase covers this much of them.
+SWAP_SECONDS = 240
 
 
 def format_start_option(unix_time: str) -> str:
@@ -161,7 +163,8 @@ class ProductionTest(Machine):
         title, rate_option = f"{name} at {query_rate:g}/s", f"--rate={query_rate}"
         if phase.seconds is None:
             if self.arguments.host == self.arguments.drivers[0]:
-                self.measure_run(title, ["nightly", "--expire", rate_option])
+                duration_option = f"--duration={SWAP_SECONDS * self.arguments.duration_factor:.0f}s"
+                self.measure_run(title, ["nightly", "--expire", duration_option, rate_option])
             return
         seconds = phase.seconds * self.arguments.duration_factor
         if self.arguments.host in self.zones:

@@ -9,7 +9,7 @@ FULL_FEED_FACTOR = 32
 @dataclass(frozen=True)
 class Phase:
     query_rate: float
-    # A night has no fixed duration, and lasts until its load is merged.
+    # A night has no fixed duration, since its load has none.
     seconds: float | None
     faults: tuple[str, ...] = ()
     feed_factor: float = 1

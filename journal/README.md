@@ -8,6 +8,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 
 - [Storage layout: columns per event type](storage-layout.md)
 - [Time windows for long histories](time-windows.md)
+- [The merges of a night](night-merges.md)
 - [Storing generated event ids](generated-event-ids.md)
 - [Format 3: encodings and indexes for wide logs](wide-format.md)
 - [A cache of verified columns in place of memory maps](column-cache.md)

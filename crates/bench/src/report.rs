@@ -118,7 +118,7 @@ pub struct LoadReport {
     pub commit_seconds: f64,
     /// The sequence of the expiry that followed it, if one did.
     pub expiry_sequence: Option<u64>,
-    /// The time until the nodes had swapped their bases, after a nightly load.
+    /// The time until the nodes had swapped their bases after a nightly load, unless the run ended first.
     pub compaction_seconds: Option<f64>,
 }
 

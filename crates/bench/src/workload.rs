@@ -73,6 +73,8 @@ pub enum Workload {
         event_count: u64,
         /// Whether the oldest day that the dataset still has expires.
         has_expiry: bool,
+        /// The longest wait for the swaps, which large stores spread over a long time.
+        swap_timeout: Option<Duration>,
     },
 }
 
@@ -239,9 +241,11 @@ impl Run<'_> {
                 let formats = Vec::from_iter((batch_count > 0).then_some(self.options.live_encoding.format));
                 (QueryLog::default(), self.ingest_formats(&formats, event_count, concurrency, progress).await?, None)
             }
-            Workload::Nightly { event_count, has_expiry } => {
-                let load =
-                    self.finish_after(self.run_night(event_count, has_expiry, progress)).map(|load| load.map(Some));
+            Workload::Nightly { event_count, has_expiry, swap_timeout } => {
+                let load = self.finish_after(async {
+                    let load = self.run_night(event_count, has_expiry, progress).await?;
+                    Ok(Some(self.wait_for_swaps(load, swap_timeout.unwrap_or(Duration::MAX), progress).await))
+                });
                 try_join!(self.run_background_queries(), self.run_background_feed(), load)?
             }
         };
@@ -327,14 +331,22 @@ impl Run<'_> {
             self.dataset.reserve(|extent| extent.expired_day_count = day_count).await?;
             load.expiry_sequence = Some(load_client.delete_events(name, &filter).await?.sequence);
         }
+        Ok(load)
+    }
+
+    /// Adds the time of the swaps to `load`, if they end within `timeout`.
+    async fn wait_for_swaps(&self, load: LoadReport, timeout: Duration, progress: &ProgressBar) -> LoadReport {
         progress.set_prefix("Swapping");
         let (start_time, sequence) = (Instant::now(), load.expiry_sequence.unwrap_or(load.sequence));
-        for client in &self.dataset.readers {
-            while is_swap_pending(client, sequence).await {
-                tokio::time::sleep(SWAP_POLL_INTERVAL).await;
+        let swaps = async {
+            for client in &self.dataset.readers {
+                while is_swap_pending(client, sequence).await {
+                    tokio::time::sleep(SWAP_POLL_INTERVAL).await;
+                }
             }
-        }
-        Ok(LoadReport { compaction_seconds: Some(start_time.elapsed().as_secs_f64()), ..load })
+            start_time.elapsed().as_secs_f64()
+        };
+        LoadReport { compaction_seconds: tokio::time::timeout(timeout, swaps).await.ok(), ..load }
     }
 }
 

@@ -24,7 +24,7 @@ struct SectionMask {
     /// The latest timestamp of a hidden row, once a scan has asked for it.
     #[serde(skip)]
     last_time: OnceLock<Option<i64>>,
-    /// The number of hidden rows, once a build has asked for it.
+    /// The number of hidden rows, once it was asked for.
     #[serde(skip)]
     row_count: OnceLock<usize>,
 }

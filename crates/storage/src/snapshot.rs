@@ -109,8 +109,9 @@ impl RunView {
         let mut event_count = 0;
         for block_index in self.run.find_block_indexes(range) {
             let info = &self.run.blocks()[block_index];
-            if self.mask.is_none() && range.contains(info.first_hash) && range.contains(info.last_hash) {
-                event_count += info.event_count as u64;
+            if range.covers(info.hash_range()) {
+                let hidden_count = self.mask.as_ref().map_or(0, |mask| mask.count_block_rows(block_index));
+                event_count += (info.event_count - hidden_count) as u64;
                 continue;
             }
             let reader = self.run.open_reader();

@@ -1,7 +1,9 @@
 //! Decides when a store rewrites its base, to drop replaced and deleted events or to seal old ones.
 //!
-//! A swap waits until loads have paused, so that a night's load and expiry share one rewrite. The replicas of a range
-//! take turns, so that two of them always scan at full speed. Neither affects an answer.
+//! The deltas that a load replaces are merged at once, because their masks slow every scan. The swap waits until loads
+//! have paused, so that a night's load and expiry share one rewrite, and then for a random time, so that few stores are
+//! rewritten at once. The replicas of a range take turns, so that two of them always scan at full speed. None of this
+//! affects an answer.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -11,7 +13,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
-use userseq_catalog::{DatasetId, LoadStatus};
+use userseq_catalog::{CatalogState, DatasetId, LoadStatus};
 use userseq_model::{HashRange, Result};
 use userseq_runtime::{JobPriority, Request};
 use userseq_storage::StorageError;
@@ -25,6 +27,8 @@ use crate::context::Context;
 
 /// A swap waits for this fraction of the purge delay without a load: three minutes on a node with 360 million events.
 const QUIET_TIME_DIVISOR: u32 = 20;
+/// The swaps of one night begin within half the purge delay, or within this time if that is shorter.
+const MAX_SWAP_SPREAD: Duration = Duration::from_secs(2 * 3600);
 /// A replica stops waiting for its peers after this long, so that one with a hung disk cannot keep deleted events on it.
 const PEER_REWRITE_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -58,10 +62,12 @@ impl Rewriter {
 
     pub async fn rewrite_when_due(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
-            self.wait_until_rewrite_is_due(store).await;
+            self.wait_until_rewrite_is_due(store).await?;
             let permit = self.acquire_rewrite_permits(store).await;
             if let Ok(_reservation) = reserve_rewrite_space(&self.context, store).await {
-                self.swap_base(store).await?;
+                let swap = |store: &OpenStore| if store.swap_base()? { store.flush().map(drop) } else { Ok(()) };
+                store.run_job_at(&self.context, JobPriority::Background, swap).await?;
+                self.replicas.notify_change();
                 purge_store(&self.replicas, store).await?;
             }
             drop(permit);
@@ -69,12 +75,15 @@ impl Rewriter {
         }
     }
 
-    async fn wait_until_rewrite_is_due(&self, store: &OpenStore) {
+    /// Meanwhile it merges the deltas that loads replace.
+    async fn wait_until_rewrite_is_due(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
+        let spread_share = self.context.environment().generate_random() as f64 / u64::MAX as f64;
         // Since when the swap has been due, and since when no load has been in progress as well.
         let mut start_times = None;
         loop {
-            let (change, state, now) =
-                (store.catalog_change.notified(), self.context.catalog.get_state(), Instant::now());
+            let change = store.catalog_change.notified();
+            self.merge_replaced_deltas(store).await?;
+            let (state, now) = (self.context.catalog.get_state(), Instant::now());
             start_times = store.is_swap_due().then(|| start_times.unwrap_or((now, now)));
             let is_swap_ready = start_times.as_mut().is_some_and(|(due_time, quiet_time)| {
                 let mut loads = state.loads.values().filter(|load| load.dataset_id == store.key().dataset_id);
@@ -82,11 +91,11 @@ impl Rewriter {
                     *quiet_time = now;
                 }
                 let max_delay = get_purge_delay(&self.replicas, store);
-                now >= (*due_time + max_delay).min(*quiet_time + max_delay / QUIET_TIME_DIVISOR)
+                let delay = max_delay / QUIET_TIME_DIVISOR + (max_delay / 2).min(MAX_SWAP_SPREAD).mul_f64(spread_share);
+                now >= (*due_time + max_delay).min(*quiet_time + delay)
             });
-            let is_blocked = || is_purge_blocked(&self.replicas, &state, store, get_deleted_sequence(&state, store));
-            if (is_swap_ready && !is_blocked()) || is_purge_due(&self.replicas, &state, store) {
-                return;
+            if (is_swap_ready && !self.is_blocked(&state, store)) || is_purge_due(&self.replicas, &state, store) {
+                return Ok(());
             }
             drop(state);
             tokio::select! {
@@ -98,22 +107,25 @@ impl Rewriter {
         }
     }
 
-    /// With a time to live, the next expiry rewrites a base without windows within a day. So a load then merges only the deltas.
-    async fn swap_base(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
-        let dataset = self.context.catalog.get_state().get_dataset_by_id(store.key().dataset_id).ok().cloned();
-        let spares_base = dataset.is_some_and(|dataset| {
-            dataset.expiry.time_to_live.is_some()
-                && store.statistics().sealed_layer_count == 0
-                && !store.needs_purge(dataset.deleted_sequence)
-        });
-        let swap = move |store: &OpenStore| {
-            if spares_base && store.is_swap_due() {
-                store.compact_deltas()?;
-            }
-            if store.swap_base()? { store.flush().map(drop) } else { Ok(()) }
+    fn is_blocked(&self, state: &CatalogState, store: &OpenStore) -> bool {
+        is_purge_blocked(&self.replicas, state, store, get_deleted_sequence(state, store))
+    }
+
+    /// With a time to live, the next expiry rewrites a base without windows within a day, so a load requests no swap.
+    async fn merge_replaced_deltas(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
+        if !store.has_replaced_deltas() || self.is_blocked(&self.context.catalog.get_state(), store) {
+            return Ok(());
+        }
+        let _permit = self.disk_merges.acquire().await;
+        let Ok(_reservation) = self.context.reserve_disk_space(store.statistics().disk_bytes).await else {
+            return Ok(());
         };
-        store.run_job_at(&self.context, JobPriority::Background, swap).await?;
-        self.replicas.notify_change();
+        let dataset = self.context.catalog.get_state().get_dataset_by_id(store.key().dataset_id).ok().cloned();
+        let has_time_to_live = dataset.is_some_and(|dataset| dataset.expiry.time_to_live.is_some());
+        let requests_swap = !has_time_to_live || store.statistics().sealed_layer_count > 0;
+        let merge = move |store: &OpenStore| store.merge_replaced_deltas(requests_swap);
+        store.run_job_at(&self.context, JobPriority::Background, merge).await?;
+        store.flush_request.notify_one();
         Ok(())
     }
 

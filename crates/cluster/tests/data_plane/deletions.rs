@@ -281,11 +281,18 @@ async fn a_load_and_the_expiry_after_it_share_one_rewrite() {
     cluster.load(0, 900..1000).await;
     sleep(Duration::from_secs(20)).await;
     assert!(list_stores(&cluster).iter().all(|store| store.layer_count > 1), "the swap has not waited");
+    let stored_bytes: u64 = list_stores(&cluster).iter().map(|store| store.disk_bytes).sum();
+    let visible_bytes: u64 = list_stores(&cluster).iter().map(|store| store.visible_bytes).sum();
+    assert_eq!(stored_bytes, visible_bytes, "the replaced deltas remain");
     let filter = DeletionFilter::Before(1_700_000_100 * MICROS_PER_SECOND);
     let sequence = cluster.node(0).delete_events(DATASET, filter.clone(), None).await.unwrap();
     cluster.commits.push(Commit { sequence: sequence.0, kind: CommitKind::Deletion(filter), batches: Vec::new() });
     let written_bytes = sum_written_bytes(&cluster);
-    sleep(Duration::from_secs(90)).await;
+    sleep(Duration::from_secs(120)).await;
+    let swapped_count = list_stores(&cluster).iter().filter(|store| store.layer_count == 1).count();
+    assert!((1..list_stores(&cluster).len()).contains(&swapped_count), "{swapped_count} stores have swapped");
+    // The purge delay is 900 s, and the swaps are spread over half of it.
+    sleep(Duration::from_secs(480)).await;
     assert_eq!(cluster.node(0).list_unpurged_nodes(sequence).await.unwrap(), []);
     assert!(list_stores(&cluster).iter().all(|store| store.layer_count == 1));
     assert!(sum_written_bytes(&cluster) - written_bytes < base_bytes * 3 / 2);

@@ -267,7 +267,10 @@ impl Store {
         Ok(self.merge_memory_layers()? || self.swap_base()? || self.merge_disk_layers()?)
     }
 
-    fn merge_chosen_layers(&self, choose_merge: fn(&State, &StoreOptions) -> Option<MergeChoice>) -> Result<bool> {
+    pub(super) fn merge_chosen_layers(
+        &self,
+        choose_merge: fn(&State, &StoreOptions) -> Option<MergeChoice>,
+    ) -> Result<bool> {
         let mut state = self.state.lock();
         charge_scans(&mut state, &self.options);
         let Some(choice) = choose_merge(&state, &self.options).filter(|_| state.waiting_compaction_count == 0) else {

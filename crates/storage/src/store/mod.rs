@@ -64,7 +64,7 @@ pub struct StoreStatistics {
     pub layer_count: usize,
     /// Those of them that are sealed.
     pub sealed_layer_count: usize,
-    /// Whether so many rows are hidden that a swap is running, is due, or will be after the next flush.
+    /// Whether a swap is running, is due, or will be after the next flush.
     pub has_pending_swap: bool,
     /// The size of the runs that the next flush writes.
     pub memory_bytes: u64,

@@ -25,6 +25,8 @@ const UNFLUSHED_ROWS_PER_RATIO: f64 = 16_384.0;
 const MAX_LAYER_COUNT: usize = 6;
 /// The open layers, or a sealed one, are swapped once bulk loads have replaced, or expiry has deleted, one row in this many.
 const SWAP_HIDDEN_DIVISOR: usize = 64;
+/// A delta is *replaced* if it has a hidden row for every this many visible ones.
+const REPLACED_DELTA_DIVISOR: usize = 8;
 /// The open rows are counted by time again once they have grown by one in this many.
 const SEALING_GROWTH_DIVISOR: usize = 4;
 /// The newest layers are not merged. Queries read a snapshot that trails the applied one slightly, and a merged layer
@@ -113,7 +115,20 @@ fn exceeds_hidden_share<'a>(layers: impl IntoIterator<Item = &'a Layer>, row_cou
 
 /// Returns whether the flushed open layers are due for a swap.
 pub(super) fn is_open_swap_due(state: &State) -> bool {
-    exceeds_hidden_share(list_candidates(state, true), count_rows(state.iter_open_layers()))
+    state.is_swap_requested || exceeds_hidden_share(list_candidates(state, true), count_rows(state.iter_open_layers()))
+}
+
+/// Returns the merge of the largest replaced delta with all smaller layers, if they alone would make a swap due.
+pub(super) fn choose_replaced_deltas(state: &State, _: &StoreOptions) -> Option<MergeChoice> {
+    let base_id = state.iter_open_layers().max_by_key(|layer| layer.estimate_visible_rows())?.id;
+    let mut layers = list_candidates(state, true);
+    layers.retain(|layer| layer.id != base_id);
+    layers.sort_by_cached_key(|layer| Reverse(layer.estimate_visible_rows()));
+    let is_replaced =
+        |layer: &&Layer| layer.estimate_hidden_rows() * REPLACED_DELTA_DIVISOR > layer.estimate_visible_rows();
+    let inputs = &layers[layers.iter().position(is_replaced)?..];
+    exceeds_hidden_share(inputs.iter().copied(), count_rows(state.iter_open_layers()))
+        .then(|| MergeChoice::new(inputs, Destination::Disk))
 }
 
 /// Like [`is_open_swap_due`], for one sealed layer.
@@ -123,7 +138,8 @@ pub(super) fn has_many_hidden_rows(layer: &Layer) -> bool {
 
 /// Like both of those, including the layers that are unflushed or being merged.
 pub(super) fn has_pending_swap(state: &State) -> bool {
-    exceeds_hidden_share(state.iter_open_layers(), count_rows(state.iter_open_layers()))
+    state.is_swap_requested
+        || exceeds_hidden_share(state.iter_open_layers(), count_rows(state.iter_open_layers()))
         || state.iter_sealed_layers().any(|(_, layer)| has_many_hidden_rows(layer))
 }
 

@@ -110,6 +110,8 @@ pub(super) struct State {
     /// The number of full compactions that wait for the running merges to end.
     pub waiting_compaction_count: usize,
     pub next_layer_id: u64,
+    /// Whether a swap is due although the rows that a load has replaced are gone.
+    pub is_swap_requested: bool,
     /// The open rows that the last attempt to seal some has left open.
     pub unsealable_row_count: usize,
     /// The cutoff of the last expiry since the store was opened.

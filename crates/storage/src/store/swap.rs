@@ -6,7 +6,7 @@ use userseq_model::Sequence;
 use super::Store;
 use super::layer::Layer;
 use super::merge::{Destination, Merge};
-use super::policy::{has_many_hidden_rows, is_open_swap_due, is_sealing_due};
+use super::policy::{choose_replaced_deltas, has_many_hidden_rows, is_open_swap_due, is_sealing_due};
 use super::state::State;
 use super::windows::{OutputPlan, Window};
 use crate::Result;
@@ -67,6 +67,7 @@ impl Store {
         let merge = Merge::claim(self, &mut state, |layer| has_open_layers && layer.is_open() && layer.is_flushed());
         drop(state);
         self.merge_open_layers(merge, purpose)?;
+        self.state.lock().is_swap_requested = false;
         self.rewrite_windows(purpose).map(|()| true)
     }
 
@@ -75,18 +76,21 @@ impl Store {
     pub fn compact(&self) -> Result<()> {
         let merge = Merge::claim(self, &mut self.wait_for_merges(), Layer::is_open);
         self.merge_open_layers(merge, Purpose::Compaction)?;
+        self.state.lock().is_swap_requested = false;
         self.rewrite_windows(Purpose::Compaction)?;
         self.flush().map(drop)
     }
 
-    /// Merges the open layers except the largest, then flushes.
-    pub fn compact_deltas(&self) -> Result<()> {
-        let mut state = self.wait_for_merges();
-        let base_id = state.iter_open_layers().max_by_key(|layer| layer.estimate_visible_rows()).map(|layer| layer.id);
-        let merge = Merge::claim(self, &mut state, |layer| layer.is_open() && Some(layer.id) != base_id);
-        drop(state);
-        merge.run(Destination::Disk)?;
-        self.flush().map(drop)
+    /// Returns whether [`Self::merge_replaced_deltas`] has work to do.
+    pub fn has_replaced_deltas(&self) -> bool {
+        choose_replaced_deltas(&self.state.lock(), &self.options).is_some()
+    }
+
+    /// Merges the deltas of which a load has replaced many rows, whose masks slow every scan, and leaves the base alone.
+    /// With `requests_swap`, a swap stays due, so that their output is folded into the base later.
+    pub fn merge_replaced_deltas(&self, requests_swap: bool) -> Result<()> {
+        self.state.lock().is_swap_requested |= requests_swap;
+        self.merge_chosen_layers(choose_replaced_deltas).map(drop)
     }
 
     /// Rewrites the layers that may have bytes of the events deleted up to `sequence`, or the applied sequence if that

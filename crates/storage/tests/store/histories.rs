@@ -43,7 +43,11 @@ impl History {
         match self.rng.random_range(0..31) {
             0..10 => self.model.commit_random(&mut self.rng, false).apply(&self.store)?,
             10..13 => self.advance_load()?,
-            13..17 => while self.store.merge_deltas()? && self.rng.random() {},
+            13..16 => while self.store.merge_deltas()? && self.rng.random() {},
+            16 => {
+                self.store.merge_replaced_deltas(step.is_multiple_of(2))?;
+                while self.store.merge_deltas()? && self.rng.random() {}
+            }
             17 | 24 | 25 => assert_eq!(self.store.flush()?, Sequence(self.model.last_sequence())),
             18 => self.store.compact()?,
             19 | 20 => {

@@ -192,3 +192,23 @@ fn a_split_keeps_the_windows_and_their_purged_sequence() -> Result<()> {
     assert_eq!((half.purged_sequence(), half.statistics().sealed_layer_count), (Sequence(2), 4));
     Ok(())
 }
+
+#[test]
+fn the_deltas_that_a_load_replaces_are_merged_without_the_base() -> Result<()> {
+    for requests_swap in [true, false] {
+        let history = History::create(30)?;
+        let base_runs = history.list_runs()?;
+        history.ingest(&create_days(30..33))?;
+        history.store.flush()?;
+        assert!(!history.store.has_replaced_deltas());
+        history.load(&create_days(30..31))?;
+        assert!(history.store.has_replaced_deltas());
+        history.store.merge_replaced_deltas(requests_swap)?;
+        let runs = history.list_runs()?;
+        assert!(base_runs.iter().all(|base_run| runs.iter().any(|run| Arc::ptr_eq(run, base_run))));
+        assert_eq!((list_day_ranges(&runs), count_rows(&runs)), (vec![(0, 29), (30, 32)], 33 * DAY_EVENT_COUNT));
+        assert_eq!((history.store.has_replaced_deltas(), history.store.is_swap_due()), (false, requests_swap));
+        assert_eq!(count_rows(&history.maintain()?), i64::from(requests_swap) * 33 * DAY_EVENT_COUNT);
+    }
+    Ok(())
+}

@@ -69,7 +69,8 @@ pub struct BenchArguments {
     /// The number of queries [default: 3000 in mix mode, 600 in dashboard mode]
     #[arg(long = "queries", value_name = "COUNT")]
     query_count: Option<usize>,
-    /// In mix mode, send queries and the feed for this long, such as 10m
+    /// In mix mode, send queries and the feed for this long, such as 10m. In nightly mode, wait at most this long for
+    /// the swaps
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "query_count")]
     duration: Option<Duration>,
     /// Start the traffic at this time, such as 2026-11-01T12:00:00Z
@@ -137,7 +138,10 @@ impl BenchArguments {
             let queries = mix.take(self.query_count.unwrap_or(MIX_QUERY_COUNT));
             return print_text(String::from_iter(queries.map(|query| query.json + "\n")));
         }
-        ensure!(self.duration.is_none() || matches!(self.mode, Mode::Mix), "--duration applies only to mix mode");
+        ensure!(
+            self.duration.is_none() || matches!(self.mode, Mode::Mix | Mode::Nightly),
+            "--duration applies only to mix and nightly mode"
+        );
         let urls = arguments.get_urls()?.to_vec();
         let target = Target { urls, token: read_token(), dataset: self.dataset.clone(), start_time: self.start_time };
         let is_evening = matches!(self.mode, Mode::Evening);
@@ -209,6 +213,7 @@ impl BenchArguments {
             Mode::Nightly => Workload::Nightly {
                 event_count: self.nightly_event_count.unwrap_or(config.event_count / HISTORY_TO_NIGHTLY_RATIO),
                 has_expiry: self.has_expiry,
+                swap_timeout: self.duration,
             },
             Mode::Evening => Workload::Evening { concurrency: self.concurrency.get() },
             Mode::Load | Mode::List => return None,

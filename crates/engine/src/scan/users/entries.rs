@@ -9,7 +9,7 @@ use userseq_storage::{PackedColumn, StorageError};
 
 use super::sources::BoundSource;
 use crate::scan::bitmap::{Bitmap, WORD_BITS};
-use crate::scan::{Cursors, Piece, WorkList, simd};
+use crate::scan::{Cursors, Piece, Source, WorkList, simd};
 
 /// The most entries that are decoded at once; they fit the first-level cache, and a byte indexes them.
 pub(super) const CHUNK_LEN: usize = 1 << u8::BITS;
@@ -243,25 +243,50 @@ impl EntryChunk {
     #[inline]
     pub fn add_cursors<'a>(&mut self, bound: &'a BoundSource<'a>, cursors: &mut Cursors<'a>) {
         let mut indexes = std::mem::take(&mut self.indexes);
-        let mut add_pieces = |source, indexes: &[u8]| {
-            let build_piece = |&index: &u8| {
-                let (rows, index) = (self.get_rows(index), usize::from(index));
-                (self.users[index], Piece::new(source, rows, self.first_times[index], self.last_times[index]))
-            };
-            cursors.add_pieces(source, indexes.iter().map(build_piece));
-        };
         if let Some((hidden_rows, unmasked)) = &bound.unmasked {
-            let mut unmasked_indexes = Vec::with_capacity(indexes.len());
-            indexes.update_and_retain(|&mut index| {
-                let rows = self.get_rows(index);
-                let hidden_count = hidden_rows.count_ones(rows.clone());
-                unmasked_indexes.push_if(hidden_count == 0, index);
-                (1..rows.len()).contains(&hidden_count)
-            });
-            add_pieces(unmasked, &unmasked_indexes);
+            let unmasked_indexes = self.take_unmasked_entries(&mut indexes, hidden_rows, &unmasked.timestamps);
+            self.add_pieces(unmasked, &unmasked_indexes, cursors);
         }
-        add_pieces(&bound.source, &indexes);
+        self.add_pieces(&bound.source, &indexes, cursors);
         self.indexes = indexes;
+    }
+
+    #[inline]
+    fn add_pieces<'a>(&self, source: &'a Source<'a>, indexes: &[u8], cursors: &mut Cursors<'a>) {
+        let build_piece = |&index: &u8| {
+            let (rows, index) = (self.get_rows(index), usize::from(index));
+            (self.users[index], Piece::new(source, rows, self.first_times[index], self.last_times[index]))
+        };
+        cursors.add_pieces(source, indexes.iter().map(build_piece));
+    }
+
+    /// Removes from `indexes` the entries whose hidden rows, if any, precede all others, as they do after an expiry. Cuts
+    /// those rows off, and returns the entries that have rows left.
+    fn take_unmasked_entries(
+        &mut self,
+        indexes: &mut Vec<u8>,
+        hidden_rows: &PackedColumn,
+        timestamps: &PackedColumn,
+    ) -> Vec<u8> {
+        let (mut unmasked_indexes, mut cut_indexes) = (Vec::with_capacity(indexes.len()), Vec::new());
+        indexes.retain(|&index| {
+            let rows = self.get_rows(index);
+            let start = rows.start + hidden_rows.count_ones(rows.clone());
+            if start > rows.start && start < rows.end {
+                if hidden_rows.count_ones(rows.start..start) < start - rows.start {
+                    return true;
+                }
+                self.row_starts[usize::from(index)] = start as u32;
+                simd::prefetch_row(timestamps, start);
+                cut_indexes.push(usize::from(index));
+            }
+            unmasked_indexes.push_if(start < rows.end, index);
+            false
+        });
+        for index in cut_indexes {
+            self.first_times[index] = timestamps.get(self.row_starts[index] as usize);
+        }
+        unmasked_indexes
     }
 }
 

@@ -92,8 +92,7 @@ impl<'a> UserSet<'a> {
             let overlap = times.end.min(last_time + 1) - times.start.max(first_time);
             let time_share = overlap.max(0) as f64 / (last_time + 1 - first_time) as f64;
             let entry_share = bound.entry_count as f64 / section.entry_count() as f64;
-            let test = &bound.unmasked.as_ref().map_or(&bound.source, |(_, source)| source).test;
-            let row_share = if test.accepts_all() { 1.0 } else { ASSUMED_MATCH_SHARE };
+            let row_share = if bound.has_conditions() { ASSUMED_MATCH_SHARE } else { 1.0 };
             (&bound.source, (section.row_count() as f64 * time_share * entry_share * row_share) as usize)
         };
         self.sources.selections[selection_index].iter().map(estimate_events).max_by_key(|(_, count)| *count)

@@ -55,6 +55,11 @@ pub(super) struct BoundSource<'a> {
 }
 
 impl BoundSource<'_> {
+    /// Returns whether a visible row may fail the source's test.
+    pub fn has_conditions(&self) -> bool {
+        !self.unmasked.as_ref().map_or(&self.source, |(_, source)| source).test.accepts_all()
+    }
+
     /// Replaces the indexes in the block by the numbers in the unit.
     fn renumber_users(&mut self, numbers: &BlockNumbers) {
         self.first_entry = Bitmap::from_range(0..numbers.first_index).select(&self.entry_users).count_indexes();

@@ -158,7 +158,7 @@ impl<'a> UserSet<'a> {
             let mut cursors = Cursors::new(member_count, capacity);
             self.visit_entries(selection_index, |bound, chunk| {
                 chunk.read_rows(bound, self.get_times(selection_index));
-                if !bound.source.test.accepts_all() {
+                if bound.has_conditions() {
                     chunk.count_matches(bound);
                 }
                 chunk.add_cursors(bound, &mut cursors);
