@@ -1,8 +1,27 @@
 //! The parameters that restrict an export.
 
-use serde::Serialize;
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
 use serde_json::json;
-use userseq_model::{EventSelection, format_bounds};
+use userseq_model::{EventSelection, Tile, TileChecksums, format_bounds};
+use utoipa::ToSchema;
+
+/// The tiles of one part of a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TileList {
+    /// For each tile that has events: their number, and an unsigned 64-bit checksum of their ids and values.
+    #[schema(value_type = std::collections::BTreeMap<String, Vec<u64>>)]
+    pub tiles: TileChecksums,
+}
+
+/// Restricts an export to some tiles.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TileSelection {
+    /// Keys of [`TileList::tiles`].
+    pub tiles: BTreeSet<Tile>,
+}
 
 /// The events and the columns of an export. The default is all of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]

@@ -18,6 +18,9 @@ const STAGING_PREFIX: &str = ".unfinished-";
 /// Where the files of one backup or export are. A file appears whole and durable, or not at all.
 pub struct Location {
     name: String,
+    /// The absolute form of the parent directory or prefix, and the name within it, unless it is a root.
+    parent: Option<(String, String)>,
+    retry_timeout: Duration,
     store: Store,
 }
 
@@ -31,19 +34,40 @@ impl Location {
     /// directory is created by the first write. A request to S3 is repeated for `retry_timeout`.
     pub fn open(name: &str, retry_timeout: Duration) -> Result<Self> {
         let refuse = |reason: &dyn fmt::Display| BackupError::Refused(format!("invalid location {name:?}: {reason}"));
-        let store = match name.split_once("://") {
+        let (absolute_name, store) = match name.split_once("://") {
             Some(("s3", _)) => {
                 let url: S3Url = name.parse()?;
-                Store::S3 { bucket: Box::new(url.open_bucket(retry_timeout)?), prefix: url.path }
+                (url.to_string(), Store::S3 { bucket: Box::new(url.open_bucket(retry_timeout)?), prefix: url.path })
             }
             Some(_) => return Err(refuse(&"expected a directory or s3://BUCKET/PREFIX")),
             None => {
-                let prefix = resolve_directory(name.as_ref()).map_err(|error| refuse(&error))?;
-                let prefix = Path::from_absolute_path(prefix).map_err(|error| refuse(&error))?;
-                Store::Directory(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix))
+                let path = resolve_directory(name.as_ref()).map_err(|error| refuse(&error))?;
+                let prefix = Path::from_absolute_path(&path).map_err(|error| refuse(&error))?;
+                let directory = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
+                (path.display().to_string(), Store::Directory(directory))
             }
         };
-        Ok(Self { name: name.trim_end_matches('/').to_owned(), store })
+        let parent = absolute_name.rsplit_once('/').filter(|(_, own_name)| !own_name.is_empty());
+        let parent = parent.map(|(parent, own_name)| (parent.to_owned(), own_name.to_owned()));
+        Ok(Self { name: name.trim_end_matches('/').to_owned(), parent, retry_timeout, store })
+    }
+
+    /// Returns the name with which [`Self::open_sibling`] opens `other`.
+    pub(crate) fn find_sibling_name<'a>(&self, other: &'a Self) -> Result<&'a str> {
+        match (&self.parent, &other.parent) {
+            (Some((parent, _)), Some((other_parent, name))) if parent == other_parent => Ok(name),
+            _ => Err(BackupError::Refused(format!("{other} and {self} must be in the same directory or prefix"))),
+        }
+    }
+
+    /// Opens the location `name` in the same directory or prefix.
+    pub(crate) fn open_sibling(&self, name: &str) -> Result<Self> {
+        match &self.parent {
+            Some((parent, _)) if !name.contains('/') && !["", ".", ".."].contains(&name) => {
+                Self::open(&format!("{parent}/{name}"), self.retry_timeout)
+            }
+            _ => Err(BackupError::Refused(format!("the backup in {self} needs another, {name:?}, beside it"))),
+        }
     }
 
     /// Returns the names of the files and the directories.

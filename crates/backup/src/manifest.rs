@@ -1,6 +1,8 @@
 //! The JSON files of a backup, and the names of its parts.
 //!
-//! A JSON file is `{"version": 3, "sha256": ..., "content": ...}`. The checksum covers the text of `content`.
+//! A JSON file is `{"version": 4, "sha256": ..., "content": ...}`. The checksum covers the text of `content`.
+
+use std::collections::BTreeSet;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::de::DeserializeOwned;
@@ -13,16 +15,23 @@ use crate::{BackupError, Location, Result, SnapshotPlan};
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 /// Written first, and removed if possible once the manifest exists.
 pub(crate) const PLAN_NAME: &str = "in-progress.json";
-/// Each earlier version is a subset. Their readers would drop the generated ids and the declared key.
-const VERSION: u32 = 3;
+/// Each earlier version is a subset. Their readers would take an incremental backup for a whole one.
+const VERSION: u32 = 4;
 
 /// A complete backup.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
     /// The dataset, its settings and the snapshot.
     pub plan: SnapshotPlan,
-    /// One file for each part of the events and of each table, in order.
+    /// One file for each part of each table and of the events, in order. An incremental backup has none for a part
+    /// without changes.
     pub files: Vec<PartFile>,
+    /// Whether each part of the events has an index. Backups before version 4 have none.
+    #[serde(default)]
+    pub has_indexes: bool,
+    /// The backups beside this one whose files a restore reads.
+    #[serde(default)]
+    pub required_backups: BTreeSet<String>,
 }
 
 impl Manifest {

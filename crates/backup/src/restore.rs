@@ -3,25 +3,19 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use userseq_client::wire::{
     CommitOptions, DatasetDefinition, ExportFilter, Load, LoadCommit, LoadRequest, OffsetsBySource, Report,
     ReportDefinition, TableList, TableSummary, redact_user_id,
 };
 use userseq_client::{Client, ClientError};
-use userseq_formats::{Format, Input, ReadOptions};
-use userseq_loader::{LoadError, Loader, StagedPart, group_into_slices};
-use userseq_model::{
-    ConflictPolicy, ErrorCode, EventBatch, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, RESTORE_KEY_PREFIX, Schema,
-    Table, WriteHistory,
-};
+use userseq_formats::Format;
+use userseq_loader::Loader;
+use userseq_model::{ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESTORE_KEY_PREFIX, Schema, Table};
 
-use crate::manifest::verify_sha256;
-use crate::snapshot::{count_events, read_parquet_metadata};
-use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result};
-
-/// One slice of a part is sent while the next is decoded.
-const SLICE_CONCURRENCY: usize = 2;
+use crate::chain::EarlierBackups;
+use crate::restore_parts::PartReader;
+use crate::snapshot::count_events;
+use crate::{BackupError, Location, Manifest, ReportProgress, Result};
 
 /// Loads the tables, the reports and then the events of the backup into `dataset`, which must be missing or empty,
 /// reading `concurrency` files at a time.
@@ -36,6 +30,12 @@ pub async fn restore_backup(
     report_progress: ReportProgress<'_>,
 ) -> Result<LoadCommit> {
     let schema = create_schema(manifest);
+    let earlier_backups = EarlierBackups::open(location, &manifest.required_backups).await?;
+    if let Some(name) = earlier_backups.find_missing_backup() {
+        return Err(BackupError::Refused(format!("the backup in {location} needs another, {name:?}, beside it")));
+    }
+    let reader =
+        PartReader { location, manifest, earlier_backups, schema: schema.clone(), concurrency, report_progress };
     let (has_events, complete_until, tables) = match client.list_tables(dataset, None).await {
         Err(error) if error.code() == Some(ErrorCode::NotFound) => (false, None, None),
         outcome => {
@@ -107,7 +107,7 @@ pub async fn restore_backup(
             }
         } else {
             let (loader, table) = (Loader { load_id: load.load_id, ..loader }, table.to_definition().to_table());
-            restore_parts(&loader, &load, (location, manifest), Some(&table), concurrency, report_progress).await?;
+            reader.restore_parts(&loader, &load, Some(&table)).await?;
             loader.commit(CommitOptions::default()).await?;
         }
     }
@@ -119,7 +119,7 @@ pub async fn restore_backup(
             outcome => outcome?,
         }
     }
-    restore_parts(&loader, &load, (location, manifest), None, concurrency, report_progress).await?;
+    reader.restore_parts(&loader, &load, None).await?;
     let options = CommitOptions {
         complete_until: manifest.plan.complete_until,
         on_conflict: ConflictPolicy::KeepFirst,
@@ -218,36 +218,6 @@ async fn restore_report(
     Ok(())
 }
 
-/// Adds to `load` the parts of `table`, or else of the events, that it lacks.
-async fn restore_parts(
-    loader: &Loader<'_>,
-    load: &Load,
-    (location, manifest): (&Location, &Manifest),
-    table: Option<&Table>,
-    concurrency: usize,
-    report_progress: ReportProgress<'_>,
-) -> Result<()> {
-    let mut schema = create_schema(manifest);
-    table.inspect(|table| schema.properties = table.columns.clone());
-    let files =
-        Vec::from_iter(manifest.files.iter().filter(|file| file.table.as_ref() == table.map(|table| &table.name)));
-    let missing_files = files.iter().filter(|file| load.finished_parts.binary_search(&file.part).is_err());
-    let restore_file = |file: &&PartFile| {
-        let (file, table_key) = (PartFile::clone(file), table.map(|table| table.key.clone()));
-        let is_first_file = table.is_none() && file.part == 0;
-        let history = if is_first_file { manifest.plan.write_history.clone() } else { WriteHistory::default() };
-        let history = (manifest.plan.write_history != WriteHistory::default()).then_some(history);
-        restore_part(loader, location, (schema.clone(), table_key), file, history)
-    };
-    let mut uploads = stream::iter(missing_files).map(restore_file).buffer_unordered(concurrency);
-    let mut finished_count = load.finished_parts.len() as u64;
-    while uploads.try_next().await?.is_some() {
-        finished_count += 1;
-        report_progress(finished_count, files.len() as u64);
-    }
-    Ok(())
-}
-
 /// Stores those of `sources` that `dataset` lacks. Fails if it has any other offset, from which a consumer would skip or
 /// repeat messages.
 async fn restore_offsets(client: &Client, dataset: &str, sources: &OffsetsBySource) -> Result<()> {
@@ -275,80 +245,4 @@ async fn restore_offsets(client: &Client, dataset: &str, sources: &OffsetsBySour
         }
     }
     Ok(())
-}
-
-/// Returns the renames that drop the properties that were added while a release before 0.3.0 wrote the backup. The
-/// snapshot has no value of them. Every other column keeps its name explicitly, since a rename also matches similar names.
-fn list_renames(file_name: &str, content: &Bytes, schema: &Schema) -> Result<Vec<(String, String)>> {
-    let metadata = read_parquet_metadata(file_name, content)?;
-    let names = metadata.file_metadata().schema_descr().columns().iter().map(|column| column.name());
-    let is_later = |name: &str| !RESERVED_COLUMNS.contains(&name) && schema.find_property(name).is_none();
-    Ok(names.map(|name| (name.to_owned(), if is_later(name) { "" } else { name }.to_owned())).collect())
-}
-
-/// Verifies `file`, and returns its batches, whose decoding blocks.
-async fn open_part(
-    location: &Location,
-    (schema, table_key): (Schema, Option<String>),
-    file: &PartFile,
-) -> Result<impl Iterator<Item = userseq_formats::Result<EventBatch>> + Send + use<>> {
-    let (name, sha256) = (file.format_name(), file.sha256.clone());
-    let content = location.read_file(&name).await?;
-    let open_batches = move || -> Result<_> {
-        verify_sha256(&name, &content, &sha256)?;
-        let renames = if table_key.is_none() { list_renames(&name, &content, &schema)? } else { Vec::new() };
-        let options = ReadOptions { renames, table_key, ..ReadOptions::default() };
-        // The rows of a backup before version 3 get their generated ids here.
-        Ok(Input::from_bytes(&name, content, Some(Format::Parquet), &options)?.read_load_batches(&schema)?)
-    };
-    tokio::task::spawn_blocking(open_batches).await.map_err(LoadError::from)?
-}
-
-/// The part records `history` in place of its own, so that the rows of a feed do not count as loaded ones. A backup
-/// of an earlier release has none.
-async fn restore_part(
-    loader: &Loader<'_>,
-    location: &Location,
-    (schema, table_key): (Schema, Option<String>),
-    file: PartFile,
-    history: Option<WriteHistory>,
-) -> Result<()> {
-    let batches = open_part(location, (schema, table_key), &file).await?;
-    let groups = group_into_slices(batches.map(|batch| batch.map_err(BackupError::from)));
-    let StagedPart { totals, history: own_history } =
-        loader.stage_part(file.part, userseq_loader::draw_attempt(None), groups, SLICE_CONCURRENCY, |_| {}).await?;
-    if totals.event_count != file.event_count {
-        return Err(BackupError::corrupt(&file.format_name(), format!("it has {} events", totals.event_count)));
-    }
-    let history =
-        history.unwrap_or(WriteHistory { respelled_until: own_history.loaded.get_end(), ..WriteHistory::default() });
-    Ok(loader.finish_part(file.part, &StagedPart { totals, history }).await?)
-}
-
-#[cfg(test)]
-mod tests {
-    use userseq_formats::{EventWriter, WriteOptions};
-    use userseq_model::{Event, EventBatch, OwnedId, PropertyType};
-
-    use super::*;
-
-    #[test]
-    fn a_later_column_does_not_drop_those_with_similar_names() {
-        let names = ["campaign_id", "geo.city", "campaignId", "geo", "userId"].map(|name| (name, PropertyType::String));
-        let [schema, later_schema] = [2, 5].map(|count| Schema::with_properties(names[..count].to_vec()).unwrap());
-        let events = [Event {
-            user_id: OwnedId::parse("ana"),
-            timestamp: 1_790_000_000_000_000,
-            event_type: "click".into(),
-            event_id: OwnedId::Integer(1),
-            properties: [("campaign_id".into(), "spring".into()), ("geo.city".into(), "Oslo".into())].into(),
-        }];
-        let mut writer = EventWriter::new(Vec::new(), Format::Parquet, &later_schema, WriteOptions::default()).unwrap();
-        writer.write(&EventBatch::from_events(&later_schema, &events)).unwrap();
-        let content = Bytes::from(writer.finish().unwrap());
-        let options = ReadOptions { renames: list_renames("part", &content, &schema).unwrap(), ..Default::default() };
-        let input = Input::from_bytes("part", content, Some(Format::Parquet), &options).unwrap();
-        let batch = input.read_batches(&schema).unwrap().next().unwrap().unwrap();
-        assert_eq!(Vec::from_iter(batch.iter_events()), events);
-    }
 }

@@ -8,11 +8,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use userseq_client::Client;
-use userseq_client::wire::{Dataset, ExportFilter, OffsetsBySource, Report, TableSummary};
+use userseq_client::wire::{Dataset, ExportFilter, OffsetsBySource, Report, TableSummary, TileSelection};
 use userseq_model::query::QueryType;
 use userseq_model::{QueryResponse, QueryResult, Timestamp, WriteHistory};
 
-use crate::{BackupError, ReportProgress, Result};
+use crate::{BackupError, PreviousBackup, ReportProgress, Result};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 
@@ -61,6 +61,9 @@ pub struct SnapshotPlan {
     /// What the dataset remembered of its writes when the backup began. Only a backup has it.
     #[serde(default)]
     pub write_history: WriteHistory,
+    /// Present if the backup is incremental.
+    #[serde(default)]
+    pub previous: Option<PreviousBackup>,
     /// The events and the columns. A backup has all of them.
     #[serde(skip, default = "ExportFilter::with_generated_ids")]
     pub(crate) filter: ExportFilter,
@@ -144,6 +147,7 @@ impl SnapshotPlan {
             tables: tables.into_iter().map(plan_table).collect(),
             reports,
             write_history,
+            previous: None,
             filter,
         })
     }
@@ -166,28 +170,27 @@ impl Downloader<'_> {
         self.table.map_or(self.plan.part_count, |table| table.part_count)
     }
 
-    /// Calls `save` with the number, the row count and the content of each of `parts`, and returns the results in any
-    /// order.
-    pub async fn download_parts<T>(
-        &self,
-        parts: Vec<u32>,
-        save: impl AsyncFn(u32, u64, Bytes) -> Result<T>,
-    ) -> Result<Vec<T>> {
-        let (SnapshotPlan { dataset, snapshot, .. }, part_count) = (self.plan, &self.count_parts());
-        let download_part = async |part| {
-            let content = match self.table {
-                Some(TablePlan { table, .. }) => {
-                    self.client.export_table_part((&dataset.name, &table.name), *snapshot, part, *part_count).await?
-                }
-                None => self.client.export_part(dataset, &self.plan.filter, *snapshot, part, *part_count).await?,
-            };
-            let metadata = read_parquet_metadata(&format!("part {part}"), &content)?;
-            save(part, metadata.file_metadata().num_rows().unsigned_abs(), content).await
+    /// Returns the row count and the content of `part`, or of its `tiles`.
+    pub async fn download_part(&self, part: u32, tiles: Option<&TileSelection>) -> Result<(u64, Bytes)> {
+        let (SnapshotPlan { dataset, snapshot, filter, .. }, part_count) = (self.plan, self.count_parts());
+        let content = match self.table {
+            Some(TablePlan { table, .. }) => {
+                self.client.export_table_part((&dataset.name, &table.name), *snapshot, part, part_count).await?
+            }
+            None => self.client.export_part(dataset, (filter, tiles), *snapshot, part, part_count).await?,
         };
-        let mut finished_count = u64::from(*part_count) - parts.len() as u64;
-        let downloads = stream::iter(parts).map(download_part).buffer_unordered(self.concurrency).inspect(|_| {
+        let metadata = read_parquet_metadata(&format!("part {part}"), &content)?;
+        Ok((metadata.file_metadata().num_rows().unsigned_abs(), content))
+    }
+
+    /// Calls `save_part` with the number of each part while it keeps the snapshot pinned, and returns the results in any
+    /// order.
+    pub async fn save_parts<T>(&self, save_part: impl AsyncFn(u32) -> Result<T>) -> Result<Vec<T>> {
+        let (part_count, mut finished_count) = (self.count_parts(), 0);
+        let downloads = stream::iter(0..part_count).map(|part| save_part(part)).buffer_unordered(self.concurrency);
+        let downloads = downloads.inspect(|_| {
             finished_count += 1;
-            (self.report_progress)(finished_count, (*part_count).into());
+            (self.report_progress)(finished_count, part_count.into());
         });
         self.renew_pin().await?;
         let results = tokio::select! {

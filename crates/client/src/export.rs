@@ -6,8 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response};
 
-use crate::connection::{Connection, Route, parse_header};
-use crate::wire::{Dataset, ExportFilter, Pin, PinRenewal, PinRequest, SNAPSHOT_HEADER, WARNING_HEADER};
+use crate::connection::{Connection, Json, Route, parse_header};
+use crate::wire::{
+    Dataset, ExportFilter, Pin, PinRenewal, PinRequest, SNAPSHOT_HEADER, TileList, TileSelection, WARNING_HEADER,
+};
 use crate::{Client, ClientError};
 
 /// An export in progress.
@@ -63,11 +65,11 @@ impl Client {
 
     /// Downloads one of `part_count` disjoint sets of users of a pinned snapshot as a Parquet file. Consecutive parts
     /// go to different URLs, and a download that fails midway is repeated. The file omits the properties that were
-    /// added after `dataset` was read.
+    /// added after `dataset` was read, and the events outside `tiles`, if those are given.
     pub async fn export_part(
         &self,
         dataset: &Dataset,
-        filter: &ExportFilter,
+        (filter, tiles): (&ExportFilter, Option<&TileSelection>),
         snapshot: u64,
         part: u32,
         part_count: u32,
@@ -79,11 +81,25 @@ impl Client {
             ("property_count", dataset.properties.len() as u64),
         ];
         let connection = self.connection.prefer_url(part as usize);
+        let method = if tiles.is_some() { Method::POST } else { Method::GET };
         connection
-            .send((Method::GET, &["datasets", &dataset.name, "export"]), |request| {
-                request.query(&parameters).query(filter)
+            .send((method, &["datasets", &dataset.name, "export"]), |request| {
+                tiles.into_iter().fold(request.query(&parameters).query(filter), RequestBuilder::json)
             })
             .await
+    }
+
+    /// Returns the tiles of the part that [`Self::export_part`] downloads.
+    pub async fn list_tiles(
+        &self,
+        dataset: &str,
+        snapshot: u64,
+        part: u32,
+        part_count: u32,
+    ) -> Result<TileList, ClientError> {
+        let parameters = [("snapshot", snapshot), ("part", part.into()), ("part_count", part_count.into())];
+        let (connection, path) = (self.connection.prefer_url(part as usize), ["datasets", dataset, "tiles"]);
+        connection.send((Method::GET, &path), |request| request.query(&parameters)).await.map(|Json(body)| body)
     }
 
     /// Keeps `snapshot`, or the newest one, readable by [`Self::export_part`] for `duration`. `pin_id` is random.

@@ -4,7 +4,7 @@
 //! out only once it is complete, so a page that fails on one replica is read again from another without repeating an
 //! event.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use userseq_catalog::{Dataset, DatasetId, Sequence};
-use userseq_model::{Error, ErrorCode, EventBatch, EventSelection, HashRange, Result, Schema};
+use userseq_model::{Error, ErrorCode, EventBatch, EventSelection, HashRange, Result, Schema, Tile, TileChecksums};
 use userseq_runtime::{JobPriority, NodeId, Request, Task, frame};
 use userseq_storage::{PageLimits, ReadPosition, Snapshot, StorageError};
 
@@ -25,6 +25,18 @@ use crate::pins::PinGuard;
 use crate::replica::{Refusal, Replicas};
 use crate::{Node, describe_losses};
 
+/// What an export returns of the selected events.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum ExportContent {
+    /// All of them.
+    #[default]
+    Events,
+    /// Those of some tiles.
+    Tiles(Arc<BTreeSet<Tile>>),
+    /// Only the checksums of their tiles, for [`Export::read_checksums`].
+    Checksums,
+}
+
 /// Encodes the first events from `start` to the user `last_hash`, one file per batch.
 #[derive(Serialize, Deserialize)]
 struct ReadPage {
@@ -33,6 +45,7 @@ struct ReadPage {
     start: ReadPosition,
     last_hash: u64,
     selection: Option<Arc<EventSelection>>,
+    content: ExportContent,
     limits: PageLimits,
 }
 
@@ -68,7 +81,7 @@ struct PageServer {
 
 impl PageServer {
     async fn read_page(self: Arc<Self>, request: ReadPage) -> Result<(Option<ReadPosition>, PinnedFileSet)> {
-        let ReadPage { dataset_id, sequence, start, last_hash, selection, mut limits } = request;
+        let ReadPage { dataset_id, sequence, start, last_hash, selection, content, mut limits } = request;
         let (range, settings) = (HashRange::new(start.get_hash(), last_hash), self.context.settings());
         let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, settings.rpc_timeout).await;
         let snapshots = snapshots.map_err(|refusal| {
@@ -81,7 +94,7 @@ impl PageServer {
         let permit = self.permits.clone().acquire_owned().await;
         let encode = move || {
             let _permit = permit;
-            encode_page(snapshot, &start, range.last, limits, selection.as_deref())
+            encode_page(snapshot, &start, range.last, limits, (selection.as_deref(), &content))
         };
         let page = self.context.environment().run_blocking_at(JobPriority::Bulk, encode).await;
         let (next_position, files) = page.inspect_err(|_| self.replicas.report_corruption(dataset_id, range))?;
@@ -94,13 +107,21 @@ fn encode_page(
     start: &ReadPosition,
     last_hash: u64,
     limits: PageLimits,
-    selection: Option<&EventSelection>,
+    (selection, content): (Option<&EventSelection>, &ExportContent),
 ) -> Result<(Option<ReadPosition>, Vec<Bytes>), StorageError> {
     let range = snapshot.estimate_page_range(start, last_hash, limits);
     if let Some(selection) = selection {
         snapshot = snapshot.select_events(range, selection.range(), selection.matcher())?;
     }
+    if let ExportContent::Tiles(tiles) = content {
+        snapshot = snapshot.select_tiles(range, tiles)?;
+    }
     let (batches, next_position) = snapshot.read_page(start, range.last, limits)?;
+    if let ExportContent::Checksums = content {
+        let mut checksums = TileChecksums::default();
+        batches.for_each(|batch| checksums.add_batch(&batch));
+        return Ok((next_position, vec![frame::encode(&checksums).into()]));
+    }
     Ok((next_position, batches.map(|batch| frame::encode(&batch).into()).collect()))
 }
 
@@ -123,7 +144,7 @@ impl Export {
         dataset: Arc<Dataset>,
         sequence: Sequence,
         range: HashRange,
-        selection: Option<EventSelection>,
+        (selection, content): (Option<EventSelection>, ExportContent),
     ) -> Self {
         let reader = Arc::new(PageReader {
             context,
@@ -131,6 +152,7 @@ impl Export {
             sequence,
             last_hash: range.last,
             selection: selection.map(Arc::new),
+            content,
             failover: Failover::default(),
         });
         let next_page = Some(reader.start_page(ReadPosition::from_hash(range.first)));
@@ -166,6 +188,18 @@ impl Export {
         Ok(())
     }
 
+    /// Reads a whole export of [`ExportContent::Checksums`].
+    pub async fn read_checksums(mut self) -> Result<TileChecksums> {
+        let mut checksums = TileChecksums::default();
+        loop {
+            self.fill_buffer().await?;
+            let Some(page) = self.encoded_batches.pop_front() else { return Ok(checksums) };
+            let create_error =
+                |error| Error::new(ErrorCode::Internal, format!("a page of checksums is invalid: {error}"));
+            checksums.merge(frame::decode(&page).map_err(create_error)?);
+        }
+    }
+
     /// Returns the next events, or `None` at the end. If no replica returns a page, the call can be repeated.
     pub async fn read_batch(&mut self) -> Result<Option<EventBatch>> {
         self.fill_buffer().await?;
@@ -189,6 +223,7 @@ struct PageReader {
     sequence: Sequence,
     last_hash: u64,
     selection: Option<Arc<EventSelection>>,
+    content: ExportContent,
     failover: Failover,
 }
 
@@ -229,7 +264,8 @@ impl PageReader {
             property_count: self.dataset.schema.properties.len(),
         };
         let (dataset_id, sequence, selection) = (self.dataset.id, self.sequence, self.selection.clone());
-        let request = ReadPage { dataset_id, sequence, start, last_hash, selection, limits };
+        let request =
+            ReadPage { dataset_id, sequence, start, last_hash, selection, content: self.content.clone(), limits };
         let (next_position, file_set) =
             self.context.call(node_id, &request, self.context.settings().bulk_rpc_timeout).await?;
         let download = Download::new(&self.context, node_id, file_set);
@@ -268,7 +304,13 @@ impl Node {
         let pin = PinGuard::acquire(self.context.clone(), dataset.id, sequence, is_table).await;
         Ok(Export {
             _pin: Some(pin),
-            ..Export::start_unpinned(self.context.clone(), dataset, sequence, HashRange::FULL, selection)
+            ..Export::start_unpinned(
+                self.context.clone(),
+                dataset,
+                sequence,
+                HashRange::FULL,
+                (selection, ExportContent::Events),
+            )
         })
     }
 
@@ -280,6 +322,17 @@ impl Node {
         range: HashRange,
         selection: Option<EventSelection>,
     ) -> Result<Export> {
+        self.export_content(dataset_name, sequence, range, (selection, ExportContent::Events)).await
+    }
+
+    /// Like [`Self::export_range`], for any `content`.
+    pub async fn export_content(
+        &self,
+        dataset_name: &str,
+        sequence: Sequence,
+        range: HashRange,
+        (selection, content): (Option<EventSelection>, ExportContent),
+    ) -> Result<Export> {
         match self.find_exported_snapshot(dataset_name, Some(sequence)).await {
             // Only the replicas know whether it is pinned.
             Err(error) if error.code != ErrorCode::SnapshotExpired => return Err(error),
@@ -288,7 +341,7 @@ impl Node {
         let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
         dataset.check_snapshot(sequence)?;
         let selection = validate_selection(selection, &dataset)?;
-        let mut export = Export::start_unpinned(self.context.clone(), dataset, sequence, range, selection);
+        let mut export = Export::start_unpinned(self.context.clone(), dataset, sequence, range, (selection, content));
         export.fill_buffer().await.map(|()| export)
     }
 

@@ -43,7 +43,7 @@ mod widening;
 pub use abandonment::describe_losses;
 pub use config::{NodeConfig, Settings};
 pub use deletion::UnpurgedNode;
-pub use export::Export;
+pub use export::{Export, ExportContent};
 pub use load::{CommitOptions, LoadHandle, LoadReceipt, SliceAddress};
 pub use log::IngestTicket;
 pub use node::{BatchKey, CommitReceipt, Node};

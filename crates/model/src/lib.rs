@@ -36,6 +36,7 @@ mod sequence;
 mod sparse_column;
 mod standalone;
 mod table;
+mod tiles;
 mod time;
 mod value;
 mod write_history;
@@ -87,6 +88,7 @@ pub use table::{
     MAX_LOOKUP_KEY_COUNT, MEMBERSHIP_COLUMN, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table, TableVersion,
     USER_KEY, validate_table_name,
 };
+pub use tiles::{Tile, TileChecksums};
 pub use time::{
     MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp, format_duration, format_timestamp,
     get_lag_seconds, parse_duration, parse_instant, parse_timestamp,

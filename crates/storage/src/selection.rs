@@ -1,9 +1,10 @@
-//! Finds the rows of a run that a time range and a matcher select, for deletions and exports.
+//! Finds the rows of a run that a time range and a matcher, or a set of tiles, select, for deletions and exports.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use userseq_model::query::{Condition, Matcher, Scalar, ValueTest};
-use userseq_model::{Amount, HashRange, PropertyType, StoredDecimal, Timestamp};
+use userseq_model::{Amount, HashRange, PropertyType, StoredDecimal, Tile, Timestamp};
 
 use crate::mask::Mask;
 use crate::{Result, RunReader, RunView, Section, Snapshot};
@@ -11,13 +12,21 @@ use crate::{Result, RunReader, RunView, Section, Snapshot};
 impl Snapshot {
     /// Returns the snapshot of the users in `range` with only the events in `times` that pass `matcher`.
     pub fn select_events(&self, range: HashRange, times: &Range<Timestamp>, matcher: &Matcher) -> Result<Self> {
-        let select = |view: RunView| view.select_events(times, matcher);
+        self.select_rows(range, |view| view.select_events(times, matcher).map(Some))
+    }
+
+    /// Returns the snapshot of the users in `range` with only the events of `tiles`.
+    pub fn select_tiles(&self, range: HashRange, tiles: &BTreeSet<Tile>) -> Result<Self> {
+        self.select_rows(range, |view| view.select_tiles(tiles))
+    }
+
+    fn select_rows(&self, range: HashRange, select: impl Fn(RunView) -> Result<Option<RunView>>) -> Result<Self> {
         let views = self
             .runs
             .iter()
             .filter_map(|view| Some(RunView { hash_range: view.hash_range.intersect(range)?, ..view.clone() }));
-        let hash_range = self.hash_range.intersect(range).unwrap_or(range);
-        Ok(Self { hash_range, runs: views.map(select).collect::<Result<_>>()?, ..self.clone() })
+        let runs = views.filter_map(|view| select(view).transpose()).collect::<Result<_>>()?;
+        Ok(Self { hash_range: self.hash_range.intersect(range).unwrap_or(range), runs, ..self.clone() })
     }
 }
 
@@ -38,6 +47,36 @@ impl RunView {
     /// Also hides the rows that lie outside `times` or fail `matcher`.
     fn select_events(self, times: &Range<Timestamp>, matcher: &Matcher) -> Result<Self> {
         Ok(self.hide_rows(self.find_rows(times, matcher, false)?))
+    }
+
+    /// Returns the view with only its rows in `tiles`, unless it has none.
+    fn select_tiles(self, tiles: &BTreeSet<Tile>) -> Result<Option<Self>> {
+        let (first_time, last_time) = self.run.time_range();
+        if tiles.range(Tile::find_range(first_time, last_time)).next().is_none() {
+            return Ok(None);
+        }
+        let (mut mask, mut has_rows) = (Mask::default(), false);
+        for block_index in self.run.find_block_indexes(self.hash_range) {
+            let reader = self.run.open_transient_reader();
+            let block = reader.read_block(block_index)?;
+            let (users, hashes) = (block.find_users(self.hash_range)?, block.user_hashes()?);
+            for section in block.sections() {
+                let (user_indexes, offsets) = (section.user_indexes()?, section.user_offsets()?);
+                let (timestamps, mut last_lookup) = (section.timestamps()?, None);
+                for entry in section.find_entries(users.clone())? {
+                    let hash = hashes.get(user_indexes.get(entry) as usize) as u64;
+                    let other_rows = offsets.get_offset_range(entry..entry + 1).filter(|&row| {
+                        let tile = Tile::from_event(hash, timestamps.get(row));
+                        last_lookup.take_if(|(last_tile, _)| *last_tile != tile);
+                        let (_, is_selected) = *last_lookup.get_or_insert_with(|| (tile, tiles.contains(&tile)));
+                        has_rows |= is_selected;
+                        !is_selected
+                    });
+                    mask.hide_rows(block_index, section, other_rows);
+                }
+            }
+        }
+        Ok(has_rows.then(|| self.hide_rows(mask)))
     }
 
     /// Returns the rows, hidden or not, for which lying in `times` and passing `matcher` equals `is_selected`.

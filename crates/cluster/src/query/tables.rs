@@ -160,7 +160,7 @@ async fn fetch_table(
 ) -> Result<Arc<LookupTable>> {
     // A replica of the events has applied `sequence`, so this node's state has the table unless it is dropped.
     let storage = context.catalog.get_state().get_dataset_by_id(DatasetId(table.version.storage_id))?.clone();
-    let mut export = Export::start_unpinned(context.clone(), storage, sequence, HashRange::FULL, None);
+    let mut export = Export::start_unpinned(context.clone(), storage, sequence, HashRange::FULL, Default::default());
     let mut rows = LookupTable::new(&table.columns, &memory)?;
     while let Some(batch) = export.read_batch().await? {
         rows = context.environment().run_blocking(move || rows.add_rows(batch).map(|()| rows)).await?;

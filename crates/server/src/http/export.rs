@@ -1,22 +1,24 @@
 //! Streams one snapshot of a dataset as a file, and pins snapshots for exports in parts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
-use userseq_api::{Pin, PinRenewal, PinRequest, parse_range};
+use userseq_api::{Pin, PinRenewal, PinRequest, TileList, TileSelection, parse_range};
+use userseq_cluster::ExportContent;
 use userseq_formats::{EventWriter, WriteOptions};
 use userseq_model::{Error, Sequence};
-use userseq_service::{ExportPart, ExportRequest};
+use userseq_service::{AdmittedExport, ExportPart, ExportRequest};
 use utoipa::IntoParams;
 
-use super::ApiState;
 use super::access::DatasetAccess;
 use super::download::{FileWriter, PendingOutput, parse_file_format, stream_export};
 use super::error::ApiResult;
 use super::extract::{JsonBody, Path, QueryString};
+use super::{Api, ApiState};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -52,6 +54,60 @@ pub(super) async fn export_dataset(
     access: DatasetAccess,
     QueryString(parameters): QueryString<ExportParameters>,
 ) -> ApiResult<Response> {
+    export_content(&api, &access, parameters, ExportContent::Events).await
+}
+
+/// Downloads some tiles of one part of a snapshot.
+#[utoipa::path(
+    post,
+    path = "/v1/datasets/{dataset}/export",
+    params(ExportParameters),
+    request_body = TileSelection,
+    responses((status = OK))
+)]
+pub(super) async fn export_tiles(
+    State(api): ApiState,
+    access: DatasetAccess,
+    QueryString(parameters): QueryString<ExportParameters>,
+    JsonBody(TileSelection { tiles }): JsonBody<TileSelection>,
+) -> ApiResult<Response> {
+    export_content(&api, &access, parameters, ExportContent::Tiles(Arc::new(tiles))).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct TileParameters {
+    /// A recent or pinned snapshot.
+    snapshot: u64,
+    /// Selects one of `part_count` disjoint sets of users, counted from 0.
+    part: u32,
+    /// See `part`.
+    part_count: u32,
+}
+
+/// Lists the tiles of one part of a snapshot, with their checksums.
+///
+/// A tile has the events of one day of a sixteenth of the part's users. Its checksum changes with any of them.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/tiles", params(TileParameters), responses((status = OK, body = TileList)))]
+pub(super) async fn list_tiles(
+    State(api): ApiState,
+    access: DatasetAccess,
+    QueryString(TileParameters { snapshot, part, part_count }): QueryString<TileParameters>,
+) -> ApiResult<Json<TileList>> {
+    let part = ExportPart { snapshot: Some(Sequence(snapshot)), index: Some(part), count: Some(part_count) };
+    let request = ExportRequest { part, content: ExportContent::Checksums, ..ExportRequest::default() };
+    let (AdmittedExport { export, permit: _permit }, _) =
+        api.queries.export_events(&access.principal, &access.name, &request).await?;
+    Ok(Json(TileList { tiles: export.read_checksums().await? }))
+}
+
+async fn export_content(
+    api: &Api,
+    access: &DatasetAccess,
+    parameters: ExportParameters,
+    content: ExportContent,
+) -> ApiResult<Response> {
     let ExportParameters {
         snapshot,
         format,
@@ -68,14 +124,14 @@ pub(super) async fn export_dataset(
     let range = (from.is_some() || to.is_some()).then(|| parse_range(from.as_deref(), to.as_deref())).transpose()?;
     let part = ExportPart { snapshot: snapshot.map(Sequence), index: part, count: part_count };
     let columns = columns.map(|names| names.split(',').filter(|name| !name.is_empty()).map(str::to_owned).collect());
-    let request = ExportRequest { part, property_count, range, matcher_json: events, columns };
+    let request = ExportRequest { part, property_count, range, matcher_json: events, columns, content };
     let (export, schema) = api.queries.export_events(&access.principal, &access.name, &request).await?;
     let output = PendingOutput::default();
     let (dataset, options) =
         (api.node.get_dataset(&access.name).await?, WriteOptions { occurrence_column: generated_ids });
     let writer =
         EventWriter::with_identity(output.clone(), format, &schema, &dataset.identity, options).map_err(Error::from)?;
-    Ok(stream_export(&api, export, format, FileWriter::Events(writer), output))
+    Ok(stream_export(api, export, format, FileWriter::Events(writer), output))
 }
 
 #[derive(Deserialize)]

@@ -183,6 +183,8 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(queries::list_queries))
         .routes(routes!(queries::cancel_query))
         .routes(routes!(export::export_dataset))
+        .routes(routes!(export::export_tiles))
+        .routes(routes!(export::list_tiles))
         .routes(routes!(export::create_pin))
         .routes(routes!(export::renew_pin))
         .routes(routes!(metrics::get_metrics))

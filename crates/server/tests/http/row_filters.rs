@@ -235,6 +235,13 @@ impl Fixture {
             assert!(expected.lines().count() > 10, "{expected}");
             assert_eq!(BTreeSet::from_iter(actual.lines()), BTreeSet::from_iter(expected.lines()), "{parameters}");
         }
+        let request = format!("GET /v1/datasets/{SELECTED_DATASET}/tiles?{part}");
+        let expected = self.send_as(&self.admin_token, &request, "").await.expect_json();
+        assert_eq!(self.send(&format!("GET D/tiles?{part}"), "").await.expect_json(), expected);
+        let tiles = expected["tiles"].as_object().unwrap().iter().step_by(2);
+        let body = json!({"tiles": Vec::from_iter(tiles.clone().map(|(tile, _)| tile.parse::<i64>().unwrap()))});
+        let row_count = self.send(&format!("POST D/export?format=ndjson&{part}"), body).await.text.lines().count();
+        assert_eq!(row_count as u64, tiles.map(|(_, sums)| sums[0].as_u64().unwrap()).sum::<u64>());
         self.send("PATCH D/pins/{pin_id=7}", json!({"seconds": 0})).await.expect_json();
     }
 

@@ -113,6 +113,8 @@ async fn each_route_requires_its_role_and_dataset() {
         (Role::Read, Method::GET, "/v1/datasets/ads", ""),
         (Role::Read, Method::POST, QUERY_PATH, ""),
         (Role::Read, Method::GET, "/v1/datasets/ads/export?format=csv", ""),
+        (Role::Read, Method::POST, "/v1/datasets/ads/export", r#"{"tiles": []}"#),
+        (Role::Read, Method::GET, "/v1/datasets/ads/tiles?snapshot=0&part=0&part_count=1", ""),
         (Role::Read, Method::GET, "/v1/datasets/ads/offsets", ""),
         (Role::Read, Method::GET, "/v1/datasets/ads/tables", ""),
         (Role::Read, Method::GET, "/v1/datasets/ads/tables/crm/export", ""),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use userseq_catalog::Dataset;
-use userseq_cluster::Export;
+use userseq_cluster::{Export, ExportContent};
 use userseq_model::{
     Error, EventSelection, HashRange, Principal, RESERVED_COLUMNS, Result, Schema, Sequence, Timestamp,
 };
@@ -37,6 +37,8 @@ pub struct ExportRequest {
     pub matcher_json: Option<String>,
     /// The properties. Names of reserved columns are ignored.
     pub columns: Option<Vec<String>>,
+    /// Anything but all events requires a part.
+    pub content: ExportContent,
 }
 
 /// An export, and the memory that is reserved for it.
@@ -56,7 +58,7 @@ impl QueryService {
         request: &ExportRequest,
     ) -> Result<(AdmittedExport, Schema)> {
         authorize_filtered_access(&self.node, principal, name).await?;
-        let ExportRequest { part, property_count, range, matcher_json, columns } = request;
+        let ExportRequest { part, property_count, range, matcher_json, columns, content } = request;
         let start = |dataset: Arc<Dataset>| async move {
             let selection =
                 (range.is_some() || matcher_json.is_some() || !principal.row_filter.is_empty()).then(|| {
@@ -65,7 +67,7 @@ impl QueryService {
                     let matcher_json = principal.row_filter.restrict_matcher_json(matcher_json, &dataset.schema)?;
                     EventSelection::new(range, Some(&matcher_json), &dataset.schema)
                 });
-            let admitted = self.start_export(name, *part, selection.transpose()?).await?;
+            let admitted = self.start_export(name, *part, (selection.transpose()?, content.clone())).await?;
             let mut schema = admitted.export.schema().clone();
             schema.properties.truncate(property_count.unwrap_or(usize::MAX));
             if let Some(columns) = columns {
@@ -86,17 +88,19 @@ impl QueryService {
         &self,
         dataset: &str,
         part: ExportPart,
-        selection: Option<EventSelection>,
+        (selection, content): (Option<EventSelection>, ExportContent),
     ) -> Result<AdmittedExport> {
         let column_count = RESERVED_COLUMNS.len() + self.node.get_dataset(dataset).await?.schema.properties.len();
         let permit = self.exports.admit_export(column_count).await?;
         let export = match (part.snapshot, part.index, part.count) {
-            (snapshot, None, None) => self.node.export_selection(dataset, snapshot, selection).await,
+            (snapshot, None, None) if matches!(content, ExportContent::Events) => {
+                self.node.export_selection(dataset, snapshot, selection).await
+            }
             (Some(snapshot), Some(index), Some(count)) if index < count => {
                 let range = HashRange::FULL.get_part(index.into(), count.into());
-                self.node.export_range(dataset, snapshot, range, selection).await
+                self.node.export_content(dataset, snapshot, range, (selection, content)).await
             }
-            _ => Err(Error::invalid_request("part requires snapshot and a greater part_count")),
+            _ => Err(Error::invalid_request("part requires snapshot and a greater part_count, and tiles require part")),
         };
         Ok(AdmittedExport { export: export?, permit })
     }

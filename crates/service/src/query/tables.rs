@@ -66,7 +66,7 @@ impl QueryService {
         if part.index.is_none() {
             part.snapshot = Some(sequence);
         }
-        let export = self.start_export(&format_storage_name(get_storage_id(table)), part, None).await?;
+        let export = self.start_export(&format_storage_name(get_storage_id(table)), part, Default::default()).await?;
         Ok((export, Arc::clone(table)))
     }
 }

@@ -18,7 +18,7 @@ use crate::selection::SelectionArguments;
 use crate::signals::TerminationSignals;
 
 #[derive(Args)]
-pub struct SnapshotArguments {
+struct SnapshotArguments {
     /// The name of the dataset
     dataset: String,
     /// A directory, created if it is missing, or s3://BUCKET/PREFIX
@@ -33,6 +33,39 @@ pub struct SnapshotArguments {
     /// The number of files downloaded at a time; each keeps up to two cores of the cluster busy
     #[arg(long, value_name = "T", default_value = "8")]
     threads: NonZeroUsize,
+}
+
+#[derive(Args)]
+pub struct BackupArguments {
+    #[command(flatten)]
+    snapshot: SnapshotArguments,
+    /// Copy only the events that have changed since this backup, which must stay in the same directory or prefix as DIR
+    #[arg(long, value_name = "DIR")]
+    previous: Option<String>,
+}
+
+impl BackupArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let (client, options) = (arguments.create_writer()?, self.snapshot.get_options());
+        let open_location = |name: &str| Location::open(name, arguments.get_write_retry_timeout());
+        let (location, previous) =
+            (open_location(&self.snapshot.location)?, self.previous.as_deref().map(open_location).transpose()?);
+        self.snapshot.warn_about_losses(&client).await?;
+        let (report_progress, locations) =
+            (create_reporter(start_bar("Backing up", 1)), (&location, previous.as_ref()));
+        let Manifest { plan, files, required_backups, .. } =
+            save_backup(&client, &self.snapshot.dataset, locations, options, (&report_progress, print_warning)).await?;
+        drop(report_progress);
+        plan.tables.iter().filter_map(|plan| plan.table.warning.as_deref()).for_each(print_warning);
+        let event_files = files.iter().filter(|file| file.table.is_none());
+        print_json(&json!({
+            "snapshot": plan.snapshot,
+            "event_count": plan.event_count,
+            "copied_event_count": event_files.clone().map(|file| file.event_count).sum::<u64>(),
+            "file_count": event_files.count(),
+            "required_backups": required_backups,
+        }))
+    }
 }
 
 #[derive(Args)]
@@ -72,17 +105,6 @@ impl SnapshotArguments {
         drop(report_progress);
         let paths: Vec<String> = files.keys().map(|name| format!("{location}/{name}")).collect();
         print_json(&json!({"snapshot": plan.snapshot, "files": paths, "byte_count": files.values().sum::<u64>()}))
-    }
-
-    pub async fn run_backup(self, arguments: &ClientArguments) -> Result<()> {
-        let (client, location) =
-            (arguments.create_writer()?, Location::open(&self.location, arguments.get_write_retry_timeout())?);
-        self.warn_about_losses(&client).await?;
-        let report_progress = create_reporter(start_bar("Backing up", 1));
-        let plan = save_backup(&client, &self.dataset, &location, self.get_options(), &report_progress).await?.plan;
-        drop(report_progress);
-        plan.tables.iter().filter_map(|plan| plan.table.warning.as_deref()).for_each(print_warning);
-        print_json(&json!({"snapshot": plan.snapshot, "event_count": plan.event_count, "file_count": plan.part_count}))
     }
 
     async fn warn_about_losses(&self, client: &Client) -> Result<()> {

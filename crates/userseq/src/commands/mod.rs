@@ -113,7 +113,7 @@ enum Command {
     /// Write one snapshot of a dataset as Parquet
     Export(export::ExportArguments),
     /// Write a restorable copy of one snapshot, or resume an interrupted one
-    Backup(export::SnapshotArguments),
+    Backup(export::BackupArguments),
     /// Create a dataset from a backup, in one atomic commit
     Restore(export::RestoreArguments),
     /// Delete the events of listed users, or those that a time range and a matcher select
@@ -195,7 +195,7 @@ impl CommandLine {
             Command::Usage(arguments) => arguments.run(client).await,
             Command::Reference(arguments) => arguments.run(client.format),
             Command::Export(arguments) => arguments.run(client).await,
-            Command::Backup(arguments) => arguments.run_backup(client).await,
+            Command::Backup(arguments) => arguments.run(client).await,
             Command::Restore(arguments) => arguments.run(client).await,
             Command::Erase(arguments) => arguments.run(client).await,
             Command::PurgeStatus(arguments) => arguments.run(client).await,

@@ -11,6 +11,7 @@ mod disk_faults;
 mod documentation;
 mod files;
 mod identity;
+mod incremental_backup;
 mod ingest;
 #[cfg(feature = "kafka-tls")]
 mod kafka_gateway;

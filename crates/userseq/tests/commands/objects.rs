@@ -120,7 +120,8 @@ fn nodes_load_a_prefix_like_local_files_and_a_backup_restores() {
     assert_eq!(commit["event_count"], 1_500_000);
     assert_eq!(shell.run_json("load ads s3://logs/ads --idempotency-key first"), commit);
     shell.variables = list_variables(&server.endpoint);
-    shell.run("backup ads s3://logs/backups/ads");
+    shell.run("backup ads s3://logs/backups/full");
+    assert_eq!(shell.run_json("backup ads s3://logs/backups/ads --previous s3://logs/backups/full/")["file_count"], 0);
     // A request for a key with an empty segment is signed twice.
     shell.run("export ads s3://logs/exports//ads");
     shell.run("restore restored s3://logs/backups/ads");
