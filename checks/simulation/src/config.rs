@@ -16,6 +16,7 @@ pub(crate) fn generate_config(random: &Random) -> NodeConfig {
     if settings.store.run_rows < 1 << 20 {
         // Whatever the times of a run's events, its stores then have several windows.
         settings.store.window_layout = WindowLayout {
+            run_rows: settings.store.run_rows,
             unit_micros: 1,
             window_length: 4,
             step_length: 2,

@@ -14,6 +14,7 @@ pub struct RunView {
     pub(crate) run: Arc<Run>,
     pub(crate) hash_range: HashRange,
     pub(crate) mask: Option<Arc<Mask>>,
+    pub(crate) is_sealed: bool,
 }
 
 /// Identifies a [`RunView`] without keeping its run or its mask.
@@ -74,6 +75,11 @@ impl RunView {
     #[inline]
     pub fn hash_range(&self) -> HashRange {
         self.hash_range
+    }
+
+    /// Returns whether the run is one of those that divide a time window among them. It is small, but is no delta.
+    pub fn is_sealed(&self) -> bool {
+        self.is_sealed
     }
 
     /// Returns a column in which 1 marks a hidden row of the section, or `None` if no row of it is hidden.

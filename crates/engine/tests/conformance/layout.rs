@@ -60,6 +60,7 @@ impl Layout {
                 indexes_all_properties: true,
                 // Each window ends at the first timestamp at which it has `min_rows`.
                 window_layout: WindowLayout {
+                    run_rows: 2 * block_rows,
                     unit_micros: 1,
                     window_length: 1,
                     step_length: 1,

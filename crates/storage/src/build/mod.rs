@@ -217,6 +217,9 @@ impl<'a> BuildPlan<'a> {
         if let Some(counts) = counts {
             dropped_rows::add_counts(dropped_rows, &run.open_transient_reader(), counts)?;
         }
-        Ok(JobOutcome::Built(Some((RunView { run, hash_range: job.get_hash_range(), mask: None }, file))))
+        Ok(JobOutcome::Built(Some((
+            RunView { run, hash_range: job.get_hash_range(), mask: None, is_sealed: false },
+            file,
+        ))))
     }
 }

@@ -103,7 +103,12 @@ impl State {
     }
 
     /// Hides rows of the current layers from `sequence` on, and makes the running merges hide them in their outputs.
-    pub fn hide_rows(&mut self, sequence: Sequence, masks_by_layer: BTreeMap<u64, Vec<Mask>>, commit: &MissedCommit) {
+    pub fn hide_rows(
+        &mut self,
+        sequence: Sequence,
+        mut masks_by_layer: BTreeMap<u64, Vec<Mask>>,
+        commit: &MissedCommit,
+    ) {
         let has_matcher =
             matches!(commit, MissedCommit::Deletion(filter) if matches!(**filter, DeletionFilter::Events(_)));
         self.publish_change(|state| {
@@ -111,8 +116,8 @@ impl State {
             Change::Removal { sequence, commit: commit.clone(), earlier_views }
         });
         self.missed_commits.values_mut().for_each(|commits| commits.push((sequence, commit.clone())));
-        for (layer_id, masks) in masks_by_layer {
-            if let Some(layer) = self.find_layer(layer_id).filter(|layer| layer.is_current()) {
+        for layer in self.layers.iter_mut().filter(|layer| layer.is_current()) {
+            if let Some(masks) = masks_by_layer.remove(&layer.id) {
                 layer.hide_rows(sequence, masks);
             }
         }

@@ -36,7 +36,7 @@ impl LayerRun {
     pub fn get_view(&self, sequence: Sequence) -> RunView {
         let mask = self.masks.iter().rfind(|(first_sequence, _)| *first_sequence <= sequence);
         let mask = mask.map(|(_, mask)| mask.clone());
-        RunView { run: self.run.clone(), hash_range: self.hash_range, mask }
+        RunView { run: self.run.clone(), hash_range: self.hash_range, mask, is_sealed: false }
     }
 
     /// Like [`Self::get_view`], also hiding the rows whose origin is at least `first_hidden_origin`.
@@ -194,9 +194,10 @@ impl Layer {
     /// Returns the runs as the snapshot `sequence` sees them.
     pub fn iter_views(&self, sequence: Sequence) -> impl Iterator<Item = Result<RunView>> {
         let visible_origin_count = self.sequences.partition_point(|&first_sequence| first_sequence <= sequence);
+        let is_sealed = self.window.is_some_and(|window| !window.is_late);
         self.runs.iter().map(move |run| {
             if visible_origin_count == self.sequences.len() {
-                Ok(run.get_view(sequence))
+                Ok(RunView { is_sealed, ..run.get_view(sequence) })
             } else {
                 run.get_historic_view(sequence, visible_origin_count)
             }

@@ -110,20 +110,21 @@ impl<'a> Merge<'a> {
     fn replace_inputs(self, plans: &[OutputPlan], destination: Destination, keeps_history: bool) -> Result<()> {
         let mut outputs = Vec::new();
         for plan in plans {
-            let output = self.build_output(&self.inputs, plan, keeps_history, destination == Destination::Disk)?;
+            let mut output = self.build_output(&self.inputs, plan, keeps_history, destination == Destination::Disk)?;
             if output.is_open() {
                 outputs.push(output);
             } else {
                 // A purge can then rewrite each file alone.
-                outputs.extend(output.runs.iter().map(|run| Layer { runs: vec![run.clone()], ..output.clone() }));
+                let runs = std::mem::take(&mut output.runs);
+                outputs.extend(runs.into_iter().map(|run| Layer { runs: vec![run], ..output.clone() }));
             }
         }
         outputs.retain(|output| !output.runs.is_empty());
         let recent_runs = self.list_recent_runs(&outputs);
-        if destination == Destination::Disk {
+        if destination == Destination::Disk && !recent_runs.is_empty() {
             self.store.warm_up_runs(&recent_runs)?;
         }
-        if destination != Destination::Memory {
+        if destination != Destination::Memory && !recent_runs.is_empty() {
             self.store.announce_runs(&self.inputs, &recent_runs);
         }
         if let (Destination::Cache, [output]) = (destination, &mut outputs[..]) {
@@ -189,6 +190,8 @@ impl<'a> Merge<'a> {
         let join_ranges =
             |left: HashRange, right: HashRange| HashRange::new(left.first.min(right.first), left.last.max(right.last));
         let Store { options, directory, .. } = self.store;
+        let run_rows = options.run_rows.min(plan.window.map_or(usize::MAX, |_| options.window_layout.run_rows));
+        let options = &StoreOptions { run_rows, ..options.clone() };
         let runs = match sources.iter().map(|(view, _)| view.hash_range).reduce(join_ranges) {
             Some(range) => BuildPlan::for_runs(sources.iter().map(|(view, origin_map)| (view, *origin_map)))
                 .build_runs(range, options, is_output_on_disk.then_some(directory))?,

@@ -34,6 +34,8 @@ pub struct WindowLayout {
     pub min_history_length: i64,
     /// A window with fewer rows is joined with the next. As many of the newest rows stay open, whatever their times.
     pub min_rows: usize,
+    /// The target row count of a sealed run, which a purge rewrites whole for one erased user.
+    pub run_rows: usize,
 }
 
 impl Default for WindowLayout {
@@ -45,6 +47,7 @@ impl Default for WindowLayout {
             open_length: 16,
             min_history_length: 45,
             min_rows: 1 << 19,
+            run_rows: 1 << 20,
         }
     }
 }

@@ -54,6 +54,7 @@ pub fn create_small_options() -> StoreOptions {
         max_memory_layer_rows: 100,
         min_cached_rows: 80,
         window_layout: WindowLayout {
+            run_rows: 30,
             unit_micros: 1000,
             window_length: 2,
             step_length: 1,

@@ -34,8 +34,8 @@ struct History {
 
 impl History {
     fn open_store(disk: &MemoryDisk) -> Result<Store> {
-        let window_layout = WindowLayout { min_rows: 20, open_length: 2, ..WindowLayout::default() };
-        let options = StoreOptions { window_layout, block_rows: 500, run_rows: 2000, ..StoreOptions::default() };
+        let window_layout = WindowLayout { min_rows: 20, open_length: 2, run_rows: 1000, ..WindowLayout::default() };
+        let options = StoreOptions { window_layout, block_rows: 500, ..StoreOptions::default() };
         Ok(Store::open(Arc::new(disk.clone()), DIRECTORY, HashRange::FULL, options)?)
     }
 
@@ -167,7 +167,7 @@ fn an_erasure_rewrites_only_the_file_that_has_the_user() -> Result<()> {
     history.delete(DeletionFilter::Users([USER_COUNT.to_string()].into()))?;
     let new_runs = history.maintain()?;
     assert_eq!(list_day_ranges(&new_runs), [(28, 55)]);
-    assert!(count_rows(&new_runs) < 28 * DAY_EVENT_COUNT * 2 / 3);
+    assert!(count_rows(&new_runs) < 28 * DAY_EVENT_COUNT / 3);
     assert_eq!(count_rows(&history.list_runs()?), 96 * DAY_EVENT_COUNT);
     Ok(())
 }

@@ -15,7 +15,7 @@ const MAX_JOINED_UNIT_COUNT: usize = 4;
 const LARGE_UNIT_USER_COUNT: usize = 4096;
 /// Fewer would leave threads idle at the end of a scan.
 const MIN_LARGE_UNITS_PER_THREAD: usize = 4;
-/// A run is *minor* if another one of its hashes has this many times its events. Its blocks end no unit.
+/// A run is *minor* if another one of its hashes has this many times its events, unless it is sealed. Its blocks end no unit.
 const MINOR_RUN_DIVISOR: usize = 8;
 
 /// A unit has no more parts than it has this many events, which only a bot gives it.
@@ -110,7 +110,8 @@ fn list_blocks(plan: &Plan, input_index: usize) -> Vec<ScannedBlock> {
     let all_runs = runs.clone();
     let is_major = |view: &RunView| {
         let mut others = all_runs.iter().filter(|(_, other)| other.hash_range().intersect(view.hash_range()).is_some());
-        others.all(|(_, other)| other.run().event_count() < MINOR_RUN_DIVISOR * view.run().event_count())
+        view.is_sealed()
+            || others.all(|(_, other)| other.run().event_count() < MINOR_RUN_DIVISOR * view.run().event_count())
     };
     // Searches skip the later pieces of a user, if those come later. The order also keeps the time slices of a user.
     runs.sort_by_cached_key(|(_, view)| match is_major(view) {
