@@ -42,8 +42,9 @@ REPAIR_TIMEOUT_SECONDS = 1800
 SECONDS_PER_DAY = 86_400
 # Several drivers send the first day of the feed in this time.
 FILL_SECONDS = 900
-# The base swaps of a night are spread evenly over half an hour. The phase covers this much of them.
-SWAP_SECONDS = 240
+# At full density, the base swaps begin evenly from 3 to 34 minutes after the expiry. The phase ends this long after it, so
+# it has their full rate for four minutes, and the remaining seven eighths of them run during the later phases.
+SWAP_SECONDS = 420
 
 
 def format_start_option(unix_time: str) -> str:
@@ -163,8 +164,7 @@ class ProductionTest(Machine):
         title, rate_option = f"{name} at {query_rate:g}/s", f"--rate={query_rate}"
         if phase.seconds is None:
             if self.arguments.host == self.arguments.drivers[0]:
-                duration_option = f"--duration={SWAP_SECONDS * self.arguments.duration_factor:.0f}s"
-                self.measure_run(title, ["nightly", "--expire", duration_option, rate_option])
+                self.measure_run(title, ["nightly", "--expire", f"--duration={SWAP_SECONDS}s", rate_option])
             return
         seconds = phase.seconds * self.arguments.duration_factor
         if self.arguments.host in self.zones:

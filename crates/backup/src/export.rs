@@ -34,7 +34,11 @@ pub async fn export_snapshot(
         format!("-filter-{}", &sha256[..FILTER_DIGIT_COUNT])
     };
     if filter.generated_ids.is_none() && filter.columns.is_none() {
-        let history = client.get_write_history(dataset).await?;
+        let history = match client.get_write_history(dataset).await {
+            // A token with a row filter cannot read it.
+            Err(error) if error.code() == Some(userseq_model::ErrorCode::Forbidden) => Default::default(),
+            history => history?,
+        };
         filter.generated_ids = Some(history.loaded.has_generated_ids() || history.live.has_generated_ids());
     }
     let plan = SnapshotPlan::create(client, dataset, PlanScope::Export(filter), options, pin_duration).await?;

@@ -74,5 +74,6 @@ async fn load_parts(
         commit_seconds: start_time.elapsed().as_secs_f64() - staging_seconds,
         expiry_sequence: None,
         compaction_seconds: None,
+        unfinished_swap_seconds: None,
     })
 }

@@ -120,6 +120,8 @@ pub struct LoadReport {
     pub expiry_sequence: Option<u64>,
     /// The time until the nodes had swapped their bases after a nightly load, unless the run ended first.
     pub compaction_seconds: Option<f64>,
+    /// In that case, the time for which it had waited.
+    pub unfinished_swap_seconds: Option<f64>,
 }
 
 /// The comparison with the reference engine. Any mismatch voids the run.

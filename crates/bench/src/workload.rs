@@ -346,7 +346,10 @@ impl Run<'_> {
             }
             start_time.elapsed().as_secs_f64()
         };
-        LoadReport { compaction_seconds: tokio::time::timeout(timeout, swaps).await.ok(), ..load }
+        match tokio::time::timeout(timeout, swaps).await {
+            Ok(seconds) => LoadReport { compaction_seconds: Some(seconds), ..load },
+            Err(_) => LoadReport { unfinished_swap_seconds: Some(timeout.as_secs_f64()), ..load },
+        }
     }
 }
 

@@ -31,7 +31,11 @@ pub fn render_report(report: &Report, query_seed: u64) -> String {
 
 /// Describes a bulk load in one line.
 pub fn render_load(label: &str, load: &LoadReport) -> String {
-    let swap = load.compaction_seconds.map(|seconds| format!(", base swapped in {seconds:.1} s")).unwrap_or_default();
+    let swap = match (load.compaction_seconds, load.unfinished_swap_seconds) {
+        (Some(seconds), _) => format!(", base swapped in {seconds:.1} s"),
+        (None, Some(seconds)) => format!(", base swaps unfinished after {seconds:.1} s"),
+        (None, None) => String::new(),
+    };
     format!(
         "{label}: {} events staged in {:.1} s, committed in {:.1} s{swap}.\n",
         format_count(load.event_count),
