@@ -80,7 +80,7 @@ fn each_kind_of_change_is_copied_alone_and_restored_exactly() {
     let replacement = "load ads FILE --replace-from 2026-03-10 --replace-to 2026-03-12 --yes";
     write_events(&shell, replacement, &format_rows(0..50, 10..11, "3"));
     check_change("replacement", 50..51);
-    write_events(&shell, "load ads FILE", &format_rows(0..1, 22..23, "7").replace(",0,7", ",,7").repeat(2));
+    write_events(&shell, "load ads FILE", &format_rows(0..1, 28..29, "7").replace(",0,7", ",,7").repeat(2));
     check_change("generated_ids", 2..3);
     shell.run("dataset put ads cost=decimal campaign=string");
     check_change("wider_schema", 0..1);
