@@ -40,15 +40,26 @@ fn mistakes_in_the_configuration_file_are_named() {
     assert_contains(&String::from_utf8_lossy(&output.stderr), &["'512'", "--memory-limit", "give a unit"]);
 }
 
+fn read_metrics(url: &str) -> String {
+    let request = reqwest::Client::builder().no_proxy().build().unwrap().get(format!("{url}/metrics"));
+    tokio::runtime::Runtime::new().unwrap().block_on(async { request.send().await?.text().await }).unwrap()
+}
+
+#[test]
+fn a_load_with_one_thread_sends_slices_to_every_url() {
+    let mut shell = Shell::start_cluster(3);
+    shell.variables.push(("RAYON_NUM_THREADS", "1".to_owned()));
+    // Each of the ten bots is a slice.
+    shell.run("bench load --events 3000");
+    for url in shell.url.as_ref().unwrap().split(',') {
+        assert_contains(&read_metrics(url), &["/slices/"]);
+    }
+}
+
 #[test]
 fn metrics_show_compaction_debt_and_cover_the_example_alerts() {
     let shell = Shell::start_cluster(1);
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let read_metrics = || {
-        let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        let request = client.get(format!("{}/metrics", shell.url.as_ref().unwrap()));
-        runtime.block_on(async { request.send().await?.text().await }).unwrap()
-    };
+    let url = shell.url.as_ref().unwrap();
     let purchases: Vec<_> = (0..10_000).map(|id| (id, "1.5")).collect();
     shell.write_file("base.csv", format_purchases(&purchases));
     shell.write_file("delta.csv", format_purchases(&[(10_000, "1"), (10_001, "1")]));
@@ -56,13 +67,13 @@ fn metrics_show_compaction_debt_and_cover_the_example_alerts() {
         shell.run(command);
     }
     assert_eq!(shell.count_events("ads"), 10_002);
-    let metrics = read_metrics();
+    let metrics = read_metrics(url);
     assert_contains(&metrics, &["userseq_delta_events 2.0\n", "userseq_max_store_layers 2.0\n"]);
     let words = EXAMPLE_ALERTS.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     let is_node_metric = |word: &&str| word.starts_with("userseq_") && !word.starts_with("userseq_consumer_");
     assert_contains(&metrics, &words.filter(is_node_metric).collect::<Vec<_>>());
     shell.run("dataset compact ads");
-    assert_contains(&read_metrics(), &["userseq_delta_events 0.0\n"]);
+    assert_contains(&read_metrics(url), &["userseq_delta_events 0.0\n"]);
 }
 
 #[test]
