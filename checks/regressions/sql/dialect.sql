@@ -52,6 +52,14 @@ SELECT DISTINCT channel FROM ads ORDER BY channel DESC;
 SELECT event_id FROM (SELECT event_id FROM ads ORDER BY event_id DESC LIMIT 5) last_ids ORDER BY 1;
 -- one_user
 SELECT user_id, count(*) FROM ads WHERE user_id IN ('10', 'bot', '010', 'absent') OR user_id = 'a-user-with-a-long-id-11' GROUP BY 1;
+-- totals_of_one_user
+SELECT count(*), count(DISTINCT user_id), min(timestamp) FROM ads WHERE user_id = '10';
+-- totals_of_disjoint_users
+SELECT count(*), count(DISTINCT user_id), max(event_type) FROM ads WHERE user_id IN ('10', '11', '12', '13') AND user_id || '' <> '11' AND user_id IN ('14', '15', '16', '17');
+-- union_of_two_users
+SELECT user_id, count(*) FROM (SELECT user_id FROM ads WHERE user_id = '10' UNION ALL SELECT user_id FROM ads WHERE user_id = 'bot') AS users GROUP BY 1;
+-- all_users_joined_to_one
+SELECT count(*), count(one.user_id) FROM ads LEFT JOIN (SELECT DISTINCT user_id FROM ads WHERE user_id = '10') AS one ON ads.user_id = one.user_id;
 -- unnest
 SELECT part, count(DISTINCT user_id) FROM (SELECT user_id, unnest(string_to_array(campaign, '-')) AS part FROM ads) parts GROUP BY 1;
 -- text_functions

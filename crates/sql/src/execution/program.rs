@@ -20,7 +20,10 @@ use super::merge::Merger;
 use super::rows::{count_bytes, decode_batches, encode_batches};
 use crate::error::Result;
 use crate::plan::QueryPlan;
-use crate::plan::stage::{Fragment, OutputRelation, Stage, StageOutputs, list_providers, list_sources};
+use crate::plan::stage::{
+    Fragment, OutputRelation, Stage, StageOutputs, list_providers, list_sources, select_scanned_rows,
+};
+use crate::relations::pruning::Selection;
 use crate::relations::stored::CurrentUnit;
 use crate::scope::Scope;
 use crate::statement::Statement;
@@ -92,6 +95,8 @@ impl ProgramLoader for FragmentLoader {
 
 pub(crate) struct FragmentProgram {
     plan: LogicalPlan,
+    /// A unit without any of its users is skipped, since planning it takes milliseconds.
+    selection: Selection,
     merger: Merger,
     state: SessionState,
     budget: Arc<Budget>,
@@ -116,7 +121,8 @@ impl FragmentProgram {
     ) -> Result<Self> {
         let merger = Merger::new(fragment, &state).await?;
         state.config_mut().set_extension(Arc::new(inputs));
-        Ok(Self { plan: fragment.plan.clone(), merger, state, budget, output: Mutex::default() })
+        let selection = select_scanned_rows(&fragment.plan);
+        Ok(Self { plan: fragment.plan.clone(), selection, merger, state, budget, output: Mutex::default() })
     }
 
     /// Returns the rows of the stage, given `outputs` that together cover all users.
@@ -168,7 +174,7 @@ impl FragmentProgram {
 
 impl Program for FragmentProgram {
     fn add_unit(&self, unit: Unit) -> Result<(), ScanError> {
-        if self.merger.is_complete(self.output.lock().row_count) {
+        if self.selection.list_ranges(unit.range).is_empty() || self.merger.is_complete(self.output.lock().row_count) {
             return Ok(());
         }
         self.budget.run(async {

@@ -18,6 +18,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use crate::error::Result;
 use crate::execution::rows::{create_positional_schema, scan_batches};
 use crate::relations::analysis::AnalysisRelation;
+use crate::relations::pruning::Selection;
 use crate::relations::stored::StoredRelation;
 
 #[derive(Clone)]
@@ -139,6 +140,19 @@ pub(crate) fn list_providers<T: TableProvider>(plan: &LogicalPlan) -> Vec<Arc<T>
         Ok(TreeNodeRecursion::Continue)
     });
     outcome.map(|_| providers).expect("the visitor does not fail")
+}
+
+/// Returns a superset of the stored rows that any scan of `plan` reads.
+pub(crate) fn select_scanned_rows(plan: &LogicalPlan) -> Selection {
+    let mut selections = Vec::new();
+    let outcome = plan.apply_with_subqueries(|plan| {
+        if let (LogicalPlan::TableScan(scan), Some(_)) = (plan, find_provider::<StoredRelation>(plan)) {
+            selections.push(Selection::from_filters(&scan.filters));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    outcome.expect("the visitor does not fail");
+    selections.into_iter().reduce(Selection::unite).unwrap_or(Selection::ALL)
 }
 
 /// Returns the distinct stored relations of `plan`, those with events first.

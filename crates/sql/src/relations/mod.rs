@@ -4,7 +4,7 @@ pub(crate) mod analysis;
 mod columns;
 mod matchers;
 pub(crate) mod names;
-mod pruning;
+pub(crate) mod pruning;
 mod reader;
 pub(crate) mod series;
 pub(crate) mod stored;

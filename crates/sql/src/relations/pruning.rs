@@ -9,7 +9,7 @@ use userseq_model::{HashRange, Id, Timestamp};
 
 /// A superset of the events that pass a filter.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Selection {
+pub(crate) struct Selection {
     pub times: RangeInclusive<Timestamp>,
     /// `None` selects all.
     pub event_types: Option<BTreeSet<String>>,
@@ -24,6 +24,11 @@ impl Selection {
     pub fn list_ranges(&self, range: HashRange) -> Vec<HashRange> {
         let Some(hashes) = &self.user_hashes else { return vec![range] };
         hashes.range(range.first..=range.last).map(|&hash| HashRange::new(hash, hash)).collect()
+    }
+
+    /// Selects the events that may pass all of `filters`.
+    pub fn from_filters(filters: &[Expr]) -> Self {
+        filters.iter().map(Self::from_filter).fold(Self::ALL, Self::intersect)
     }
 
     pub fn from_filter(filter: &Expr) -> Self {
@@ -69,7 +74,7 @@ impl Selection {
         }
     }
 
-    fn unite(self, other: Self) -> Self {
+    pub fn unite(self, other: Self) -> Self {
         Self {
             times: *self.times.start().min(other.times.start())..=*self.times.end().max(other.times.end()),
             event_types: unite_sets(self.event_types, other.event_types),

@@ -161,7 +161,7 @@ impl TableProvider for StoredRelation {
         );
         let source_index = current.storage_ids.iter().position(|id| *id == self.storage_id);
         let snapshots = &current.unit.sources[source_index.expect("a request lists the sources of its plan")];
-        let selection = filters.iter().map(Selection::from_filter).fold(Selection::ALL, Selection::intersect);
+        let selection = Selection::from_filters(filters);
         let reader = Reader::open(snapshots, current.unit.range, &selection, columns, schema);
         let reader = reader.map_err(|error| current.budget.record_failure(error.into()))?;
         Ok(Arc::new(ScanExec { reader, properties: properties.into(), budget: current.budget.clone() }))
