@@ -523,3 +523,6 @@ SELECT count(*) FROM ads WHERE (bid > 5 AND bid < 3) IS NULL
 SELECT count(*) FROM ads WHERE timestamp BETWEEN date '2025-03-05' AND date '2025-03-10'
 SELECT count(*) FROM ads WHERE bid::float8 / 10 BETWEEN 0.3 AND 0.7
 SELECT event_id, count(*) OVER (PARTITION BY user_id ORDER BY timestamp RANGE BETWEEN '24 hours' PRECEDING AND CURRENT ROW) FROM ads WHERE user_id = 'bot'
+SELECT channel, count(*) FILTER (WHERE bid > (SELECT avg(bid) FROM ads)), sum(bid - (SELECT min(bid) FROM ads)) FROM ads GROUP BY 1
+SELECT bid / (SELECT max(bid) / 4 FROM ads) AS quarter, count(DISTINCT user_id) FROM ads GROUP BY 1
+SELECT * FROM (SELECT event_id FROM ads ORDER BY abs(bid - (SELECT avg(bid) FROM ads)), event_id LIMIT 5) nearest

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{Aggregate, Expr, FetchType, Join, LogicalPlan, SkipType};
+use datafusion::logical_expr::{Aggregate, Expr, FetchType, Join, LogicalPlan, Projection, SkipType, ident};
 
 use super::keys::{Key, can_broadcast_right, classify_expression, combine_keys, is_colocated};
 use super::stage::{Fragment, Merge, Stage, create_output_scan, find_provider, list_sources};
@@ -53,8 +53,9 @@ impl Splitter {
             return Ok(Subplan { plan, keys: Some(keys) });
         }
         if let (LogicalPlan::Aggregate(aggregate), [Subplan { keys: Some(keys), .. }]) = (&plan, &inputs[..]) {
-            let merge = Merge::Aggregate(count_users_per_unit(aggregate.clone(), keys)?);
-            return Ok(Subplan { plan: self.gather(inputs.remove(0), merge)?, keys: None });
+            let (mut aggregate, mut input) = (count_users_per_unit(aggregate.clone(), keys)?, inputs.remove(0));
+            input.plan = project_subqueries(&mut aggregate, input.plan)?;
+            return Ok(Subplan { plan: self.gather(input, Merge::Aggregate(aggregate))?, keys: None });
         }
         let merge = choose_merge(&plan)?;
         let inputs = inputs.into_iter().map(|input| self.gather(input, merge.clone())).collect::<Result<Vec<_>>>()?;
@@ -181,7 +182,12 @@ fn derive_keys(plan: &LogicalPlan, inputs: &[Subplan]) -> Option<Vec<Key>> {
 /// Returns the merge that keeps all input rows which `plan` can use.
 fn choose_merge(plan: &LogicalPlan) -> Result<Merge> {
     Ok(match plan {
-        LogicalPlan::Sort(sort) if let Some(row_count) = sort.fetch => Merge::First(row_count, sort.expr.clone()),
+        LogicalPlan::Sort(sort)
+            if let Some(row_count) = sort.fetch
+                && !sort.expr.iter().any(|key| has_subquery(&key.expr)) =>
+        {
+            Merge::First(row_count, sort.expr.clone())
+        }
         LogicalPlan::Limit(limit) => match (limit.get_skip_type()?, limit.get_fetch_type()?) {
             (SkipType::Literal(skip), FetchType::Literal(Some(fetch))) => {
                 Merge::First(skip.saturating_add(fetch), Vec::new())
@@ -209,6 +215,31 @@ fn count_users_per_unit(mut aggregate: Aggregate, keys: &[Key]) -> Result<Aggreg
     let calls = aggregate.aggr_expr.iter().map(|call| Ok(call.clone().transform(replace_call)?.data));
     aggregate.aggr_expr = calls.collect::<Result<_>>()?;
     Ok(aggregate)
+}
+
+fn has_subquery(expression: &Expr) -> bool {
+    expression.exists(|operand| Ok(matches!(operand, Expr::ScalarSubquery(_)))).expect("the test does not fail")
+}
+
+/// Returns `input` with a column for each subquery of `aggregate`, which then reads that. A merge can read no other stage.
+fn project_subqueries(aggregate: &mut Aggregate, input: LogicalPlan) -> Result<LogicalPlan> {
+    let mut subqueries = Vec::new();
+    for expression in aggregate.group_expr.iter_mut().chain(&mut aggregate.aggr_expr) {
+        let replace_subquery = |operand| match operand {
+            Expr::ScalarSubquery(_) => {
+                let name = format!("__subquery_{}", subqueries.len());
+                subqueries.push(operand.alias(&name));
+                Ok(Transformed::yes(ident(name)))
+            }
+            operand => Ok(Transformed::no(operand)),
+        };
+        *expression = expression.clone().transform_down(replace_subquery)?.data;
+    }
+    if subqueries.is_empty() {
+        return Ok(input);
+    }
+    let columns = input.schema().columns().into_iter().map(Expr::Column).chain(subqueries).collect();
+    Ok(LogicalPlan::Projection(Projection::try_new(columns, Arc::new(input))?))
 }
 
 fn replace_inputs(plan: LogicalPlan, inputs: impl IntoIterator<Item = LogicalPlan>) -> Result<LogicalPlan> {
