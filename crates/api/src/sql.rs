@@ -1,4 +1,4 @@
-//! The bodies of `POST /v1/sql`.
+//! The bodies of `POST /v1/sql`, and of the endpoints for views.
 
 use std::collections::BTreeMap;
 
@@ -60,4 +60,25 @@ pub struct SqlRead {
     pub cpu_seconds: f64,
     /// The bytes of the replies between nodes.
     pub bytes_sent: u64,
+}
+
+/// A stored SQL query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct View {
+    /// The name by which a token without a row filter knows it.
+    pub name: String,
+    /// The name of the token that created it. Only an `admin` can restore another than its own.
+    pub owner: String,
+    /// Its `CREATE VIEW` statement.
+    pub definition: String,
+    /// The datasets that it reads.
+    pub datasets: Vec<String>,
+}
+
+/// The views that read a dataset, by name.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ViewList {
+    /// The views.
+    pub views: Vec<View>,
 }

@@ -13,6 +13,7 @@ mod restore;
 mod restore_parts;
 mod save;
 mod snapshot;
+mod views;
 
 pub use chain::PreviousBackup;
 pub use error::{BackupError, Result};
@@ -22,6 +23,7 @@ pub use manifest::{Manifest, PartFile};
 pub use restore::restore_backup;
 pub use save::save_backup;
 pub use snapshot::{SnapshotOptions, SnapshotPlan, TablePlan, count_events};
+pub use views::restore_views;
 
 /// Receives the numbers of finished parts and of all parts.
 pub type ReportProgress<'a> = &'a (dyn Fn(u64, u64) + Sync);

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use userseq_client::Client;
-use userseq_client::wire::{Dataset, ExportFilter, OffsetsBySource, Report, TableSummary, TileSelection};
+use userseq_client::wire::{Dataset, ExportFilter, OffsetsBySource, Report, TableSummary, TileSelection, View};
 use userseq_model::query::QueryType;
 use userseq_model::{QueryResponse, QueryResult, Timestamp, WriteHistory};
 
@@ -58,6 +58,9 @@ pub struct SnapshotPlan {
     /// The reports of the dataset when the backup began. Only a backup has them.
     #[serde(default)]
     pub reports: Vec<Report>,
+    /// The SQL views that read the dataset when the backup began. Only a backup has them.
+    #[serde(default)]
+    pub views: Vec<View>,
     /// What the dataset remembered of its writes when the backup began. Only a backup has it.
     #[serde(default)]
     pub write_history: WriteHistory,
@@ -117,6 +120,7 @@ impl SnapshotPlan {
             PlanScope::Export(_) => None,
             PlanScope::Backup => Some(client.list_offsets(dataset, Some(snapshot)).await?),
         };
+        let views = if matches!(scope, PlanScope::Export(_)) { Vec::new() } else { client.list_views(dataset).await? };
         // The tables are listed before the count, during which the snapshot may expire.
         let (filter, tables, reports, write_history) = match scope {
             PlanScope::Export(filter) => (filter, Vec::new(), Vec::new(), WriteHistory::default()),
@@ -146,6 +150,7 @@ impl SnapshotPlan {
             complete_until,
             tables: tables.into_iter().map(plan_table).collect(),
             reports,
+            views,
             write_history,
             previous: None,
             filter,

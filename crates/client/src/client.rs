@@ -179,6 +179,16 @@ impl Client {
         self.connection.send_hedged((Method::POST, &["datasets", dataset, "query"]), customize).await
     }
 
+    /// Returns the SQL views that read `dataset`.
+    pub async fn list_views(&self, dataset: &str) -> Result<Vec<crate::wire::View>> {
+        Ok(self.fetch::<crate::wire::ViewList>((Method::GET, &["datasets", dataset, "views"]), identity).await?.views)
+    }
+
+    /// Stores a view that [`Self::list_views`] returned, unless it exists.
+    pub async fn restore_view(&self, dataset: &str, view: &crate::wire::View) -> Result<()> {
+        self.execute((Method::POST, &["datasets", dataset, "views"]), |request| request.json(view)).await
+    }
+
     /// Runs SQL, and returns the result of its last statement.
     pub async fn run_sql(&self, body: &crate::wire::SqlRequest) -> Result<crate::wire::SqlResponse> {
         self.fetch((Method::POST, &["sql"]), |request| request.json(body)).await

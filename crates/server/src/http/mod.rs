@@ -29,6 +29,7 @@ mod revocations;
 mod scheduling;
 mod sql;
 mod tables;
+mod views;
 
 use std::sync::Arc;
 
@@ -180,6 +181,8 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(reports::follow_link))
         .routes(routes!(queries::run_query))
         .routes(routes!(sql::run_sql))
+        .routes(routes!(views::list_views))
+        .routes(routes!(views::restore_view))
         .routes(routes!(queries::list_queries))
         .routes(routes!(queries::cancel_query))
         .routes(routes!(export::export_dataset))

@@ -122,6 +122,13 @@ async fn each_route_requires_its_role_and_dataset() {
         (Role::Write, Method::PUT, "/v1/datasets/ads/audiences/all", ""),
         (Role::Write, Method::DELETE, "/v1/datasets/ads/tables/crm", ""),
         (Role::Read, Method::GET, "/v1/datasets/ads/reports", ""),
+        (Role::Read, Method::GET, "/v1/datasets/ads/views", ""),
+        (
+            Role::Write,
+            Method::POST,
+            "/v1/datasets/ads/views",
+            r#"{"name": "v", "owner": "", "definition": "CREATE VIEW v AS SELECT * FROM ads", "datasets": ["ads"]}"#,
+        ),
         (Role::Read, Method::PUT, "/v1/datasets/ads/reports/all", r#"{"query": {}}"#),
         (Role::Read, Method::GET, "/v1/datasets/ads/reports/all/result", ""),
         (Role::Read, Method::POST, "/v1/datasets/ads/reports/all/link", ""),

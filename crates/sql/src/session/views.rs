@@ -1,13 +1,16 @@
-//! Creates and drops views.
+//! Creates, lists, restores and drops views.
 //!
 //! A view runs with the rights of its reader. Whoever may read its datasets may create one, and only its owner or an
 //! administrator of those datasets may change it.
+
+use std::sync::Arc;
 
 use userseq_catalog::{Dataset, PutView, View};
 use userseq_model::{Error, ErrorCode, Principal, Result, Role};
 use userseq_service::AUDIT_TARGET;
 
 use super::SqlService;
+use super::command::Command;
 use crate::scope::Scope;
 
 pub(super) fn covers_datasets(principal: &Principal, view: &View) -> bool {
@@ -49,6 +52,54 @@ impl SqlService {
             version: self.environment.generate_random(),
         };
         self.put_view(principal, PutView { name: stored_name, replaced_version, view: Some(view.into()) }).await
+    }
+
+    /// Returns the views that read `dataset` and no dataset that `principal` may not. It must have no row filter.
+    pub async fn list_views(&self, principal: &Principal, dataset: &str) -> Result<Vec<userseq_api::View>> {
+        let state = self.node.catalog().read_linearizable().await?;
+        state.get_dataset(dataset)?;
+        let is_listed =
+            |view: &View| view.dataset_names.iter().any(|name| name == dataset) && covers_datasets(principal, view);
+        let views = state.views.iter().filter(|(_, view)| is_listed(view)).map(|(name, view)| userseq_api::View {
+            name: name.clone(),
+            owner: view.owner.clone(),
+            definition: view.definition.clone(),
+            datasets: view.dataset_names.clone(),
+        });
+        Ok(views.collect())
+    }
+
+    /// Stores `view` of `dataset` as it was listed, unless it exists. It is not planned, since it may read what is restored later.
+    pub async fn restore_view(
+        self: &Arc<Self>,
+        principal: &Principal,
+        dataset: &str,
+        view: userseq_api::View,
+    ) -> Result<()> {
+        let userseq_api::View { name, owner, definition, datasets: dataset_names } = view;
+        let session = self.open_session();
+        let is_view = match &session.parse_statements(definition.clone()).await?[..] {
+            [statement] => {
+                matches!(session.classify_statement(statement).await?, Command::CreateView { .. })
+                    && !statement.reads_system_catalog()
+            }
+            _ => false,
+        };
+        if !is_view || !dataset_names.iter().any(|name| name == dataset) {
+            let message =
+                format!("definition must be one CREATE VIEW statement, and datasets must include {dataset:?}");
+            return Err(Error::invalid_request(message));
+        }
+        dataset_names.iter().try_for_each(|name| principal.authorize_dataset(Role::Read, name))?;
+        let (name, state) = (principal.authorize_name(&name)?, self.node.catalog().read_linearizable().await?);
+        match state.views.get(&name) {
+            Some(stored_view) if stored_view.definition == definition => return Ok(()),
+            Some(_) => return Err(Error::new(ErrorCode::Conflict, format!("another view has the name {name:?}"))),
+            None => {}
+        }
+        let owner = if principal.role == Role::Admin { owner } else { principal.name.clone() };
+        let view = View { owner, definition, dataset_names, version: self.environment.generate_random() };
+        self.put_view(principal, PutView { name, replaced_version: None, view: Some(view.into()) }).await
     }
 
     pub(super) async fn drop_view(&self, principal: &Principal, name: String, may_be_absent: bool) -> Result<()> {

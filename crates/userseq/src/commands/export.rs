@@ -6,7 +6,9 @@ use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::ProgressBar;
 use serde_json::json;
-use userseq_backup::{Location, Manifest, SnapshotOptions, export_snapshot, restore_backup, save_backup};
+use userseq_backup::{
+    Location, Manifest, SnapshotOptions, export_snapshot, restore_backup, restore_views, save_backup,
+};
 use userseq_client::Client;
 use userseq_client::wire::ExportFilter;
 
@@ -148,6 +150,11 @@ impl RestoreArguments {
         let commit =
             restore_backup(&client, &self.dataset, (&location, &manifest), concurrency, &report_progress).await?;
         drop(report_progress);
+        let warnings = restore_views(&client, &self.dataset, &manifest).await;
+        warnings
+            .context("the events are restored, but not the views; repeat the command")?
+            .iter()
+            .for_each(|it| print_warning(it));
         if manifest.plan.dataset.warning.is_some() {
             print_warning("the backup is incomplete: an operator had abandoned events of its dataset");
         }

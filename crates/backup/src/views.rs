@@ -1,0 +1,25 @@
+//! Restores the SQL views of a backup.
+
+use userseq_client::Client;
+use userseq_model::ErrorCode;
+
+use crate::{Manifest, Result};
+
+/// Stores the views of the backup, and returns a warning for each that cannot be restored into `dataset`.
+pub async fn restore_views(client: &Client, dataset: &str, manifest: &Manifest) -> Result<Vec<String>> {
+    let (saved_name, mut warnings) = (&manifest.plan.dataset.name, Vec::new());
+    for view in &manifest.plan.views {
+        let reason = match dataset == saved_name {
+            false => format!("it reads the dataset {saved_name:?}"),
+            true => match client.restore_view(dataset, view).await {
+                Err(error) if matches!(error.code(), Some(ErrorCode::Conflict | ErrorCode::Forbidden)) => {
+                    error.to_string()
+                }
+                Err(error) => return Err(error.into()),
+                Ok(()) => continue,
+            },
+        };
+        warnings.push(format!("view {:?} is not restored: {reason}; its definition is in the manifest", view.name));
+    }
+    Ok(warnings)
+}

@@ -1,0 +1,29 @@
+//! Lists and restores the views of a dataset, for backups. SQL creates and drops them.
+
+use axum::Json;
+use axum::extract::State;
+use userseq_api::{Empty, View, ViewList};
+
+use super::ApiState;
+use super::access::DatasetAccess;
+use super::error::ApiResult;
+use super::extract::JsonBody;
+use crate::security::Role;
+
+/// Lists the views that read the dataset, as far as the caller may read their other datasets too.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/views", responses((status = OK, body = ViewList)))]
+pub(super) async fn list_views(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<ViewList>> {
+    let dataset = access.authorize(Role::Read)?;
+    Ok(Json(ViewList { views: api.sql.list_views(&access.principal, dataset).await? }))
+}
+
+/// Stores a listed view without planning it, so its tables and other views may follow. Another view of its name is a `conflict`.
+#[utoipa::path(post, path = "/v1/datasets/{dataset}/views", request_body = View, responses((status = OK, body = Empty)))]
+pub(super) async fn restore_view(
+    State(api): ApiState,
+    access: DatasetAccess,
+    JsonBody(view): JsonBody<View>,
+) -> ApiResult<Json<Empty>> {
+    api.sql.restore_view(&access.principal, access.authorize(Role::Write)?, view).await?;
+    Ok(Json(Empty {}))
+}
