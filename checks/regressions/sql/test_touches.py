@@ -19,7 +19,7 @@ def assert_same_credit(connection, dataset, query):
     sql = """SELECT model, touch_campaign, sum(credit), sum(value)::float8 FROM attributed_touches(%s, %s)
         WHERE position IS NOT NULL AND credit > 0 GROUP BY 1, 2 ORDER BY 1, 2"""
     rows = connection.execute(sql, [dataset, json.dumps(query)]).fetchall()
-    sql = "SELECT model, campaign, conversions::float8, value::float8 FROM analysis(%s, %s) ORDER BY 1, 2"
+    sql = "SELECT model, campaign, conversions::float8, value::float8 FROM analysis(%s, %s) WHERE is_attributed ORDER BY 1, 2"
     expected_rows = connection.execute(sql, [dataset, json.dumps({**query, "breakdown": ["campaign"]})]).fetchall()
     assert expected_rows
     assert [(row[:2], row[2:]) for row in rows] == [
@@ -70,3 +70,42 @@ def test_fields_about_groups_and_users_are_refused(connection, fields):
         connection.execute(
             "SELECT * FROM attributed_touches('ads', %s)", [json.dumps({**QUERY, "touches": [{}], **fields})]
         )
+
+
+@pytest.mark.parametrize(
+    ("breakdown", "conversion_breakdown", "fields"),
+    [
+        (["campaign"], ["channel"], {}),
+        ([], ["bid", "is_mobile"], {"models": ["last_touch"]}),
+        (["channel", "bid"], ["channel"], {"models": ["time_decay"]}),
+        (["is_mobile"], ["revenue"], {"reset_on_conversion": True, "match_property": "channel"}),
+        (["channel"], ["channel"], {"interval": "week"}),
+    ],
+)
+def test_native_groups_of_conversions_equal_those_in_sql(connection, breakdown, conversion_breakdown, fields):
+    touches = [{"event": "click", "lookback": "1d", "priority": 1}, {"event": "impression", "lookback": "6h"}]
+    query = {**QUERY, "touches": touches, **fields}
+    columns = [f"conversion_{name}" for name in conversion_breakdown]
+    touch_columns, native_columns = [*(f"touch_{name}" for name in breakdown), *columns], [*breakdown, *columns]
+    if query.pop("interval", None):
+        touch_columns.append("date_trunc('week', conversion_timestamp)::date")
+        native_columns.append("period")
+    sql = f"""SELECT model, {", ".join(touch_columns)}, sum(credit), sum(value)::float8 FROM attributed_touches('ads', %s)
+        WHERE position IS NOT NULL AND credit > 0 GROUP BY model, {", ".join(touch_columns)}"""
+    expected_credits = {row[:-2]: row[-2:] for row in connection.execute(sql, [json.dumps(query)])}
+    query |= {**fields, "breakdown": breakdown, "conversion_breakdown": conversion_breakdown}
+    sql = f"SELECT model, {', '.join(native_columns)}, conversions::float8, value::float8 FROM analysis('ads', %s) WHERE is_attributed"
+    credits = {row[:-2]: row[-2:] for row in connection.execute(sql, [json.dumps(query)])}
+    assert len(credits) > 10
+    assert credits == {key: pytest.approx(credit, rel=1e-9, abs=1e-6) for key, credit in expected_credits.items()}
+
+
+@pytest.mark.parametrize(
+    "fields", [{}, {"breakdown": ["campaign"], "conversion_breakdown": ["channel"], "interval": "week"}]
+)
+def test_each_model_of_a_flat_result_adds_up_to_the_sales(connection, fields):
+    query = {**QUERY, "touches": [{"event": "click", "lookback": "1d"}], "models": [*MODELS, "shapley"], **fields}
+    sql = """SELECT round(sum(conversions), 4), round(sum(value), 4), count(*) FILTER (WHERE NOT is_attributed)
+        FROM analysis('ads', %s) GROUP BY model"""
+    sales = connection.execute("SELECT count(*), sum(revenue) FROM ads WHERE event_type = 'purchase'").fetchone()
+    assert connection.execute(sql, [json.dumps(query)]).fetchall() == [(*sales, 1)] * 6

@@ -169,8 +169,10 @@ fn list_analysis_reads(query: &Query) -> Vec<(&Field, EventTypes<'_>)> {
         }
         Analysis::Attribution(attribution) => {
             let touches = attribution.touches.iter().map(|touch| &touch.matcher);
-            pair_fields(breakdown.chain(&attribution.match_field), touches)
-                .chain(pair_fields(attribution.value.iter().chain(&attribution.match_field), [&attribution.conversion]))
+            let (touch_fields, conversion_fields) = attribution.split_breakdown(&query.breakdown);
+            let conversion_fields = conversion_fields.iter().chain(&attribution.value).chain(&attribution.match_field);
+            pair_fields(touch_fields.iter().chain(&attribution.match_field), touches)
+                .chain(pair_fields(conversion_fields, [&attribution.conversion]))
                 .collect()
         }
         Analysis::Paths(paths) => {

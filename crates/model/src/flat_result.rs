@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
-use crate::query::{Analysis, Field, Interval};
+use crate::query::{Analysis, AttributionModel, Field, Interval};
 use crate::{
     Amount, Error, ErrorCode, Measure, Property, PropertyType, Query, QueryResponse, QueryResult, Result, Schema, Value,
 };
@@ -40,8 +40,10 @@ pub fn check_flat_limit(query_json: &str, result: &QueryResult) -> Result<bool> 
 pub struct FlatLayout {
     /// The groups, then the columns of the analysis, then those that are the same in every record.
     pub columns: Vec<Property>,
-    /// For a timeline: the properties that have a column.
+    /// The groups, or for a timeline the properties, that have a column.
     properties: Vec<String>,
+    /// For an attribution: its models, and whether its rows have periods.
+    attribution: Option<(Vec<AttributionModel>, bool)>,
     has_own_limit: bool,
     has_lost_events: bool,
 }
@@ -55,12 +57,13 @@ impl FlatLayout {
         own_columns.push(("snapshot", COUNT));
         own_columns.extend(has_own_limit.then_some(("is_truncated", FLAG)));
         own_columns.extend(has_lost_events.then_some(("has_lost_events", FLAG)));
+        let group_names = query.name_group_columns();
         let (prefix, named_columns) = match &query.analysis {
             _ if query.sample.is_some() => ("", Vec::new()),
             Analysis::Timeline(_) => {
                 ("property_", Vec::from_iter(schema.properties.iter().map(|it| (&it.name, it.property_type))))
             }
-            _ => ("group_", Vec::from_iter(query.breakdown.iter().map(|it| (&it.name, it.property_type)))),
+            _ => ("group_", Vec::from_iter(group_names.iter().zip(query.breakdown.iter().map(|it| it.property_type)))),
         };
         let mut used_names = BTreeSet::from_iter(own_columns.iter().map(|(name, _)| (*name).to_owned()));
         let mut columns = Vec::from_iter(named_columns.iter().map(|&(name, property_type)| {
@@ -76,6 +79,12 @@ impl FlatLayout {
         Self {
             columns,
             properties: named_columns.into_iter().map(|(name, _)| name.clone()).collect(),
+            attribution: match &query.analysis {
+                Analysis::Attribution(attribution) => {
+                    Some((attribution.models.clone(), attribution.interval.is_some()))
+                }
+                _ => None,
+            },
             has_own_limit,
             has_lost_events,
         }
@@ -134,15 +143,23 @@ impl FlatLayout {
                 let path = serde_json::to_string(&row.path).expect("strings serialize");
                 vec![vec![Value::String(path), convert_count(row.users), Value::Boolean(!response.open)]]
             }
-            QueryResult::Attribution { rows, .. } => {
-                let row = rows.get(index)?;
-                let model = serde_json::to_value(row.model).expect("a model serializes");
-                let values = [
-                    model.as_str().unwrap_or_default().into(),
-                    Value::Decimal(row.conversions),
-                    Value::Decimal(row.value),
-                ];
-                vec![build_record(&row.group, row.period, (row.open, row.partial), values)]
+            QueryResult::Attribution { rows, unattributed, .. } => {
+                let list_values = |model, conversions, value, is_attributed| {
+                    let model = serde_json::to_value::<AttributionModel>(model).expect("a model serializes");
+                    let [conversions, value] = [conversions, value].map(Value::Decimal);
+                    [model.as_str().unwrap_or_default().into(), conversions, value, Value::Boolean(is_attributed)]
+                };
+                if let Some(row) = rows.get(index) {
+                    let values = list_values(row.model, row.conversions, row.value, true);
+                    return Some(vec![build_record(&row.group, row.period, (row.open, row.partial), values)]);
+                }
+                // The conversions without a touch have no group and no period.
+                let (models, has_periods) = self.attribution.as_ref()?;
+                let model = *models.get(index - rows.len()).filter(|_| unattributed.conversions.0 > 0)?;
+                let mut record = vec![Value::Null; self.properties.len() + usize::from(*has_periods)];
+                record.extend(list_values(model, unattributed.conversions, unattributed.value, false));
+                record.extend([!response.open, false].map(Value::Boolean).into_iter().filter(|_| *has_periods));
+                vec![record]
             }
             QueryResult::Frequency { rows, .. } => {
                 let row = rows.get(index)?;
@@ -216,7 +233,7 @@ fn list_analysis_columns<'a>(
         Analysis::Attribution(attribution) => add_period(
             attribution.interval,
             "period",
-            vec![("model", TEXT), ("conversions", AMOUNT), ("value", AMOUNT)],
+            vec![("model", TEXT), ("conversions", AMOUNT), ("value", AMOUNT), ("is_attributed", FLAG)],
         ),
         Analysis::Frequency(frequency) => {
             let conversions = frequency.conversion.iter().flat_map(|_| ["exposures", "converters"]);

@@ -145,6 +145,7 @@ class Attribution(Query):
     value: str | None = None
     models: Sequence[Model] | None = None
     breakdown: Sequence[str] | None = None
+    conversion_breakdown: Sequence[str] | None = None
     half_life: Duration | None = None
     reset_on_conversion: bool | None = None
     match_property: str | None = None

@@ -94,7 +94,8 @@ class Result:
         ]
 
     def _list_breakdown(self) -> list[str]:
-        return _list_names(self.query, "breakdown") if self.query.get("sample") is None else []
+        conversion_names = [f"conversion_{name}" for name in _list_names(self.query, "conversion_breakdown")]
+        return _list_names(self.query, "breakdown") + conversion_names if self.query.get("sample") is None else []
 
     def _get_metadata(self) -> dict[str, Any]:
         return {name: self.response[name] for name in ("snapshot", "watermark", "complete_until", "truncated")}

@@ -26,7 +26,8 @@ use crate::table::{RowKey, Table};
 const UNITS_PER_AMOUNT_UNIT: i128 = 100;
 const UNITS_PER_ONE: i128 = Amount::SCALE * UNITS_PER_AMOUNT_UNIT;
 
-type JourneysByPeriod = BTreeMap<Option<Period>, Vec<Journey>>;
+/// By the period and the group of their conversions.
+type JourneysByPeriod = BTreeMap<(Option<Period>, Vec<Value>), Vec<Journey>>;
 
 /// The aggregate of an attribution.
 #[derive(Default, Serialize, Deserialize)]
@@ -74,7 +75,7 @@ impl Credits {
                 journeys
                     .entry((value, list_index))
                     .or_default()
-                    .entry(period)
+                    .entry((period, conversion.get_group(attribution.split_breakdown(&query.breakdown).1)))
                     .or_default()
                     .push(Journey { touches, credit });
             }
@@ -91,13 +92,18 @@ impl Credits {
         touches: &TouchList,
         journeys_by_period: &JourneysByPeriod,
     ) {
-        let get_group = |touch: usize| touches.get_event(touch).get_group(&query.breakdown);
+        let get_group =
+            |touch: usize| touches.get_event(touch).get_group(attribution.split_breakdown(&query.breakdown).0);
         for &model in &attribution.models {
             let table = self.model_tables.entry(model).or_default();
             let mut tree = shares::create_tree(attribution, model, touches);
-            for (&period, journeys) in journeys_by_period {
-                let add_credit =
-                    |touch, credit: [i128; 2]| table.add(RowKey { group: get_group(touch), period }, &credit);
+            for ((period, conversion_group), journeys) in journeys_by_period {
+                let add_credit = |touch, credit: [i128; 2]| {
+                    table.add(
+                        RowKey { group: [get_group(touch), conversion_group.clone()].concat(), period: *period },
+                        &credit,
+                    )
+                };
                 match model {
                     AttributionModel::Markov => self.transitions.add_converting_journeys(query, touches, journeys),
                     AttributionModel::Shapley => shapley::share_among_groups(journeys, get_group, add_credit),

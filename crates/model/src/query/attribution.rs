@@ -35,6 +35,8 @@ pub struct Attribution {
     pub interval: Option<Interval>,
     /// If set, all models list the same groups, ranked by this measure summed over the models.
     pub rank_by: Option<CreditMeasure>,
+    /// How many fields at the end of the query's breakdown are read from the conversion, and not from the touch.
+    pub conversion_field_count: usize,
 }
 
 /// A part of a group's credit.
@@ -80,6 +82,13 @@ pub enum AttributionModel {
     Markov,
 }
 
+impl Attribution {
+    /// Returns the fields of `breakdown`, that of its query, which are read from the touch, and those of the conversion.
+    pub fn split_breakdown<'a>(&self, breakdown: &'a [Field]) -> (&'a [Field], &'a [Field]) {
+        breakdown.split_at(breakdown.len() - self.conversion_field_count)
+    }
+}
+
 impl AttributionModel {
     /// Returns whether the model can give a group part of a conversion.
     pub fn is_fractional(self) -> bool {
@@ -104,13 +113,15 @@ define_object! {
         interval: Option<Interval>,
         /// Makes all models list the same groups, ranked by this measure summed over the models.
         rank_by: Option<CreditMeasure>,
+        /// The properties of the conversion that group the rows. Their values follow those of `breakdown`.
+        conversion_breakdown: OneOrMany<Field> = [""; 0],
         conversion: MatcherJson,
         touches: Objects<TouchJson, 1, MAX_MATCHER_LIST_LENGTH>,
     }
 }
 
 impl AttributionQuery {
-    fn resolve(self, fields: &Fields) -> Result<Query> {
+    fn resolve(mut self, fields: &Fields) -> Result<Query> {
         let attribution = Attribution {
             conversion: self.conversion,
             value: self.value,
@@ -122,7 +133,9 @@ impl AttributionQuery {
             position_weights: self.position_weights,
             interval: self.interval,
             rank_by: self.rank_by,
+            conversion_field_count: self.conversion_breakdown.len(),
         };
+        self.grouped.breakdown.extend(self.conversion_breakdown);
         check_options(fields, &attribution, &self.grouped.breakdown)?;
         self.grouped.build_query(fields, Analysis::Attribution(attribution))
     }
@@ -141,6 +154,7 @@ fn check_options(fields: &Fields, attribution: &Attribution, breakdown: &[Field]
     }
     let unsupported = [
         ("an empty breakdown", breakdown.is_empty()),
+        ("conversion_breakdown", attribution.conversion_field_count > 0),
         ("interval", attribution.interval.is_some()),
         ("match_property", attribution.match_field.is_some()),
         ("priority", touches.iter().any(|touch| touch.priority != touches[0].priority)),

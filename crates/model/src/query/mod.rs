@@ -262,6 +262,16 @@ pub struct Frequency {
 }
 
 impl Query {
+    /// Returns a column name for each field of the breakdown. Those of a conversion have the prefix `conversion_`.
+    pub fn name_group_columns(&self) -> Vec<String> {
+        let (fields, conversion_fields) = match &self.analysis {
+            Analysis::Attribution(attribution) => attribution.split_breakdown(&self.breakdown),
+            _ => (&self.breakdown[..], &[][..]),
+        };
+        let conversion_names = conversion_fields.iter().map(|field| format!("conversion_{}", field.name));
+        fields.iter().map(|field| field.name.clone()).chain(conversion_names).collect()
+    }
+
     /// Returns the type of the query's result, which is [`QueryType::Users`] for a sample.
     pub fn query_type(&self) -> QueryType {
         match self.analysis {

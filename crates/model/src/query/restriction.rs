@@ -67,6 +67,7 @@ impl Analysis {
                 position_weights: _,
                 interval: _,
                 rank_by: _,
+                conversion_field_count: _,
             }) => touches.iter_mut().map(|touch| &mut touch.matcher).chain([conversion]).collect(),
             Self::Frequency(Frequency { events, conversion, max_frequency: _ }) => {
                 std::iter::once(events).chain(conversion).collect()

@@ -11,7 +11,7 @@ use super::text::{escape_text, format_amount, format_bar, format_count, format_p
 /// Starts a table with one column for each breakdown property and, if `period_header` is given, one for the period.
 pub fn create_group_table(query: &Query, period_header: Option<&str>) -> Table {
     let mut table = Table::default();
-    table.add_text_columns(query.breakdown.iter().map(|field| escape_text(&field.name)));
+    table.add_text_columns(query.name_group_columns().iter().map(|name| escape_text(name)));
     table.add_text_columns(period_header);
     table
 }
@@ -136,7 +136,7 @@ pub fn build_attribution_tables(
     let build_table = |rows: &[AttributionRow]| {
         let mut table = Table::default();
         table.add_text_columns(["model"]);
-        table.add_text_columns(query.breakdown.iter().map(|field| escape_text(&field.name)));
+        table.add_text_columns(query.name_group_columns().iter().map(|name| escape_text(name)));
         table.add_text_columns(attribution.interval.map(|_| "period"));
         table.add_number_columns(attribution.value.iter().map(|field| escape_text(&field.name)));
         table.add_number_columns([

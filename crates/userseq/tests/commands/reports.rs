@@ -43,7 +43,7 @@ fn every_type_of_result_has_a_flat_form() {
         ),
         (
             json!({"type": "attribution", "conversion": purchase, "touches": [click], "value": "revenue"}),
-            "model,conversions,value,snapshot\nlast_touch,1,19.99,S\n",
+            "model,conversions,value,is_attributed,snapshot\nlast_touch,1,19.99,true,S\n",
         ),
         (
             json!({"type": "frequency", "events": click, "conversion": purchase, "max_frequency": 1}),

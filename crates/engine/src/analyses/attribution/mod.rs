@@ -2,6 +2,7 @@
 //! query has no other model. The others are in [`shares`], [`shapley`] and [`journeys`], and each takes time near-linear
 //! in touches plus conversions. [`fused_decay`] takes most users of a query that has only time decay.
 
+mod conversion_groups;
 mod credit;
 mod credit_table;
 mod decay;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use userseq_model::query::{Attribution, AttributionModel};
 
+use super::conversion_groups::ConversionGroups;
 use super::credit::{FixedCredit, Totals};
 use super::credit_table::CreditTable;
 use super::journeys::Journeys;
@@ -23,6 +24,8 @@ pub(super) const PREFETCHED_CONVERSION_COUNT: usize = 4;
 #[derive(Clone)]
 pub(super) struct Models {
     pub grouper: Grouper,
+    /// Present if the breakdown has fields of the conversion.
+    pub conversion_groups: Option<Box<ConversionGroups>>,
     shares: Shares,
     time_decay: TimeDecay,
     shapley: Shapley,
@@ -44,9 +47,17 @@ impl Models {
     }
 
     pub fn new(plan: &Arc<Plan>, attribution: &Attribution) -> Self {
+        let touch_field_count = plan.breakdown.len() - attribution.conversion_field_count;
+        let conversion_groups =
+            (attribution.conversion_field_count > 0).then(|| ConversionGroups::new(plan, touch_field_count).into());
         Self {
-            grouper: Grouper::for_breakdown(plan, attribution.models.len() * size_of::<FixedCredit>())
-                .with_packed_ids(),
+            grouper: match conversion_groups {
+                Some(_) => Grouper::for_first_fields(plan, touch_field_count),
+                None => {
+                    Grouper::for_breakdown(plan, attribution.models.len() * size_of::<FixedCredit>()).with_packed_ids()
+                }
+            },
+            conversion_groups,
             shares: Shares::new(attribution),
             time_decay: TimeDecay::new(attribution.half_life),
             shapley: Shapley::new(plan),
@@ -63,6 +74,7 @@ impl Models {
         get_heap_bytes(unattributed)
             + get_heap_bytes(&self.has_touch)
             + grouper.memory_bytes()
+            + self.conversion_groups.as_ref().map_or(0, |groups| groups.memory_bytes())
             + shares.memory_bytes()
             + time_decay.memory_bytes()
             + shapley.memory_bytes()
@@ -93,6 +105,14 @@ impl Models {
 
     #[inline]
     fn attribute_by_period(&mut self, plan: &Plan, batch: ConversionBatch) {
+        if let Some(mut groups) = self.conversion_groups.take() {
+            groups.split_batch(batch, |group, batch| {
+                self.grouper.fix_period(group);
+                self.run_models(batch);
+            });
+            self.conversion_groups = Some(groups);
+            return;
+        }
         let get_period = |conversion: &Conversion| {
             plan.calendar.as_ref().map_or(0, |calendar| calendar.find_period(conversion.time()))
         };

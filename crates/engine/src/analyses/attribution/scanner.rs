@@ -229,7 +229,7 @@ impl Scanner for AttributionScanner {
     /// A row has two counters per model, followed for the Markov model by the ends of journeys.
     fn finish(self, output: &mut GroupSums) {
         self.fused_decay.into_iter().for_each(|scanner| scanner.finish(output));
-        let Models { grouper, journeys, tables, totals, .. } = self.models;
+        let Models { grouper, conversion_groups, journeys, tables, totals, .. } = self.models;
         totals.add_to_sums(output);
         journeys.iter().for_each(|journeys| journeys.add_transitions_to_sums(&grouper, output));
         let mut row = Vec::new();
@@ -241,7 +241,10 @@ impl Scanner for AttributionScanner {
             tables.iter().for_each(|(_, table)| row.extend(table.get(group).to_counters()));
             row.extend(journeys.iter().flat_map(|journeys| journeys.get_ends(group).map(i128::from)));
             if row.iter().any(|counter| *counter != 0) {
-                grouper.add_to_sums(group, &row, output);
+                match &conversion_groups {
+                    Some(groups) => groups.add_to_sums((&grouper, group), &row, output),
+                    None => grouper.add_to_sums(group, &row, output),
+                }
             }
         }
     }

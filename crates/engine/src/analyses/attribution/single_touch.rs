@@ -39,6 +39,7 @@ impl SingleTouchScanner {
         let is_supported =
             models.iter().all(|model| matches!(model, AttributionModel::FirstTouch | AttributionModel::LastTouch))
                 && attribution.match_field.is_none()
+                && attribution.conversion_field_count == 0
                 && !attribution.reset_on_conversion
                 && !(1..=touches.len()).any(|class| plan.may_overlap(CONVERSION, CONVERSION + class));
         is_supported.then(|| Self {

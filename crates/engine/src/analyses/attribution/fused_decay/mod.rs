@@ -77,6 +77,7 @@ impl FusedDecay {
         let is_supported = attribution.models == [AttributionModel::TimeDecay]
             && tiers.len() == 1
             && attribution.match_field.is_none()
+            && attribution.conversion_field_count == 0
             && attribution.interval.is_none()
             && !attribution.reset_on_conversion
             && !has_own_touches(attribution);

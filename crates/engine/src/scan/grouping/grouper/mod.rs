@@ -1,6 +1,7 @@
 //! Gives each combination of field values and period a small integer, so that analyses count in arrays.
 
 mod by_run;
+mod nested;
 mod renumbering;
 
 use std::ops::Range;
@@ -158,8 +159,8 @@ impl Grouper {
 
     #[inline]
     fn find_period(&self, time: Timestamp) -> u32 {
-        let calendar = self.plan.calendar.as_ref().filter(|_| self.has_period);
-        calendar.map_or(0, |calendar| self.fixed_period.unwrap_or_else(|| calendar.find_period(time) as u32))
+        let find_period = || self.plan.calendar.as_ref().map_or(0, |calendar| calendar.find_period(time) as u32);
+        if self.has_period { self.fixed_period.unwrap_or_else(find_period) } else { 0 }
     }
 
     #[inline]
