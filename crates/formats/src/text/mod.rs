@@ -4,6 +4,7 @@ mod chunk;
 mod csv;
 mod csv_header;
 mod export_header;
+mod key_value_lists;
 mod ndjson;
 mod quoting;
 mod row;

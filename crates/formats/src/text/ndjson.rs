@@ -1,5 +1,5 @@
 //! Splits lines of JSON objects into fields. Numbers stay text, so that no digit is lost to a float.
-//! The members of nested objects get dotted names.
+//! The members of nested objects, and the entries of key-value lists, get dotted names.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 
 use super::chunk::{Chunk, skip_line_end};
 use super::csv::is_escaped;
+use super::key_value_lists::parse_entries;
 use super::row::{Field, FieldKind, Fields, Record, Row, build_row_problem, decode_row};
 use crate::Result;
 use crate::error::RowProblem;
@@ -98,7 +99,15 @@ impl<'n> ObjectSplitter<'n> {
 
     /// Adds the member `path`, whose value is `raw`.
     fn add_member(&mut self, raw: &str, origin: Origin<'_>, depth: usize) -> serde_json::Result<()> {
-        if !raw.starts_with('{') {
+        let may_have_entries = raw.starts_with('[') && depth < MAX_DEPTH && !self.names.is_object_dropped(&self.path);
+        if may_have_entries && let Some(entries) = parse_entries(raw) {
+            self.path.push('.');
+            let prefix_length = self.path.len();
+            return entries.into_iter().try_for_each(|(key, value)| {
+                self.path.replace_range(prefix_length.., &key);
+                self.add_member(value, origin, depth + 1)
+            });
+        } else if !raw.starts_with('{') {
             // The value borrows from the row's JSON, so the difference of the addresses is its offset.
             let (column_index, start) =
                 (self.keys.intern(&self.path)?, raw.as_ptr().addr() - origin.json.as_ptr().addr());

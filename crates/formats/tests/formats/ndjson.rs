@@ -62,6 +62,31 @@ fn invalid_rows_are_errors() {
     assert_error(load(r#"{"user":1,"timestamp":1800000000,"event_type":"a"}"#), &["row 1", "user_id", "--rename"]);
 }
 
+#[test]
+fn the_entries_of_a_key_value_list_are_properties() {
+    let (_, events) = load(build_lines(&[
+        r#","params":[]"#,
+        r#","params":[{"key":"page","value":{"string_value":"/a","int_value":null}},{"value":{"int_value":3},"key":"n"}]"#,
+        r#","params":[{"key":"n","value":4},{"key":"geo","value":{"city":"Lyon"}},{"key":"page","value":{}}],"value":1"#,
+    ]))
+    .unwrap();
+    let list_values = |name: &str| {
+        Vec::from_iter(events.iter().map(|event| event.properties.get(name).cloned().unwrap_or(Value::Null)))
+    };
+    assert_eq!(list_values("params.page"), [Value::Null, "/a".into(), Value::Null]);
+    assert_eq!(list_values("params.n"), [Value::Null, Value::Integer(3), Value::Integer(4)]);
+    assert_eq!(list_values("params.geo.city"), [Value::Null, Value::Null, "Lyon".into()]);
+    assert_eq!(list_values("value"), [Value::Null, Value::Null, Value::Integer(1)]);
+    for (list, expected_message) in [
+        (r#"[{"key":"n","value":1},{"key":"n","value":2}]"#, "two values"),
+        (r#"[{"key":"n","value":{"int_value":1,"double_value":2}}]"#, "two values"),
+        (r#"[{"key":"n","value":1,"unit":"kg"}]"#, "flatten"),
+        (r#"[["n",1]]"#, "flatten"),
+    ] {
+        assert_error(load(build_lines(&[&format!(r#","params":{list}"#)])), &["row 1", "params", expected_message]);
+    }
+}
+
 proptest! {
     #![proptest_config(get_proptest_config(2_000))]
 
