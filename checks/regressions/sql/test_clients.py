@@ -89,6 +89,23 @@ def test_sqlalchemy_reflects_tables_for_pandas(sql_cluster, oracle):
     engine.dispose()
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT a.attname FROM pg_attribute a JOIN (SELECT unnest(ix.indkey) attnum, generate_subscripts(ix.indkey, 1) ord
+            FROM pg_index ix WHERE ix.indrelid = 16386 AND ix.indisprimary) k ON a.attnum = k.attnum ORDER BY k.ord""",
+        """SELECT a.attname, ix.indkey::varchar FROM pg_class t JOIN pg_index ix ON t.oid = ix.indrelid
+            LEFT JOIN pg_attribute a ON t.oid = a.attrelid AND a.attnum = ANY(ix.indkey) WHERE t.oid = 16386""",
+        """SELECT cons.conname, a.attname FROM pg_catalog.pg_constraint cons
+            JOIN pg_attribute a ON cons.conrelid = a.attrelid AND a.attnum = ANY(cons.conkey) WHERE cons.conrelid = 16386""",
+    ],
+    ids=["primary_key", "indexes", "constraints"],
+)
+def test_superset_finds_no_keys(connection, sql):
+    """Superset 6 sends these through SQLAlchemy 1.4 before it accepts a table."""
+    assert connection.execute(sql).fetchall() == []
+
+
 def test_jdbc_prepares_statements_and_lists_columns(sql_cluster, oracle):
     url = f"jdbc:postgresql://127.0.0.1:{sql_cluster.first_port}/userseq"
     argv = ["java", "-cp", JDBC_DRIVER_PATH, Path(__file__).with_name("JdbcClient.java"), url]

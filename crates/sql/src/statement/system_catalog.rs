@@ -41,19 +41,30 @@ fn find_replacement(expression: &Expr) -> Option<String> {
     match expression {
         Expr::Case { .. } if has_subquery(expression) => Some("NULL::text".to_owned()),
         Expr::CompoundIdentifier(names) if names.last()?.value == "reloptions" => Some("NULL::text".to_owned()),
+        Expr::AnyOp { right, .. } if is_key_column(&right.to_string()) => Some("false".to_owned()),
         Expr::Like { negated, expr, pattern, escape_char: Some(escape), .. } => {
             Some(format!("{expr} {} LIKE replace({pattern}, {escape}, '\\')", if *negated { "NOT" } else { "" }))
         }
+        Expr::Function(call) if call.name.to_string() == "array_contains" && is_key_column(&call.args.to_string()) => {
+            Some("false".to_owned())
+        }
         Expr::Function(call) => Some(match call.name.0.last()?.as_ident()?.value.to_ascii_lowercase().as_str() {
             "pg_type_is_visible" | "pg_collation_is_visible" => "true".to_owned(),
-            "array" | "current_setting" | "pg_get_indexdef" => "NULL::text".to_owned(),
+            "array" | "current_setting" | "pg_get_indexdef" | "pg_get_viewdef" => "NULL::text".to_owned(),
             "generate_subscripts" => "NULL::int".to_owned(),
-            "unnest" if call.args.to_string().contains("pg_index.") => "NULL::int".to_owned(),
+            "unnest" if call.args.to_string().contains("pg_index.") || is_key_column(&call.args.to_string()) => {
+                "NULL::int".to_owned()
+            }
             "to_regtype" => format!("(SELECT min(oid) FROM pg_catalog.pg_type WHERE typname = {})", call.args),
             _ => return None,
         }),
         _ => None,
     }
+}
+
+/// Returns whether `text` names the columns of an index or of a constraint.
+fn is_key_column(text: &str) -> bool {
+    text.contains(".indkey") || text.contains(".conkey")
 }
 
 fn has_subquery(expression: &Expr) -> bool {
