@@ -50,6 +50,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Measures, first times and hours](measures-and-hours.md)
 - [Tables, audiences and derived properties](tables.md)
 - [SQL execution](sql-execution.md)
+- [SQL against PostgreSQL](sql-against-postgresql.md)
 - [Reports and flat results](reports.md)
 - [The users behind a number](user-lookups.md)
 - [Pruning users before a scan](scan-pruning.md)

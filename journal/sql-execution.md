@@ -44,6 +44,8 @@ now unmaps its relocations. That saves 14 MB in a development build; the optimiz
 
 ## What was wrong
 
+A later [comparison with PostgreSQL](sql-against-postgresql.md) found more.
+
 A first draft lost its entry node in every test run. We suspected a stack overflow. It was a panic on an asynchronous thread, where `EXPLAIN`
 gave Arrow an iterator without a length. Parsers, encoders and plans now run under `catch_panic`.
 

@@ -526,3 +526,15 @@ SELECT event_id, count(*) OVER (PARTITION BY user_id ORDER BY timestamp RANGE BE
 SELECT channel, count(*) FILTER (WHERE bid > (SELECT avg(bid) FROM ads)), sum(bid - (SELECT min(bid) FROM ads)) FROM ads GROUP BY 1
 SELECT bid / (SELECT max(bid) / 4 FROM ads) AS quarter, count(DISTINCT user_id) FROM ads GROUP BY 1
 SELECT * FROM (SELECT event_id FROM ads ORDER BY abs(bid - (SELECT avg(bid) FROM ads)), event_id LIMIT 5) nearest
+-- The type of CASE is not that of its first branch
+SELECT CASE WHEN true THEN 1 ELSE 2.5 END / 2, CASE WHEN false THEN date '2025-03-01' ELSE timestamp '2025-03-01 10:00' END
+SELECT event_id, CASE WHEN revenue IS NULL THEN 0 ELSE revenue END FROM ads WHERE bid = 1
+SELECT channel, sum(CASE WHEN revenue IS NULL THEN 0 ELSE revenue END), max(CASE WHEN bid > 0 THEN 0 ELSE revenue END) FROM ads GROUP BY 1
+SELECT sum(x / 7) FROM (SELECT CASE WHEN bid > 0 THEN bid ELSE 0.5 END AS x FROM ads) mixed
+SELECT channel, CASE WHEN count(revenue) = 0 THEN 0 ELSE sum(revenue) / count(revenue) END FROM ads GROUP BY 1
+SELECT CASE WHEN bid > 0 THEN date '2025-03-01' ELSE timestamp END AS time, count(*) FROM ads WHERE user_id = '10' GROUP BY 1
+SELECT CASE WHEN bid > 50 THEN 1 ELSE 0.5 END, count(*) FROM ads GROUP BY CASE WHEN bid > 50 THEN 1 ELSE 0.5 END
+-- Quotients round like decimals
+SELECT (5 / 2.0)::int, round(201 / 200.0, 2), floor(0.3 / 0.1), trunc(4.35 / 1, 2), 0.3 / 0.1 = 3, round(-2500 / 2.0, -2)
+SELECT floor(revenue / 0.05), round(revenue / 2, 2), count(*) FROM ads GROUP BY 1, 2
+SELECT floor(log(1000)), round(7, 0) / 2, -interval '1 day 2 hours', '3'::interval, (3 || ' day')::interval

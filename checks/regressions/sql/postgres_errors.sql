@@ -40,3 +40,4 @@ SELECT count(*) FROM crm WHERE EXISTS (SELECT 1 FROM ads WHERE ads.user_id = crm
 SELECT count(*) FROM crm WHERE 0 IN (SELECT count(*) FROM ads WHERE ads.user_id = crm.user_id)
 SELECT count(*) FROM ads WHERE 5 NOT IN (SELECT bid FROM ads WHERE bid IS NULL)
 WITH sample AS (SELECT user_id FROM ads WHERE random() < 0.5) SELECT count(*) FROM sample a JOIN sample b USING (user_id)
+SELECT interval '1.5' hour

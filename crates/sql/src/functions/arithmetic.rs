@@ -21,6 +21,7 @@ use datafusion::sql::sqlparser::ast::BinaryOperator;
 use super::date_part::create_date_part;
 use super::intervals::{INTERVAL_TYPE, is_interval, scale_interval};
 use super::rewrite::rewrite_expressions;
+use super::rounding::divide_decimals;
 use crate::error::Result;
 
 /// A sum of these has 38 digits.
@@ -44,7 +45,7 @@ impl ExprPlanner for OperandTypes {
         }
         // Otherwise `1.0 * clicks / impressions` would have five places.
         if is_division && (left_type.is_decimal() || right_type.is_decimal()) {
-            return Ok(PlannerResult::Planned(cast(raw.left, DataType::Float64) / cast(raw.right, DataType::Float64)));
+            return Ok(PlannerResult::Planned(divide_decimals(raw.left, raw.right)));
         }
         for (operand, own_type, other_type) in
             [(&mut raw.left, &left_type, &right_type), (&mut raw.right, &right_type, &left_type)]
@@ -87,7 +88,7 @@ pub(super) fn create_widen_bigint() -> ScalarUDF {
     WidenBigint(Signature::any(1, Volatility::Immutable)).into()
 }
 
-/// Wraps the argument of `sum`. A sum of `bigint` is `numeric`, so a quotient of two is not truncated.
+/// Wraps the argument of `sum` and `round`. A sum of `bigint` is `numeric`, so a quotient of two is not truncated.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct WidenBigint(Signature);
 

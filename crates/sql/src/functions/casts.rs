@@ -17,7 +17,8 @@ use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
 use super::intervals::{compare_lengths, is_interval, sort_by_lengths};
 use super::optimizer_guards::guard_expression;
 use super::rewrite::{apply_kernel, rewrite_expressions};
-use super::text::{format_value, parse_timestamp};
+use super::rounding::round_float;
+use super::text::{format_value, parse_interval, parse_timestamp};
 use super::time::{add_local_interval, convert_time_zone, translate_format};
 use crate::error::Result;
 use crate::relations::stored::DECIMAL_TYPE;
@@ -100,6 +101,13 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
             call.args[1] = translate_format(&call.args[1])?;
             return Ok(Transformed::yes(expression));
         }
+        Expr::ScalarFunction(call)
+            if ["round", "trunc"].contains(&call.name())
+                && let [value, place_count] = &call.args[..]
+                && value.get_type(schema).is_ok_and(|value_type| value_type == DataType::Float64) =>
+        {
+            return Ok(Transformed::yes(round_float(value.clone(), place_count.clone(), call.name() == "round")));
+        }
         _ => return Ok(Transformed::no(expression)),
     };
     *operand = match (operand.get_type(schema), target_type) {
@@ -115,6 +123,9 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
         (Ok(source_type), DataType::Timestamp(_, zone)) if source_type.is_string() && is_strict_cast => {
             parse_timestamp(operand.clone(), zone.clone())
         }
+        (Ok(source_type), DataType::Interval(_)) if source_type.is_string() && is_strict_cast => {
+            parse_interval(operand.clone())
+        }
         (Ok(DataType::Timestamp(_, Some(zone))), DataType::Timestamp(_, None)) if &*zone != "UTC" => {
             convert_time_zone(operand.clone(), zone)
         }
@@ -127,17 +138,11 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
         (Ok(source_type), &DataType::Decimal128(_, scale)) if source_type.is_floating() => {
             convert_float_to_decimal(operand.clone(), &source_type, scale)
         }
-        (Ok(source_type), _) if target_type.is_integer() && source_type.is_floating() => round_float(operand.clone()),
+        (Ok(source_type), _) if target_type.is_integer() && source_type.is_floating() => round(vec![operand.clone()]),
         (Ok(DataType::Decimal128(_, 1..)), _) if target_type.is_integer() => round(vec![operand.clone()]),
         _ => return Ok(Transformed::no(expression)),
     };
     Ok(Transformed::yes(expression))
-}
-
-fn round_float(value: Expr) -> Expr {
-    apply_kernel("round_ties_even", (value, DataType::Float64), DataType::Float64, |values| {
-        Ok(Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even)))
-    })
 }
 
 /// Rounds the significant digits of `value`, 15 for `float8` and 6 for `real`, where Arrow would round a binary product.

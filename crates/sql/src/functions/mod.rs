@@ -1,6 +1,7 @@
 //! Where the functions and operators differ from DataFusion's.
 
 mod arithmetic;
+pub(crate) mod case_types;
 pub(crate) mod casts;
 pub(crate) mod count_users;
 mod date_part;
@@ -9,6 +10,7 @@ mod optimizer_guards;
 mod percentiles;
 mod regexp_match;
 pub(crate) mod rewrite;
+mod rounding;
 mod text;
 mod tie_key;
 pub(crate) mod time;
@@ -32,6 +34,7 @@ pub(crate) fn install_functions(state: SessionState) -> Result<SessionState> {
         .with_analyzer_rule(Arc::new(casts::CastRules))
         .with_analyzer_rule(Arc::new(FunctionCharges));
     builder.expr_planners().get_or_insert_default().insert(0, Arc::new(arithmetic::OperandTypes));
+    builder.expr_planners().get_or_insert_default().insert(0, Arc::new(case_types::CaseTypes));
     let mut state = builder.build();
     let version = format!("PostgreSQL {POSTGRES_VERSION} (userseq {})", env!("CARGO_PKG_VERSION"));
     let get_version = Arc::new(move |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(version.as_str().into())));

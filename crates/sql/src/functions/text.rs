@@ -3,8 +3,13 @@
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringViewArray, TimestampMicrosecondArray};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray, TimestampMicrosecondArray,
+};
 use datafusion::arrow::compute::cast_with_options;
+use datafusion::arrow::compute::kernels::cast_utils::{
+    IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config,
+};
 use datafusion::arrow::datatypes::{
     DataType, DurationMicrosecondType, Float32Type, Float64Type, IntervalMonthDayNanoType, TimeUnit,
     TimestampMicrosecondType,
@@ -142,4 +147,14 @@ fn parse_iso_timestamp(text: &str, zone: Option<&TimeZone>) -> Result<i64, jiff:
         (Some(zone), None) => zone.to_ambiguous_timestamp(local_time).later()?,
     };
     Ok((time.as_nanosecond() + 500).div_euclid(1000) as i64)
+}
+
+/// A number without a unit is seconds, where Arrow's cast takes months.
+pub(super) fn parse_interval(text: Expr) -> Expr {
+    apply_kernel("parse_interval", (text, DataType::Utf8View), INTERVAL_TYPE, |texts| {
+        let parse_text =
+            |text| parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second));
+        let intervals = texts.as_string_view().iter().map(|text| text.map(parse_text).transpose());
+        Ok(Arc::new(intervals.collect::<Result<IntervalMonthDayNanoArray, _>>()?))
+    })
 }

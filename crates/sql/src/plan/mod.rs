@@ -57,7 +57,9 @@ impl QueryPlan {
 
     /// Returns the columns of the result. Until its types are coerced, a union has those of its first operand.
     pub fn derive_schema(&self) -> Result<SchemaRef> {
-        if !self.plan.exists(|operator| Ok(matches!(operator, LogicalPlan::Union(_))))? {
+        // Coercion fails on some parameters whose types are unknown, so a statement with any needs it only for a union.
+        let has_union = self.plan.exists(|operator| Ok(matches!(operator, LogicalPlan::Union(_))))?;
+        if !has_union && !self.plan.get_parameter_names()?.is_empty() {
             return Ok(self.plan.schema().inner().clone());
         }
         Ok(TypeCoercion::new().analyze(self.plan.clone(), self.state.config_options())?.schema().inner().clone())

@@ -3,13 +3,15 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Value, ValueWithSpan, visit_expressions_mut,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Value, ValueWithSpan,
+    visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
 use super::dialect::Flow;
 use super::normalize_name;
+use crate::functions::case_types::CASE_OPERATOR;
 
 /// The name in PostgreSQL, and that in DataFusion.
 const FUNCTION_NAMES: [(&str, &str); 6] = [
@@ -22,10 +24,11 @@ const FUNCTION_NAMES: [(&str, &str); 6] = [
 ];
 
 /// The name, the number of arguments and the definition of a function. It uses each argument once, so nested calls stay small.
-const DEFINITIONS: [(&str, usize, &str); 6] = [
+const DEFINITIONS: [(&str, usize, &str); 7] = [
     ("array_length", 2, "nullif(array_length($1, $2), 0)::bigint"),
     ("date", 1, "$1::date"),
     ("localtimestamp", 0, "now()::timestamp"),
+    ("log", 1, "log10($1::float8)"),
     ("mod", 2, "$1 % $2"),
     ("regexp_substr", 2, "(regexp_match($1, '(' || $2 || ')'))[1]"),
     ("to_timestamp", 1, "timezone('UTC', ($1::float8 * 1000000)::bigint::timestamp)"),
@@ -66,6 +69,7 @@ pub(super) fn translate_call(expression: &mut Expr) -> Flow {
         |argument: &mut Expr, template| *argument = fill_template(template, std::slice::from_ref(argument));
     match (function_name.as_str(), &mut arguments[..]) {
         ("sum", [argument]) if !is_small_integer(argument) => wrap_argument(argument, "widen_bigint($1)"),
+        ("round", [argument, ..]) => wrap_argument(argument, "widen_bigint($1)"),
         ("encode", [_, format]) => wrap_argument(format, "replace($1, 'base64', 'base64pad')"),
         ("array_remove" | "array_replace", [_, Expr::Value(item), ..]) if item.value == Value::Null => {
             return Flow::Break("null as the item to find in an array; use array_compact");
@@ -90,6 +94,9 @@ fn is_small_integer(expression: &Expr) -> bool {
     match expression {
         Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => digits.parse::<i32>().is_ok(),
         Expr::Nested(expr) | Expr::UnaryOp { expr, .. } => is_small_integer(expr),
+        Expr::BinaryOp { left, op: BinaryOperator::Custom(name), .. } if name == CASE_OPERATOR => {
+            is_small_integer(left)
+        }
         Expr::Case { conditions, else_result, .. } => {
             conditions.iter().map(|case| &case.result).chain(else_result.as_deref()).all(is_small_integer)
         }

@@ -18,6 +18,7 @@ use super::row_comparisons::expand_row_comparison;
 use super::select_list::{name_columns, resolve_sort_names};
 use super::type_modifiers::apply_type_modifier;
 use super::windows::expand_windows;
+use crate::functions::case_types::CASE_OPERATOR;
 use crate::functions::time::TIME_ZONE_FUNCTION_NAME;
 
 pub(super) fn translate_tree(tree: &mut Statement) -> Result<()> {
@@ -111,6 +112,20 @@ impl VisitorMut for Translator {
             Expr::Substring { expr, substring_from: Some(pattern), substring_for: None, .. } if matches!(&**pattern, Expr::Value(constant) if matches!(constant.value, Value::SingleQuotedString(_))) =>
             {
                 *expression = fill_template("(regexp_match($1, $2))[1]", &[*expr.clone(), *pattern.clone()]);
+            }
+            Expr::Case { .. } => {
+                let left = Box::new(std::mem::replace(expression, Expr::value(Value::Null)));
+                let (op, right) = (BinaryOperator::Custom(CASE_OPERATOR.to_owned()), expression.clone().into());
+                *expression = Expr::BinaryOp { left, op, right };
+            }
+            // DataFusion would negate only the first part of the text.
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(**expr, Expr::Interval(_)) => {
+                *expression = fill_template("$1 * -1", &[*expr.clone()]);
+            }
+            Expr::Interval(interval)
+                if interval.leading_field.is_some() && interval.value.to_string().contains('.') =>
+            {
+                return Flow::Break("a fraction before a field of an interval; put the unit in the quotes");
             }
             Expr::Function(_) => return translate_call(expression),
             Expr::AtTimeZone { timestamp, time_zone } => {

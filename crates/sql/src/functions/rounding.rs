@@ -1,0 +1,52 @@
+//! Lets the floats that stand for PostgreSQL's decimals round like those: 0.3 / 0.1 is 3, and 1.005 rounds to 1.01.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{AsArray, Float64Array};
+use datafusion::arrow::compute::binary;
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int32Type};
+use datafusion::logical_expr::{ColumnarValue, Expr, Volatility, cast, create_udf};
+
+use super::rewrite::apply_kernel;
+
+/// Returns the float that is nearest to the first 15 digits of `value`, where those include a fraction.
+fn keep_significant_digits(value: f64) -> f64 {
+    let place_count = 14.0 - value.abs().log10().floor();
+    // Larger powers of ten are not exact.
+    if !(1.0..=22.0).contains(&place_count) {
+        return value;
+    }
+    let factor = 10_f64.powi(place_count as i32);
+    (value * factor).round() / factor
+}
+
+pub(super) fn divide_decimals(dividend: Expr, divisor: Expr) -> Expr {
+    let quotient = cast(dividend, DataType::Float64) / cast(divisor, DataType::Float64);
+    apply_kernel("significant_digits", (quotient, DataType::Float64), DataType::Float64, |values| {
+        Ok(Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(keep_significant_digits)))
+    })
+}
+
+/// Returns the call of `round` or else `trunc` of a float, to `place_count` places.
+pub(super) fn round_float(value: Expr, place_count: Expr, is_round: bool) -> Expr {
+    let round_value = move |value: f64, place_count: i32| {
+        let factor = 10_f64.powi(place_count.saturating_abs().min(f64::MAX_10_EXP));
+        let scaled = keep_significant_digits(if place_count < 0 { value / factor } else { value * factor });
+        let whole = if is_round { scaled.round() } else { scaled.trunc() };
+        match place_count {
+            _ if !scaled.is_finite() => value,
+            ..0 => whole * factor,
+            0.. => whole / factor,
+        }
+    };
+    let round_values = Arc::new(move |arguments: &[ColumnarValue]| {
+        let arrays = ColumnarValue::values_to_arrays(arguments)?;
+        let results: Float64Array =
+            binary(arrays[0].as_primitive::<Float64Type>(), arrays[1].as_primitive::<Int32Type>(), round_value)?;
+        Ok(ColumnarValue::Array(Arc::new(results)))
+    });
+    let (name, types) =
+        (if is_round { "round_float" } else { "truncate_float" }, vec![DataType::Float64, DataType::Int32]);
+    create_udf(name, types, DataType::Float64, Volatility::Immutable, round_values)
+        .call(vec![value, cast(place_count, DataType::Int32)])
+}

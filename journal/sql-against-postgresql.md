@@ -1,0 +1,62 @@
+# SQL against PostgreSQL
+
+## Problem
+
+The SQL tests compared with DuckDB, set up to divide integers as we did, and most of their statements came from the author of the code. A cast
+to `varchar(n)` was known to keep every character. We did not know how many such faults DataFusion had left.
+
+## Method
+
+About 750 one-line statements ran on three nodes and on PostgreSQL 15 with the same rows, in UTC and in New York. Most were written after reading
+DataFusion's planner for what it ignores. Of the first 550, about 90 gave other values without an error, and of a last 150, after those fixes, about 20. So more remain. Those that agree now are
+`checks/regressions/sql/postgres_answers.sql`, and the test starts a real server for them. Recorded answers were the other option, but they
+could not cover the 20,000 events of the fixture.
+
+## What was wrong
+
+| kind | example | remedy |
+|---|---|---|
+| Intervals | `gap > interval '1 day'` was never true, since Arrow compares days before hours and a difference has no days. The cookbook's 30 minutes hid it. | Compare lengths. |
+| Our own cast of the result | `1 UNION SELECT 2.5` gave 2, and `CASE ... THEN 0 ELSE revenue END` lost its cents: the result had the types of the plan before coercion. | Take the coerced types. |
+| Ignored syntax | `OVER (w ORDER BY x)` dropped `w`, a subquery lost its `ORDER BY` below a `LIMIT`, and `count(t.*)` counted nulls. | Rewrite or refuse. |
+| Types of results | `sum(clicks) / sum(views)` was 0, and `extract(day ...) / 7` a whole number. Both had been documented. | `numeric` and `float8`. |
+| Quotients as floats | `floor(0.3 / 0.1)` was 2, and `round(201 / 200.0, 2)` was 1. | Keep 15 digits. |
+| Modifiers of types | `varchar(n)`, `timestamp(p)`, `float(53)`; 2.675 as a float became 2.67. | Apply them. `char(n)` is refused. |
+| The optimizer | It removed casts that round or apply a zone from comparisons, and folded `IN` lists and `~ '.*'` without regard to null. | Opaque functions. |
+| Decorrelation | `EXISTS` of an aggregate, or with `OFFSET`; a constant `NOT IN` nulls. | Refuse. |
+| Text | Timestamps had a `T`, decimals twelve places, and `regexp_match` dropped a group that had not matched. | Our own conversions. |
+
+The differences that remain are deliberate, and [the manual](../docs/sql.md#dialect) lists them. The distribution was right: no fault came from
+splitting a plan, from deltas, expiry or a lost node, except an internal error for a scalar subquery within an aggregate.
+
+Superset 6.1 could not add a table, because SQLAlchemy 1.4 asks for keys and indexes in other words than 2.0.
+
+## Memory outside the budget
+
+DataFusion reserves memory for sorts, joins and aggregates, but not for expressions, for the batches between operators or for windows. We had
+listed only `replace` and `||`. Worse were `count(*) OVER ()` of an endless input, which buffered all of it, and `array_agg` as a window function.
+
+| option | outcome |
+|---|---|
+| Count in the allocator | It cannot refuse: a null aborts the process, and unwinding from it is undefined. It would also tax every native query. |
+| Limit the size of a value | 8,192 rows of 1 MB are 8 GB, and the path of a bot is legitimately that long. |
+| **Charge a bound before each step that multiplies, and the result after any other** | Chosen (`sql/src/memory`). A call whose bound is loose runs on halves of its rows. |
+
+The first two were not built. The price is that a join reserves 8,192 copies of its largest row, although a join on a key makes one.
+
+## Takeovers of a program
+
+The fix for a scan that was shortened while it waited was right, but no test could reach it: a node offered help only after an *analysis* with the same time of
+admission. Programs now offer it too. `program_races.rs` checks in the simulation that such a scan runs, and that each hash is visited once.
+
+## Groups of the conversion
+
+`conversion_breakdown` changes no model. They already take conversions in batches of one period, so the group of the conversion stands in for the period, and is
+unpacked at the end. The bulk paths for first touch, last touch and time decay do not apply, and the cost is not measured.
+
+## Not built
+
+Renaming a property is not a change of the catalog alone. Events without an id are stored in the order of their values by property *name*, so a
+new name would change the order that merges rely on. It needs a stored name apart from the visible one. A view can rename, cast or hide a column for SQL.
+
+A Parquet map has its keys in the data, while the reader binds columns from the footer. Only NDJSON, whose columns may appear late, loads key-value lists.
