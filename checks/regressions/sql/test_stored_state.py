@@ -5,11 +5,10 @@ import time
 
 import psycopg
 import pytest
+from test_answers import read_cases
 
 from support.harness import Cluster, wait_until
 from support.sql_oracle import EVENTS_SQL, assert_same_rows, connect, create_oracle, write_history
-
-from test_answers import read_cases
 
 
 def test_a_backup_restores_views_under_the_name_of_their_dataset() -> None:
