@@ -26,6 +26,7 @@ const PATH: &str = "used-columns";
 /// The margins on each side of a share grow to these multiples of a quarter of its width, within the partitions that
 /// have the same replicas. The partitions that prefer this node follow, and then all users.
 const MARGIN_STEPS: [u64; 6] = [0, 1, 2, 3, 4, 6];
+const STEP_COUNT: usize = MARGIN_STEPS.len() + 2;
 /// The time between two passes after a scan has missed the cache, and otherwise.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(10);
@@ -149,7 +150,7 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
         _ = tokio::time::timeout(RECOVERY_TIMEOUT, wait_until_recovered(&replicas)).await;
     }
     used_columns.keys().for_each(|(dataset_id, _)| replicas.warm_up_requests.add_dataset(*dataset_id));
-    let mut shortages = Vec::new();
+    let (mut shortages, mut full_pass_time) = (Vec::new(), None::<Instant>);
     for pass_number in 1.. {
         shortages.retain(|(time, _): &(Instant, usize)| time.elapsed() < SHORTAGE_PERIOD);
         shortages.push((Instant::now(), cache.take_shrunken_capacity()));
@@ -157,38 +158,16 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
             shortages.iter().map(|(_, byte_count)| *byte_count).fold(cache.get_statistics().capacity_bytes, usize::min);
         let (owner, targets) = (replicas.clone(), list_targets(&replicas));
         if !targets.is_empty() {
+            let full_pass_interval = MAX_PASS_INTERVAL.div_f64(environment.get_transfer_share());
+            let is_full = full_pass_time.is_none_or(|time| time.elapsed() >= full_pass_interval);
+            full_pass_time = if is_full { Some(Instant::now()) } else { full_pass_time };
+            let max_cache_bytes = capacity_bytes - capacity_bytes / FREE_CACHE_DIVISOR;
             let run_pass = move || {
                 update_used_columns(&owner.context, &targets, &mut used_columns);
-                let build_projections = |target: &Target, ranges: &[HashRange], priority| {
-                    owner.projection_builder.build_projections(
-                        &owner.context,
-                        (target.dataset_id, &target.stores),
-                        ranges,
-                        priority,
-                    );
-                };
-                targets.iter().for_each(|target| build_projections(target, &target.share, BuildPriority::Needed));
-                owner.projection_builder.store_definitions(&owner.context);
-                let max_cache_bytes = capacity_bytes - capacity_bytes / FREE_CACHE_DIVISOR;
-                match warm_up_targets(&targets, &used_columns, pass_number, max_cache_bytes) {
-                    Ok(step_count) => {
-                        tracing::debug!(step_count, max_cache_bytes, "warmed up the cache");
-                        for step_index in 1..step_count {
-                            for target in &targets {
-                                build_projections(
-                                    target,
-                                    &target.list_added_ranges(step_index),
-                                    BuildPriority::Speculative(step_index),
-                                );
-                            }
-                        }
-                        // If not even the shares fit, other users are no more costly to scan than those.
-                        let step_count = if step_count == 0 { usize::MAX } else { step_count };
-                        let ranges = targets.iter().map(|target| (target.dataset_id, target.list_ranges(step_count)));
-                        owner.warm_up_requests.warm_ranges.lock().extend(ranges);
-                    }
-                    // A scan or the scrub that meets the same damage has it repaired.
-                    Err(error) => tracing::warn!(%error, "a warm-up could not read a replica"),
+                let pass = Pass { number: pass_number, is_full, max_cache_bytes };
+                // A scan or the scrub that meets the same damage has it repaired.
+                if let Err(error) = pass.run(&owner, &targets, &used_columns) {
+                    tracing::warn!(%error, "a warm-up could not read a replica");
                 }
                 used_columns
             };
@@ -252,26 +231,55 @@ fn update_used_columns(context: &Context, targets: &[Target], used_columns: &mut
     }
 }
 
-/// Caches the shares of all `targets`, and then their margins, while they fit in `max_cache_bytes`. Nearer users
-/// displace more distant ones, and those of earlier passes. Returns the number of steps that it has completed. Blocks.
-fn warm_up_targets(
-    targets: &[Target],
-    used_columns: &UsedColumns,
-    pass_number: usize,
+struct Pass {
+    number: usize,
+    /// Whether it goes beyond the shares. Such passes get rarer as the scans leave less of the cores, because they follow
+    /// every move of a share and every new run.
+    is_full: bool,
     max_cache_bytes: usize,
-) -> Result<usize, StorageError> {
-    let columns = Vec::from_iter(targets.iter().map(|target| target.list_columns(used_columns)));
-    let step_count = MARGIN_STEPS.len() + 2;
-    for step_index in 0..step_count {
-        let budget = WarmUpBudget { priority: (pass_number * step_count - step_index) as u64, max_cache_bytes };
-        for (target, columns) in targets.iter().zip(&columns) {
-            let ranges = target.list_added_ranges(step_index);
-            for store in &target.stores {
-                if !store.warm_up_ranges(&ranges, columns, budget)? {
-                    return Ok(step_index);
+}
+
+impl Pass {
+    /// Blocks.
+    fn run(&self, replicas: &Replicas, targets: &[Target], used_columns: &UsedColumns) -> Result<(), StorageError> {
+        let Replicas { context, projection_builder, warm_up_requests, .. } = replicas;
+        let build_projections = |step_index, priority| {
+            for target in targets {
+                let ranges = target.list_added_ranges(step_index);
+                projection_builder.build_projections(context, (target.dataset_id, &target.stores), &ranges, priority);
+            }
+        };
+        build_projections(0, BuildPriority::Needed);
+        projection_builder.store_definitions(context);
+        let step_count = self.cache_columns(targets, used_columns)?;
+        if self.is_full {
+            tracing::debug!(step_count, self.max_cache_bytes, "warmed up the cache");
+            (1..step_count).for_each(|index| build_projections(index, BuildPriority::Speculative(index)));
+            // If not even the shares fit, other users are no more costly to scan than those.
+            let step_count = if step_count == 0 { usize::MAX } else { step_count };
+            let ranges = targets.iter().map(|target| (target.dataset_id, target.list_ranges(step_count)));
+            warm_up_requests.warm_ranges.lock().extend(ranges);
+        }
+        Ok(())
+    }
+
+    /// Caches the shares of all `targets`, and then their margins, while they fit. Nearer users displace more distant
+    /// ones, and those of earlier passes. Returns the number of steps that it has completed.
+    fn cache_columns(&self, targets: &[Target], used_columns: &UsedColumns) -> Result<usize, StorageError> {
+        let columns = Vec::from_iter(targets.iter().map(|target| target.list_columns(used_columns)));
+        let step_count = if self.is_full { STEP_COUNT } else { 1 };
+        for step_index in 0..step_count {
+            let priority = (self.number * STEP_COUNT - step_index) as u64;
+            let budget = WarmUpBudget { priority, max_cache_bytes: self.max_cache_bytes };
+            for (target, columns) in targets.iter().zip(&columns) {
+                let ranges = target.list_added_ranges(step_index);
+                for store in &target.stores {
+                    if !store.warm_up_ranges(&ranges, columns, budget)? {
+                        return Ok(step_index);
+                    }
                 }
             }
         }
+        Ok(step_count)
     }
-    Ok(step_count)
 }
