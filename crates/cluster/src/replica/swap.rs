@@ -27,6 +27,8 @@ use crate::context::Context;
 
 /// A swap waits for this fraction of the purge delay without a load: three minutes on a node with 360 million events.
 const QUIET_TIME_DIVISOR: u32 = 20;
+/// The replaced deltas of stores that this node does not scan wait for this fraction of it, so that the others go first.
+const UNSCANNED_DELAY_DIVISOR: u32 = 200;
 /// The swaps of one night begin within half the purge delay, or within this time if that is shorter.
 const MAX_SWAP_SPREAD: Duration = Duration::from_secs(2 * 3600);
 /// A replica stops waiting for its peers after this long, so that one with a hung disk cannot keep deleted events on it.
@@ -116,15 +118,22 @@ impl Rewriter {
         if !store.has_replaced_deltas() || self.is_blocked(&self.context.catalog.get_state(), store) {
             return Ok(());
         }
+        // The masks make each scan half as costly again. A busy node would then leave this merge too little to end that.
+        let ReplicaKey { dataset_id, range } = store.key();
+        let is_in_share = || self.replicas.warm_up_requests.is_in_share(dataset_id, range);
+        if is_in_share() == Some(false) {
+            tokio::time::sleep(get_purge_delay(&self.replicas, store) / UNSCANNED_DELAY_DIVISOR).await;
+        }
         let _permit = self.disk_merges.acquire().await;
+        let priority = if is_in_share() == Some(true) { JobPriority::Unbudgeted } else { JobPriority::Background };
         let Ok(_reservation) = self.context.reserve_disk_space(store.statistics().disk_bytes).await else {
             return Ok(());
         };
-        let dataset = self.context.catalog.get_state().get_dataset_by_id(store.key().dataset_id).ok().cloned();
+        let dataset = self.context.catalog.get_state().get_dataset_by_id(dataset_id).ok().cloned();
         let has_time_to_live = dataset.is_some_and(|dataset| dataset.expiry.time_to_live.is_some());
         let requests_swap = !has_time_to_live || store.statistics().sealed_layer_count > 0;
         let merge = move |store: &OpenStore| store.merge_replaced_deltas(requests_swap);
-        store.run_job_at(&self.context, JobPriority::Background, merge).await?;
+        store.run_job_at(&self.context, priority, merge).await?;
         store.flush_request.notify_one();
         Ok(())
     }

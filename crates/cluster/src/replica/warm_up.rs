@@ -74,6 +74,12 @@ impl WarmUpRequests {
         }
     }
 
+    /// Returns whether this node's latest share of a dataset intersects `range`, or `None` if it has scanned none lately.
+    pub fn is_in_share(&self, dataset_id: DatasetId, range: HashRange) -> Option<bool> {
+        let requests = self.requests.lock();
+        Some(requests.get(&dataset_id)?.ranges.as_ref()?.iter().any(|part| part.intersect(range).is_some()))
+    }
+
     pub fn add_dataset(&self, dataset_id: DatasetId) {
         self.requests.lock().entry(dataset_id).or_default().remaining_pass_count = PASS_COUNT;
     }
