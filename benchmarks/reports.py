@@ -51,9 +51,9 @@ def print_run(title: str, run: Record, has_shapes: bool) -> None:
     for feed in run["feeds"]:
         print_feed(feed)
     if load := run["nightly_load"]:
-        print(
-            "  " + ", ".join(f"{step} {load[f'{step}_seconds']:.1f} s" for step in ("staging", "commit", "compaction"))
-        )
+        durations = {step: load[f"{step}_seconds"] for step in ("staging", "commit", "compaction")}
+        texts = {step: "unfinished" if seconds is None else f"{seconds:.1f} s" for step, seconds in durations.items()}
+        print("  " + ", ".join(f"{step} {text}" for step, text in texts.items()))
 
 
 def run_bench(
