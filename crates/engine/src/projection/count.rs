@@ -174,7 +174,7 @@ impl ProjectedCount {
             for step_index in 1..steps.len() {
                 let Some(chains) = chains.as_mut().filter(|_| has_users) else { break };
                 if step_index == 1 {
-                    chains.find_second_step()?
+                    chains.find_second_step(prefixes.is_empty())?
                 } else {
                     chains.find_later_step(step_index)?
                 }

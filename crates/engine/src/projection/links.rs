@@ -8,31 +8,49 @@ use userseq_storage::StorageError;
 use super::budget::{BuildBudget, BuildError};
 use super::cell::{BoundPart, CellParts, get_relation};
 use super::exact_times::read_buckets;
+use super::nearest::NearestRows;
 use super::overlap::visit_matching_segments;
 use super::part::gallop;
 use super::rows::RowSource;
+use crate::control::get_heap_bytes;
 use crate::memory::{TemporaryCharge, push_charged};
 
 /// A row of the second step, and the rows `start..end` of another part. Those have its user, its key unless that part
 /// has none, and are either all that are not later or all that are not earlier. There is at least one.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Link {
     pub row: u32,
     pub start: u32,
     pub end: u32,
-    /// For a link to starts: the bucket of the last of the rows, which would otherwise cost a cache miss.
-    pub last_bucket: u16,
+}
+
+/// The links from one part to another.
+pub(super) struct Links {
+    /// Ascending.
+    pub list: Vec<Link>,
+    pub nearest_rows: Option<NearestRows>,
+}
+
+impl Links {
+    fn new(second: (&RowSource, &BoundPart), other: (&RowSource, &BoundPart)) -> Result<Self, StorageError> {
+        let list = list_links(second, other)?;
+        Ok(Self { nearest_rows: NearestRows::new(&list, &second.1.part, &other.1.part), list })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        get_heap_bytes(&self.list) + self.nearest_rows.as_ref().map_or(0, NearestRows::memory_bytes)
+    }
 }
 
 /// The links of one part of the second step: indexed by step, and then by its part. The second step has none.
-pub(super) type PartLinks = Vec<Vec<Arc<Vec<Link>>>>;
+pub(super) type PartLinks = Vec<Vec<Arc<Links>>>;
 
 /// Returns the links of each part of the second of `steps`, if there is one, and builds those that are missing.
 pub(super) fn get_chain_links(steps: &[CellParts], budget: &mut BuildBudget) -> Result<Vec<PartLinks>, BuildError> {
     let get_part_links = |second: &BoundPart| {
         let get_step_links = |(index, step): (usize, &CellParts)| {
             let get_links = |other: &BoundPart| {
-                let compute = || list_links((steps[1].source, second), (step.source, other));
+                let compute = || Links::new((steps[1].source, second), (step.source, other));
                 get_relation((&second.part, &second.part.links), &other.part, budget, compute)
             };
             step.parts.iter().filter(|_| index != 1).map(get_links).collect()
@@ -59,10 +77,7 @@ fn list_links(second: (&RowSource, &BoundPart), other: (&RowSource, &BoundPart))
             if other.0.has_exact_times {
                 position = gallop(position..end, |row| other_part.exact_times[row] < time);
                 if position < end {
-                    push_charged(
-                        &mut links,
-                        Link { row: row as u32, start: position as u32, end: end as u32, last_bucket: 0 },
-                    );
+                    push_charged(&mut links, Link { row: row as u32, start: position as u32, end: end as u32 });
                 }
                 continue;
             }
@@ -72,10 +87,7 @@ fn list_links(second: (&RowSource, &BoundPart), other: (&RowSource, &BoundPart))
                 let user = other_part.segment_users.get(other_segment);
                 push_charged(&mut tied_links, ((user, key, time), links.len()));
             }
-            push_charged(
-                &mut links,
-                Link { row: row as u32, start: start as u32, end: position as u32, last_bucket: 0 },
-            );
+            push_charged(&mut links, Link { row: row as u32, start: start as u32, end: position as u32 });
         }
     })?;
     // The stable sort leaves the links of a user in the order of their keys and times, like the rows.
@@ -89,7 +101,6 @@ fn list_links(second: (&RowSource, &BoundPart), other: (&RowSource, &BoundPart))
         links[index].end += (end - start) as u32;
     }
     links.retain(|link| link.start < link.end);
-    links.iter_mut().for_each(|link| link.last_bucket = other_part.buckets[link.end as usize - 1]);
     links.shrink_to_fit();
     Ok(links)
 }

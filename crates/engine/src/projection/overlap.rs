@@ -121,6 +121,10 @@ impl SparseWords {
         self.indexes.into_iter().zip(self.words).flat_map(split_word).collect()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.words.is_empty()
+    }
+
     pub fn subtract_from(&self, mask: &mut [u64]) {
         self.indexes.iter().zip(&self.words).for_each(|(index, word)| mask[*index as usize] &= !word);
     }

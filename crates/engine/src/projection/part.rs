@@ -13,7 +13,7 @@ use userseq_model::{HashRange, Timestamp};
 use userseq_storage::{Block, RunReader, Section, StorageError, WeakRunView};
 
 use super::columns::{BoundColumn, IdSpace};
-use super::links::Link;
+use super::links::Links;
 use super::overlap::Overlap;
 use super::time_scale::TimeScale;
 use super::visibility::Visibility;
@@ -52,7 +52,7 @@ pub(super) struct Part {
     /// The segments that other parts have too.
     pub overlaps: Relations<Overlap>,
     /// For the second step of a funnel: the links to the parts of the other steps.
-    pub links: Relations<Vec<Link>>,
+    pub links: Relations<Links>,
     /// One for each combination of masks that a retained snapshot has.
     pub visibilities: Mutex<Vec<Arc<Visibility>>>,
     /// The clock of the cache at the last use, or less if the part is speculative. The least are evicted first.
@@ -178,7 +178,7 @@ impl Part {
             + section_bytes.sum::<usize>()
             + get_heap_bytes(&self.buckets)
             + get_heap_bytes(&self.exact_times)
-            + self.links.lock().iter().map(|(_, links)| get_heap_bytes(links)).sum::<usize>()
+            + self.links.lock().iter().map(|(_, links)| links.memory_bytes()).sum::<usize>()
             + self.attributes.iter().flat_map(|attribute| &attribute.planes).map(get_heap_bytes).sum::<usize>()
             + get_heap_bytes(&self.segment_ends)
             + self.visibilities.lock().iter().map(|visibility| visibility.hidden_rows.memory_bytes()).sum::<usize>()

@@ -10,6 +10,7 @@ use super::binding::Inputs;
 use super::columns::{BoundColumn, is_projectable};
 use super::count::ProjectedCount;
 use super::kernels::IdPrefix;
+use super::nearest::MAX_WINDOW;
 use super::selection::{ProjectedSelection, SelectionRequest};
 use crate::ScanError;
 use crate::analysis::Scan;
@@ -86,6 +87,7 @@ impl ProjectedCount {
         let steps = match counted {
             // The latest start of another key may be the best one.
             Counted::Depths { hold: None, .. } if key.is_some() => None,
+            Counted::Depths { window, .. } if window > MAX_WINDOW => None,
             _ if !is_worthwhile(plan, inputs, &request, counted) => {
                 request.decline(inputs.cache);
                 None
@@ -165,6 +167,7 @@ fn bind_steps(
         let Some(mut request) = SelectionRequest::new((scan, inputs), (index, matcher), key, Vec::new())? else {
             return Ok(None);
         };
+        request.skips_null_key |= index == 1 && requests[0].skips_null_key;
         request.subject.parent = Some(requests[usize::from(index > 1)].subject.clone().into());
         requests.push(request);
     }

@@ -24,7 +24,7 @@ pub(super) struct SelectionRequest {
     attributes: Vec<BoundColumn>,
     /// For each condition: its attribute, and whether each id passes.
     conditions: Vec<(Field, Vec<bool>)>,
-    skips_null_key: bool,
+    pub skips_null_key: bool,
 }
 
 pub(super) struct ProjectedSelection {
@@ -110,11 +110,24 @@ impl ProjectedSelection {
     }
 
     /// Returns `cell_parts`, those of the cell at `cell_index`, with their matches. Those of a later step of a funnel may
-    /// also have other times and users, which its chains never reach.
+    /// also have other times and, after the second step, users, which its chains never reach.
     pub fn match_cell<'a>(&self, cell_index: usize, cell_parts: CellParts<'a>) -> Result<StepParts<'a>, StorageError> {
         let cell = &self.projection.cells[cell_index];
         let masks = cell_parts.parts.iter().map(|bound| self.match_rows(cell, bound)).collect::<Result<_, _>>()?;
-        Ok(StepParts { cell_parts, masks })
+        let plain_times = cell_parts.parts.iter().map(|bound| self.get_plain_times(bound)).collect();
+        Ok(StepParts { cell_parts, masks, plain_times })
+    }
+
+    /// See [`StepParts::plain_times`]. The second step leaves out the other users and the null key for the first.
+    fn get_plain_times(&self, bound: &BoundPart) -> Option<Range<Timestamp>> {
+        let is_plain = self.conditions.is_empty()
+            && bound.visibility.as_ref().is_none_or(|visibility| visibility.hidden_rows.is_empty())
+            && !(self.skips_null_key && self.projection.source.has_exact_times);
+        is_plain.then(|| self.get_visible_times(bound))
+    }
+
+    fn get_visible_times(&self, bound: &BoundPart) -> Range<Timestamp> {
+        self.times.start.max(bound.get_start_time())..self.times.end
     }
 
     fn match_rows(&self, cell: &BoundCell, bound: &BoundPart) -> Result<Vec<u64>, StorageError> {
@@ -123,7 +136,7 @@ impl ProjectedSelection {
         if source.has_exact_times {
             part.select_all_rows(&mut mask);
         } else {
-            match_times(source, bound, &(self.times.start.max(bound.get_start_time())..self.times.end), &mut mask)?;
+            match_times(source, bound, &self.get_visible_times(bound), &mut mask)?;
         }
         bound.visibility.iter().for_each(|visibility| visibility.hidden_rows.subtract_from(&mut mask));
         self.conditions
@@ -134,7 +147,7 @@ impl ProjectedSelection {
             mask[..null_count / WORD_BITS].fill(0);
             mask[null_count / WORD_BITS] &= u64::MAX << (null_count % WORD_BITS);
         }
-        if cell.hash_range != cell.cell.hash_range && !source.has_exact_times {
+        if cell.hash_range != cell.cell.hash_range && source.has_overlaps {
             let (mut first_user, mut end_user) = (u32::MAX, 0);
             for own in part.sections.iter().filter(|own| own.hash_range.intersect(cell.hash_range).is_some()) {
                 let reader = source.views[bound.run_indexes[own.view_index]].run().open_reader();
