@@ -16,8 +16,8 @@ use super::columns::BoundColumn;
 use super::rows::{Attribute, RowSource};
 use crate::dictionary::DictionaryCache;
 
-/// An attribute has at most this many ids.
-pub(super) const MAX_ATTRIBUTE_ID_COUNT: usize = 256;
+/// The most attributes of a projection that have many values.
+const MAX_LARGE_ATTRIBUTE_COUNT: usize = 2;
 /// Attributes that the request does not need are added up to this many planes.
 const MAX_OPTIONAL_PLANE_COUNT: usize = 10;
 /// Larger cells have fewer groups for their rows, and smaller ones need less memory while they are built.
@@ -70,7 +70,8 @@ impl BoundProjection {
     /// Returns whether most cells are not built, and too large for a scan to build them.
     pub fn is_mostly_missing(&self, cache: &ProjectionCache) -> bool {
         self.row_count > cache.min_scan_budget_rows.load(Ordering::Relaxed).saturating_mul(self.cells.len())
-            && 2 * self.cells.iter().filter(|cell| cell.cell.is_usable(&self.source)).count() < self.cells.len()
+            && 2 * self.cells.iter().filter_map(|cell| cell.cell.get_largest_part(&self.source)).count()
+                < self.cells.len()
     }
 }
 
@@ -122,12 +123,11 @@ impl<'a> Inputs<'a> {
         if let (Some(index), PropertyType::String) = (field.property_index, field.property_type) {
             // Translating a large dictionary only to learn its size would be a waste.
             let largest_view = self.views.iter().max_by_key(|view| view.run().event_count()).expect("there is a run");
-            if largest_view.run().open_reader().dictionary(index)?.len() >= MAX_ATTRIBUTE_ID_COUNT {
+            if largest_view.run().open_reader().dictionary(index)?.len() >= self.dictionaries.max_eager_code_count {
                 return Ok(None);
             }
         }
-        Ok(Some(self.bind_column(field)?)
-            .filter(|column| column.id_count.is_some_and(|count| count <= MAX_ATTRIBUTE_ID_COUNT)))
+        Ok(Some(self.bind_column(field)?).filter(|column| column.id_count.is_some()))
     }
 
     /// Returns a projection of `subject` with `key` and at least `attributes`, if the cache admits one.
@@ -205,6 +205,7 @@ impl<'a> Inputs<'a> {
                 Origin::WarmUp => attributes.len(),
             },
             attributes,
+            refused_attributes: projection.refused_attributes.clone(),
             has_exact_times: subject.parent.is_some(),
             has_overlaps: subject.parent.as_ref().is_none_or(|parent| parent.parent.is_none()),
         };
@@ -236,6 +237,10 @@ impl<'a> Inputs<'a> {
         requested: &[(Field, bool)],
         mut columns: Vec<BoundColumn>,
     ) -> Result<Option<Vec<Attribute>>, StorageError> {
+        let refused_fields = projection.refused_attributes.lock().clone();
+        if columns.iter().any(|column| refused_fields.contains(&column.field)) {
+            return Ok(None);
+        }
         let (fields, needed_count) = (projection.attributes.lock().clone(), columns.len());
         let is_new = |column: &&BoundColumn| fields.iter().flatten().all(|field| *field != column.field);
         let is_worth_build = |column: &BoundColumn| requested.contains(&(column.field.clone(), true));
@@ -245,13 +250,14 @@ impl<'a> Inputs<'a> {
         let is_extended = fields.is_none() || columns.iter().any(|column| is_new(&column));
         let sum_planes = |columns: &[BoundColumn]| columns.iter().map(count_planes).sum::<usize>();
         let has_field = |columns: &[BoundColumn], field: &Field| columns.iter().any(|column| column.field == *field);
-        for field in fields.iter().flatten() {
+        for field in fields.iter().flatten().filter(|field| !refused_fields.contains(field)) {
             if !has_field(&columns, field) {
                 columns.extend(self.bind_attribute(field)?);
             }
         }
         // Attributes that do not fit together would otherwise replace each other with every query.
-        if is_extended && sum_planes(&columns) > MAX_PLANE_COUNT {
+        let large_count = columns.iter().filter(|column| column.has_many_ids()).count();
+        if is_extended && (sum_planes(&columns) > MAX_PLANE_COUNT || large_count > MAX_LARGE_ATTRIBUTE_COUNT) {
             return Ok(None);
         }
         // Their dictionaries may have grown.
@@ -261,6 +267,7 @@ impl<'a> Inputs<'a> {
         for (field, _) in requested.iter().filter(|(field, _)| is_extended && subject.key.as_ref() != Some(field)) {
             if !has_field(&columns, field)
                 && let Some(column) = self.bind_attribute(field)?
+                && !column.has_many_ids()
                 && sum_planes(&columns) + count_planes(&column) <= MAX_OPTIONAL_PLANE_COUNT
             {
                 columns.push(column);
@@ -288,7 +295,10 @@ fn may_have_users(snapshot: &Snapshot, hash_range: HashRange) -> bool {
 }
 
 fn count_planes(attribute: &BoundColumn) -> usize {
-    attribute.id_count.expect("an attribute has few ids").next_power_of_two().ilog2() as usize
+    attribute
+        .id_count
+        .filter(|_| !attribute.has_many_ids())
+        .map_or(0, |count| count.next_power_of_two().ilog2() as usize)
 }
 
 fn count_rows(snapshot: &Snapshot, event_types: &[String], times: &Range<Timestamp>) -> RowCounts {

@@ -15,7 +15,7 @@ pub(super) enum BuildError {
     Storage(StorageError),
     /// The build exceeds its budget, or the cache has no room for it.
     Deferred,
-    /// A user of the cell has so many rows that no build has the memory for them.
+    /// A user of the cell has so many rows that no build has the memory for them, or a needed attribute was refused.
     TooLarge,
 }
 

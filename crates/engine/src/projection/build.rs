@@ -7,11 +7,13 @@ use std::ops::Range;
 use userseq_model::{HashRange, Timestamp};
 use userseq_storage::{Block, RunReader, Section, StorageError};
 
+use super::columns::{BoundColumn, CHUNK_ROWS};
+use super::id_runs::IdRuns;
 use super::part::{PackedNumbers, Part, PartAttribute, PartSection, RANK_WORD_COUNT, WORD_BITS, gallop, pack_flags};
 use super::rows::{Attribute, RowChunk, RowSource};
 use super::time_scale::TimeScale;
 use crate::memory::{TemporaryCharge, abort_if_cancelled, charge_growth, push_charged};
-use crate::scan::simd;
+use crate::scan::{simd, split_rows};
 
 /// The peak memory of a build, the part included.
 pub(super) const BUILD_BYTES_PER_ROW: usize = 24;
@@ -95,7 +97,18 @@ pub(super) fn build_part(source: &RowSource, run_indexes: &[usize], cell: HashRa
     let (records, group_keys, group_ends) = sort_rows(&spans, &keys, create_record);
     let exact_times =
         if source.has_exact_times { sort_rows(&spans, &keys, |_, index| times[index]).0 } else { Vec::new() };
-    drop((keys, values, times, spans));
+    drop((values, times));
+    let encode_runs = |Attribute { column, .. }: &Attribute| {
+        if !column.has_many_ids() {
+            return Ok(None);
+        }
+        let ids = decode_ids(column, run_indexes, &inputs)?;
+        // The rows of a later step are few enough for a run each.
+        let group_count = if source.has_exact_times { records.len() } else { group_keys.len() };
+        Ok(IdRuns::new(&sort_rows(&spans, &keys, |_, index| ids[index]).0, group_count))
+    };
+    let id_runs = source.attributes.iter().map(encode_runs).collect::<Result<Vec<_>, StorageError>>()?;
+    drop((keys, spans));
 
     let (row_count, user_count) = (records.len(), entries.last().map_or(0, |entry| entry.index as usize + 1));
     let word_count = row_count / WORD_BITS + 1;
@@ -117,12 +130,16 @@ pub(super) fn build_part(source: &RowSource, run_indexes: &[usize], cell: HashRa
     let first_time = sections.iter().map(|section| section.time_range.0).min().unwrap_or(0);
     let last_time = sections.iter().map(|section| section.time_range.1).max().unwrap_or(0);
     let mut planes = planes.into_iter();
-    let create_attribute = |Attribute { column, planes: indexes }: &Attribute| {
+    let create_attribute = |(Attribute { column, planes: indexes }, id_runs): (&Attribute, Option<IdRuns>)| {
+        if column.has_many_ids() && id_runs.is_none() {
+            source.refused_attributes.lock().push(column.field.clone());
+            return None;
+        }
         let planes = Vec::from_iter(planes.by_ref().take(indexes.len()));
         let count_values =
             |index: usize| planes.iter().fold(0, |word, plane: &Vec<u64>| word | plane[index]).count_ones() as usize;
         let has_nulls = (0..word_count).map(count_values).sum::<usize>() < row_count;
-        PartAttribute { field: column.field.clone(), ids: column.get_id_space(), planes, has_nulls }
+        Some(PartAttribute { field: column.field.clone(), ids: column.get_id_space(), planes, id_runs, has_nulls })
     };
     Ok(Part {
         views: run_indexes.iter().map(|index| source.views[*index].downgrade()).collect(),
@@ -133,7 +150,7 @@ pub(super) fn build_part(source: &RowSource, run_indexes: &[usize], cell: HashRa
         scale,
         buckets,
         exact_times,
-        attributes: source.attributes.iter().map(create_attribute).collect(),
+        attributes: source.attributes.iter().zip(id_runs).filter_map(create_attribute).collect(),
         segment_ends,
         segment_ranks,
         segment_users: PackedNumbers::new(&segment_users, user_count),
@@ -299,6 +316,18 @@ fn decode_rows(
         });
     }
     Ok(DecodedRows { keys, values, times })
+}
+
+fn decode_ids(column: &BoundColumn, run_indexes: &[usize], inputs: &[Input]) -> Result<Vec<u32>, StorageError> {
+    let (mut ids, mut buffer) = (Vec::with_capacity(inputs.iter().map(|input| input.rows.len()).sum()), [0; _]);
+    for input in inputs {
+        let property = column.read_property(input.section)?;
+        for rows in split_rows(input.rows.clone(), CHUNK_ROWS) {
+            column.read_ids(run_indexes[input.view_index], &property, rows.clone(), &mut buffer);
+            ids.extend_from_slice(&buffer[..rows.len()]);
+        }
+    }
+    Ok(ids)
 }
 
 /// Returns a record for each row of `spans`, stably sorted by key; the distinct keys; and the row after each.

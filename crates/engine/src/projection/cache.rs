@@ -62,13 +62,15 @@ pub(super) struct Projection {
     pub key_ids: Option<IdSpace>,
     /// Those of new parts, once they are chosen. Older parts still serve the queries that need no others.
     pub attributes: Mutex<Option<Vec<Field>>>,
+    /// Those with many values that change too often in the order of the rows. They are not tried again.
+    pub refused_attributes: Arc<Mutex<Vec<Field>>>,
     /// By the hash range of a store.
     cells: Mutex<BTreeMap<HashRange, Arc<[Arc<Cell>]>>>,
 }
 
 impl Projection {
     pub fn new(key_ids: Option<IdSpace>) -> Self {
-        Self { key_ids, attributes: Mutex::default(), cells: Mutex::default() }
+        Self { key_ids, attributes: Mutex::default(), refused_attributes: Arc::default(), cells: Mutex::default() }
     }
 
     /// Returns the cells of the store with `hash_range`, of which there should be `cell_count`, or about as many.

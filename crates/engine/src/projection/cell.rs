@@ -68,6 +68,7 @@ impl Cell {
         budget: &mut BuildBudget,
     ) -> Result<CellParts<'a>, BuildError> {
         let _guard = budget.is_exclusive.then(|| self.build_lock.lock());
+        check_attributes(source)?;
         let (mut parts, mut missing_indexes) = self.bind_cached_parts((source, run_indexes), times, budget.use_time);
         missing_indexes.retain(|index| {
             let view = &source.views[*index];
@@ -84,6 +85,7 @@ impl Cell {
             self.add_part(source, &bound, budget);
             parts.push(bound);
         }
+        check_attributes(source)?;
         parts.retain(|BoundPart { part, .. }| part.row_count > 0 && has_times(part, times));
         for bound in &mut parts {
             bound.visibility = get_visibility(source, bound, budget)?;
@@ -146,9 +148,9 @@ impl Cell {
         self.parts.lock().iter().map(|part| part.row_count).sum()
     }
 
-    /// Returns whether `source` can use the largest part.
-    pub fn is_usable(&self, source: &RowSource) -> bool {
-        self.parts.lock().iter().max_by_key(|part| part.row_count).is_some_and(|part| source.is_usable_part(part))
+    /// Returns nothing unless `source` can use it.
+    pub fn get_largest_part(&self, source: &RowSource) -> Option<Arc<Part>> {
+        self.parts.lock().iter().max_by_key(|part| part.row_count).filter(|part| source.is_usable_part(part)).cloned()
     }
 
     pub fn get_last_use_time(&self) -> Option<i64> {
@@ -175,6 +177,10 @@ impl BoundPart {
     pub fn get_start_time(&self) -> Timestamp {
         self.visibility.as_ref().map_or(self.part.times.start, |visibility| visibility.start_time)
     }
+}
+
+fn check_attributes(source: &RowSource) -> Result<(), BuildError> {
+    if source.needs_refused_attribute() { Err(BuildError::TooLarge) } else { Ok(()) }
 }
 
 fn has_times(part: &Part, times: &Range<Timestamp>) -> bool {

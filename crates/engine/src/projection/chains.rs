@@ -76,20 +76,13 @@ impl Starts<'_> {
             };
             let end = self.masks[part_index].as_slices().find_end_before(link.end);
             if end > link.start {
-                latest_time =
-                    latest_time.max(self.read_time((part_index, bound), link.start as usize, end as usize - 1)?);
+                latest_time = latest_time.max(self.read_time((part_index, bound), end as usize - 1)?);
             }
         }
         Ok(latest_time)
     }
 
-    /// Returns the time of `row`, whose segment begins at `first_row`.
-    fn read_time(
-        &mut self,
-        (part_index, bound): (usize, &BoundPart),
-        first_row: usize,
-        row: usize,
-    ) -> Result<Timestamp, StorageError> {
+    fn read_time(&mut self, (part_index, bound): (usize, &BoundPart), row: usize) -> Result<Timestamp, StorageError> {
         let part = &*bound.part;
         let (user, key, bucket) = (part.get_user(row), part.get_key(row), part.buckets[row]);
         let exact_rows = match self.exact_rows.entry((part_index, user, bucket)) {
@@ -98,7 +91,7 @@ impl Starts<'_> {
                 entry.insert_entry(read_buckets(self.step.cell_parts.source, bound, vec![(user, bucket)])?).into_mut()
             }
         };
-        let rank = row - gallop(first_row..row, |row| part.buckets[row] < bucket);
+        let rank = part.get_bucket_rank(row);
         Ok(exact_rows[exact_rows.partition_point(|exact| exact.key < key) + rank].time)
     }
 }

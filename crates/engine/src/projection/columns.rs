@@ -14,6 +14,8 @@ use crate::scan::{is_text_match, simd};
 
 /// The most rows that [`BoundColumn::read_ids`] reads at once.
 pub(super) const CHUNK_ROWS: usize = 1024;
+/// An attribute with more ids has [runs](super::id_runs) in place of planes.
+pub(super) const MAX_PLANE_ID_COUNT: usize = 256;
 /// Null, false and true.
 const BOOLEAN_ID_COUNT: usize = 3;
 
@@ -72,6 +74,10 @@ impl BoundColumn {
             _ => (BoundIds::Integers(Arc::default()), None),
         };
         Ok(Self { field: field.clone(), ids, id_count })
+    }
+
+    pub fn has_many_ids(&self) -> bool {
+        self.id_count.is_none_or(|count| count > MAX_PLANE_ID_COUNT)
     }
 
     pub fn get_id_space(&self) -> IdSpace {

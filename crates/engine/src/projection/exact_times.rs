@@ -30,34 +30,40 @@ impl ExactRow {
     }
 }
 
-/// Sets `mask` to the rows of `bound` in `times`, which must overlap those of the part. It may include hidden rows.
+/// Clears in `mask` the rows of `bound` outside `times`, which must overlap those of the part. See [`match_buckets`] for
+/// `is_sparse`.
 pub(super) fn match_times(
     source: &RowSource,
     bound: &BoundPart,
     times: &Range<Timestamp>,
-    mask: &mut [u64],
+    (mask, is_sparse): (&mut [u64], bool),
 ) -> Result<(), StorageError> {
     let (part, mut boundary_rows, _charge) = (&*bound.part, Vec::new(), TemporaryCharge::begin());
     let times = times.start.max(part.times.start)..times.end.min(part.times.end);
     if times == part.times {
-        part.select_all_rows(mask);
         return Ok(());
     }
     let (first_bucket, last_bucket) = (part.scale.get_bucket(times.start), part.scale.get_bucket(times.end - 1));
     let cuts_first = times.start > part.scale.get_times(first_bucket).start.max(part.times.start);
     let cuts_last = times.end < part.scale.get_times(last_bucket).end.min(part.times.end);
     let inner = u32::from(first_bucket) + u32::from(cuts_first)..u32::from(last_bucket) + u32::from(!cuts_last);
-    match_buckets(part, inner, first_bucket..=last_bucket, mask, &mut boundary_rows);
-    mask[part.row_count / WORD_BITS] &= (1 << (part.row_count % WORD_BITS)) - 1;
+    match_buckets(part, (inner, first_bucket..=last_bucket), (mask, is_sparse), &mut boundary_rows);
 
     let mut rows = Vec::new();
-    boundary_rows.into_iter().for_each(|row| push_charged(&mut rows, (part.get_user(row as usize), row)));
+    boundary_rows.into_iter().for_each(|row| push_charged(&mut rows, (part.get_user(row as usize), row as usize)));
     rows.sort_unstable();
-    let requests = rows.iter().map(|(user, row)| (*user, part.buckets[*row as usize]));
-    let exact_rows = read_buckets(source, bound, requests.collect())?;
-    assert_eq!(exact_rows.len(), rows.len(), "a projection and its runs have different rows in a bucket");
-    for ((_, row), exact) in rows.into_iter().zip(exact_rows) {
-        mask[row as usize / WORD_BITS] |= u64::from(times.contains(&exact.time)) << (row as usize % WORD_BITS);
+    let exact_rows = read_buckets(source, bound, rows.iter().map(|(user, row)| (*user, part.buckets[*row])).collect())?;
+    let mut start = 0;
+    for (user, row) in rows {
+        let first = (user, part.get_key(row), part.scale.get_times(part.buckets[row]).start);
+        start = gallop(start..exact_rows.len(), |index| exact_rows[index].get_order() < first);
+        let exact = exact_rows[start + part.get_bucket_rank(row)];
+        assert_eq!(
+            (exact.user, exact.key),
+            (user, first.1),
+            "a projection and its runs have different rows in a bucket"
+        );
+        mask[row / WORD_BITS] |= u64::from(times.contains(&exact.time)) << (row % WORD_BITS);
     }
     Ok(())
 }

@@ -11,34 +11,38 @@ use crate::scan::simd::{deposit_bits, prefetch_address, vectorize};
 
 /// The words that a filter processes together, which fit the first-level cache.
 const BLOCK_WORD_COUNT: usize = 128;
-const PREFETCH_BYTES: usize = 4096;
+const PREFETCH_WORD_COUNT: usize = 32;
 
-/// Sets `mask` to the rows of `part` whose bucket lies in `inner`. Lists in `boundary_rows` the others in `outer`.
+/// Clears in `mask` the rows of `part` whose bucket is not in `inner`. Lists in `boundary_rows` those of them in `outer`.
+/// With `is_sparse`, it reads only the buckets of the words that have rows.
 pub(super) fn match_buckets(
     part: &Part,
-    inner: Range<u32>,
-    outer: RangeInclusive<u16>,
-    mask: &mut [u64],
+    (inner, outer): (Range<u32>, RangeInclusive<u16>),
+    (mask, is_sparse): (&mut [u64], bool),
     boundary_rows: &mut Vec<u32>,
 ) {
     let (outer_start, outer_span) = (*outer.start(), outer.end() - outer.start());
     let (inner_start, inner_span) = (inner.start as u16, inner.len().saturating_sub(1) as u16);
     let inner_bits = if inner.is_empty() { 0 } else { u64::MAX };
+    let blocks = &part.buckets.as_chunks::<WORD_BITS>().0[..mask.len()];
+    let indexes = Vec::from_iter((0..if is_sparse { mask.len() } else { 0 }).filter(|index| mask[*index] != 0));
+    let get_index = |position: usize| indexes.get(position).copied().unwrap_or(position);
+    let index_count = if is_sparse { indexes.len() } else { mask.len() };
     dispatch!(Level::new(), simd => {
-        for (word_index, (word, buckets)) in mask.iter_mut().zip(part.buckets.as_chunks::<WORD_BITS>().0).enumerate() {
+        for position in 0..index_count {
+            let (index, later_block) = (get_index(position), blocks.as_ptr().wrapping_add(get_index(position + PREFETCH_WORD_COUNT)));
             let (mut is_inner, mut is_outer) = (0, 0);
-            for (half, buckets) in buckets.as_chunks::<32>().0.iter().enumerate() {
-                prefetch_address(buckets.as_ptr().cast::<u8>().wrapping_add(PREFETCH_BYTES));
+            for (half, buckets) in blocks[index].as_chunks::<32>().0.iter().enumerate() {
+                prefetch_address(later_block.cast::<u16>().wrapping_add(32 * half).cast());
                 let buckets = u16x32::load_array_ref(simd, buckets);
                 is_inner |= (buckets - inner_start).simd_le(inner_span).to_bitmask() << (32 * half);
                 is_outer |= (buckets - outer_start).simd_le(outer_span).to_bitmask() << (32 * half);
             }
-            *word = is_inner & inner_bits;
-            let mut is_boundary = is_outer & !*word;
+            let mut is_boundary = mask[index] & is_outer & !(is_inner & inner_bits);
+            mask[index] &= is_inner & inner_bits;
             while is_boundary != 0 {
                 std::hint::cold_path();
-                let row = word_index * WORD_BITS + is_boundary.trailing_zeros() as usize;
-                boundary_rows.extend((row < part.row_count).then_some(row as u32));
+                boundary_rows.push((index * WORD_BITS) as u32 + is_boundary.trailing_zeros());
                 is_boundary &= is_boundary - 1;
             }
         }

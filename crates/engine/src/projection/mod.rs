@@ -22,6 +22,7 @@ mod chains;
 mod columns;
 mod count;
 mod exact_times;
+mod id_runs;
 mod kernels;
 mod links;
 mod nearest;

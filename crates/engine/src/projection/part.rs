@@ -13,6 +13,7 @@ use userseq_model::{HashRange, Timestamp};
 use userseq_storage::{Block, RunReader, Section, StorageError, WeakRunView};
 
 use super::columns::{BoundColumn, IdSpace};
+use super::id_runs::IdRuns;
 use super::links::Links;
 use super::overlap::Overlap;
 use super::time_scale::TimeScale;
@@ -64,8 +65,9 @@ pub(super) struct Part {
 pub(super) struct PartAttribute {
     pub field: Field,
     pub ids: IdSpace,
-    /// One bitmap for each bit of the ids, the lowest first. Higher bits are 0.
+    /// One bitmap for each bit of the ids, the lowest first. Higher bits are 0. It is empty if there are `id_runs`.
     pub planes: Vec<Vec<u64>>,
+    pub id_runs: Option<IdRuns>,
     pub has_nulls: bool,
 }
 
@@ -112,7 +114,10 @@ impl Part {
     }
 
     pub fn has_attribute(&self, column: &BoundColumn) -> bool {
-        self.attributes.iter().any(|own| own.field == column.field && column.has_id_space(&own.ids))
+        // The dictionary may have grown since `column` was bound, and a breakdown needs planes.
+        let is_readable =
+            |own: &PartAttribute| column.has_id_space(&own.ids) && (column.has_many_ids() || own.id_runs.is_none());
+        self.attributes.iter().any(|own| own.field == column.field && is_readable(own))
     }
 
     /// `field` must be an attribute.
@@ -145,6 +150,13 @@ impl Part {
         self.segment_users.get(self.find_segment(row))
     }
 
+    /// Returns how many earlier rows have the segment and the bucket of `row`.
+    pub fn get_bucket_rank(&self, row: usize) -> usize {
+        let segment = self.find_segment(row);
+        let is_tied = |other: usize| self.buckets[other] == self.buckets[row] && self.find_segment(other) == segment;
+        gallop(0..row, |offset| is_tied(row - 1 - offset))
+    }
+
     /// Returns the rows of `segment`. `rank_hint` remembers the position, so that ascending segments are found quickly.
     pub fn find_rows(&self, segment: usize, rank_hint: &mut usize) -> Range<usize> {
         let (ranks, previous) = (&self.segment_ranks, segment.saturating_sub(1) as u32);
@@ -166,9 +178,10 @@ impl Part {
         start..word_index * WORD_BITS + word.trailing_zeros() as usize + 1
     }
 
-    pub fn select_all_rows(&self, mask: &mut [u64]) {
-        mask.fill(u64::MAX);
+    pub fn select_all_rows(&self) -> Vec<u64> {
+        let mut mask = vec![u64::MAX; self.word_count()];
         mask[self.row_count / WORD_BITS] = (1 << (self.row_count % WORD_BITS)) - 1;
+        mask
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -180,6 +193,7 @@ impl Part {
             + get_heap_bytes(&self.exact_times)
             + self.links.lock().iter().map(|(_, links)| links.memory_bytes()).sum::<usize>()
             + self.attributes.iter().flat_map(|attribute| &attribute.planes).map(get_heap_bytes).sum::<usize>()
+            + self.attributes.iter().flat_map(|attribute| &attribute.id_runs).map(IdRuns::memory_bytes).sum::<usize>()
             + get_heap_bytes(&self.segment_ends)
             + self.visibilities.lock().iter().map(|visibility| visibility.hidden_rows.memory_bytes()).sum::<usize>()
             + [&self.segment_ranks, &self.group_keys, &self.group_ends].map(get_heap_bytes).iter().sum::<usize>()

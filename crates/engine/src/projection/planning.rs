@@ -100,7 +100,9 @@ impl ProjectedCount {
             )?,
             _ => request.bind(inputs, plan.range.clone(), None)?.map(|selection| vec![selection]),
         };
-        let Some(steps) = steps else { return Ok(None) };
+        let is_faster =
+            |steps: &Vec<ProjectedSelection>| inputs.cache.forced_cell_rows.is_some() || !steps[0].is_faster_by_index();
+        let Some(steps) = steps.filter(is_faster) else { return Ok(None) };
         // Unlike the pass over the missing cells, a plain scan can be shortened for a takeover.
         if let Some(step) = steps.iter().map(|step| &step.projection).find(|step| step.is_mostly_missing(inputs.cache))
         {

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+use userseq_model::query::Field;
 use userseq_model::{HashRange, Timestamp};
 use userseq_storage::{Block, BlockInfo, PackedColumn, PropertyView, RunView, Section, StorageError};
 
@@ -20,13 +22,15 @@ pub(super) struct RowSource {
     pub attributes: Vec<Attribute>,
     /// A cached part is usable if it has this many of the first `attributes`.
     pub needed_attribute_count: usize,
+    /// See [`Projection::refused_attributes`](super::cache::Projection::refused_attributes).
+    pub refused_attributes: Arc<Mutex<Vec<Field>>>,
     /// Whether it is that of a later step of a funnel.
     pub has_exact_times: bool,
     /// Whether its users are counted.
     pub has_overlaps: bool,
 }
 
-/// A column with few values. A projection stores each bit of its ids as a bitmap, a *plane*.
+/// A column of conditions or of a breakdown. With few values, a part stores each bit of its ids as a bitmap, a *plane*.
 pub(super) struct Attribute {
     pub column: BoundColumn,
     /// The indexes of its planes among those of all attributes, the lowest bit first.
@@ -68,6 +72,11 @@ impl RowSource {
 
     pub fn is_usable_part(&self, part: &Part) -> bool {
         self.attributes[..self.needed_attribute_count].iter().all(|attribute| part.has_attribute(&attribute.column))
+    }
+
+    pub fn needs_refused_attribute(&self) -> bool {
+        let fields = self.refused_attributes.lock();
+        self.attributes[..self.needed_attribute_count].iter().any(|attribute| fields.contains(&attribute.column.field))
     }
 
     /// Estimates the rows that the run `run_index` has in `hash_range`, without reading it.
@@ -123,7 +132,8 @@ impl SectionRows<'_> {
                 column.read_ids(self.run_index, property, rows.clone(), &mut chunk.keys);
             }
             chunk.attributes[..row_count].fill(0);
-            for (Attribute { column, planes }, property) in self.attribute_columns.iter().zip(&self.attributes) {
+            let attributes = self.attribute_columns.iter().zip(&self.attributes);
+            for (Attribute { column, planes }, property) in attributes.filter(|(it, _)| !it.planes.is_empty()) {
                 column.read_ids(self.run_index, property, rows.clone(), &mut chunk.ids);
                 let pairs = chunk.attributes[..row_count].iter_mut().zip(&chunk.ids);
                 pairs.for_each(|(bits, id)| *bits |= id << planes.start);

@@ -11,11 +11,14 @@ use super::budget::{BuildBudget, BuildError};
 use super::cache::{Origin, ProjectionCache, Subject};
 use super::cell::{BoundPart, CellParts};
 use super::chains::StepParts;
-use super::columns::{BoundColumn, is_projectable};
+use super::columns::{BoundColumn, MAX_PLANE_ID_COUNT, is_projectable};
 use super::exact_times::match_times;
+use super::id_runs::clear_rows;
 use super::kernels::{IdPrefix, list_prefixes, retain_prefixes, retain_users};
-use super::part::WORD_BITS;
 use crate::analysis::Scan;
+
+/// A condition on an attribute with many values is left to the indexes of the runs if fewer than one row in this many pass.
+const INDEXED_ROW_DIVISOR: usize = 500;
 
 /// A matcher in the terms of a projection, before the cache is asked for that.
 pub(super) struct SelectionRequest {
@@ -30,9 +33,22 @@ pub(super) struct SelectionRequest {
 pub(super) struct ProjectedSelection {
     pub projection: BoundProjection,
     times: Range<Timestamp>,
-    /// A row must have one prefix of each.
-    conditions: Vec<(Field, Vec<IdPrefix>)>,
+    conditions: Vec<IdCondition>,
     skips_null_key: bool,
+}
+
+struct IdCondition {
+    field: Field,
+    /// Indexed by id.
+    accepted: Vec<bool>,
+    /// For the parts that have planes.
+    prefixes: Vec<IdPrefix>,
+}
+
+impl IdCondition {
+    fn new((field, accepted): (Field, Vec<bool>)) -> Self {
+        Self { field, prefixes: list_prefixes(&accepted[..accepted.len().min(MAX_PLANE_ID_COUNT)]), accepted }
+    }
 }
 
 impl SelectionRequest {
@@ -98,13 +114,25 @@ impl SelectionRequest {
         let Self { subject, key, attributes, conditions, skips_null_key } = self;
         let projection = inputs.bind_projection(subject, (key, attributes), (&times, starts), Origin::Query)?;
         Ok(projection.map(|projection| {
-            let conditions = conditions.into_iter().map(|(field, accepted)| (field, list_prefixes(&accepted)));
+            let conditions = conditions.into_iter().map(IdCondition::new);
             ProjectedSelection { conditions: conditions.collect(), projection, times, skips_null_key }
         }))
     }
 }
 
 impl ProjectedSelection {
+    /// Returns whether a sample of the parts shows that the indexes of the runs find its rows faster.
+    pub fn is_faster_by_index(&self) -> bool {
+        let source = &self.projection.source;
+        let part = self.projection.cells.iter().find_map(|cell| cell.cell.get_largest_part(source));
+        let is_selective = |condition: &IdCondition| {
+            let part = part.as_ref()?;
+            let matches = part.get_attribute(&condition.field).id_runs.as_ref()?.iter_matches(&condition.accepted);
+            Some(matches.map(|rows| rows.len()).sum::<usize>() * INDEXED_ROW_DIVISOR < part.row_count)
+        };
+        self.conditions.iter().any(|condition| is_selective(condition) == Some(true))
+    }
+
     pub fn get_parts(&self, cell_index: usize, budget: &mut BuildBudget) -> Result<CellParts<'_>, BuildError> {
         self.projection.get_parts(cell_index, &self.times, budget)
     }
@@ -132,20 +160,21 @@ impl ProjectedSelection {
 
     fn match_rows(&self, cell: &BoundCell, bound: &BoundPart) -> Result<Vec<u64>, StorageError> {
         let (source, part) = (&self.projection.source, &*bound.part);
-        let mut mask = vec![0; part.word_count()];
-        if source.has_exact_times {
-            part.select_all_rows(&mut mask);
-        } else {
-            match_times(source, bound, &self.get_visible_times(bound), &mut mask)?;
+        let (mut mask, mut is_sparse) = (part.select_all_rows(), false);
+        for condition in &self.conditions {
+            let attribute = part.get_attribute(&condition.field);
+            match &attribute.id_runs {
+                Some(id_runs) => id_runs.retain_rows(&condition.accepted, &mut mask),
+                None => retain_prefixes(&attribute.planes, &condition.prefixes, &mut mask),
+            }
+            is_sparse |= attribute.id_runs.is_some();
+        }
+        if !source.has_exact_times {
+            match_times(source, bound, &self.get_visible_times(bound), (&mut mask, is_sparse))?;
         }
         bound.visibility.iter().for_each(|visibility| visibility.hidden_rows.subtract_from(&mut mask));
-        self.conditions
-            .iter()
-            .for_each(|(field, prefixes)| retain_prefixes(&part.get_attribute(field).planes, prefixes, &mut mask));
         if self.skips_null_key && part.group_keys[0] == 0 {
-            let null_count = part.group_ends[0] as usize;
-            mask[..null_count / WORD_BITS].fill(0);
-            mask[null_count / WORD_BITS] &= u64::MAX << (null_count % WORD_BITS);
+            clear_rows(&mut mask, 0..part.group_ends[0] as usize);
         }
         if cell.hash_range != cell.cell.hash_range && source.has_overlaps {
             let (mut first_user, mut end_user) = (u32::MAX, 0);

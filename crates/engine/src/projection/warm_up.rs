@@ -90,10 +90,15 @@ impl ProjectionCache {
                 subjects.map(|subject| (subject.event_types.clone(), subject.key.as_ref().map(to_property))),
             );
             steps.reverse();
+            let refused_fields = projection.refused_attributes.lock().clone();
+            let attributes = projection.attributes.lock().clone().into_iter().flatten();
             let definition = ProjectionDefinition {
                 dataset_id: subject.dataset_id,
                 steps,
-                attributes: projection.attributes.lock().iter().flatten().map(to_property).collect(),
+                attributes: attributes
+                    .filter(|field| !refused_fields.contains(field))
+                    .map(|field| to_property(&field))
+                    .collect(),
                 start_time: start_time - start_time.rem_euclid(MICROS_PER_DAY),
             };
             projections.push((definition, ranges));

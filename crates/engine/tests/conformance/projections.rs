@@ -20,12 +20,13 @@ use crate::layout::Layout;
 
 const USER_COUNT: u64 = 300;
 const DAY_COUNT: i64 = 12;
-const PROPERTIES: [(&str, PropertyType); 5] = [
+const PROPERTIES: [(&str, PropertyType); 6] = [
     ("campaign", PropertyType::String),
     ("placement", PropertyType::Integer),
     ("device", PropertyType::String),
     ("channel", PropertyType::String),
     ("is_viewable", PropertyType::Boolean),
+    ("account", PropertyType::String),
 ];
 
 /// One layout and one engine, which must answer every query from a projection unless it has a `build_probability`.
@@ -148,6 +149,7 @@ fn generate_events(random: &mut Random, ids: Range<u64>, days: Range<i64>) -> Ve
             ("device", Value::String(format!("d{}", random.random_range(0..=days.end / 3)))),
             ("channel", Value::String(format!("h{}", campaign % 3))),
             ("is_viewable", Value::Boolean(random.random())),
+            ("account", Value::String(format!("a{}-{}", campaign, id % (days.end as u64 - 2)))),
         ];
         let properties = properties.into_iter().filter(|_| random.random_bool(0.95));
         Event {
@@ -176,6 +178,8 @@ fn draw_conditions(random: &mut Random) -> Vec<Json> {
         json!({"property": "device", "op": pick(random, &["is_null", "is_not_null"])}),
         json!({"property": "channel", "op": pick(random, &["in", "not_in"]), "value": ["h0", "h2", "absent"]}),
         json!({"property": "is_viewable", "op": pick(random, &["eq", "ne"]), "value": random.random::<bool>()}),
+        // It has more than 255 values from the second window or so on.
+        json!({"property": "account", "op": pick(random, &["lt", "ge", "starts_with", "ne"]), "value": "a2"}),
     ];
     conditions.into_iter().filter(|_| random.random_bool(0.2)).collect()
 }
@@ -357,6 +361,31 @@ fn a_new_attribute_leaves_the_parts_to_the_queries_without_it() -> Result<()> {
     let statistics = dataset.engine.get_projection_statistics();
     assert_eq!((statistics.missed_scan_count, statistics.built_row_count), (2, 10_000));
     assert!(statistics.byte_count < byte_count * 3 / 2, "{statistics:?} after {byte_count} bytes");
+    Ok(())
+}
+
+#[test]
+fn a_large_attribute_is_used_if_the_key_determines_it_and_many_rows_pass() -> Result<()> {
+    let (mut dataset, schema) = create_loaded_dataset(create_engine(0))?;
+    let mut events = generate_events(&mut create_random(1), 0..20_000, 0..DAY_COUNT);
+    for (event, index) in events.iter_mut().zip(0..) {
+        let values = [("campaign", index % 2000), ("account", index % 1000), ("channel", index % 997)];
+        event.properties = values.map(|(name, value)| (name.to_owned(), Value::String(value.to_string()))).into();
+    }
+    dataset.commit(&schema, CommitKind::Bulk, &events)?;
+    let cases = [("account", "starts_with", true), ("account", "eq", false), ("channel", "starts_with", false)];
+    for (property, operator, is_projected) in cases.into_iter().chain([cases[0]]) {
+        let events = json!({"where": [{"property": property, "op": operator, "value": "7"}]});
+        let json = json!({"type": "count", "events": events, "breakdown": ["campaign"]}).to_string();
+        let expected = dataset.scan_stores(&schema, &json)?;
+        scan_and_count(&mut dataset, &schema, &json)?;
+        let (scan_count, missed_count, _) = scan_and_count(&mut dataset, &schema, &json)?;
+        dataset.build_projections(HashRange::FULL, BuildPriority::Needed)?;
+        assert_eq!(dataset.scan_stores(&schema, &json)?, expected);
+        let statistics = dataset.engine.get_projection_statistics();
+        let counts = (statistics.scan_count, statistics.missed_scan_count);
+        assert_eq!(counts, (scan_count + u64::from(is_projected), missed_count), "{json}");
+    }
     Ok(())
 }
 
