@@ -7,8 +7,8 @@ to `varchar(n)` was known to keep every character. We did not know how many such
 
 ## Method
 
-About 750 one-line statements ran on three nodes and on PostgreSQL 15 with the same rows, in UTC and in New York. Most were written after reading
-DataFusion's planner for what it ignores. Of the first 550, about 90 gave other values without an error, and of a last 150, after those fixes, about 20. So more remain. Those that agree now are
+About 850 one-line statements ran on three nodes and on PostgreSQL 15 with the same rows, in UTC and in New York. Most were written after reading
+DataFusion's planner for what it ignores. Of the first 550, about 90 gave other values without an error, of the next 150, after those fixes, about 20, and of a last 80, three. So more probably remain. Those that agree now are
 `checks/regressions/sql/postgres_answers.sql`, and the test starts a real server for them. Recorded answers were the other option, but they
 could not cover the 20,000 events of the fixture.
 
@@ -21,7 +21,9 @@ could not cover the 20,000 events of the fixture.
 | Ignored syntax | `OVER (w ORDER BY x)` dropped `w`, a subquery lost its `ORDER BY` below a `LIMIT`, and `count(t.*)` counted nulls. | Rewrite or refuse. |
 | Types of results | `sum(clicks) / sum(views)` was 0, and `extract(day ...) / 7` a whole number. Both had been documented. | `numeric` and `float8`. |
 | Quotients as floats | `floor(0.3 / 0.1)` was 2, and `round(201 / 200.0, 2)` was 1. | Keep 15 digits. |
+| Means | `avg(x * 1.0)` was cut after five places. | Widen the argument. |
 | Modifiers of types | `varchar(n)`, `timestamp(p)`, `float(53)`; 2.675 as a float became 2.67. | Apply them. `char(n)` is refused. |
+| The parser | `a IS DISTINCT FROM b AND c` compared `a` with `b AND c`. | Rotate the tree. |
 | The optimizer | It removed casts that round or apply a zone from comparisons, and folded `IN` lists and `~ '.*'` without regard to null. | Opaque functions. |
 | Decorrelation | `EXISTS` of an aggregate, or with `OFFSET`; a constant `NOT IN` nulls. | Refuse. |
 | Text | Timestamps had a `T`, decimals twelve places, and `regexp_match` dropped a group that had not matched. | Our own conversions. |

@@ -538,3 +538,78 @@ SELECT CASE WHEN bid > 50 THEN 1 ELSE 0.5 END, count(*) FROM ads GROUP BY CASE W
 SELECT (5 / 2.0)::int, round(201 / 200.0, 2), floor(0.3 / 0.1), trunc(4.35 / 1, 2), 0.3 / 0.1 = 3, round(-2500 / 2.0, -2)
 SELECT floor(revenue / 0.05), round(revenue / 2, 2), count(*) FROM ads GROUP BY 1, 2
 SELECT floor(log(1000)), round(7, 0) / 2, -interval '1 day 2 hours', '3'::interval, (3 || ' day')::interval
+-- Mixed types, correlated subqueries, names of outputs and frames
+SELECT event_id, coalesce(bid, revenue), coalesce(bid, 0.5), nullif(bid, 1.5), greatest(bid, revenue), least(0, -revenue) FROM ads WHERE user_id = '10'
+SELECT event_id, lag(revenue, 1, 0) OVER w, lead(timestamp, 1, '2030-01-01') OVER w FROM ads WHERE bid < -5 WINDOW w AS (PARTITION BY user_id ORDER BY event_id)
+SELECT event_id, CASE event_type WHEN 'click' THEN 1 WHEN 'purchase' THEN revenue END FROM ads WHERE bid = 2
+SELECT event_id, CASE WHEN bid > 0 THEN interval '1 day' ELSE timestamp - timestamptz '2025-03-01' END > interval '30 hours' FROM ads WHERE user_id = '10'
+SELECT stddev(n), percentile_cont(0.5) WITHIN GROUP (ORDER BY n), max(n), sum(n) FROM (SELECT sum(bid) AS n FROM ads GROUP BY user_id) x
+SELECT avg(DISTINCT revenue), avg(DISTINCT bid * 1.0) FROM ads
+SELECT round(avg(revenue), 2), round(avg(bid)), avg(bid)::int, avg(revenue)::numeric(10, 3), avg(revenue) * 2 FROM ads
+SELECT power(revenue, 2), power(revenue, 1.5), power(0.5, bid), revenue ^ 2, power(1.05, 12) FROM ads WHERE bid = 5 AND revenue > 0
+SELECT revenue * 1.19, revenue % 10, -revenue, revenue - bid, revenue * 0.000000000001 FROM ads WHERE bid = 5
+SELECT * FROM (VALUES (1), (2.5), (null)) v(x)
+SELECT * FROM (VALUES (date '2025-03-01'), (timestamp '2025-03-01 10:00')) v(x)
+SELECT * FROM (VALUES (1.5), (100), (0.001)) v(x)
+SELECT count(*) FROM ads JOIN (VALUES (1.5), (2)) v(x) ON bid = x
+SELECT count(*) FROM ads JOIN (VALUES ('2025-03-02'::date)) v(d) ON timestamp >= d AND timestamp < d + 1
+SELECT count(*) FROM ads WHERE timestamp >= '2025-03-05'::date - 2 AND timestamp < date_trunc('day', timestamptz '2025-03-09 12:00')
+SELECT count(*) FROM ads WHERE timestamp::date IN (SELECT date_trunc('week', timestamp) FROM ads)
+SELECT count(*) FROM ads WHERE bid IN (SELECT budget / 200.0 FROM campaigns)
+SELECT count(*) FROM ads WHERE bid IN (1.5, 2, 3.0)
+SELECT count(*) FROM ads WHERE revenue IN (SELECT bid FROM ads)
+SELECT k FROM (SELECT 1 AS k) a FULL JOIN (SELECT 1.5 AS k) b USING (k)
+SELECT count(*) FROM (SELECT timestamp::date FROM ads INTERSECT SELECT date_trunc('week', timestamp) FROM ads) x
+SELECT count(*) FROM ads WHERE bid > ALL (SELECT bid FROM ads WHERE false)
+SELECT count(*) FROM ads WHERE NOT (bid > ANY (SELECT bid FROM ads WHERE user_id = '10'))
+SELECT count(*) FROM crm WHERE (SELECT count(*) FROM ads WHERE ads.user_id = crm.user_id AND bid = 1) = 0 OR tier = 'tier-1'
+SELECT user_id, (SELECT sum(CASE WHEN bid > 0 THEN 1 ELSE 0 END) FROM ads WHERE ads.user_id = crm.user_id), (SELECT count(*) * 2.5 FROM ads WHERE ads.user_id = crm.user_id) FROM crm
+SELECT user_id, (SELECT count(bid) FILTER (WHERE bid > 5) FROM ads WHERE ads.user_id = crm.user_id) FROM crm
+SELECT user_id, (SELECT max(bid) IS NULL FROM ads WHERE ads.user_id = crm.user_id) FROM crm
+SELECT c.user_id, l.n, l.m FROM crm c LEFT JOIN LATERAL (SELECT count(*) AS n, max(bid) AS m FROM ads WHERE ads.user_id = c.user_id) l ON true
+SELECT channel AS c, event_type AS channel, count(*) FROM ads GROUP BY 1, 2 ORDER BY channel, c
+SELECT channel, count(*) FILTER (WHERE bid > 80) AS revenue FROM ads GROUP BY 1 HAVING sum(revenue) > 0 ORDER BY 1
+SELECT event_id, revenue AS bid FROM ads WHERE user_id = '10' ORDER BY coalesce(bid, 0), 1
+SELECT event_id, -bid AS bid, rank() OVER (ORDER BY bid) FROM ads WHERE user_id = '10'
+SELECT upper(channel) AS channel, count(*) FROM ads WHERE channel <> 'video' GROUP BY channel
+SELECT bid / 10 AS b, count(*) FROM ads GROUP BY ROLLUP (b)
+SELECT coalesce(channel, 'all'), count(*), sum(revenue) FROM ads GROUP BY ROLLUP (channel)
+SELECT channel, count(channel), max(channel) FROM ads GROUP BY ROLLUP (channel)
+SELECT count(*), sum(bid) FROM (SELECT DISTINCT user_id, bid FROM ads) x
+SELECT count(DISTINCT bid), count(*), sum(revenue), max(channel) FROM ads WHERE false
+SELECT channel, count(DISTINCT campaign), count(*), avg(bid) FROM ads GROUP BY 1
+SELECT array_agg(event_id ORDER BY bid DESC, event_id), array_agg(bid ORDER BY event_id DESC), string_agg(channel, '>' ORDER BY timestamp DESC, event_id) FROM ads WHERE user_id = '10'
+SELECT user_id, (array_agg(channel ORDER BY timestamp, event_id))[1], (array_agg(channel ORDER BY timestamp DESC, event_id DESC))[1], string_agg(channel, '>' ORDER BY timestamp DESC, event_id DESC) FROM ads GROUP BY 1
+SELECT user_id, array_agg(timestamp ORDER BY timestamp DESC), string_agg(timestamp::date::text, ',' ORDER BY timestamp DESC) FROM ads WHERE user_id <> 'bot' GROUP BY 1
+SELECT event_id, string_agg(event_id, ',') OVER (PARTITION BY user_id ORDER BY timestamp DESC, event_id DESC) FROM ads WHERE bid < -7 AND user_id <> 'bot'
+SELECT event_id, array_agg(timestamp) OVER (PARTITION BY user_id ORDER BY timestamp DESC), nth_value(timestamp, 2) OVER (PARTITION BY user_id ORDER BY timestamp DESC ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) FROM ads WHERE bid < -5 AND user_id <> 'bot'
+SELECT event_id, max(channel) OVER (PARTITION BY user_id ORDER BY event_id ROWS 1 PRECEDING), min(bid) OVER (PARTITION BY user_id ORDER BY event_id ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING), count(bid) OVER (PARTITION BY user_id ORDER BY event_id ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) FROM ads WHERE revenue < 200
+SELECT event_id, avg(revenue) OVER (PARTITION BY user_id ORDER BY event_id ROWS 1 PRECEDING), sum(bid::float8) OVER (PARTITION BY user_id ORDER BY event_id ROWS CURRENT ROW), avg(bid) OVER (PARTITION BY user_id ORDER BY event_id ROWS 1 PRECEDING) FROM ads WHERE user_id LIKE '1%'
+SELECT event_id, count(*) OVER (PARTITION BY user_id ORDER BY revenue RANGE BETWEEN 10.5 PRECEDING AND 10 FOLLOWING), sum(bid) OVER (PARTITION BY channel ORDER BY bid NULLS FIRST RANGE 2 PRECEDING) FROM ads WHERE user_id LIKE '1%'
+SELECT d, sum(n) OVER (ORDER BY d RANGE BETWEEN interval '36 hours' PRECEDING AND CURRENT ROW) FROM (SELECT timestamp::date d, count(*) n FROM ads GROUP BY 1) x
+SELECT * FROM (SELECT channel, user_id, rank() OVER (PARTITION BY channel ORDER BY count(*) DESC) r FROM ads GROUP BY 1, 2) x WHERE r <= 3
+SELECT * FROM (SELECT user_id, bid, sum(bid) OVER (PARTITION BY user_id) s, count(*) OVER (PARTITION BY channel) c FROM ads) x WHERE user_id = '10'
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY bid) / 2, percentile_disc(0.07) WITHIN GROUP (ORDER BY bid) FROM ads
+SELECT count(*) FROM ads WHERE is_mobile IS NOT TRUE AND is_mobile IS DISTINCT FROM false
+SELECT count(*) FROM ads WHERE is_mobile <> true OR (is_mobile = false) IS UNKNOWN
+SELECT count(*) FROM ads WHERE NOT (channel NOT LIKE '%') OR NOT (bid / 1 = bid)
+SELECT count(*) FILTER (WHERE NOT channel LIKE '%'), count(*) FILTER (WHERE NOT channel ~ ''), count(bid % 1), count(bid * 0), count(power(bid, 0)), count(bid & 0), count(starts_with(channel, '')) FROM ads
+SELECT count(*) FILTER (WHERE CASE WHEN bid > 0 THEN true ELSE false END IS NULL), count(CASE WHEN bid > 0 THEN true WHEN bid <= 0 THEN false END) FROM ads
+SELECT count(*) FROM ads WHERE user_id > '5' AND user_id < 'b' AND event_type >= 'p'
+SELECT count(*) FROM ads WHERE timestamp <> '2025-03-01' AND NOT timestamp > '2025-03-03' OR event_type NOT IN ('click')
+-- The mean of decimals with few places
+SELECT avg(CASE WHEN bid > 0 THEN 1.0 ELSE 0.0 END), avg(bid::numeric(10, 2)), avg(revenue::numeric(10, 2)), avg(DISTINCT bid * 0.1) FROM ads
+SELECT channel, avg(n), avg(avg(n)) OVER () FROM (SELECT channel, sum(bid) AS n FROM ads GROUP BY user_id, 1) sums GROUP BY 1
+-- An expression that GROUP BY repeats
+SELECT floor(revenue / 50), round(bid / 40.0, 0), count(*) FROM ads GROUP BY floor(revenue / 50), round(bid / 40.0, 0)
+SELECT date_trunc('day', timestamp) + interval '6 hours' * floor(extract(hour FROM timestamp) / 6), count(*) FROM ads GROUP BY date_trunc('day', timestamp) + interval '6 hours' * floor(extract(hour FROM timestamp) / 6)
+-- The precedence of IS DISTINCT FROM
+SELECT count(*) FROM ads WHERE is_mobile IS DISTINCT FROM true AND bid > 5
+SELECT count(*) FROM ads WHERE bid > 5 AND channel IS NOT DISTINCT FROM 'video' AND bid < 50 OR bid = 1
+SELECT count(*) FROM ads WHERE NOT is_mobile IS DISTINCT FROM true AND bid > 5 OR NOT channel IS DISTINCT FROM NULL AND bid = 1
+SELECT count(*) FROM ads WHERE is_mobile IS DISTINCT FROM (bid > 5 AND bid < 50) AND (bid = 1 OR bid = 7)
+-- A column of USING in WHERE
+SELECT count(*) FROM ads JOIN crm USING (user_id) WHERE user_id = '12'
+SELECT user_id, count(tier) FROM ads LEFT JOIN crm USING (user_id) WHERE user_id IN ('10', '12') GROUP BY 1
+SELECT user_id, count(bid) FROM ads RIGHT JOIN crm c USING (user_id) WHERE user_id LIKE '11%' GROUP BY 1
+SELECT count(*) FROM crm JOIN ads USING (user_id) LEFT JOIN campaigns USING (campaign) WHERE user_id IN (SELECT user_id FROM ads WHERE bid = 1)

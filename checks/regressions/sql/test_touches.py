@@ -109,3 +109,17 @@ def test_each_model_of_a_flat_result_adds_up_to_the_sales(connection, fields):
         FROM analysis('ads', %s) GROUP BY model"""
     sales = connection.execute("SELECT count(*), sum(revenue) FROM ads WHERE event_type = 'purchase'").fetchone()
     assert connection.execute(sql, [json.dumps(query)]).fetchall() == [(*sales, 1)] * 6
+
+
+def test_groups_of_conversions_equal_those_of_the_reference(sql_cluster, oracle, tmp_path):
+    """The reference also has `shapley`, which `attributed_touches` lacks."""
+    query = {**QUERY, "touches": [{"event": "click", "lookback": "2d"}], "models": ["last_touch", "shapley"]}
+    query |= {"breakdown": ["campaign"], "conversion_breakdown": ["channel", "is_mobile"], "interval": "week"}
+    oracle.execute(f"COPY ads TO '{tmp_path}/ads.parquet'")
+    reference = sql_cluster.run_command("reference", "--format=json", json.dumps(query), tmp_path / "ads.parquet")
+    values, expected_values = (
+        {(row["model"], *row["group"], row["period"]): row["value"] for row in result["rows"]}
+        for result in (sql_cluster.query("ads", query)[1], json.loads(reference.stdout))
+    )
+    assert len(values) > 100
+    assert values == pytest.approx(expected_values, abs=1e-6)

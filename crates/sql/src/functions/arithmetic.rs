@@ -17,12 +17,14 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_expr_common::datum;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
+use userseq_model::Amount;
 
 use super::date_part::create_date_part;
 use super::intervals::{INTERVAL_TYPE, is_interval, scale_interval};
 use super::rewrite::rewrite_expressions;
 use super::rounding::divide_decimals;
 use crate::error::Result;
+use crate::relations::stored::DECIMAL_TYPE;
 
 /// A sum of these has 38 digits.
 const WIDE_INTEGER_TYPE: DataType = DataType::Decimal128(28, 0);
@@ -84,26 +86,34 @@ impl ExprPlanner for OperandTypes {
     }
 }
 
-pub(super) fn create_widen_bigint() -> ScalarUDF {
-    WidenBigint(Signature::any(1, Volatility::Immutable)).into()
+pub(super) fn list_widening_functions() -> [ScalarUDF; 2] {
+    [false, true]
+        .map(|is_for_mean| Widening { is_for_mean, signature: Signature::any(1, Volatility::Immutable) }.into())
 }
 
-/// Wraps the argument of `sum` and `round`. A sum of `bigint` is `numeric`, so a quotient of two is not truncated.
+/// `widen_bigint` wraps the argument of `sum` and `round`, which are then `numeric`, so that their quotient is not truncated.
+/// `widen_decimal` wraps that of `avg`, which would keep only four places more than its argument.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct WidenBigint(Signature);
+struct Widening {
+    is_for_mean: bool,
+    signature: Signature,
+}
 
-impl ScalarUDFImpl for WidenBigint {
+impl ScalarUDFImpl for Widening {
     fn name(&self) -> &str {
-        "widen_bigint"
+        if self.is_for_mean { "widen_decimal" } else { "widen_bigint" }
     }
 
     fn signature(&self) -> &Signature {
-        &self.0
+        &self.signature
     }
 
     fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
-        let is_bigint = matches!(argument_types[0], DataType::Int64 | DataType::UInt64);
-        Ok(if is_bigint { WIDE_INTEGER_TYPE } else { argument_types[0].clone() })
+        Ok(match (&argument_types[0], self.is_for_mean) {
+            (DataType::Int64 | DataType::UInt64, false) => WIDE_INTEGER_TYPE,
+            (DataType::Decimal128(_, scale), true) if *scale < Amount::PLACE_COUNT as i8 => DECIMAL_TYPE,
+            (data_type, _) => data_type.clone(),
+        })
     }
 
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {

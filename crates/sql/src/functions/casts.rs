@@ -15,8 +15,9 @@ use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
 
 use super::intervals::{compare_lengths, is_interval, sort_by_lengths};
+use super::kernel::apply_kernel;
 use super::optimizer_guards::guard_expression;
-use super::rewrite::{apply_kernel, rewrite_expressions};
+use super::rewrite::rewrite_expressions;
 use super::rounding::round_float;
 use super::text::{format_value, parse_interval, parse_timestamp};
 use super::time::{add_local_interval, convert_time_zone, translate_format};

@@ -11,12 +11,10 @@ use datafusion::arrow::datatypes::{
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::Transformed;
-use datafusion::logical_expr::{
-    Case, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, cast, create_udf,
-};
+use datafusion::logical_expr::{Case, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, cast};
 use userseq_model::MICROS_PER_DAY;
 
-use super::rewrite::apply_kernel;
+use super::kernel::{apply_kernel, create_kernel};
 use crate::error::Result;
 
 pub(super) const INTERVAL_TYPE: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
@@ -96,7 +94,7 @@ fn measure_interval(interval: Expr, schema: &DFSchema) -> Expr {
 pub(super) fn scale_interval((interval, interval_type): (Expr, &DataType), is_division: bool, number: Expr) -> Expr {
     let interval_type = if matches!(interval_type, DataType::Duration(_)) { DURATION_TYPE } else { INTERVAL_TYPE };
     let scale = move |value: f64, number: f64| if is_division { value / number } else { value * number };
-    let scale_values = Arc::new(move |arguments: &[ColumnarValue]| {
+    let scale_values = move |arguments: &[ColumnarValue]| {
         let arrays = ColumnarValue::values_to_arrays(arguments)?;
         let numbers = arrays[1].as_primitive::<Float64Type>();
         if let Some(durations) = arrays[0].as_primitive_opt::<DurationMicrosecondType>() {
@@ -115,16 +113,10 @@ pub(super) fn scale_interval((interval, interval_type): (Expr, &DataType), is_di
             Ok(IntervalMonthDayNano::new(convert_number(months.trunc())?, convert_number(days.trunc())?, nanoseconds))
         })?;
         Ok(ColumnarValue::Array(Arc::new(results) as ArrayRef))
-    });
+    };
     let name = if is_division { "divide_interval" } else { "multiply_interval" };
-    create_udf(
-        name,
-        vec![interval_type.clone(), DataType::Float64],
-        interval_type.clone(),
-        Volatility::Immutable,
-        scale_values,
-    )
-    .call(vec![cast(interval, interval_type), cast(number, DataType::Float64)])
+    create_kernel(name, vec![interval_type.clone(), DataType::Float64], interval_type.clone(), scale_values)
+        .call(vec![cast(interval, interval_type), cast(number, DataType::Float64)])
 }
 
 fn convert_number<T: TryFrom<i128>>(number: f64) -> Result<T, ArrowError> {

@@ -6,6 +6,7 @@ pub(crate) mod casts;
 pub(crate) mod count_users;
 mod date_part;
 mod intervals;
+pub(crate) mod kernel;
 mod optimizer_guards;
 mod percentiles;
 mod regexp_match;
@@ -42,7 +43,9 @@ pub(crate) fn install_functions(state: SessionState) -> Result<SessionState> {
     state.register_udf(time::create_time_zone_function("UTC".into()).into())?;
     state.register_udf(time::create_round_timestamp_function().into())?;
     state.register_udf(date_part::create_date_part().into())?;
-    state.register_udf(arithmetic::create_widen_bigint().into())?;
+    for function in arithmetic::list_widening_functions() {
+        state.register_udf(function.into())?;
+    }
     state.register_udf(regexp_match::create_regexp_match().into())?;
     state.register_udf(tie_key::create_tie_key().into())?;
     for is_continuous in [false, true] {

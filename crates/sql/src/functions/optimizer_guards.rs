@@ -8,7 +8,7 @@ use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits, cast, lit,
 };
 
-use super::rewrite::apply_kernel;
+use super::kernel::apply_kernel;
 use crate::error::Result;
 
 pub(super) fn guard_expression(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {

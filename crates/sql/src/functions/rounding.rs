@@ -5,9 +5,9 @@ use std::sync::Arc;
 use datafusion::arrow::array::{AsArray, Float64Array};
 use datafusion::arrow::compute::binary;
 use datafusion::arrow::datatypes::{DataType, Float64Type, Int32Type};
-use datafusion::logical_expr::{ColumnarValue, Expr, Volatility, cast, create_udf};
+use datafusion::logical_expr::{ColumnarValue, Expr, cast};
 
-use super::rewrite::apply_kernel;
+use super::kernel::{apply_kernel, create_kernel};
 
 /// Returns the float that is nearest to the first 15 digits of `value`, where those include a fraction.
 fn keep_significant_digits(value: f64) -> f64 {
@@ -39,14 +39,13 @@ pub(super) fn round_float(value: Expr, place_count: Expr, is_round: bool) -> Exp
             0.. => whole / factor,
         }
     };
-    let round_values = Arc::new(move |arguments: &[ColumnarValue]| {
+    let round_values = move |arguments: &[ColumnarValue]| {
         let arrays = ColumnarValue::values_to_arrays(arguments)?;
         let results: Float64Array =
             binary(arrays[0].as_primitive::<Float64Type>(), arrays[1].as_primitive::<Int32Type>(), round_value)?;
         Ok(ColumnarValue::Array(Arc::new(results)))
-    });
+    };
     let (name, types) =
         (if is_round { "round_float" } else { "truncate_float" }, vec![DataType::Float64, DataType::Int32]);
-    create_udf(name, types, DataType::Float64, Volatility::Immutable, round_values)
-        .call(vec![value, cast(place_count, DataType::Int32)])
+    create_kernel(name, types, DataType::Float64, round_values).call(vec![value, cast(place_count, DataType::Int32)])
 }

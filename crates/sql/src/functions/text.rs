@@ -23,7 +23,7 @@ use jiff::tz::{Offset, TimeZone};
 use userseq_model::{Amount, MICROS_PER_DAY};
 
 use super::intervals::{DURATION_TYPE, INTERVAL_TYPE};
-use super::rewrite::apply_kernel;
+use super::kernel::apply_kernel;
 use crate::error::Result;
 use crate::format_decimal;
 

@@ -11,12 +11,12 @@ use datafusion::arrow::error::ArrowError;
 use datafusion::common::{ScalarValue, exec_datafusion_err, exec_err, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast,
-    create_udf, lit,
+    ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast, lit,
 };
 use jiff::tz::{Offset, TimeZone};
 use jiff::{Span, Timestamp};
 
+use super::kernel::create_kernel;
 use crate::error::Result;
 
 pub(crate) const TIME_ZONE_FUNCTION_NAME: &str = "timezone";
@@ -92,7 +92,7 @@ pub(super) fn add_local_interval((instant, zone): (Expr, Arc<str>), operator: Op
         }
         Ok::<_, jiff::Error>(time.as_microsecond() + sign * (interval.nanoseconds / 1000))
     };
-    let add_intervals = Arc::new(move |arguments: &[ColumnarValue]| {
+    let add_intervals = move |arguments: &[ColumnarValue]| {
         let arrays = ColumnarValue::values_to_arrays(arguments)?;
         let sums: TimestampMicrosecondArray = try_binary(
             arrays[0].as_primitive::<TimestampMicrosecondType>(),
@@ -100,9 +100,9 @@ pub(super) fn add_local_interval((instant, zone): (Expr, Arc<str>), operator: Op
             |time, interval| add_interval(time, interval).map_err(|error| ArrowError::ComputeError(error.to_string())),
         )?;
         Ok(ColumnarValue::Array(Arc::new(sums.with_data_type(arrays[0].data_type().clone()))))
-    });
+    };
     let types = vec![time_type.clone(), interval_type.clone()];
-    create_udf(name, types, time_type.clone(), Volatility::Immutable, add_intervals)
+    create_kernel(name, types, time_type.clone(), add_intervals)
         .call(vec![cast(instant, time_type), cast(interval, interval_type)])
 }
 

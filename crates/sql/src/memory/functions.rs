@@ -10,7 +10,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
-    ScalarUDFImpl, Signature, Volatility, WindowFunctionDefinition, create_udf,
+    ScalarUDFImpl, Signature, WindowFunctionDefinition,
 };
 use datafusion::optimizer::AnalyzerRule;
 
@@ -18,6 +18,7 @@ use super::extent::{Extent, has_variable_size};
 use super::ledger::update_ledger;
 use super::window_aggregates::charge_window_aggregate;
 use crate::error::Result;
+use crate::functions::kernel::create_kernel;
 use crate::functions::rewrite::rewrite_expressions;
 
 /// These return an argument, and the optimizer must recognize them.
@@ -53,8 +54,8 @@ fn add_charge(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Exp
         Expr::ScalarFunction(call) => call.func = Arc::new(ChargedFunction(call.func.clone()).into()),
         Expr::WindowFunction(call) => charge_window_aggregate(&mut call.fun),
         _ => {
-            let copy_value = Arc::new(|arguments: &[ColumnarValue]| Ok(arguments[0].clone()));
-            let identity = create_udf("charge", vec![data_type.clone()], data_type, Volatility::Immutable, copy_value);
+            let copy_value = |arguments: &[ColumnarValue]| Ok(arguments[0].clone());
+            let identity = create_kernel("charge", vec![data_type.clone()], data_type, copy_value);
             expression = ScalarUDF::from(ChargedFunction(identity.into())).call(vec![expression]);
         }
     }

@@ -70,6 +70,7 @@ pub(super) fn translate_call(expression: &mut Expr) -> Flow {
     match (function_name.as_str(), &mut arguments[..]) {
         ("sum", [argument]) if !is_small_integer(argument) => wrap_argument(argument, "widen_bigint($1)"),
         ("round", [argument, ..]) => wrap_argument(argument, "widen_bigint($1)"),
+        ("avg", [argument]) => wrap_argument(argument, "widen_decimal($1)"),
         ("encode", [_, format]) => wrap_argument(format, "replace($1, 'base64', 'base64pad')"),
         ("array_remove" | "array_replace", [_, Expr::Value(item), ..]) if item.value == Value::Null => {
             return Flow::Break("null as the item to find in an array; use array_compact");

@@ -17,6 +17,7 @@ use super::normalize_name;
 use super::row_comparisons::expand_row_comparison;
 use super::select_list::{name_columns, resolve_sort_names};
 use super::type_modifiers::apply_type_modifier;
+use super::using_filters::qualify_using_columns;
 use super::windows::expand_windows;
 use crate::functions::case_types::CASE_OPERATOR;
 use crate::functions::time::TIME_ZONE_FUNCTION_NAME;
@@ -49,6 +50,7 @@ impl VisitorMut for Translator {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> Flow {
         name_columns(select);
+        qualify_using_columns(select);
         Flow::Continue(())
     }
 

@@ -4,10 +4,12 @@ mod calls;
 mod dialect;
 mod limits;
 mod parameters;
+mod precedence;
 mod row_comparisons;
 mod select_list;
 mod system_catalog;
 mod type_modifiers;
+mod using_filters;
 mod windows;
 
 use std::sync::Arc;
@@ -88,6 +90,7 @@ impl Statement {
         let tree = trees.map_err(|error| Error::invalid_request(error.to_string()))?.pop();
         let mut tree = tree.ok_or_else(|| Error::invalid_request("the statement is empty"))?;
         limits::check_tree(&tree)?;
+        precedence::correct_precedence(&mut tree);
         parameters::bind_parameters(&mut tree, &self.parameters);
         dialect::translate_tree(&mut tree)?;
         Ok(tree)

@@ -98,7 +98,12 @@ fn has_column(expression: &Expr, name: &str) -> bool {
 
 fn find_only_table(select: &Select) -> Option<&Ident> {
     let [from] = &select.from[..] else { return None };
-    match from.joins.is_empty().then_some(&from.relation)? {
+    find_table_name(&from.relation).filter(|_| from.joins.is_empty())
+}
+
+/// Returns the name that qualifies the columns of `relation`.
+pub(super) fn find_table_name(relation: &TableFactor) -> Option<&Ident> {
+    match relation {
         TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
             Some(&alias.name)
         }

@@ -1,0 +1,66 @@
+//! Qualifies a column of `USING` in `WHERE`, where DataFusion takes it for ambiguous.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{Expr, Ident, JoinConstraint, JoinOperator, Query, Select, VisitMut, VisitorMut};
+
+use super::normalize_name;
+use super::select_list::find_table_name;
+
+/// After a full join neither side has the merged value, so that column stays ambiguous.
+pub(super) fn qualify_using_columns(select: &mut Select) {
+    let [from] = &select.from[..] else { return };
+    let mut tables_by_column = HashMap::new();
+    for (index, join) in from.joins.iter().enumerate() {
+        let (table, constraint) = match &join.join_operator {
+            JoinOperator::Join(constraint)
+            | JoinOperator::Inner(constraint)
+            | JoinOperator::Right(constraint)
+            | JoinOperator::RightOuter(constraint) => (find_table_name(&join.relation), constraint),
+            JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) if index == 0 => {
+                (find_table_name(&from.relation), constraint)
+            }
+            JoinOperator::FullOuter(constraint) => (None, constraint),
+            _ => continue,
+        };
+        match constraint {
+            JoinConstraint::Using(columns) => {
+                let names = columns.iter().filter_map(|column| column.0.last()?.as_ident().map(normalize_name));
+                tables_by_column.extend(names.map(|name| (name, table.cloned())));
+            }
+            JoinConstraint::Natural => tables_by_column.clear(),
+            _ => {}
+        }
+    }
+    let _ = select.selection.visit(&mut Qualifier { tables_by_column, subquery_depth: 0 });
+}
+
+struct Qualifier {
+    tables_by_column: HashMap<String, Option<Ident>>,
+    /// The names in a subquery are its own.
+    subquery_depth: usize,
+}
+
+impl VisitorMut for Qualifier {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.subquery_depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.subquery_depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<()> {
+        if let (Expr::Identifier(name), 0) = (&*expression, self.subquery_depth)
+            && let Some(Some(table)) = self.tables_by_column.get(&normalize_name(name))
+        {
+            *expression = Expr::CompoundIdentifier(vec![table.clone(), name.clone()]);
+        }
+        ControlFlow::Continue(())
+    }
+}
