@@ -28,6 +28,8 @@ pub(crate) struct RunSums {
     id_tables: Arc<SharedIdTables>,
     /// By run. A run without a table has an empty one.
     tables: Vec<Vec<[i64; 2]>>,
+    /// The runs that have a table. A long history has thousands of others.
+    open_run_indexes: Vec<usize>,
     /// How many more pairs the events so far pay for.
     pair_allowance: usize,
 }
@@ -69,7 +71,13 @@ impl RunSums {
     pub fn new(plan: &Arc<Plan>, shifts: [u32; 2]) -> Option<Self> {
         let id_tables = Arc::new(SharedIdTables::new(IdLayout::new(plan)?).with_shifts(&shifts));
         let tables = vec![Vec::new(); plan.runs.len()];
-        Some(Self { plan: plan.clone(), id_tables, tables, pair_allowance: FREE_PAIR_COUNT })
+        Some(Self {
+            plan: plan.clone(),
+            id_tables,
+            tables,
+            open_run_indexes: Vec::new(),
+            pair_allowance: FREE_PAIR_COUNT,
+        })
     }
 
     /// Iterates over the indexes of the fields, from the most significant digit of an index to the least.
@@ -84,8 +92,8 @@ impl RunSums {
         code_map.map_or(self.plan.event_types.len() + 1, |code_map| code_map.code_count())
     }
 
-    /// Says that `event_count` events are next, all of them in the runs with `run_indexes`. Gives those runs tables, as
-    /// far as the events so far pay for them, in place of the tables of other runs.
+    /// Says that `event_count` events are next, all of them in the runs with the ascending `run_indexes`. Gives those runs
+    /// tables, as far as the events so far pay for them, in place of the tables of other runs.
     pub fn open_tables(&mut self, run_indexes: &[usize], event_count: usize) {
         self.pair_allowance += PAIRS_PER_EVENT * event_count;
         for &run_index in run_indexes {
@@ -93,13 +101,15 @@ impl RunSums {
             if self.tables[run_index].is_empty() && len <= self.pair_allowance.min(MAX_TABLE_LEN) {
                 // A flushed table has only zeros, so the largest is used again.
                 let mut table = Vec::new();
-                for other_index in (0..self.tables.len()).filter(|index| !run_indexes.contains(index)) {
+                let is_unused = |index: &mut usize| run_indexes.binary_search(index).is_err();
+                for other_index in Vec::from_iter(self.open_run_indexes.extract_if(.., is_unused)) {
                     self.flush_table(other_index);
                     table = std::cmp::max_by_key(table, std::mem::take(&mut self.tables[other_index]), Vec::capacity);
                 }
                 reserve_exact_charged(&mut table, len);
                 table.resize(len, [0; 2]);
                 (self.tables[run_index], self.pair_allowance) = (table, self.pair_allowance - len);
+                self.open_run_indexes.push(run_index);
             }
         }
     }
@@ -136,7 +146,7 @@ impl RunSums {
 
     /// Moves all sums to the node's table.
     pub fn flush(&mut self) {
-        (0..self.tables.len()).for_each(|run_index| self.flush_table(run_index));
+        self.open_run_indexes.clone().into_iter().for_each(|run_index| self.flush_table(run_index));
     }
 
     /// Returns what each combination of the codes of the other fields adds to the packed id of the main one.
@@ -151,9 +161,6 @@ impl RunSums {
     }
 
     fn flush_table(&mut self, run_index: usize) {
-        if self.tables[run_index].is_empty() {
-            return;
-        }
         let (layout, minor_ids) = (&self.id_tables.layout, self.list_minor_ids(run_index));
         let field = &self.plan.breakdown[layout.main_index];
         let (minor_count, mut block_buffers) =
@@ -183,7 +190,7 @@ impl RunSums {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.tables.iter().map(get_heap_bytes).sum()
+        self.open_run_indexes.iter().map(|run_index| get_heap_bytes(&self.tables[*run_index])).sum()
     }
 
     pub fn finish(mut self, output: &mut GroupSums) {
