@@ -45,6 +45,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Warning of a property that the events never have](answer-warnings.md)
 - [Funnel algorithms](funnel-algorithms.md)
 - [Attribution: linear time and identical bits](attribution-arithmetic.md)
+- [Cheaper time decay, and sums without hashed groups](time-decay.md)
 - [Exact top paths without sending them all](path-pruning.md)
 - [The further options of the analyses](analysis-options.md)
 - [Measures, first times and hours](measures-and-hours.md)
