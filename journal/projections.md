@@ -82,7 +82,7 @@ Building on the second request was a loss in the random mix: 140 queries built 3
 A projection without a key saves about an eighth of what one with a key does, and under production's memory only one of the two fits a node that scans all that it stores. So
 displacement weighs them.
 
-Adding an attribute rebuilds the projection, since a part cannot find its source rows. So a build includes the attributes of all recent queries of the same events, also of
+Adding an attribute rebuilds the parts, since a part cannot find its source rows. So a build includes the attributes of all recent queries of the same events, also of
 those that no projection answers.
 
 ## First executions
@@ -94,10 +94,91 @@ One run on wide logs with 667 events per user. Each cell has the first execution
 | 10 s after a restart | 0.49; 0.29, 0.29 | 0.44; 0.41, 0.41 |
 | at once after a compaction | 0.64; 0.46, 0.58 | 0.90; 0.45, 0.44 |
 
-A query that arrives during the build after a restart waits for it. The simulation found one bug that no answer showed: the pass was suspended with its memory account
+A query that arrived during the build after a restart waited for it. The simulation found one bug that no answer showed: the pass was suspended with its memory account
 set, so other scans inherited a cancellation, and failed over. The same code ran outside the scan pool on a node with one thread.
+
+## Surviving a night
+
+In the first rehearsal of a production day, a night raised the held funnel from 1.40 to 2.38 s. A part was valid only for the masks that it was built
+with, so every load, erasure and expiry rebuilt it in the next query. So did a restart, a new attribute and a change of shares.
+
+The figures from here on come from a program that links only the storage and the engine. It has 100 million events and five deltas in three stores, one thread and
+1.05 GB for scans. Other work overloaded the machine, and equal runs differed by up to 20%. A core streamed 12 GB/s, not 22.
+
+| option for hidden rows | verdict |
+|---|---|
+| The source row of each row | 3 to 4 more bytes per row. |
+| Replay the sort for the part's mask | Half a build, also for one erased user. |
+| Let the storage reveal expired rows, and clamp the range | Covers only expiry. |
+| **Parts include hidden rows; a time and a sparse bitmap hide them** | Chosen. An expiry costs one look per user. Other rows are looked up, or the visible ones if they are fewer. |
+
+Only the last was built. It needs a fixed order of tied rows, so that the `n`th row of a bucket in the runs is the `n`th in the part.
+
+| narrow data, one run | first reach, before | after | first held funnel, before | after |
+|---|--:|--:|--:|--:|
+| no change | 0.5 | 0.5 | 0.6 | 0.7 |
+| five users erased | 21.1 | 0.7 | 15.6 | 0.8 |
+| a day expired | 21.3 | 1.0 | 17.2 | 1.0 |
+| a load replaces 97% of the delta | 1.0 | 1.4 | 2.8 | 1.0 |
+| a load replaces 30% of it | 1.7 | 2.8 | 4.4 | 0.9 |
+
+After a load the old code used no projection for the rest of the run, probably because of the bound below. In the last row the query looked up the rows itself, at about 75 ns each. That is
+slower than reading the runs, so a lookup now counts double, and a node starts it in the background when it applies the commit. That state was not timed.
+
+**Missing cells.** A scan builds at most a 24th of a cell's rows, which costs about as much as reading its runs, and otherwise adds a pass over the runs of those cells.
+Checking all cells before the scan would have been serial work, and holding their parts would have blocked eviction. If most cells are missing, the scan is a plain one, which a helper can shorten.
+Missed cells are built outside the background budget. By estimate, the costlier scans would saturate the core and cut that budget to a tenth, so that 3 s of building would take 30 s.
+
+**A wrong bound.** A projection was refused if the largest blocks of all runs together exceeded the memory for a build, although most of those runs have different users. A node with one thread
+therefore had none on wide logs: reach cost 3.7 ns instead of 0.65. Now only a cell that is too large is left out.
+
+One real node with one core, 55 million narrow events and 1.6 GB, in one run each. It had the changes up to "Small parts" and the cached bucket below. Times are in milliseconds:
+
+| slowest query | before | after |
+|---|--:|--:|
+| steady state | 76 | 65 |
+| the first 30 queries, which admit the projections | 3,324 | 756 |
+| after a restart | 1,088 | 904 |
+| after a day was erased | 1,010 | 126 |
+
+A lone node thus misses the target of twice the later cost after a restart: its first query reads from disk, and the next 15 took up to 548 ms.
+
+## Why a cluster paid twice as much
+
+**Small parts.** A cluster was measured with its feed running, and one node without. Each new run of a few rows was linked by a pass over all clicks of the base, and
+its overlaps by a pass over the base's bitmap. Both now start from the smaller part. A cell that a share cuts tested its users one segment at a time, and now takes two `pdep` per word, which was not timed alone.
+
+| change, alone | data | reach | held funnel |
+|---|---|--:|--:|
+| 150 live events before each query, on the old code | narrow | 0.43 → 0.65 | 0.73 → 1.26 |
+| Joins from the smaller part, under that feed | narrow | 0.65 → 0.55 | 1.26 → 0.96 |
+| A cached bucket in each link, reused buffers, no pass for absent nulls | narrow | 0.45 → 0.41 | 0.75 → 0.65 |
+| Distances of nearest rows in place of that bucket, for 4% more memory | narrow | | 0.69 → 0.52 |
+| | wide, 667 | | 0.58 → 0.53 |
+| Runs of ids, for queries about one advertiser, for 6% more memory | wide, 667 | 0.47 → 0.21 | 0.60 → 0.19 |
+| The same change, on the analyst mix | both | about 4% more | about 4% more |
+
+The first two rows are single runs with AVX-512, and the others have only AVX2. All changes together, as medians of three runs in random order, on queries that were not used for tuning:
+
+| data | feed | reach | held funnel |
+|---|---|--:|--:|
+| narrow | none | 0.47 → 0.46 | 0.83 → 0.62 |
+| | 150 events per query | 0.76 → 0.61 | 1.50 → 0.90 |
+| wide, 667 | none | 3.74 → 0.65 | 6.13 → 0.57 |
+| | 150 events per query | 3.64 → 0.84 | 6.03 → 0.85 |
+
+Reading the buckets takes 0.14 ns at this bandwidth, so both shapes remain about three times their roofline.
+
+These attempts failed:
+
+- **Nearest rows as 64-bit times** gained almost nothing: AVX2 has four lanes for them, and one loop stayed scalar. As 32-bit distances they also spare the clicks' exact times.
+- **Buckets as two arrays of bytes,** with the low ones read only where the high byte ties: 9.6 against 11.2 ns per 64 rows in a prototype. A third of the cache lines have a tie.
+- **Several streams or other prefetch hints** left the bandwidth as it was.
+- **A shorter loop for overlaps** still takes a sixth of reach. It was kept.
+- **Searching for the groups of a sparse bitmap** gained 10% for one advertiser, and lost as much on wide logs, where a word has up to 64 groups.
 
 ## What is left
 
-Funnels with other options gained little: the random mix on small users is about as slow as before, in per-user overhead and hashed groups. User filters, periods, sums and conditions on large or numeric properties still scan the runs. Hidden rows rebuild a part, where a patch would do for an erasure.
-Each value of a second breakdown property is another pass, so campaign and device cost 2.5 times campaign alone.
+Funnels with other options gained little: the random mix on small users is about as slow as before, in per-user overhead and hashed groups. User filters, periods, sums and conditions on numbers still scan the runs.
+Each value of a second breakdown property is another pass, so campaign and device cost 2.5 times campaign alone. A query about one advertiser skips the other buckets, but not their
+words in the later passes. The last bucket of each segment would answer step 1 of a range that ends now from 20 to 40% of the bytes.
