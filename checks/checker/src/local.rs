@@ -25,6 +25,9 @@ pub struct LocalOptions {
     /// Gives the cluster a secret, so that all traffic uses TLS and clients need tokens.
     #[arg(long = "secure")]
     pub is_secure: bool,
+    /// Makes the initial nodes divide their stores into time windows of about this many rows.
+    #[arg(long = "window-rows", conflicts_with = "earlier_binary")]
+    pub window_row_count: Option<usize>,
     /// Starts with this executable of an earlier release, and upgrades under load before anything else.
     #[arg(long = "upgrade-from")]
     pub earlier_binary: Option<PathBuf>,
@@ -50,6 +53,9 @@ pub struct LocalOptions {
 pub fn check_local_cluster(options: &LocalOptions, workload_options: WorkloadOptions) -> Result<Report> {
     let first_binary = options.earlier_binary.as_ref().unwrap_or(&options.binary);
     let (mut cluster, mut token) = (LocalCluster::start(first_binary, options.node_count)?, None);
+    if let Some(row_count) = options.window_row_count {
+        cluster.restart_with_option(&format!("--window-rows={row_count}"))?;
+    }
     if options.is_secure {
         cluster.restart_with_secret()?;
         token = Some(cluster.create_token("checker", &["--role", "admin"])?);

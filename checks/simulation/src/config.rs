@@ -15,15 +15,7 @@ pub(crate) fn generate_config(random: &Random) -> NodeConfig {
     let (catalog, mut settings) = (generate_catalog_config(random), generate_settings(random));
     if settings.store.run_rows < 1 << 20 {
         // Whatever the times of a run's events, its stores then have several windows.
-        settings.store.window_layout = WindowLayout {
-            run_rows: settings.store.run_rows,
-            unit_micros: 1,
-            window_length: 4,
-            step_length: 2,
-            open_length: 1,
-            min_history_length: 0,
-            min_rows: 16,
-        };
+        settings.store.window_layout = WindowLayout::create_minimal(16);
     }
     NodeConfig { program_loader: None, catalog, thread_count: 0, memory_limit, settings }
 }

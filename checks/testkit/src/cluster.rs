@@ -146,6 +146,13 @@ impl LocalCluster {
         (0..self.nodes.len()).try_for_each(|index| self.restart_node(index))
     }
 
+    /// Restarts all nodes with the further command-line `option`.
+    pub fn restart_with_option(&mut self, option: &str) -> Result<()> {
+        (0..self.nodes.len()).try_for_each(|index| self.kill_node(index))?;
+        self.nodes.iter_mut().for_each(|node| node.argv.push(option.to_owned()));
+        (0..self.nodes.len()).try_for_each(|index| self.restart_node(index))
+    }
+
     /// Returns the output of `userseq token create` with `name` and `arguments`. The cluster must have a secret.
     pub fn create_token(&self, name: &str, arguments: &[&str]) -> Result<String> {
         let mut command = Command::new(self.binary());

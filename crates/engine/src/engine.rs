@@ -136,7 +136,9 @@ impl Engine {
         let (tasks, thread_count) =
             (Tasks { pool: &self.pool, control: &ScanControl::new(usize::MAX) }, self.pool.worker_count());
         *tasks.control.lock_reservation() = self.memory.reserve(0)?;
-        let Some(inputs) = Inputs::new(inputs, &self.dictionaries, &self.projections, thread_count) else {
+        let Some(inputs) =
+            Inputs::new((inputs, definition.start_time), &self.dictionaries, &self.projections, thread_count)
+        else {
             return Ok(true);
         };
         let outcome = catch_panic(|| build_projection(tasks, &inputs, definition, priority))?;

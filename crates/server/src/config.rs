@@ -37,6 +37,9 @@ pub struct NodeConfig {
     pub snapshot_retention: Option<Duration>,
     /// The mean time between two flushes of a replica. `None` selects the default.
     pub flush_interval: Option<Duration>,
+    /// Gives any dataset time windows of about this many rows, so that fault tests cover them with few events. Off by
+    /// default, because it slows queries and merges (`journal/time-windows.md`).
+    pub window_row_count: Option<usize>,
     /// The file that holds the cluster secret. With it, all traffic uses TLS and clients need a token.
     pub secret_file: Option<PathBuf>,
     /// The S3 prefixes from which clients may have the node load.
@@ -60,6 +63,7 @@ impl NodeConfig {
             repair_rate: None,
             snapshot_retention: None,
             flush_interval: None,
+            window_row_count: None,
             secret_file: None,
             allowed_locations: Vec::new(),
         }

@@ -191,6 +191,8 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
     let mut settings = userseq_cluster::Settings::default();
     settings.repair_bytes_per_second = config.repair_rate.unwrap_or(settings.repair_bytes_per_second);
     settings.flush_interval = config.flush_interval.unwrap_or(settings.flush_interval);
+    settings.store.window_layout =
+        config.window_row_count.map(userseq_storage::WindowLayout::create_minimal).unwrap_or_default();
     let memory_limit = config.resolve_memory_limit();
     if let Some(limit_bytes) = memory_limit {
         settings.store.column_cache = start_column_cache(limit_bytes, config.release_free_memory);

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use userseq_model::{EventBatch, HashRange, Id, IdentityRules, Property, Schema, Sequence};
+use userseq_model::{EventBatch, HashRange, Id, IdentityRules, Property, Schema, Sequence, Timestamp};
 
 use crate::build::{BuildPlan, read_batches};
 use crate::mask::Mask;
@@ -168,10 +168,19 @@ impl Snapshot {
         self.hash_range
     }
 
-    /// Returns the runs, those of older commits first.
+    /// Returns the runs: the sealed ones, and then the others, those of older commits first.
     #[inline]
     pub fn runs(&self) -> &[RunView] {
         &self.runs
+    }
+
+    /// Returns a snapshot that has the same events from `min_time` on, and lacks the sealed runs that end earlier.
+    pub fn omit_windows_before(&self, min_time: Timestamp) -> Self {
+        let is_kept = |view: &&RunView| !view.is_sealed || view.run.time_range().1 >= min_time;
+        if self.runs.iter().all(|view| is_kept(&view)) {
+            return self.clone();
+        }
+        Self { runs: self.runs.iter().filter(is_kept).cloned().collect(), ..self.clone() }
     }
 
     /// Returns a property of `schema` that a run stores in a wider type, if any. A merge with later commits causes that,

@@ -159,9 +159,11 @@ impl ProjectionBuilder {
 }
 
 fn has_large_new_runs(current: &Snapshot, next: &Snapshot) -> bool {
-    let is_new = |view: &&RunView| current.runs().iter().all(|other| !Arc::ptr_eq(other.run(), view.run()));
+    let current_runs = BTreeSet::from_iter(current.runs().iter().map(|view| Arc::as_ptr(view.run())));
+    let is_new = |view: &&RunView| !current_runs.contains(&Arc::as_ptr(view.run()));
     let new_count: usize = next.runs().iter().filter(is_new).map(|view| view.run().event_count()).sum();
-    new_count * MIN_PREPARED_EVENTS_DIVISOR >= next.runs().iter().map(|view| view.run().event_count()).sum()
+    let open_runs = next.runs().iter().filter(|view| !view.is_sealed());
+    new_count * MIN_PREPARED_EVENTS_DIVISOR >= open_runs.map(|view| view.run().event_count()).sum()
 }
 
 /// These builds are not in the background budget. Until they end, each query costs several times as much, which would

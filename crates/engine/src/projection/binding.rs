@@ -11,7 +11,7 @@ use userseq_storage::{RunView, Snapshot, StorageError};
 use super::budget::{BuildBudget, BuildError};
 use super::build::MAX_PLANE_COUNT;
 use super::cache::{Admission, Origin, Projection, ProjectionCache, Request, Subject};
-use super::cell::{Cell, CellParts, overlaps_times};
+use super::cell::{Cell, CellParts, MAX_MERGED_SPAN, overlaps_times};
 use super::columns::BoundColumn;
 use super::rows::{Attribute, RowSource};
 use crate::dictionary::DictionaryCache;
@@ -27,7 +27,7 @@ const USUAL_RANGE_LENGTH: f64 = 31.0 * MICROS_PER_DAY as f64;
 
 /// The snapshots of a scan, and their runs in one list.
 pub(crate) struct Inputs<'a> {
-    inputs: &'a [(Snapshot, HashRange)],
+    inputs: Vec<(Snapshot, HashRange)>,
     pub views: Arc<[RunView]>,
     pub dictionaries: &'a DictionaryCache,
     pub cache: &'a Arc<ProjectionCache>,
@@ -85,13 +85,16 @@ struct RowCounts {
 
 impl<'a> Inputs<'a> {
     /// Returns nothing if some run is unsuitable: one with derived properties does not last, and very many sections are
-    /// not cached.
+    /// not cached. It omits the sealed runs that share no part with a row from `start_time` on.
     pub fn new(
-        inputs: &'a [(Snapshot, HashRange)],
+        (inputs, start_time): (&[(Snapshot, HashRange)], Timestamp),
         dictionaries: &'a DictionaryCache,
         cache: &'a Arc<ProjectionCache>,
         thread_count: usize,
     ) -> Option<Self> {
+        let min_time = start_time.saturating_sub(MAX_MERGED_SPAN);
+        let inputs =
+            Vec::from_iter(inputs.iter().map(|(snapshot, range)| (snapshot.omit_windows_before(min_time), *range)));
         let views: Arc<[RunView]> = inputs.iter().flat_map(|(snapshot, _)| snapshot.runs()).cloned().collect();
         let is_suitable =
             |view: &RunView| view.run().count_derived_properties() == 0 && !view.run().has_many_sections();

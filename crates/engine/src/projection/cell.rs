@@ -20,7 +20,7 @@ use super::rows::RowSource;
 use super::visibility::Visibility;
 
 /// A query reads all rows of a part, so runs that span more time than this do not share one.
-const MAX_MERGED_SPAN: i64 = 46 * MICROS_PER_DAY;
+pub(super) const MAX_MERGED_SPAN: i64 = 46 * MICROS_PER_DAY;
 /// A run with a smaller share of the largest run's rows is likely to be replaced soon.
 const MIN_MERGED_ROWS_DIVISOR: usize = 64;
 /// So is one that shares more than this fraction of its time with a larger run: it is a delta, not a time window.
@@ -159,8 +159,9 @@ impl Cell {
 
     /// Returns whether some part has a run of `snapshot`.
     pub fn has_run_of(&self, snapshot: &Snapshot) -> bool {
-        let has_run = |view: &WeakRunView| snapshot.runs().iter().any(|other| view.has_run(other.run()));
-        self.parts.lock().iter().flat_map(|part| &part.views).any(has_run)
+        let has_run = |view: &WeakRunView| snapshot.runs().iter().rev().any(|other| view.has_run(other.run()));
+        self.hash_range.intersect(snapshot.hash_range()).is_some()
+            && self.parts.lock().iter().flat_map(|part| &part.views).any(has_run)
     }
 
     /// Drops the parts that no snapshot can use any more.

@@ -52,8 +52,14 @@ impl ProjectedCount {
             && fields.iter().enumerate().all(|(index, field)| is_projectable(field) && !fields[..index].contains(field))
             // That is the last attempt of a query that is short of memory.
             && !scan.control.is_sequential();
-        let inputs = is_supported
-            .then(|| Inputs::new(plan.inputs(), scan.dictionaries, scan.projections, scan.pool.worker_count()));
+        let inputs = is_supported.then(|| {
+            Inputs::new(
+                (plan.inputs(), plan.range.start),
+                scan.dictionaries,
+                scan.projections,
+                scan.pool.worker_count(),
+            )
+        });
         let Some(inputs) = inputs.flatten() else { return Ok(None) };
         Ok(scan.get_tasks().run_charged(|| Self::bind_query(scan, &inputs, counted))??)
     }

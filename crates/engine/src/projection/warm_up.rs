@@ -24,7 +24,7 @@ pub struct ProjectionDefinition {
     steps: Vec<(Vec<String>, Option<IndexedProperty>)>,
     attributes: Vec<IndexedProperty>,
     /// The start of the earliest day that recent queries have read.
-    start_time: Timestamp,
+    pub(crate) start_time: Timestamp,
 }
 
 /// Why a projection is built before a query asks. No query waits for such a build.

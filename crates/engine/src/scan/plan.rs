@@ -66,6 +66,7 @@ pub(crate) struct Plan {
     pub(super) inputs: Vec<(Snapshot, HashRange)>,
     /// Those that have times of some selection. The dictionaries of the others are never read.
     pub(super) runs: Vec<RunPlan>,
+    data_times: Option<(Timestamp, Timestamp)>,
     /// The selections of the analysis, then one for each user filter.
     pub(super) selections: Vec<SelectionPlan>,
     pub(super) required_selections: Vec<usize>,
@@ -137,16 +138,12 @@ impl Plan {
             ..Selection::new(&filter.matcher, filter.range.clone())
         });
         reads.selections.extend(filter_selections);
-        let (event_types, mut runs) = plan_runs(schema, inputs);
-        let last_time = runs.iter().map(|run| run.view.run().time_range().1).max().unwrap_or(0);
-        let first_time = runs.iter().map(|run| run.view.run().time_range().0).min().unwrap_or(0);
-        runs.retain(|run| {
-            let (first_time, last_time) = run.view.run().time_range();
-            reads
-                .selections
-                .iter()
-                .any(|selection| first_time < selection.times.end && last_time >= selection.times.start)
-        });
+        let is_read = |view: &RunView| {
+            let ((first_time, last_time), mut selections) = (view.run().time_range(), reads.selections.iter());
+            selections.any(|selection| first_time < selection.times.end && last_time >= selection.times.start)
+        };
+        let (event_types, runs) = plan_runs(schema, inputs, is_read);
+        let (first_time, last_time) = join_time_ranges(iter_views(inputs).map(|(_, view, _)| view)).unwrap_or_default();
         let mut planner = Planner {
             runs: &runs,
             event_types: &event_types,
@@ -177,6 +174,7 @@ impl Plan {
                 .collect(),
             user_filter_counts: query.user_filters.iter().map(|filter| filter.counts.clone()).collect(),
             inputs: inputs.to_vec(),
+            data_times: join_time_ranges(runs.iter().map(|run| &run.view)),
             event_types,
             runs,
         })
@@ -209,8 +207,7 @@ impl Plan {
 
     /// Returns the earliest and the latest time of the scanned runs.
     pub fn find_data_times(&self) -> Option<(Timestamp, Timestamp)> {
-        let time_ranges = self.runs.iter().map(|run| run.view.run().time_range());
-        time_ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
+        self.data_times
     }
 
     /// Returns the number of rows of the scanned runs, which bounds the number of events.
@@ -233,17 +230,38 @@ impl Plan {
     }
 }
 
-fn plan_runs(schema: &Schema, inputs: &[(Snapshot, HashRange)]) -> (Vec<String>, Vec<RunPlan>) {
-    let mut runs = Vec::new();
-    for (input_index, (snapshot, input_range)) in inputs.iter().enumerate() {
+fn join_time_ranges<'a>(views: impl Iterator<Item = &'a RunView>) -> Option<(Timestamp, Timestamp)> {
+    views.map(|view| view.run().time_range()).reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
+}
+
+/// Iterates over the runs that have users of `inputs`, each with the index of its input and those users.
+fn iter_views(inputs: &[(Snapshot, HashRange)]) -> impl Iterator<Item = (usize, &RunView, HashRange)> {
+    inputs.iter().enumerate().flat_map(|(input_index, (snapshot, input_range))| {
         assert!(snapshot.hash_range().covers(*input_range), "the snapshot does not hold the hash range {input_range}");
-        for view in snapshot.runs() {
-            if let Some(hash_range) = view.hash_range().intersect(*input_range) {
-                runs.push(RunPlan { view: view.clone(), input_index, hash_range, type_ids: Vec::new() });
-            }
+        snapshot
+            .runs()
+            .iter()
+            .filter_map(move |view| Some((input_index, view, view.hash_range().intersect(*input_range)?)))
+    })
+}
+
+/// Returns the event types of all runs, and the runs that pass `is_read`.
+fn plan_runs(
+    schema: &Schema,
+    inputs: &[(Snapshot, HashRange)],
+    is_read: impl Fn(&RunView) -> bool,
+) -> (Vec<String>, Vec<RunPlan>) {
+    let (mut runs, mut names, mut last_names) = (Vec::new(), BTreeSet::<&String>::new(), &[][..]);
+    for (input_index, view, hash_range) in iter_views(inputs) {
+        // A long history has thousands of runs, most with the same types.
+        if view.run().event_types() != last_names {
+            last_names = view.run().event_types();
+            names.extend(last_names);
+        }
+        if is_read(view) {
+            runs.push(RunPlan { view: view.clone(), input_index, hash_range, type_ids: Vec::new() });
         }
     }
-    let names: BTreeSet<&String> = runs.iter().flat_map(|run| run.view.run().event_types()).collect();
     let mut event_types: Vec<String> = names.into_iter().cloned().collect();
     event_types.sort_by(|left, right| schema.compare_event_types(left, right));
     let type_ids: foldhash::HashMap<&String, u32> = event_types.iter().zip(1..).collect();

@@ -29,6 +29,9 @@ const REPEATED_USE_COUNT: u8 = 2;
 const STALE_CAPACITY_FACTOR: u64 = 4;
 /// An [expected](Demand::Expected) entry lasts this many times the capacity longer, until its run is published.
 const EXPECTED_CAPACITY_FACTOR: u64 = 16;
+/// A read of an [old](CacheOwner::set_old) file advances the clock by this fraction of its size, and a hit not at all. One
+/// query over 13 months thus makes no entry stale.
+const OLD_CLOCK_DIVISOR: u64 = 16;
 /// At this time of the clock, an entry that was never used is stale.
 const START_TIME: u64 = 1 << 62;
 
@@ -272,12 +275,18 @@ pub(crate) struct CacheOwner {
     cache: Arc<ColumnCache>,
     id: u64,
     has_inserted: AtomicBool,
+    is_old: AtomicBool,
 }
 
 impl CacheOwner {
     pub fn new(cache: &Arc<ColumnCache>) -> Self {
         let id = cache.next_owner_id.fetch_add(1, Ordering::Relaxed);
-        Self { cache: cache.clone(), id, has_inserted: false.into() }
+        Self { cache: cache.clone(), id, has_inserted: false.into(), is_old: false.into() }
+    }
+
+    /// The entries of an old file never count as used repeatedly, so they displace none that is.
+    pub fn set_old(&self, is_old: bool) {
+        self.is_old.store(is_old, Ordering::Relaxed);
     }
 
     pub fn record_read(&self, byte_count: usize) {
@@ -287,7 +296,12 @@ impl CacheOwner {
     /// Inserts `entry` unless the cache has it, and records the `demand` for it.
     fn record_use(&self, entry: &SharedEntry, demand: Demand) {
         let byte_count = entry.value.byte_count() + ENTRY_OVERHEAD_BYTES;
-        let used_bytes = if demand == Demand::Actual { byte_count as u64 } else { 0 };
+        let is_old = self.is_old.load(Ordering::Relaxed);
+        let used_bytes = match demand {
+            Demand::Actual if !is_old => byte_count as u64,
+            Demand::Actual if !entry.is_cached.load(Ordering::Relaxed) => byte_count as u64 / OLD_CLOCK_DIVISOR,
+            _ => 0,
+        };
         let now = self.cache.clock.fetch_add(used_bytes, Ordering::Relaxed);
         match demand {
             Demand::Speculative(priority) => _ = entry.priority.fetch_max(priority, Ordering::Relaxed),
@@ -300,7 +314,7 @@ impl CacheOwner {
             Demand::Actual => {
                 entry.last_use_time.store(now, Ordering::Relaxed);
                 let use_count = entry.use_count.load(Ordering::Relaxed) + 1;
-                entry.use_count.store(use_count.min(REPEATED_USE_COUNT), Ordering::Relaxed);
+                entry.use_count.store(use_count.min(REPEATED_USE_COUNT - u8::from(is_old)), Ordering::Relaxed);
             }
         }
         if entry.is_cached.swap(true, Ordering::Relaxed) {

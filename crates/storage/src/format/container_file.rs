@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use crc_fast::crc32_iscsi as crc32c;
@@ -20,35 +20,37 @@ pub fn get_thread_read_time() -> Duration {
     READ_TIME.get()
 }
 
-#[derive(Debug)]
-struct Page {
-    checksum: u32,
-    slot: CacheSlot<Vec<u8>>,
-}
-
 /// The file of a container. Every buffer that it returns is followed by [`PADDING_BYTES`] more bytes.
 #[derive(Debug)]
 pub(super) struct ContainerFile {
     pub reader: Arc<dyn DiskReader>,
     pub cache: CacheOwner,
     /// Empty before format 3.
-    pages: Vec<Page>,
+    page_checksums: Vec<u32>,
+    /// One for each page, once a page is read. They would take a thousandth of the size of every old file.
+    page_slots: OnceLock<Vec<CacheSlot<Vec<u8>>>>,
     column_bytes: usize,
 }
 
 impl ContainerFile {
     pub fn new(reader: Arc<dyn DiskReader>, cache: &Arc<ColumnCache>) -> Self {
-        Self { reader, cache: CacheOwner::new(cache), pages: Vec::new(), column_bytes: 0 }
+        Self {
+            reader,
+            cache: CacheOwner::new(cache),
+            page_checksums: Vec::new(),
+            page_slots: OnceLock::new(),
+            column_bytes: 0,
+        }
     }
 
     /// Records the encoded `checksums` of the pages of the first `column_bytes` bytes.
     pub fn set_pages(&mut self, checksums: &[u8], column_bytes: usize) {
-        let create_page = |bytes: &[u8; 4]| Page { checksum: u32::from_le_bytes(*bytes), slot: CacheSlot::default() };
-        (self.pages, self.column_bytes) = (checksums.as_chunks().0.iter().map(create_page).collect(), column_bytes);
+        self.page_checksums = checksums.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
+        self.column_bytes = column_bytes;
     }
 
     pub fn has_pages(&self) -> bool {
-        !self.pages.is_empty()
+        !self.page_checksums.is_empty()
     }
 
     /// Returns the bytes of `range`. `name` appears in errors.
@@ -79,15 +81,17 @@ impl ContainerFile {
         let get_offset = |page_index: usize| (page_index * PAGE_BYTES).min(self.column_bytes);
         // The first missing page is read together with all later ones.
         let mut unverified: Option<(usize, Vec<u8>)> = None;
+        let slots = self.page_slots.get_or_init(|| self.page_checksums.iter().map(|_| CacheSlot::default()).collect());
         let mut get_page = |index: usize| {
-            let (page, start) = (&self.pages[index], get_offset(index));
-            pins.get_or_load(&page.slot, owner, || {
+            let start = get_offset(index);
+            pins.get_or_load(&slots[index], owner, || {
                 let (first_offset, bytes) = match &mut unverified {
                     Some(unverified) => unverified,
                     none => none.insert((start, self.read_unverified(start..get_offset(page_indexes.end), name)?)),
                 };
                 let bytes = &bytes[start - *first_offset..get_offset(index + 1) - *first_offset];
-                verify_checksum(bytes, page.checksum, start, name).map(|()| [bytes, &[0; PADDING_BYTES]].concat())
+                verify_checksum(bytes, self.page_checksums[index], start, name)
+                    .map(|()| [bytes, &[0; PADDING_BYTES]].concat())
             })
         };
         if page_indexes.len() == 1 {

@@ -121,6 +121,13 @@ impl StoredContainer {
         }
     }
 
+    /// Sets whether few queries read the container, whose columns then rank below others in the cache.
+    pub fn set_old(&self, is_old: bool) {
+        if let Content::File(file) = &self.content {
+            file.cache.set_old(is_old);
+        }
+    }
+
     /// Reads and verifies the bytes of all columns, without caching them.
     pub fn verify_columns(&self) -> Result<()> {
         let Trailer { column_bytes, columns_checksum, .. } = self.trailer;

@@ -188,16 +188,19 @@ impl Layer {
 
     /// Returns the runs as the newest snapshot sees them.
     pub fn iter_latest_views(&self) -> impl Iterator<Item = RunView> {
-        self.runs.iter().map(|run| run.get_view(Sequence::MAX))
+        self.runs.iter().map(|run| self.get_view(run, Sequence::MAX))
+    }
+
+    fn get_view(&self, run: &LayerRun, sequence: Sequence) -> RunView {
+        RunView { is_sealed: self.window.is_some_and(|window| !window.is_late), ..run.get_view(sequence) }
     }
 
     /// Returns the runs as the snapshot `sequence` sees them.
     pub fn iter_views(&self, sequence: Sequence) -> impl Iterator<Item = Result<RunView>> {
         let visible_origin_count = self.sequences.partition_point(|&first_sequence| first_sequence <= sequence);
-        let is_sealed = self.window.is_some_and(|window| !window.is_late);
         self.runs.iter().map(move |run| {
             if visible_origin_count == self.sequences.len() {
-                Ok(RunView { is_sealed, ..run.get_view(sequence) })
+                Ok(self.get_view(run, sequence))
             } else {
                 run.get_historic_view(sequence, visible_origin_count)
             }

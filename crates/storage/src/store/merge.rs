@@ -227,7 +227,11 @@ impl<'a> Merge<'a> {
         let index = state.layers.iter().position(is_input).expect("claimed layers are never removed");
         state.layers.iter_mut().filter(|layer| is_input(layer)).for_each(|layer| layer.retired_at = Some(retired_at));
         outputs.iter_mut().for_each(|output| output.id = state.allocate_layer_id());
+        let has_sealed_output = !outputs.iter().all(Layer::is_open);
         state.layers.splice(index..index, outputs);
+        if has_sealed_output {
+            state.mark_old_windows(&self.store.options.window_layout);
+        }
         let expired_layers = state.remove_expired_layers();
         drop(state);
         drop(expired_layers);

@@ -106,6 +106,7 @@ impl Store {
         let bytes = has_manifest.then(|| directory.read_required(&path)).transpose()?;
         let manifest = bytes.clone().map_or(Ok(Manifest::empty(hash_range)), |bytes| Manifest::decode(bytes, &path))?;
         let state = manifest.open_state(&directory)?;
+        state.mark_old_windows(&options.window_layout);
         let checkpoint = Checkpoint::new(bytes.unwrap_or_default(), &state.layers);
         directory.remove_unlisted_files(|number| checkpoint.files.contains_key(&number))?;
         directory.next_file_number.store(checkpoint.files.keys().last().map_or(0, |last| last + 1), Ordering::Relaxed);
@@ -205,9 +206,14 @@ impl Store {
         let mut state = self.state.lock();
         state.sequences.check_retained(sequence)?;
         state.uncharged_scan_count += 1;
-        let layers: Vec<Layer> = state.layers.iter().filter(|layer| layer.is_visible_at(sequence)).cloned().collect();
+        let (mut runs, mut open_layers) = (Vec::new(), Vec::new());
+        for layer in state.layers.iter().filter(|layer| layer.is_visible_at(sequence)) {
+            // A sealed layer has one sequence, so its view reads nothing.
+            if layer.is_open() { open_layers.push(layer.clone()) } else { runs.extend(layer.iter_views(sequence)) }
+        }
         drop(state);
-        let runs = layers.iter().flat_map(|layer| layer.iter_views(sequence)).collect::<Result<_>>()?;
+        let runs = runs.into_iter().chain(open_layers.iter().flat_map(|layer| layer.iter_views(sequence)));
+        let runs = runs.collect::<Result<_>>()?;
         Ok(Snapshot::new(sequence, self.hash_range, runs))
     }
 

@@ -45,7 +45,7 @@ impl Store {
     fn preview_change(&self, inputs: &[Layer], runs: &[LayerRun]) -> Snapshot {
         let state = self.state.lock();
         let layers = state.iter_current_layers().filter(|layer| inputs.iter().all(|input| input.id != layer.id));
-        let views = layers.flat_map(|layer| &layer.runs).chain(runs).map(|run| run.get_view(Sequence::MAX));
+        let views = layers.flat_map(Layer::iter_latest_views).chain(runs.iter().map(|run| run.get_view(Sequence::MAX)));
         Snapshot::new(state.sequences.applied(), self.hash_range, views.collect())
     }
 }

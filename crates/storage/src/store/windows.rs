@@ -93,6 +93,19 @@ fn round_down(value: i64, multiple: i64) -> i64 {
 }
 
 impl WindowLayout {
+    /// Returns a layout for fault tests, in which any events soon have windows of at least `row_count` rows.
+    pub fn create_minimal(row_count: usize) -> Self {
+        Self {
+            unit_micros: 1,
+            window_length: 4,
+            step_length: 2,
+            open_length: 1,
+            min_history_length: 0,
+            min_rows: row_count,
+            run_rows: 8 * row_count,
+        }
+    }
+
     /// Returns whether `layers`, which are open, may have rows to seal. It reads no column.
     pub(super) fn may_seal(&self, layers: &[&Layer], has_windows: bool) -> bool {
         let time_ranges = layers.iter().flat_map(|layer| &layer.runs).map(|run| run.run.time_range());
@@ -203,6 +216,14 @@ impl State {
     pub fn has_windows(&self) -> bool {
         self.iter_sealed_layers().next().is_some()
     }
+
+    /// Tells the cache which runs are of other windows than the recent ones.
+    pub fn mark_old_windows(&self, layout: &WindowLayout) {
+        let min_end = find_old_end(self.iter_current_layers(), layout);
+        for (window, layer) in self.iter_sealed_layers() {
+            layer.runs.iter().for_each(|run| run.run.stored.set_old(window.end <= min_end));
+        }
+    }
 }
 
 /// Returns those of `layers` that most queries read: the open ones, and those of the last windows.
@@ -210,7 +231,12 @@ pub(super) fn filter_recent_layers<'a>(
     layers: impl Iterator<Item = &'a Layer> + Clone,
     layout: &WindowLayout,
 ) -> impl Iterator<Item = &'a Layer> {
-    let last_end = layers.clone().filter_map(|layer| layer.window).map(|window| window.end).max().unwrap_or(0);
-    let min_end = last_end.saturating_sub(RECENT_WINDOW_COUNT * layout.window_length * layout.unit_micros);
+    let min_end = find_old_end(layers.clone(), layout);
     layers.filter(move |layer| layer.window.is_none_or(|window| window.end > min_end))
+}
+
+/// Returns the time up to which the windows of `layers` are not recent.
+fn find_old_end<'a>(layers: impl Iterator<Item = &'a Layer>, layout: &WindowLayout) -> Timestamp {
+    let last_end = layers.filter_map(|layer| layer.window).map(|window| window.end).max().unwrap_or(0);
+    last_end.saturating_sub(RECENT_WINDOW_COUNT * layout.window_length * layout.unit_micros)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, MICROS_PER_DAY, OwnedId, Schema, Sequence};
-use userseq_storage::{MemoryDisk, Run, Slice, Store, StoreOptions, WindowLayout};
+use userseq_storage::{ColumnCache, MemoryDisk, Run, Slice, Store, StoreOptions, WindowLayout};
 
 use crate::model::DIRECTORY;
 
@@ -33,15 +33,15 @@ struct History {
 }
 
 impl History {
-    fn open_store(disk: &MemoryDisk) -> Result<Store> {
+    fn open_store(disk: &MemoryDisk, column_cache: Arc<ColumnCache>) -> Result<Store> {
         let window_layout = WindowLayout { min_rows: 20, open_length: 2, run_rows: 1000, ..WindowLayout::default() };
-        let options = StoreOptions { window_layout, block_rows: 500, ..StoreOptions::default() };
+        let options = StoreOptions { window_layout, block_rows: 500, column_cache, ..StoreOptions::default() };
         Ok(Store::open(Arc::new(disk.clone()), DIRECTORY, HashRange::FULL, options)?)
     }
 
     fn create(day_count: i64) -> Result<Self> {
         let disk = MemoryDisk::new();
-        let history = Self { store: Self::open_store(&disk)?, disk };
+        let history = Self { store: Self::open_store(&disk, Arc::default())?, disk };
         history.load(&create_days(0..day_count))?;
         history.maintain().map(|_| history)
     }
@@ -110,7 +110,7 @@ fn only_a_long_history_is_divided_and_its_windows_survive_a_restart() -> Result<
     assert!(count_rows(&runs) / block_count as i64 > 250, "the windows have {block_count} blocks");
 
     let disk = history.disk.lose_power();
-    let restarted = History { store: History::open_store(&disk)?, disk };
+    let restarted = History { store: History::open_store(&disk, Arc::default())?, disk };
     assert_eq!((restarted.maintain()?.len(), restarted.store.statistics().sealed_layer_count), (0, 4));
     Ok(())
 }
@@ -210,5 +210,28 @@ fn the_deltas_that_a_load_replaces_are_merged_without_the_base() -> Result<()> {
         assert_eq!((history.store.has_replaced_deltas(), history.store.is_swap_due()), (false, requests_swap));
         assert_eq!(count_rows(&history.maintain()?), i64::from(requests_swap) * 33 * DAY_EVENT_COUNT);
     }
+    Ok(())
+}
+
+#[test]
+fn a_scan_of_all_times_leaves_the_recent_columns_cached() -> Result<()> {
+    let (disk, cache) = (History::create(390)?.disk.lose_power(), Arc::<ColumnCache>::default());
+    let history = History { store: History::open_store(&disk, cache.clone())?, disk };
+    // Several units of a scan read each block.
+    let scan_from = |first_day: i64| {
+        let read_bytes = cache.get_statistics().read_bytes;
+        for run in history.list_runs()?.iter().filter(|run| run.time_range().1 >= first_day * MICROS_PER_DAY) {
+            for reader in [(); 3].map(|()| run.open_reader()) {
+                for section in reader.find_blocks(HashRange::FULL).flat_map(|block| block.sections()) {
+                    section.timestamps()?;
+                }
+            }
+        }
+        anyhow::Ok(cache.get_statistics().read_bytes - read_bytes)
+    };
+    let recent_bytes = scan_from(360)?;
+    cache.set_capacity(2 * cache.get_statistics().byte_count);
+    assert!(scan_from(0)? > 5 * recent_bytes);
+    assert_eq!(scan_from(360)?, 0);
     Ok(())
 }

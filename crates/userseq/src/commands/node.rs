@@ -61,6 +61,9 @@ pub struct NodeArguments {
     /// one writes more [default: 45s]
     #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
     flush_interval: Option<Duration>,
+    /// For fault tests: give any dataset time windows of about this many rows
+    #[arg(long = "window-rows", value_name = "N", hide = true)]
+    window_row_count: Option<NonZeroUsize>,
     /// The cluster's secret, from `userseq secret create`. It turns on TLS and tokens
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
@@ -104,6 +107,7 @@ impl NodeArguments {
             repair_rate: self.repair_rate.map(|size| size.as_u64()),
             snapshot_retention: self.snapshot_retention,
             flush_interval: self.flush_interval,
+            window_row_count: self.window_row_count.map(usize::from),
             secret_file: self.secret_file,
             allowed_locations: self.allowed_locations,
         };
