@@ -31,7 +31,8 @@ could not cover the 20,000 events of the fixture.
 The differences that remain are deliberate, and [the manual](../docs/sql.md#dialect) lists them. The distribution was right: no fault came from
 splitting a plan, from deltas, expiry or a lost node, except an internal error for a scalar subquery within an aggregate.
 
-Superset 6.1 could not add a table, because SQLAlchemy 1.4 asks for keys and indexes in other words than 2.0.
+Superset 6.1 could not add a table, because SQLAlchemy 1.4 asks for keys and indexes in other words than 2.0. It now draws charts, whose totals for five
+time grains equalled DuckDB's. Its SQL Lab was not tested.
 
 ## Memory outside the budget
 
@@ -46,10 +47,15 @@ listed only `replace` and `||`. Worse were `count(*) OVER ()` of an endless inpu
 
 The first two were not built. The price is that a join reserves 8,192 copies of its largest row, although a join on a key makes one.
 
+`benchmarks/measure_sql.py --events 10e6 --threads 4` on a busy Xeon, three alternating runs, shows no cost beyond the noise: the six statements took
+7.6 to 8.7 CPU seconds before the charges and the first corrections, and 8.0 to 8.6 after. DuckDB took 12.5 to 14.0, of which the sessions were 9.2 to 10.5.
+On `purchases_after_click` it still takes under half our time.
+
 ## Takeovers of a program
 
 The fix for a scan that was shortened while it waited was right, but no test could reach it: a node offered help only after an *analysis* with the same time of
-admission. Programs now offer it too. `program_races.rs` checks in the simulation that such a scan runs, and that each hash is visited once.
+admission. Programs now offer it too. `program_races.rs` checks in the simulation that each hash is visited once. Its first version passed
+without reaching the fix, since fast helpers took the whole share; it now requires that a shortened scan has run.
 
 ## Groups of the conversion
 
