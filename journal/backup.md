@@ -36,3 +36,21 @@ shared machine with a load of about 85 on 32 cores:
 | `restore` from S3 into 5 nodes | 6.8 |
 
 A funnel by campaign had identical rows on the source and on both copies.
+
+## Incremental backups
+
+**Problem.** Nobody can export 13 months each night, and any old day can change: by a late event, a correction, a replacement or an erasure.
+
+| option, judged on paper | verdict |
+|---|---|
+| Copy the rows or files that are newer than the last snapshot | A merge forgets the commit of a row, and a purge makes old files new. |
+| Stores record when each day last changed | One stray late event dirties a day of a whole store, and a path that forgets to record it corrupts backups silently. |
+| Keep the erased ids for the next backup | The catalog must forget them. |
+| A checksum for each day of a part | A night's erasures change every day of many parts. |
+| **A checksum for each day of a sixteenth of a part, a *tile*** | Chosen. It depends only on the events, so it also holds after a restore or an override. |
+
+With 13 months and 667 events per user and month, a tile has about 30 users and 640 events. Its entry in the index is then about 0.5% of its narrow events, and a
+night's erasures reach 0.1% of the tiles. Both are computed. Smaller tiles would trade the second for the first.
+
+The price is that the replicas decode and hash every event for each backup, a full one included. Caching the checksums of a sealed run would avoid most of that, and was
+not built. Tests check what each kind of change copies, and that its restore is exact. **No time was measured,** and the table above predates the checksums.

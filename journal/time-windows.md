@@ -38,7 +38,7 @@ Before scans numbered the users of a unit from cached merges, the same was worse
 comes first, so the default is 28/7/16, which halves the writes. `WindowLayout` keeps all the others, and `open_length` should fall
 when pieces get cheaper.
 
-**A short history stays one base.** With 30 narrow days, 28/7/16 wrote 248 bytes against 299 and took 1.21 times the CPU, and 28/7/2
+**A short history stays one base** (`night-merges.md`). With 30 narrow days, 28/7/16 wrote 248 bytes against 299 and took 1.21 times the CPU, and 28/7/2
 wrote 132 for 1.36. So windows begin at 45 days. That limit was not tuned.
 
 ## 390 days against 60, at 86,400 events a day
@@ -55,18 +55,46 @@ The writes differ because the two histories begin at other days of a window: 35 
 they are equal, which a test asserts. The wide queries probably paid for the plan, which then translated the dictionaries of runs
 outside their times. It no longer does, but they were not measured again. These runs were not simultaneous, so their times are noisier.
 
-## What windows do not solve: erasure
+## Erasure
 
-A purge now skips the files without a hidden row, and each sealed run is a layer of its own so that it can be rewritten alone. But a
-production run has about 100,000 users, and a night that erases 0.003% of them finds three in each. A test with few users would hide
-that, so the benchmark erases enough to reach every file:
+A purge skips the files without a hidden row, and each sealed run is a layer of its own so that it can be rewritten alone. But a
+run of 32 million rows has about 50,000 users, and a night that erases 0.003% of them finds one in three quarters of the runs.
 
-| narrow, 390 days, 28/7/16 | no erasure | weekly | nightly (7 nights) |
-|---|---|---|---|
-| bytes per nightly event | 335 | 785 | 3,542 |
+| option | verdict |
+|---|---|
+| Batch the purges of a week or a month | Weekly erasures wrote 785 bytes per nightly event and nightly ones 3,542, against 335 without. But the purge promises to begin within 12 hours. Not built. |
+| Overwrite the user's bytes in place | Sorted and compressed dictionaries, checksums, hard links and crashes would each need a design. Not built. |
+| Runs that are few users wide and a year long | Adding and expiring a month would rewrite all of them. Not built. |
+| **Sealed runs of one block, about 1,700 users** | Chosen. One in twenty has an erased user. |
 
-Only batching helps, and the purge promises to begin within 12 hours. A longer delay for sealed runs would weaken that promise, and
-would end the pins of backups when the rewrite finally comes, so it was not built. Files small enough to be spared would have about a thousand users.
+The benchmark changed for this. Queries now run in the evening, with projections, in three alternating rounds. Both histories are cut
+from the same events. `scale` divides the runs and multiplies the erased share, which overstates the cost of a run to scans. The load average was 25 to 150.
+
+| 35 nights with erasure | days | runs | bytes per nightly event | mix, ms | 7 days, ms | MB when cold |
+|---|--:|--:|--:|---|---|--:|
+| narrow, scale 8: small runs | 60 | 76 | 360 | 11.0, 9.5, 9.8 | 6.1, 5.8, 5.9 | 20.1 |
+| | 390 | 587 | 439 | 11.5, 9.9, 10.1 | 6.4, 6.2, 6.3 | 20.1 |
+| large runs | 390 | 24 | 2,010 | 9.5, 8.2, 8.3 | 5.5, 5.3, 5.4 | 20.0 |
+| wide, scale 16: single base | 60 | 3 | 3,193 | 7.1, 6.9, 7.1 | 5.4, 5.3, 5.5 | 25.6 |
+| small runs | 60 | 60 | 1,598 | 7.9, 7.3, 7.5 | 5.1, 5.0, 5.1 | 10.8 |
+| | 390 | 639 | 1,976 | 8.4, 7.9, 8.2 | 5.5, 5.4, 5.6 | 10.8 |
+| narrow, scale 8, generated for 60 days: single base | 60 | 3 | 572 | 9.1, 8.7, 8.8 | 6.7, 6.4, 6.6 | 37.3 |
+| small runs | 60 | 61 | 291 | 11.5, 9.6, 10.3 | 6.5, 6.2, 6.7 | 16.3 |
+| the same with 28/7/2 | 60 | 85 | 157 | 13.7, 12.0, 12.6 | 7.2, 6.9, 7.0 | 13.0 |
+| narrow, scale 1, 9 nights: single base | 60 | 2 | 580 | 37.7, 38.7, 39.2 | 27.4, 27.9, 28.1 | 224 |
+| large runs | 60 | 4 | 475 | 37.9, 38.2, 37.9 | 23.4, 24.3, 24.5 | 104 |
+| small runs | 60 | 37 | 324 | 38.5, 37.8, 37.0 | 23.8, 24.8, 24.6 | 104 |
+
+- **Small runs write 4.6 times less at 390 days,** and at their real size cost scans nothing measurable. At an eighth of it they cost a fifth.
+- **A quarter of the single base's writes is still not reached.** The default writes half, and 28/7/2 writes 3.6 times less. With the larger runs of
+  scale 1, and before the scans' latest changes, 28/7/2 took 1.13 times the default's CPU, so the default stays.
+- The generator makes both ends of a history denser. That is probably why 60 days cut from 390 write more than 60 generated days.
+- **Plans paid for every old run.** Seven-day queries took 1.20 times as long at 390 days, since snapshots cloned each layer, plans numbered each run's
+  types, and projections translated its dictionaries. They now skip old runs, which gave 1.06. The changes were not timed apart.
+- **A scan of a year could evict the recent columns.** Several units read each block, so it counted as used repeatedly, and its bytes made
+  all else stale. The columns of old windows now do neither. This was found by reading; projections of old windows are not covered.
+- **Not measured:** a store with the 17,000 runs of production, the memory of its footers, and users with few events. With 20 a month a small run
+  has 50,000 users, and is no better than a large one.
 
 ## What failed
 
