@@ -53,7 +53,7 @@ pub(crate) use search::seeker::{Seek, seek_all, seek_near_ends};
 pub(crate) use search::work_list::WorkList;
 pub(crate) use users::User;
 pub(crate) use users::batch::UserBatch;
-pub(crate) use users::finder::{EventFinder, Probes, UserWords, fill_times};
+pub(crate) use users::finder::{EventFinder, GroupReader, Probes, UserWords, fill_times};
 pub(crate) use users::single_entries::SingleEntries;
 pub(crate) use users::small_users::{MAX_SMALL_USER_ROWS, RowUsers};
 pub(crate) use users::user_set::UserSet;

@@ -65,7 +65,7 @@ impl SectionBuilder {
             first_entry: 0,
             user_indexes: writer.write_column(self.user_indexes.iter().map(|&index| index.into())),
             user_bitmap: Default::default(),
-            time_summaries: Default::default(),
+            summaries: Default::default(),
             user_offsets: writer.write_column(offsets.iter().map(|&offset| offset.into())),
             first_timestamps: writer.write_column(first_timestamps()),
             last_timestamps: writer.write_column(last_timestamps()),

@@ -104,7 +104,7 @@ impl From<SectionDescriptor> for run::SectionDescriptor {
             first_entry: 0,
             user_indexes: section.user_indexes,
             user_bitmap: Default::default(),
-            time_summaries: Default::default(),
+            summaries: Default::default(),
             user_offsets: section.user_offsets,
             first_timestamps: section.first_timestamps,
             last_timestamps: section.last_timestamps,

@@ -9,9 +9,9 @@ mod property_order;
 mod read_ahead;
 mod reader;
 mod section_list;
+mod summaries;
 #[cfg(test)]
 mod tests;
-mod time_summaries;
 mod user_links;
 mod values;
 
@@ -30,8 +30,8 @@ pub(crate) use index::{IndexDescriptor, KeyMap};
 pub use reader::RunReader;
 pub(crate) use section_list::{SectionList, SharedSection};
 use serde::{Deserialize, Serialize};
-use time_summaries::TimeSummaries;
-pub use time_summaries::{ROWS_PER_TIME_SAMPLE, SummaryKey, TimeSamples};
+use summaries::Summaries;
+pub use summaries::{ROWS_PER_TIME_SAMPLE, SummaryKey, TimeSamples};
 use user_links::LinkSlots;
 pub use user_links::UserLinks;
 use userseq_model::{DECIMAL_SCALE, HashRange, PropertyType};
@@ -98,7 +98,7 @@ pub(crate) struct SectionDescriptor {
     pub last_timestamps: ColumnDescriptor,
     pub rows: RowColumns,
     #[serde(skip)]
-    pub time_summaries: TimeSummaries,
+    pub summaries: Summaries,
 }
 
 /// An immutable run, in memory or in a file. Its columns are read through a [`RunReader`].

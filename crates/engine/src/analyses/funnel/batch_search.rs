@@ -9,8 +9,8 @@ use super::Steps;
 use super::chain_bounds::ChainBounds;
 use crate::ScanError;
 use crate::scan::{
-    BatchScanner, EventFinder, GroupSums, Grouper, IdSet, MemoryCheck, NEVER, Plan, Probes, UserBatch, UserSet,
-    UserWords, WORD_BITS, fill_times, iter_bits,
+    BatchScanner, EventFinder, GroupReader, GroupSums, Grouper, IdSet, MemoryCheck, NEVER, Plan, Probes, UserBatch,
+    UserSet, UserWords, WORD_BITS, fill_times, iter_bits, simd,
 };
 
 /// After this many sweeps few users are left, and a sweep costs more than their general search.
@@ -21,6 +21,7 @@ const ROWS_PER_SWEEP: usize = 512;
 /// `S` is the general scanner.
 #[derive(Clone)]
 pub(crate) struct BatchFunnelScanner<S> {
+    plan: Arc<Plan>,
     steps: Arc<Steps>,
     grouper: Grouper,
     /// Indexed by step, then group: the users who reach it.
@@ -36,6 +37,7 @@ impl<S> BatchFunnelScanner<S> {
     pub fn new(plan: &Arc<Plan>, funnel: &Funnel, omits_first_step: bool, general: S) -> Self {
         let steps = Steps::new(plan, funnel);
         Self {
+            plan: plan.clone(),
             grouper: Grouper::for_breakdown(plan, steps.count * size_of::<u64>()),
             user_counts: vec![[0; _]; steps.count],
             bounds: ChainBounds::new(plan, &steps),
@@ -83,12 +85,12 @@ impl<S> BatchFunnelScanner<S> {
     }
 
     /// Returns the users that it has not counted.
-    fn count_users_by_group(&mut self, finders: &[EventFinder], users: UserWords) -> Vec<u64> {
+    fn count_users_by_group(&mut self, finders: &[EventFinder], starts: &GroupReader, users: UserWords) -> Vec<u64> {
         // Indexed by step, then by user: the groups that reach it.
         let mut groups = vec![vec![0; users.words.len() * WORD_BITS]; self.steps.count];
-        let all_groups = vec![((1u32 << self.grouper.group_count()) - 1) as IdSet; groups[0].len()];
+        let all_groups = vec![IdSet::MAX; groups[0].len()];
         self.probes.assign(users, &self.steps.start_times);
-        finders[0].collect_groups(&mut self.probes, &mut groups[0], &all_groups);
+        starts.collect_groups(&mut self.probes, &mut groups[0], &all_groups);
         let mut skipped_users = vec![0; users.words.len()];
         for step in 1..self.steps.count {
             let [possible_groups, step_groups] = groups.get_disjoint_mut([step - 1, step]).expect("the steps differ");
@@ -98,7 +100,7 @@ impl<S> BatchFunnelScanner<S> {
             let mut sweep_count = 0;
             while self.bounds.has_open_users() && self.is_worth_sweep(finders, sweep_count) {
                 self.bounds.sweep_steps(finders, &mut self.probes);
-                self.collect_chain_groups(&finders[..=step], step_groups, possible_groups);
+                self.collect_chain_groups(&finders[..=step], starts, step_groups, possible_groups);
                 sweep_count += 1;
             }
             for user in iter_bits(&self.bounds.open_users) {
@@ -108,7 +110,11 @@ impl<S> BatchFunnelScanner<S> {
         }
         for (counts, groups) in self.user_counts.iter_mut().zip(&groups) {
             for (group, count) in counts.iter_mut().enumerate().take(self.grouper.group_count()) {
-                *count += u64::from(groups.iter().map(|groups| groups >> group & 1).sum::<u16>());
+                let has_group = groups.iter().map(|groups| u32::from(groups & (1 << group) != 0));
+                *count += u64::from(simd::vectorize(
+                    #[inline(always)]
+                    || has_group.sum::<u32>(),
+                ));
             }
         }
         skipped_users
@@ -125,7 +131,13 @@ impl<S> BatchFunnelScanner<S> {
 
     /// For the users who have a chain of the later steps of `finders`, adds the groups of all starts that it serves, and
     /// excludes those. A user is done on having all `possible_groups`.
-    fn collect_chain_groups(&mut self, finders: &[EventFinder], groups: &mut [IdSet], possible_groups: &[IdSet]) {
+    fn collect_chain_groups(
+        &mut self,
+        finders: &[EventFinder],
+        starts: &GroupReader,
+        groups: &mut [IdSet],
+        possible_groups: &[IdSet],
+    ) {
         let Self { steps, bounds, probes, .. } = self;
         let users = Vec::from_iter((0..bounds.open_users.len()).map(|word| bounds.find_settled_users(word)));
         let indexes = Vec::from_iter(iter_bits(&users));
@@ -158,7 +170,7 @@ impl<S> BatchFunnelScanner<S> {
                 (min_start.max(steps.start_times.start), max_starts[index]);
         }
         probes.users.clone_from(&users);
-        finders[0].collect_groups(probes, groups, possible_groups);
+        starts.collect_groups(probes, groups, possible_groups);
         for &index in &indexes {
             probes.min_times[index] -= 1;
             let is_done =
@@ -178,11 +190,12 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for BatchFunnelScanner<S>
 
     fn scan_set(&mut self, users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
         let finders = Vec::from_iter((0..self.steps.count).map(|step| users.create_finder(step)));
+        let starts = (!self.grouper.is_trivial()).then(|| GroupReader::new(&self.plan, &finders[0])).transpose()?;
         let mut other_users = users.create_empty();
         for words in users.iter_words() {
-            let skipped_users = match self.grouper.is_trivial() {
-                true => self.count_users(&finders, words),
-                false => self.count_users_by_group(&finders, words),
+            let skipped_users = match &starts {
+                None => self.count_users(&finders, words),
+                Some(starts) => self.count_users_by_group(&finders, starts, words),
             };
             other_users.insert_words(words, &skipped_users);
         }

@@ -158,12 +158,13 @@ impl<'a> ByteCodeTest<'a> {
 pub(crate) type IdSet = u16;
 
 /// Finds the distinct ids of a text field whose ids all fit an [`IdSet`], among the rows that pass a test.
+#[derive(Clone)]
 pub(crate) struct IdSetReader<'a> {
     pub codes: PackedColumn<'a>,
     /// The low and the high byte of the set of each raw value.
     tables: [[u8; TABLE_LEN]; 2],
-    /// The union of those sets.
-    all_ids: IdSet,
+    /// For each four bits of a set of raw values: the union of their sets.
+    unions: [[IdSet; TABLE_LEN]; TABLE_LEN / 4],
     /// What the tables do not decide.
     test: RowTest<'a>,
 }
@@ -182,20 +183,47 @@ impl<'a> IdSetReader<'a> {
             }
             _ => ([u8::MAX; _], test.clone()),
         };
-        let (mut tables, mut all_ids) = ([[0; _]; 2], 0);
+        let mut id_sets = [0; TABLE_LEN];
         for (raw, id) in list_values(&codes).map_while(|code| ids.get(code)).enumerate() {
-            let id_set = IdSet::from(flags[raw] != 0) << id;
-            [tables[0][raw], tables[1][raw]] = id_set.to_le_bytes();
-            all_ids |= id_set;
+            id_sets[raw] = IdSet::from(flags[raw] != 0) << id;
         }
-        Self { codes, tables, all_ids, test }
+        Self::from_sets(codes, id_sets, test)
+    }
+
+    /// Returns a reader that takes the raw values of `codes` for their ids.
+    pub fn for_raw_values(codes: PackedColumn<'a>) -> Self {
+        Self::from_sets(codes, std::array::from_fn(|raw| 1 << raw), RowTest::Constant(true))
+    }
+
+    fn from_sets(codes: PackedColumn<'a>, id_sets: [IdSet; TABLE_LEN], test: RowTest<'a>) -> Self {
+        let mut unions = [[0; TABLE_LEN]; TABLE_LEN / 4];
+        for (unions, id_sets) in unions.iter_mut().zip(id_sets.chunks(4)) {
+            (1..TABLE_LEN)
+                .for_each(|bits| unions[bits] = unions[bits & (bits - 1)] | id_sets[bits.trailing_zeros() as usize]);
+        }
+        Self { codes, tables: [0, 1].map(|byte| id_sets.map(|id_set| id_set.to_le_bytes()[byte])), unions, test }
+    }
+
+    /// Returns a bound on the ids of rows whose raw values have a bit in `raw_set`. It is exact for [`Self::is_exact`].
+    #[inline(always)]
+    pub fn translate_set(&self, raw_set: u64) -> IdSet {
+        self.unions
+            .iter()
+            .zip((0..).step_by(4))
+            .fold(0, |ids, (unions, shift)| ids | unions[(raw_set >> shift) as usize % TABLE_LEN])
+    }
+
+    /// Returns whether the code of a row decides whether it passes.
+    #[inline(always)]
+    pub fn is_exact(&self) -> bool {
+        self.test.accepts_all()
     }
 
     /// Returns the ids of `rows`. It may stop once it has all of `sought_ids`.
     #[inline(always)]
     pub fn read_ids<S: Simd>(&self, simd: S, rows: Range<usize>, sought_ids: IdSet) -> IdSet {
         let (mut ids, mut start, mut len) = (0, rows.start, FIRST_READ_ROWS);
-        while (start < rows.end) & (sought_ids & self.all_ids & !ids != 0) {
+        while (start < rows.end) & (sought_ids & !ids != 0) {
             let part = start..rows.end.min((start & !7) + len);
             (start, len) = (part.end, 2 * len);
             ids |= match &self.test {

@@ -4,6 +4,7 @@
 //! reads the entry of a user only if the source can improve that user's result. So a run that a search does not need
 //! costs it a few instructions for 64 users.
 
+mod groups;
 mod probes;
 mod spans;
 
@@ -16,23 +17,18 @@ use fearless_simd::{Level, dispatch, i64x8};
 use userseq_model::Timestamp;
 use userseq_storage::{PackedColumn, TimeSamples};
 
+pub(crate) use self::groups::GroupReader;
 pub(crate) use self::probes::{Probes, UserWords, fill_times};
 use self::spans::{CAPACITY, Span, SpanList, get_outer_row};
 use super::sources::BoundSource;
 use crate::memory::{abort_if_cancelled, abort_scan};
 use crate::scan::bitmap::{WORD_BITS, iter_word_bits};
-use crate::scan::conditions::byte_codes::IdSetReader;
-use crate::scan::conditions::filter::RowTest;
-use crate::scan::{EventRef, IdSet, Source, UserSet, simd};
+use crate::scan::{EventRef, Source, UserSet, simd};
 
 /// From this many users in a word on, comparing the times of all its users with those of a source is worth its cost.
 const MIN_TESTED_USER_COUNT: u32 = 12;
 /// With a probe for one in this many entries, nearly every cache line of their columns is read.
 const MAX_ENTRIES_PER_PREFETCHED_PROBE: usize = 16;
-/// How many spans ahead the codes of their rows are loaded.
-const PREFETCH_DISTANCE: usize = 16;
-/// The narrow codes of this many rows take about a cache line.
-const PREFETCHED_ROWS: u32 = 160;
 
 /// Searches the sources of one selection.
 pub(crate) struct EventFinder<'a> {
@@ -195,7 +191,7 @@ impl<'a> IndexedSource<'a> {
         })
     }
 
-    /// Passes to `visit` lists of the spans of `probes`, which are narrowed on one side as [`Self::narrow_spans`] does.
+    /// Passes to `visit` the lists of [`Self::list_spans`] for all `probes`, and their lengths.
     #[inline]
     fn visit_spans<const IS_FIRST: bool>(
         &self,
@@ -214,46 +210,10 @@ impl<'a> IndexedSource<'a> {
                 false => self.list_spans::<IS_FIRST, false>(probes, &mut words, &mut list.spans),
             };
             if len > 0 {
-                let len = self.narrow_spans::<IS_FIRST>(probes, &mut list, len);
                 visit(probes, &mut list, len);
             }
         }
         probes.spans = Some(list);
-    }
-
-    /// Adds the groups of the matches in the times of each of `len` spans, whose starts are narrowed, to `groups`.
-    fn collect_groups(
-        &self,
-        probes: &Probes,
-        list: &mut SpanList,
-        len: usize,
-        (groups, possible_groups): (&mut [IdSet], &[IdSet]),
-    ) {
-        let (source, last_times, timestamps) = (&self.bound.source, self.bound.outer_times[1], self.get_timestamps());
-        let max_times = &probes.max_times[..];
-        dispatch!(Level::new(), simd => {
-            let mut kept_count = 0;
-            for index in 0..len {
-                let span = list.spans[index % CAPACITY];
-                list.spans[kept_count % CAPACITY] = Span { time: last_times.get(span.entry as usize), ..span };
-                kept_count += usize::from(span.time <= max_times[span.user_index as usize]);
-            }
-            list.narrow_spans::<_, false>(simd, kept_count, timestamps, #[inline(always)] |user| max_times[user]);
-            let (spans, reader) = (&list.spans[..kept_count], IdSetReader::new(&source.fields[0], &source.test));
-            let columns = [Some(reader.codes), if let RowTest::ByteCodes(test) = &source.test { Some(test.codes) } else { None }];
-            let prefetch_codes = |span: &Span| {
-                for column in columns.iter().flatten() {
-                    simd::prefetch_row(column, span.start as usize);
-                    simd::prefetch_row(column, span.end.min(span.start + PREFETCHED_ROWS) as usize);
-                }
-            };
-            spans.iter().take(PREFETCH_DISTANCE).for_each(prefetch_codes);
-            for (index, span) in spans.iter().enumerate() {
-                prefetch_codes(spans.get(index + PREFETCH_DISTANCE).unwrap_or(span));
-                let user = span.user_index as usize;
-                groups[user] |= reader.read_ids(simd, span.rows(), possible_groups[user] & !groups[user]);
-            }
-        });
     }
 }
 
@@ -295,32 +255,28 @@ impl<'a> EventFinder<'a> {
             if Some(indexed.bound.block_index) == skipped_block {
                 continue;
             }
-            indexed.visit_spans::<IS_FIRST>(
-                probes,
-                !FINDS_EVENTS && source.test.accepts_all(),
-                |probes, list, mut len| {
-                    if !source.test.accepts_all() {
-                        len = list.skip_mismatches::<IS_FIRST>(len, source);
-                    }
-                    let Probes { min_times, max_times, found_users, events, .. } = probes;
-                    let (times, found_users) =
-                        (&mut (if IS_FIRST { max_times } else { min_times })[..], &mut found_users[..]);
-                    for span in &list.spans[..len] {
-                        let (user, event) =
-                            (span.user_index as usize, (source_index as u32, get_outer_row::<IS_FIRST>(span) as u32));
-                        let mut is_found = if IS_FIRST { span.time <= times[user] } else { span.time >= times[user] };
-                        if FINDS_EVENTS {
-                            if span.time == times[user] && found_users[user / WORD_BITS] >> (user % WORD_BITS) & 1 != 0
-                            {
-                                is_found = self.is_before(event, events[user], span.time) == IS_FIRST;
-                            }
-                            events[user] = select_unpredictable(is_found, event, events[user]);
+            indexed.visit_spans::<IS_FIRST>(probes, !FINDS_EVENTS && source.test.accepts_all(), |probes, list, len| {
+                let mut len = indexed.narrow_spans::<IS_FIRST>(probes, list, len);
+                if !source.test.accepts_all() {
+                    len = list.skip_mismatches::<IS_FIRST>(len, source);
+                }
+                let Probes { min_times, max_times, found_users, events, .. } = probes;
+                let (times, found_users) =
+                    (&mut (if IS_FIRST { max_times } else { min_times })[..], &mut found_users[..]);
+                for span in &list.spans[..len] {
+                    let (user, event) =
+                        (span.user_index as usize, (source_index as u32, get_outer_row::<IS_FIRST>(span) as u32));
+                    let mut is_found = if IS_FIRST { span.time <= times[user] } else { span.time >= times[user] };
+                    if FINDS_EVENTS {
+                        if span.time == times[user] && found_users[user / WORD_BITS] >> (user % WORD_BITS) & 1 != 0 {
+                            is_found = self.is_before(event, events[user], span.time) == IS_FIRST;
                         }
-                        times[user] = select_unpredictable(is_found, span.time, times[user]);
-                        found_users[user / WORD_BITS] |= u64::from(is_found) << (user % WORD_BITS);
+                        events[user] = select_unpredictable(is_found, event, events[user]);
                     }
-                },
-            );
+                    times[user] = select_unpredictable(is_found, span.time, times[user]);
+                    found_users[user / WORD_BITS] |= u64::from(is_found) << (user % WORD_BITS);
+                }
+            });
         }
     }
 
@@ -341,20 +297,6 @@ impl<'a> EventFinder<'a> {
             probes.events[index],
             if IS_FIRST { probes.max_times[index] } else { probes.min_times[index] },
         )
-    }
-
-    /// Adds the groups of the events of each probe to its element of `groups`. The breakdown must be one field that fits
-    /// an [`IdSet`]. It removes the probes that have all their `possible_groups`.
-    pub fn collect_groups(&self, probes: &mut Probes, groups: &mut [IdSet], possible_groups: &[IdSet]) {
-        for indexed in self.sources.iter().rev() {
-            indexed.visit_spans::<true>(probes, false, |probes, list, len| {
-                indexed.collect_groups(probes, list, len, (groups, possible_groups));
-                for user in list.spans[..len].iter().map(|span| span.user_index as usize) {
-                    probes.users[user / WORD_BITS] &=
-                        !(u64::from(groups[user] == possible_groups[user]) << (user % WORD_BITS));
-                }
-            });
-        }
     }
 
     /// Returns a bound on the rows of the probes.

@@ -1,4 +1,4 @@
-//! Small structures that are derived from the timestamps of a section, and cached like its columns.
+//! Small structures that are derived from the rows of a section, and cached like its columns.
 
 use std::sync::Arc;
 
@@ -17,13 +17,18 @@ const KEY_PADDING: usize = 16;
 /// A run in memory keeps its summaries as long as itself, so those of one section are limited.
 const MAX_SUMMARY_COUNT: usize = 8;
 
-/// Names a summary of the times of a section's rows, hidden ones included.
+/// Names a summary of a section's rows, hidden ones included.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SummaryKey {
     /// For each entry: the periods that have a row of it.
     Periods {
         /// The times that divide the rows into periods.
         boundaries: Vec<i64>,
+    },
+    /// For each entry: the raw codes that it has of a text property with few values.
+    Codes {
+        /// That of a stored property.
+        property_index: usize,
     },
     /// For each row: the types of the user's adjacent events in the block.
     AdjacentTypes {
@@ -43,12 +48,12 @@ struct SummarySlot {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct TimeSummaries {
+pub(crate) struct Summaries {
     samples: CacheSlot<Vec<u32>>,
     slots: Mutex<Vec<SummarySlot>>,
 }
 
-impl TimeSummaries {
+impl Summaries {
     /// Counts a request, and returns the slot of `key` if it is loaded or has had `min_request_count` requests.
     fn request_slot(&self, key: SummaryKey, min_request_count: usize) -> Option<Arc<CacheSlot<Vec<u64>>>> {
         let mut slots = self.slots.lock();
@@ -85,7 +90,7 @@ impl<'a> Section<'a> {
             return Ok(None);
         }
         let shift = self.descriptor.rows.timestamps.packing.width.saturating_sub(u32::BITS);
-        let keys = self.run.container.get_or_compute(&self.descriptor.time_summaries.samples, |container| {
+        let keys = self.run.container.get_or_compute(&self.descriptor.summaries.samples, |container| {
             let timestamps = container.read_column(&self.descriptor.rows.timestamps)?;
             let rows = (0..timestamps.len()).step_by(ROWS_PER_TIME_SAMPLE);
             Ok(rows.map(|row| (timestamps.get_raw(row) >> shift) as u32).chain([0; KEY_PADDING]).collect())
@@ -101,7 +106,7 @@ impl<'a> Section<'a> {
         min_request_count: usize,
         compute: impl FnOnce() -> Result<Vec<u64>>,
     ) -> Result<Option<&'a [u64]>> {
-        let Some(slot) = self.descriptor.time_summaries.request_slot(key, min_request_count) else { return Ok(None) };
+        let Some(slot) = self.descriptor.summaries.request_slot(key, min_request_count) else { return Ok(None) };
         Ok(Some(self.run.container.get_or_compute(&slot, |_| compute())?))
     }
 }
