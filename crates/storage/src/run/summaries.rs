@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::Section;
-use crate::{CacheSlot, Result};
+use crate::{CacheSlot, CacheValue, Result};
 
 /// The timestamps between two samples take one or two cache lines.
 pub const ROWS_PER_TIME_SAMPLE: usize = 16;
@@ -39,10 +39,22 @@ pub enum SummaryKey {
     },
 }
 
+struct Summary(Vec<u64>);
+
+impl CacheValue for Summary {
+    fn byte_count(&self) -> usize {
+        self.0.byte_count()
+    }
+
+    fn is_summary(&self) -> bool {
+        true
+    }
+}
+
 #[derive(Debug)]
 struct SummarySlot {
     key: SummaryKey,
-    slot: Arc<CacheSlot<Vec<u64>>>,
+    slot: Arc<CacheSlot<Summary>>,
     /// The requests since the summary was last in memory.
     request_count: usize,
 }
@@ -55,7 +67,7 @@ pub(crate) struct Summaries {
 
 impl Summaries {
     /// Counts a request, and returns the slot of `key` if it is loaded or has had `min_request_count` requests.
-    fn request_slot(&self, key: SummaryKey, min_request_count: usize) -> Option<Arc<CacheSlot<Vec<u64>>>> {
+    fn request_slot(&self, key: SummaryKey, min_request_count: usize) -> Option<Arc<CacheSlot<Summary>>> {
         let mut slots = self.slots.lock();
         if slots.iter().all(|known| known.key != key) {
             if slots.len() == MAX_SUMMARY_COUNT {
@@ -107,6 +119,6 @@ impl<'a> Section<'a> {
         compute: impl FnOnce() -> Result<Vec<u64>>,
     ) -> Result<Option<&'a [u64]>> {
         let Some(slot) = self.descriptor.summaries.request_slot(key, min_request_count) else { return Ok(None) };
-        Ok(Some(self.run.container.get_or_compute(&slot, |_| compute())?))
+        Ok(Some(&self.run.container.get_or_compute(&slot, |_| compute().map(Summary))?.0))
     }
 }
