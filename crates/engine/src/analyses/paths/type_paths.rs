@@ -21,9 +21,8 @@ const MIN_ROWS_PER_ANCHOR: usize = 8;
 const MAX_ENTRIES_PER_ANCHOR: usize = 32;
 /// A block of at most this many rows is summarised for its first query, whatever its anchors.
 const MAX_SMALL_BLOCK_ROWS: usize = 1 << 14;
-/// Summarising a block costs as much as several queries of it. So the first query summarises no other block, and each
-/// of this many later ones an equal share.
-const SUMMARIZING_QUERY_COUNT: usize = 4;
+/// Summarising this many rows of a block costs as much as following the path of one user.
+const SUMMARIZED_ROWS_PER_PATH: usize = 32;
 
 #[derive(Clone)]
 pub(super) struct TypePaths {
@@ -141,9 +140,12 @@ impl TypePaths {
         let anchor_index = type_ids.iter().position(|type_id| *type_id == anchors.type_id);
         let Some(anchor_index) = anchor_index.filter(|_| type_ids.len() <= MAX_TYPE_COUNT) else { return Ok(None) };
         let type_codes = sections.iter().map(Section::type_code).collect();
+        // A block is summarised once its queries have cost that much. Blocks take turns, so no query pays for many.
+        let payback_count = 1 + info.event_count / (SUMMARIZED_ROWS_PER_PATH * anchors.section.entry_count());
+        let min_request_count = 1 + payback_count + (info.last_hash % payback_count as u64) as usize;
         let summaries = anchors.section.request_summary(
             SummaryKey::AdjacentTypes { type_codes, is_forward: IS_FORWARD },
-            if is_small { 1 } else { 2 + block.index() % SUMMARIZING_QUERY_COUNT },
+            if is_small { 1 } else { min_request_count },
             || summarize_steps::<IS_FORWARD>(&sections, anchor_index),
         )?;
         Ok(summaries.map(|summaries| AnchorSteps { summaries, type_ids, user_counts: HashMap::default() }))
