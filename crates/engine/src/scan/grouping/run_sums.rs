@@ -15,6 +15,8 @@ use crate::scan::{GroupSums, IdLayout, Plan, SharedIdTables, Source};
 
 /// The most pairs in the table of one run.
 const MAX_TABLE_LEN: usize = 1 << 20;
+/// The most packed ids of several fields. They follow the node's dictionaries, which may be far larger than any run's.
+const MAX_ID_COUNT: usize = 2 * MAX_TABLE_LEN;
 /// Clearing and translating this many pairs costs less than the lookups of one event.
 const PAIRS_PER_EVENT: usize = 4;
 /// Tables with this many pairs in all need no events to pay for them.
@@ -66,10 +68,12 @@ impl<'a> CodeColumns<'a> {
 }
 
 impl RunSums {
-    /// Returns the sums, if the breakdown of `plan` has an [`IdLayout`]. The node's counters are the numbers shifted
-    /// left by `shifts`.
+    /// Returns the sums, if the breakdown of `plan` has an [`IdLayout`] of a bounded size. The node's counters are the
+    /// numbers shifted left by `shifts`.
     pub fn new(plan: &Arc<Plan>, shifts: [u32; 2]) -> Option<Self> {
-        let id_tables = Arc::new(SharedIdTables::new(IdLayout::new(plan)?).with_shifts(&shifts));
+        let is_small = |layout: &IdLayout| layout.count_indexes(plan).max(layout.max_run_index_count) <= MAX_ID_COUNT;
+        let layout = IdLayout::new(plan).filter(|layout| layout.minor_count == 1 || is_small(layout))?;
+        let id_tables = Arc::new(SharedIdTables::new(layout).with_shifts(&shifts));
         let tables = vec![Vec::new(); plan.runs.len()];
         Some(Self {
             plan: plan.clone(),
