@@ -4,7 +4,7 @@
 //! so the whole cluster uses the same ones. All of this is soft state: a share that is out of date fails over.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,6 +19,10 @@ use super::speeds::{SpeedSample, SpeedTable};
 
 /// The shortest time after which changed speeds lead to new shares.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
+/// It grows with the age of the speeds, up to this much per member. In a large cluster some speed has always changed,
+/// which moves every share to users that are not cached.
+const MAX_REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(150);
+const SPEED_AGE_DIVISOR: u32 = 2;
 /// A node that has not repeated its report for this long no longer counts as warming up.
 const WARM_UP_REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// A predicted share is widened by this fraction at each end.
@@ -65,6 +69,7 @@ struct DividedAssignment {
 #[derive(Default)]
 pub(super) struct Balancer {
     speeds: Mutex<SpeedTable>,
+    first_sample_time: OnceLock<Instant>,
     /// The nodes that are warming up after a restart, and when they last said so.
     cold_nodes: Mutex<BTreeMap<NodeId, Instant>>,
     divided: Mutex<Option<DividedAssignment>>,
@@ -74,6 +79,7 @@ pub(super) struct Balancer {
 
 impl Balancer {
     pub fn add_sample(&self, sample: &SpeedSample) {
+        self.first_sample_time.get_or_init(Instant::now);
         self.speeds.lock().add_sample(sample);
     }
 
@@ -92,10 +98,13 @@ impl Balancer {
     pub fn get_divided_shares(&self, state: &CatalogState) -> Arc<Assignment> {
         let (mut divided, mut speeds) = (self.divided.lock(), self.speeds.lock());
         let cold_ids = self.list_cold_nodes();
+        let speed_age = self.first_sample_time.get().map_or(Duration::ZERO, Instant::elapsed);
+        let max_interval = MAX_REFRESH_INTERVAL_PER_MEMBER * state.members.len() as u32;
+        let refresh_interval = REFRESH_INTERVAL.max(max_interval.min(speed_age / SPEED_AGE_DIVISOR));
         if let Some(previous) = &*divided
             && previous.assignment.is_current(state)
             && previous.cold_ids == cold_ids
-            && (previous.speed_version == speeds.version || previous.creation_time.elapsed() < REFRESH_INTERVAL)
+            && (previous.speed_version == speeds.version || previous.creation_time.elapsed() < refresh_interval)
         {
             return Arc::clone(&previous.assignment);
         }

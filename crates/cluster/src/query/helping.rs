@@ -15,10 +15,6 @@ const MAX_SCAN_COUNT: usize = 64;
 const MAX_WIDTH_DIVISOR: u128 = 2;
 /// What a takeover costs besides its scan: four messages, a plan and a merge.
 const FIXED_SECONDS: f64 = 0.008;
-/// A helper that has been done for this long, and has nothing else to scan, also takes users that it has not cached.
-pub(super) const COLD_TAKEOVER_DELAY: Duration = Duration::from_millis(500);
-/// Such users take about this many times as long.
-const COLD_SCAN_FACTOR: f64 = 3.0;
 /// A cache is too small if it has evicted one part in this many of its capacity, still in use, within the period.
 const MAX_DISPLACED_DIVISOR: usize = 8;
 const CACHE_PRESSURE_PERIOD: Duration = Duration::from_secs(5);
@@ -28,8 +24,6 @@ const CACHE_PRESSURE_PERIOD: Duration = Duration::from_secs(5);
 pub(super) struct Offer {
     /// The coalesced ranges that it has cached.
     warm_ranges: Vec<HashRange>,
-    /// The coalesced ranges that it would otherwise read from disk.
-    cold_ranges: Vec<HashRange>,
     max_width: u64,
     /// Its time per hash for this query.
     seconds_per_hash: f64,
@@ -42,7 +36,6 @@ pub(super) struct FinishedScan {
     pub order_time: Duration,
     pub width: u128,
     pub seconds: f64,
-    pub end_time: Instant,
     pub has_projection: bool,
 }
 
@@ -88,25 +81,18 @@ impl ScanHistory {
         self.find_scan(order_time).is_some_and(|scan| scan.has_projection)
     }
 
-    /// Returns `None` unless this node has finished its own share of the query that has `order_time`. `stored_ranges` is
-    /// `None` while the node has other scans.
-    pub fn create_offer(
-        &self,
-        order_time: Duration,
-        warm_ranges: Vec<HashRange>,
-        stored_ranges: Option<Vec<HashRange>>,
-    ) -> Option<Offer> {
+    /// Returns `None` unless this node has finished its own share of the query that has `order_time`.
+    pub fn create_offer(&self, order_time: Duration, warm_ranges: Vec<HashRange>) -> Option<Offer> {
         let scan = self.find_scan(order_time)?;
-        let cold_ranges = stored_ranges.filter(|_| scan.end_time.elapsed() >= COLD_TAKEOVER_DELAY).unwrap_or_default();
         let max_width = (scan.width / MAX_WIDTH_DIVISOR) as u64;
-        Some(Offer { warm_ranges, cold_ranges, max_width, seconds_per_hash: scan.seconds / scan.width as f64 })
+        Some(Offer { warm_ranges, max_width, seconds_per_hash: scan.seconds / scan.width as f64 })
     }
 }
 
 impl Offer {
     /// Returns the lowest hash that the helper accepts of a scan that ends at `last_hash`.
     pub fn find_min_hash(&self, last_hash: u64) -> Option<u64> {
-        let range = self.warm_ranges.iter().chain(&self.cold_ranges).find(|range| range.contains(last_hash))?;
+        let range = self.warm_ranges.iter().find(|range| range.contains(last_hash))?;
         Some(range.first.max(last_hash.saturating_sub(self.max_width)))
     }
 
@@ -119,9 +105,7 @@ impl Offer {
             None => remaining_count,
             Some(seconds) => {
                 let own_remaining_seconds = seconds / visited_count as f64 * remaining_count as f64;
-                let is_warm = self.warm_ranges.iter().any(|range| range.contains(last_hash));
-                let helper_seconds =
-                    self.seconds_per_hash * remaining_width as f64 * if is_warm { 1.0 } else { COLD_SCAN_FACTOR };
+                let helper_seconds = self.seconds_per_hash * remaining_width as f64;
                 let fraction = (own_remaining_seconds - FIXED_SECONDS) / (own_remaining_seconds + helper_seconds);
                 let is_worthwhile = fraction * own_remaining_seconds >= FIXED_SECONDS && fraction > 0.0;
                 if is_worthwhile { (fraction * remaining_count as f64) as usize } else { 0 }
@@ -142,32 +126,13 @@ mod tests {
     fn create_offer(warm_range: HashRange) -> Offer {
         let mut history = ScanHistory::default();
         history.add_scan(create_scan());
-        let other_offer = history.create_offer(Duration::from_secs(1), Vec::new(), None);
+        let other_offer = history.create_offer(Duration::from_secs(1), Vec::new());
         assert!(other_offer.is_none(), "another query is not finished");
-        history.create_offer(Duration::ZERO, vec![warm_range], None).unwrap()
+        history.create_offer(Duration::ZERO, vec![warm_range]).unwrap()
     }
 
     fn create_scan() -> FinishedScan {
-        FinishedScan {
-            order_time: Duration::ZERO,
-            width: 1000,
-            seconds: 0.1,
-            end_time: Instant::now(),
-            has_projection: false,
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_idle_helper_takes_fewer_uncached_hashes_and_only_after_a_delay() {
-        let mut history = ScanHistory::default();
-        history.add_scan(create_scan());
-        let count_units = |is_idle: bool| {
-            let offer = history.create_offer(Duration::ZERO, Vec::new(), is_idle.then(|| vec![HashRange::FULL]));
-            offer.unwrap().choose_units(HALF_DONE, Some(0.2)).0
-        };
-        assert_eq!(count_units(true), 0);
-        tokio::time::sleep(COLD_TAKEOVER_DELAY).await;
-        assert_eq!([count_units(false), count_units(true)], [0, 27]);
+        FinishedScan { order_time: Duration::ZERO, width: 1000, seconds: 0.1, has_projection: false }
     }
 
     #[test]

@@ -96,13 +96,10 @@ impl Scanner {
         intersect_ranges(&self.list_stored_ranges(), &cached_ranges)
     }
 
-    /// Returns an offer to take over users for `round`, unless this node has an earlier scan to do.
-    pub fn offer_help(&self, round: &Round) -> Option<Offer> {
+    /// Returns an offer to take over users of `warm_ranges` for `round`, unless this node has an earlier scan to do.
+    pub fn offer_help(&self, round: &Round, warm_ranges: Vec<HashRange>) -> Option<Offer> {
         let is_free = self.slots.count_scans_until(&self.slots.get_scan_order(round.order)) == 0;
-        let is_idle =
-            self.count_running_scans() == 0 && self.replicas.warm_up_requests.first_pass_completion.initialized();
-        let (warm_ranges, stored_ranges) = (self.list_warm_ranges(round), is_idle.then(|| self.list_stored_ranges()));
-        self.history.lock().create_offer(round.order.time, warm_ranges, stored_ranges).filter(|_| is_free)
+        self.history.lock().create_offer(round.order.time, warm_ranges).filter(|_| is_free)
     }
 
     /// Returns the hashes that the scan has given up, if any.
@@ -175,7 +172,6 @@ impl Scanner {
                 order_time: round.order.time,
                 width: share.sum_widths(),
                 seconds,
-                end_time: Instant::now(),
                 has_projection: projection_state.is_some(),
             });
         }

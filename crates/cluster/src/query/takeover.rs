@@ -17,7 +17,6 @@ use userseq_model::HashRange;
 use userseq_runtime::{NodeId, Peer};
 
 use super::health::FAILOVER_SILENCE;
-use super::helping::COLD_TAKEOVER_DELAY;
 use super::plan::{Share, intersect_ranges, subtract_ranges};
 use super::planner::{Call, Exclusions};
 use super::protocol::{Aggregate, Failure, Round, ShortenScan, TakeOver, Task};
@@ -139,11 +138,12 @@ impl Tree {
     /// Returns the aggregate of what the straggler releases to this node, or `None` if that is nothing.
     pub(super) async fn take_over(&self, request: TakeOver) -> Result<Option<Aggregate>, Failure> {
         let TakeOver { round, straggler, scan_id, ranges } = request;
-        // An earlier offer would be declined.
-        if intersect_ranges(&ranges, &self.scanner.list_warm_ranges(&round)).is_empty() {
-            tokio::time::sleep(COLD_TAKEOVER_DELAY).await;
+        // Reading from disk takes several times as long as a scan, and evicts the node's own share.
+        let warm_ranges = self.scanner.list_warm_ranges(&round);
+        if intersect_ranges(&ranges, &warm_ranges).is_empty() {
+            return Err(Failure::from_unavailable_node("the node has not cached the straggler's users"));
         }
-        let Some(offer) = self.scanner.offer_help(&round) else { return Ok(None) };
+        let Some(offer) = self.scanner.offer_help(&round, warm_ranges) else { return Ok(None) };
         let request = ShortenScan { scan_id, offer };
         let released = match straggler.id == self.context.node_id() {
             true => self.scanner.shorten_scan(&request),

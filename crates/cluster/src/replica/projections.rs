@@ -18,7 +18,7 @@ use userseq_storage::{RunView, Snapshot};
 use super::Replicas;
 use super::state::{OpenStore, ReplicaKey};
 use crate::context::Context;
-use crate::query::subtract_ranges;
+use crate::query::{intersect_ranges, subtract_ranges};
 
 const PATH: &str = "used-projections";
 /// A cell is built once this many scans have missed it within the period. One takeover is not worth a build.
@@ -99,6 +99,9 @@ impl ProjectionBuilder {
         for (dataset_id, ranges) in missed_ranges {
             // The cells of different projections may overlap.
             let ranges = subtract_ranges(&[HashRange::FULL], &subtract_ranges(&[HashRange::FULL], &ranges));
+            // Takeovers and hedges would otherwise replace the projections of the share.
+            let share = replicas.warm_up_requests.get_share(dataset_id);
+            let ranges = share.map_or(ranges.clone(), |share| intersect_ranges(&ranges, &share));
             let stores = list_stores(dataset_id, HashRange::FULL);
             self.build_projections(&replicas.context, (dataset_id, &stores), &ranges, BuildPriority::Needed);
         }

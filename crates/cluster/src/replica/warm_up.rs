@@ -27,6 +27,10 @@ const PATH: &str = "used-columns";
 /// have the same replicas. The partitions that prefer this node follow, and then all users.
 const MARGIN_STEPS: [u64; 6] = [0, 1, 2, 3, 4, 6];
 const STEP_COUNT: usize = MARGIN_STEPS.len() + 2;
+/// Projections are built for the share and its first margin. Further ones would take the memory of the share's columns.
+const PROJECTED_STEP_COUNT: usize = 2;
+/// A share that does not fit counts as mostly on disk if the node stores this many times its cache.
+const MAX_STORED_FACTOR: u64 = 6;
 /// The time between two passes after a scan has missed the cache, and otherwise.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(10);
@@ -76,8 +80,12 @@ impl WarmUpRequests {
 
     /// Returns whether this node's latest share of a dataset intersects `range`, or `None` if it has scanned none lately.
     pub fn is_in_share(&self, dataset_id: DatasetId, range: HashRange) -> Option<bool> {
-        let requests = self.requests.lock();
-        Some(requests.get(&dataset_id)?.ranges.as_ref()?.iter().any(|part| part.intersect(range).is_some()))
+        Some(self.get_share(dataset_id)?.iter().any(|part| part.intersect(range).is_some()))
+    }
+
+    /// Returns this node's latest share of a dataset, if it has scanned one lately.
+    pub fn get_share(&self, dataset_id: DatasetId) -> Option<Vec<HashRange>> {
+        self.requests.lock().get(&dataset_id)?.ranges.clone()
     }
 
     pub fn add_dataset(&self, dataset_id: DatasetId) {
@@ -260,9 +268,13 @@ impl Pass {
         let step_count = self.cache_columns(targets, used_columns)?;
         if self.is_full {
             tracing::debug!(step_count, self.max_cache_bytes, "warmed up the cache");
-            (1..step_count).for_each(|index| build_projections(index, BuildPriority::Speculative(index)));
-            // If not even the shares fit, other users are no more costly to scan than those.
-            let step_count = if step_count == 0 { usize::MAX } else { step_count };
+            (1..step_count.min(PROJECTED_STEP_COUNT))
+                .for_each(|index| build_projections(index, BuildPriority::Speculative(index)));
+            // If most of the shares is read from disk, other users are no more costly to scan than those.
+            let stores = targets.iter().flat_map(|target| &target.stores);
+            let stored_bytes: u64 = stores.map(|store| store.statistics().visible_bytes).sum();
+            let is_on_disk = step_count == 0 && stored_bytes / MAX_STORED_FACTOR > self.max_cache_bytes as u64;
+            let step_count = if is_on_disk { usize::MAX } else { step_count };
             let ranges = targets.iter().map(|target| (target.dataset_id, target.list_ranges(step_count)));
             warm_up_requests.warm_ranges.lock().extend(ranges);
         }
