@@ -31,6 +31,8 @@ const STEP_COUNT: usize = MARGIN_STEPS.len() + 2;
 const PROJECTED_STEP_COUNT: usize = 2;
 /// A share that does not fit counts as mostly on disk if the node stores this many times its cache.
 const MAX_STORED_FACTOR: u64 = 6;
+/// So does it if the node stores less than this, which it reads again in a few milliseconds.
+const CHEAP_READ_BYTES: u64 = 16 << 20;
 /// The time between two passes after a scan has missed the cache, and otherwise.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(10);
@@ -273,7 +275,8 @@ impl Pass {
             // If most of the shares is read from disk, other users are no more costly to scan than those.
             let stores = targets.iter().flat_map(|target| &target.stores);
             let stored_bytes: u64 = stores.map(|store| store.statistics().visible_bytes).sum();
-            let is_on_disk = step_count == 0 && stored_bytes / MAX_STORED_FACTOR > self.max_cache_bytes as u64;
+            let is_on_disk = step_count == 0
+                && (stored_bytes < CHEAP_READ_BYTES || stored_bytes / MAX_STORED_FACTOR > self.max_cache_bytes as u64);
             let step_count = if is_on_disk { usize::MAX } else { step_count };
             let ranges = targets.iter().map(|target| (target.dataset_id, target.list_ranges(step_count)));
             warm_up_requests.warm_ranges.lock().extend(ranges);
