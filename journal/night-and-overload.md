@@ -81,5 +81,12 @@ follow it.
 
 ## Not measured
 
-The phases `zone`, `slow` and `pause` and an overloading feed were not run. Six nodes form two disjoint groups, so two changes for scattered partitions ran only in tests. The warm-up's margins stay within partitions of the same replicas, since
-adjacent ones have other peers. And an idle helper takes uncached users after 0.5 s, because a cache of 1.5 shares holds few of any straggler's.
+The phases `zone`, `slow` and `pause` and an overloading feed were not run. Six nodes form two disjoint groups, so they show nothing of scattered partitions, and that was the costliest gap.
+
+On 300 machines, commit `7bc06cb9` answered 3.1 of 12 queries/s. The machines were 24% idle, read 75 MB/s with a cache of 1.3 GB, and kept building projections. The
+supposed cause is that each node scanned ever other users. These changes followed together, and none was measured alone:
+
+- That build let an idle helper take uncached users after 0.5 s, which had run only in tests and on the six nodes. In an overload every scan is that late. It was removed.
+- A node whose share just misses its cache no longer offers all that it stores.
+- Missed projections are built only in the share, and speculative ones only in its first margin.
+- Among 300 speeds some change all the time, and each change moved every share within 0.3 s. That interval now grows to 0.15 s per member.
