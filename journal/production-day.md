@@ -56,6 +56,8 @@ second node had `--memory-limit 4GB`, to test whether the page cache made machin
 | `d1ab6b22`: no cold takeovers, shares move at most every 45 s | 290 | 3/s | 0 of 200 | 0.6; 2.6 s | 24 s | 16 MB/s | |
 | The same | 290 | 6/s | 3 of 600 | 1.8 s; miss | 23 s | 12 MB/s | |
 | The same, as a machine vanished | 289 | 5/s | 116 of 500 | 9.8 s; miss | 25 s | 23 MB/s | 1.4 to 1.5 GB |
+| The same with no memory for projections | 289 | 3/s | 0 of 120 | 1.0; 3.7 s | 42 s | 18 MB/s | |
+| The same | 289 | 6/s | 62 of 450 | 5.8 s; miss | 35 s | 5 MB/s | 2.3 to 2.4 GB |
 
 The answers to the three questions:
 
@@ -76,6 +78,8 @@ that was silent for half a minute.
 - **That six local nodes would show the limit.** They held 9/s with nearly the code of the second row. They form two fixed groups at one speed, so their shares hardly move.
 - **That cheaper scans with everything cached are cheaper on a node.** Projections and summaries take their memory from the column cache, which had 2.1 to 2.6 GB in the
   previous test. The mix costs 0.56 ns per stored event here, and time decay is a quarter of it.
+- **That giving up projections would then help.** The disk reads ended, but the held funnel took 135 s in place of 28 and reach 70 in place of 18, and the cores were the limit.
+  A node needs both, so what it keeps must shrink: projections only for the share, and fewer bytes of columns.
 - **That an idle helper may as well scan uncached users.** It evicts its own share to do so.
 
 The previous test held 10/s on freshly compacted data with ranges in the past. Release 0.4.0 has not run in the evening's state at this size, so whether today's build is
