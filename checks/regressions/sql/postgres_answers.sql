@@ -270,6 +270,10 @@ SELECT regexp_replace('abc', 'b', '$1')
 SELECT regexp_replace('abc', 'b', '$5 off')
 SELECT regexp_replace('abc', 'b', '\&\&')
 SELECT regexp_replace('abc', 'B', 'x', 'i')
+SELECT regexp_replace('abc', '(b)', '\\'), regexp_replace('abc', '(b)', '\0'), regexp_replace('abc', '(b)', '\\1'), regexp_replace('abc', '(b)', '\\\1')
+SELECT regexp_replace('abc', '(b)', '\10'), regexp_replace('abc', 'b', '\\&'), regexp_replace('abc', 'b', '\n\'), regexp_replace('abc', 'b', NULL)
+SELECT DISTINCT regexp_replace(channel, '(.)', '\\\1', 'g'), regexp_replace('abc', 'b', channel) FROM ads
+SELECT DISTINCT CASE WHEN revenue > 0 THEN ln(revenue) END, ln(nullif(abs(bid), 0)) FROM ads WHERE bid = 5
 SELECT regexp_match('a=1', '(\w)=(\d)')
 SELECT regexp_match('ab', '(x)?(b)')
 SELECT regexp_match('ab', 'x')

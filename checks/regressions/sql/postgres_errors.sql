@@ -41,3 +41,11 @@ SELECT count(*) FROM crm WHERE 0 IN (SELECT count(*) FROM ads WHERE ads.user_id 
 SELECT count(*) FROM ads WHERE 5 NOT IN (SELECT bid FROM ads WHERE bid IS NULL)
 WITH sample AS (SELECT user_id FROM ads WHERE random() < 0.5) SELECT count(*) FROM sample a JOIN sample b USING (user_id)
 SELECT interval '1.5' hour
+SELECT ln(0)
+SELECT ln(-1)
+SELECT log(0)
+SELECT log10(-1)
+SELECT log(2, 0)
+SELECT log(0, 2)
+SELECT sqrt(-1)
+SELECT max(ln(bid - bid)) FROM ads

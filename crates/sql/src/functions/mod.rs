@@ -1,5 +1,6 @@
 //! Where the functions and operators differ from DataFusion's.
 
+mod arguments;
 mod arithmetic;
 pub(crate) mod case_types;
 pub(crate) mod casts;
@@ -43,7 +44,7 @@ pub(crate) fn install_functions(state: SessionState) -> Result<SessionState> {
     state.register_udf(time::create_time_zone_function("UTC".into()).into())?;
     state.register_udf(time::create_round_timestamp_function().into())?;
     state.register_udf(date_part::create_date_part().into())?;
-    for function in arithmetic::list_widening_functions() {
+    for function in arithmetic::list_widening_functions().into_iter().chain(arguments::list_argument_functions()) {
         state.register_udf(function.into())?;
     }
     state.register_udf(regexp_match::create_regexp_match().into())?;

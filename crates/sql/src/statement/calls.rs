@@ -28,7 +28,7 @@ const DEFINITIONS: [(&str, usize, &str); 7] = [
     ("array_length", 2, "nullif(array_length($1, $2), 0)::bigint"),
     ("date", 1, "$1::date"),
     ("localtimestamp", 0, "now()::timestamp"),
-    ("log", 1, "log10($1::float8)"),
+    ("log", 1, "log10(check_logarithm($1::float8))"),
     ("mod", 2, "$1 % $2"),
     ("regexp_substr", 2, "(regexp_match($1, '(' || $2 || ')'))[1]"),
     ("to_timestamp", 1, "timezone('UTC', ($1::float8 * 1000000)::bigint::timestamp)"),
@@ -75,9 +75,9 @@ pub(super) fn translate_call(expression: &mut Expr) -> Flow {
         ("array_remove" | "array_replace", [_, Expr::Value(item), ..]) if item.value == Value::Null => {
             return Flow::Break("null as the item to find in an array; use array_compact");
         }
-        // The library takes `$` for the start of a reference.
-        ("regexp_replace", [_, _, replacement, ..]) => {
-            wrap_argument(replacement, r"replace(replace($1, '$', '$$'), '\&', '${0}')");
+        ("regexp_replace", [_, _, replacement, ..]) => wrap_argument(replacement, "translate_replacement($1)"),
+        ("ln" | "log2" | "log10", arguments) | ("log", arguments @ [_, _]) => {
+            arguments.iter_mut().for_each(|argument| wrap_argument(argument, "check_logarithm($1::float8)"));
         }
         (name, arguments)
             if let Some((.., template)) = DEFINITIONS.iter().find(|it| (it.0, it.1) == (name, arguments.len())) =>

@@ -1,0 +1,45 @@
+//! Functions that wrap an argument which DataFusion would read otherwise than PostgreSQL.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{AsArray, StringViewArray};
+use datafusion::arrow::datatypes::{DataType, Float64Type};
+use datafusion::common::exec_err;
+use datafusion::logical_expr::{ColumnarValue, ScalarUDF};
+
+use super::kernel::create_kernel;
+
+pub(super) fn list_argument_functions() -> [ScalarUDF; 2] {
+    [
+        create_kernel("check_logarithm", vec![DataType::Float64], DataType::Float64, |arguments| {
+            let numbers = arguments[0].to_array(1)?;
+            match numbers.as_primitive::<Float64Type>().iter().flatten().find(|number| *number <= 0.0) {
+                Some(number) => exec_err!("cannot take the logarithm of {number}"),
+                None => Ok(arguments[0].clone()),
+            }
+        }),
+        create_kernel("translate_replacement", vec![DataType::Utf8View], DataType::Utf8View, |arguments| {
+            let texts = arguments[0].to_array(1)?;
+            let replacements = texts.as_string_view().iter().map(|text| text.map(translate_replacement));
+            Ok(ColumnarValue::Array(Arc::new(StringViewArray::from_iter(replacements))))
+        }),
+    ]
+}
+
+/// Converts the replacement of PostgreSQL's `regexp_replace` to the syntax of the `regex` crate.
+fn translate_replacement(text: &str) -> String {
+    let (mut replacement, mut characters) = (String::new(), text.chars().peekable());
+    while let Some(character) = characters.next() {
+        match character {
+            '$' => replacement.push_str("$$"),
+            '\\' => match characters.next_if(|next| matches!(next, '&' | '1'..='9' | '\\')) {
+                Some('&') => replacement.push_str("${0}"),
+                Some(digit @ '1'..='9') => replacement.extend(['$', '{', digit, '}']),
+                // DataFusion takes a backslash before a digit for a reference, so an absent group separates them.
+                _ => replacement.push_str(r"\${-}"),
+            },
+            _ => replacement.push(character),
+        }
+    }
+    replacement
+}
