@@ -300,6 +300,26 @@ async fn a_load_and_the_expiry_after_it_share_one_rewrite() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_purge_delay_of_a_skewed_store_follows_the_events_of_its_node() {
+    let mut config = create_config();
+    config.settings.purge_events_per_second = 1;
+    let mut cluster = Cluster::start(3, config).await;
+    cluster.load(0, 0..10).await;
+    let load_id = cluster.node(0).begin_load(DATASET, None).await.unwrap().load_id;
+    let batches = vec![EventBatch { user_ids: create_user_batch("bot", 0..600).user_ids, ..create_batch(0..600, 0) }];
+    cluster.stage_part(0, load_id, 0, 1, &batches).await;
+    cluster.commit_load(0, (load_id, batches)).await;
+    cluster.wait_until_log_is_truncated().await;
+    sleep(Duration::from_secs(3600)).await;
+    assert!(cluster.node(0).list_store_statistics().len() > 1);
+
+    let filter = DeletionFilter::Before(1_700_000_005 * MICROS_PER_SECOND);
+    let sequence = cluster.node(0).delete_events(DATASET, filter, None).await.unwrap();
+    sleep(Duration::from_secs(700)).await;
+    assert_eq!(cluster.node(0).list_unpurged_nodes(sequence).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deletion_frees_space_on_a_disk_that_is_below_its_reserve() {
     let mut config = create_config();
     config.settings.store = Default::default();
