@@ -84,3 +84,8 @@ that was silent for half a minute.
 
 The previous test held 10/s on freshly compacted data with ranges in the past. Release 0.4.0 has not run in the evening's state at this size, so whether today's build is
 slower than it there is unknown.
+
+### The check
+
+It did not finish. Three machines vanished while they ran the reference, and the ten that held a bot gave no result; the one that was inspected had run out of memory. So no answer of these runs
+is checked. The shards of bots need a larger machine.
