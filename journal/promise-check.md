@@ -3,7 +3,7 @@
 ## Problem
 
 The simulation leaves out sockets, TLS, the file system and real concurrency, and it was written with knowledge of the
-protocol. The promise check uses only the public interface on real processes. `docs/checking.md` lists each promise and its check.
+protocol. The promise check uses only the public interface on real processes. `checks/README.md` lists each promise and its check.
 
 ## Design
 
@@ -106,7 +106,7 @@ leader was killed or paused.
 ## Procedures, and the code of 0.2.0
 
 Erasure, backup, restarts and growth each had a test of their own, but none ran under the recorded workload. As procedures they do,
-so every answer meanwhile is checked too. `docs/checking.md` has the figures of the final runs.
+so every answer meanwhile is checked too. `checks/README.md` has the figures of the final runs.
 
 **One violation, not fixed.** At 74fbfae, with a load average above 200, `pause-zone` lasted 33 s. The healthy nodes answered
 throughout, with a median of 20 ms. When the zone woke, the 300 or so queries that had waited in its sockets entered the admission

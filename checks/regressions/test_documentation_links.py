@@ -9,6 +9,7 @@ CODE_BLOCK = re.compile(r"^```.*?^```", re.DOTALL | re.MULTILINE)
 PAGE_PATTERNS = [
     "*.md",
     "docs/*.md",
+    "checks/README.md",
     "checks/*/README.md",
     "crates/*/README.md",
     "python/README.md",

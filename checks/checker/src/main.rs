@@ -1,4 +1,4 @@
-//! The command line of the checker. `docs/checking.md` describes it.
+//! The command line of the checker. `checks/README.md` describes it.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

@@ -1,7 +1,7 @@
 //! Immutable columnar runs of per-user events, and the store that maintains them.
 //!
 //! Events arrive as [`Slice`]s. A [`Store`] turns them into [`Run`]s, merges the runs in the background and hands out
-//! [`Snapshot`]s for scans. All file access goes through a [`Disk`]. `docs/storage-format.md` describes the files.
+//! [`Snapshot`]s for scans. All file access goes through a [`Disk`]. `README.md` describes the files.
 
 mod build;
 mod cache;

@@ -100,7 +100,7 @@ pub(super) async fn begin_load(
 ///
 /// A slice can be sent again unchanged, even after a change of the schema. Other rows or another order at the same address
 /// are a `conflict` until the part is finished, and are ignored afterwards. The type `application/vnd.userseq.slice` is a
-/// slice that the loader has already sorted, as `docs/storage-format.md` describes.
+/// slice that the loader has already sorted, as `crates/storage/README.md` describes.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}/attempts/{attempt}/slices/{index}",
