@@ -99,6 +99,29 @@ def test_cluster_restarts_beside_voter_with_full_disk():
             pytest.fail(f"a batch got {response}; the override got {override}; then {send_batch(cluster, 20)}")
 
 
+@pytest.mark.slow
+@pytest.mark.usefixtures("private_namespaces")
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="Restarted voters wait for a voter whose disk is read-only")
+def test_cluster_restarts_beside_voter_with_read_only_disk():
+    """A cluster restarts beside a voter with a read-only disk.
+
+    Steps, on three nodes: commit a batch, and kill every node. Remount the disk of node 2 read-only. Start every node,
+    and send a batch for 30 seconds.
+    """
+    with TmpfsCluster(3, disk_mebibytes=120, thread_count=1) as cluster:
+        cluster.start_first_nodes(3)
+        cluster.create_dataset("ads")
+        cluster.send_rows("ads", [("ana", 1790000000, "click")])
+        cluster.kill_nodes(0, 1, 2)
+        subprocess.run(["mount", "-o", "remount,ro", cluster.get_data_directory(2)], check=True)
+        for index in range(3):
+            cluster.start_node(index)
+        try:
+            cluster.send_rows("ads", [("ben", 1790000000, "click")])
+        except TimeoutError as error:
+            pytest.fail(f"{error}; /v1/ready returns {cluster.request('GET', '/v1/ready')}")
+
+
 class SmallDiskCluster(Cluster):
     def start(self):
         self.mount_points = []

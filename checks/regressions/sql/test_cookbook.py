@@ -9,7 +9,7 @@ from support.sql_oracle import assert_same_rows, connect, create_oracle
 
 PAGE = (REPOSITORY_DIRECTORY / "docs/sql-cookbook.md").read_text()
 RECIPES = dict(re.findall(r"^### (.*?)\n```sql\n(.*?)```", PAGE, re.DOTALL | re.MULTILINE))
-[VIEW_SQL] = re.findall(r"```sql\n(CREATE VIEW .*?)```", PAGE, re.DOTALL)
+VIEWS = {name: sql for sql, name in re.findall(r"```sql\n(CREATE VIEW (\w+) .*?)```", PAGE, re.DOTALL)}
 
 # A user has bursts of events on three of 450 days, and an order can have two pixels and a refund.
 DATA_SQL = """
@@ -32,16 +32,23 @@ CREATE TABLE spend AS SELECT 'campaign-' || i % 7 AS campaign, date '2024-01-01'
   (1.25 + i // 7 % 5 // 2)::decimal(10, 2) AS amount FROM range(6300) numbers(i);
 CREATE TABLE rates AS SELECT ['EUR', 'JPY'][1 + i % 2] AS currency, date '2024-01-01' + (i // 2)::int AS day,
   ((hash(i) % 9000)::int * 0.0001)::decimal(10, 4) AS rate FROM range(920) numbers(i);
-CREATE VIEW credits AS
+"""
+# The equivalents of the views that call table functions, which DuckDB lacks.
+ORACLE_VIEWS_SQL = """
+CREATE MACRO credit_last_touches(impression_lookback) AS TABLE
 WITH pairs AS (
-  SELECT c.user_id, c.event_id AS conversion_event_id, c.timestamp AS conversion_timestamp, c.advertiser AS conversion_advertiser,
-    c.product AS conversion_product, c.order_id AS conversion_order_id, c.revenue, t.timestamp AS touch_timestamp,
-    t.campaign AS touch_campaign, t.channel AS touch_channel, t.event_id AS touch_id
+  SELECT c.user_id, c.event_id AS conversion_event_id, c.timestamp AS conversion_timestamp, c.product, c.revenue,
+    t.timestamp AS touch_timestamp, t.campaign, t.channel AS touch_channel, t.event_id AS touch_id
   FROM ads c LEFT JOIN ads t ON t.user_id = c.user_id AND t.advertiser = c.advertiser AND t.timestamp <= c.timestamp
-    AND c.timestamp - t.timestamp <= CASE t.event_type WHEN 'click' THEN interval '30 days' WHEN 'impression' THEN interval '1 day' END
+    AND c.timestamp - t.timestamp <= CASE t.event_type WHEN 'click' THEN interval '30 days' WHEN 'impression' THEN impression_lookback END
   WHERE c.event_type = 'purchase' QUALIFY rank() OVER (PARTITION BY c.event_id ORDER BY t.event_type) = 1)
 SELECT *, (row_number() OVER (PARTITION BY conversion_event_id ORDER BY touch_timestamp DESC, length(touch_id) DESC, touch_id DESC) = 1)::int
-  AS credit, credit * revenue AS value FROM pairs;
+  AS credit FROM pairs;
+CREATE VIEW credits AS FROM credit_last_touches(NULL::interval);
+CREATE VIEW weekly_credits AS SELECT campaign, CASE WHEN touch_id IS NOT NULL THEN product END AS conversion_product,
+  CASE WHEN touch_id IS NOT NULL THEN date_trunc('week', conversion_timestamp)::date END AS period,
+  count(*) AS conversions, sum(revenue) AS value
+FROM credit_last_touches(interval '1 day') WHERE credit = 1 GROUP BY ALL;
 """
 
 
@@ -49,7 +56,9 @@ SELECT *, (row_number() OVER (PARTITION BY conversion_event_id ORDER BY touch_ti
 def engines():
     with Cluster(3) as cluster, connect(cluster) as connection:
         oracle = create_oracle()
-        oracle.execute(DATA_SQL)
+        oracle.execute(DATA_SQL + ORACLE_VIEWS_SQL)
+        # DuckDB takes IGNORE NULLS within the parentheses.
+        oracle.execute(VIEWS["purchases"].replace(") IGNORE NULLS", " IGNORE NULLS)"))
         for path, arguments in {
             "ads.parquet": ["load", "ads"],
             "crm.parquet": ["table", "put", "ads", "crm", "--key", "user_id"],
@@ -58,12 +67,13 @@ def engines():
         }.items():
             oracle.execute(f"COPY {path.partition('.')[0]} TO '{cluster.directory / path}'")
             cluster.run_checked_command(*arguments, cluster.directory / path)
-        connection.execute(VIEW_SQL)
+        for sql in VIEWS.values():
+            connection.execute(sql)
         yield connection, oracle
 
 
 def test_every_recipe(engines, subtests):
-    assert len(RECIPES) + 1 == PAGE.count("```sql")
+    assert len(RECIPES) + len(VIEWS) == PAGE.count("```sql")
     for title, sql in RECIPES.items():
         with subtests.test(title):
             assert assert_same_rows(*engines, sql)

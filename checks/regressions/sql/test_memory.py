@@ -102,3 +102,26 @@ def test_long_values_within_the_budget_are_answered(small_cluster: Cluster, sql:
 def test_the_argument_of_a_table_function_cannot_grow(small_cluster: Cluster) -> None:
     with connect(small_cluster) as connection, pytest.raises(psycopg.Error, match="cannot call length"):
         connection.execute("SELECT * FROM generate_series(1, length(repeat('x', 2000000000)))")
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception,
+    reason="`attributed_touches` joins each conversion with every touch of its user, also for `last_touch`",
+)
+def test_last_touches_of_active_user_fit_memory_budget() -> None:
+    """One user has 4,000 clicks, and then 4,000 purchases. Each purchase has one credited touch."""
+    count = 4000
+    rows = (f"bot,{1_790_000_000 + index},{'click' if index < count else 'purchase'}\n" for index in range(2 * count))
+    query = '{"type": "attribution", "conversion": {"event": "purchase"}, "touches": [{"event": "click"}]}'
+    with (
+        Cluster(1, node_options=["--memory-limit", str(MEMORY_LIMIT_BYTES)]) as cluster,
+        connect(cluster) as connection,
+    ):
+        path = cluster.write_file("events.csv", "user_id,timestamp,event_type\n" + "".join(rows))
+        cluster.run_checked_command("load", "ads", path)
+        connection.execute("SET statement_timeout = '600s'")
+        try:
+            cursor = connection.execute(f"SELECT count(*) FROM attributed_touches('ads', '{query}') WHERE credit > 0")
+        except psycopg.errors.ProgramLimitExceeded as error:
+            pytest.fail(str(error))
+        assert cursor.fetchall() == [(count,)]
