@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    ArrayBuilder, ArrayRef, BooleanArray, Decimal128Array, Int64Array, NullArray, NullBufferBuilder, StringViewArray,
+    ArrayRef, BooleanArray, Decimal128Array, Int64Array, NullArray, NullBufferBuilder, StringViewArray,
     StringViewBuilder, TimestampMicrosecondArray, UInt32Array,
 };
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::{cast, take};
 use datafusion::arrow::datatypes::Field;
 use userseq_model::{Id, PropertyType, StoredDecimal};
-use userseq_storage::{IdBuffer, Result, Section, StoredId, TextBuffer};
+use userseq_storage::{IdBuffer, Result, Section, StoredId};
 
 use super::stored::{Column, DECIMAL_TYPE};
 
@@ -100,26 +100,34 @@ fn repeat_strings(strings: &StringViewArray, spans: &[Span], get_index: impl Fn(
     take_strings(strings, indexes)
 }
 
-/// Decodes each distinct code of each run once.
+/// Decodes each distinct code of each run once, in ascending order.
 fn decode_strings(property_index: usize, sections: &[(usize, Section)], spans: &[Span]) -> Result<ArrayRef> {
     let properties = read_sections(sections, |section| section.property(property_index))?;
-    let (mut strings, mut buffer) = (StringViewBuilder::new(), TextBuffer::default());
-    let (mut string_indexes, mut indexes) = (foldhash::HashMap::default(), Vec::with_capacity(count_rows(spans)));
-    strings.append_null();
+    // A distinct code gets a number at its first occurrence. Null has the number 0.
+    let (mut numbers, mut indexes) = (foldhash::HashMap::default(), Vec::with_capacity(count_rows(spans)));
     for span in spans {
-        let ((run_index, section), (mut last_code, mut last_index)) = (sections[span.section_index], (0, 0));
+        let (run_index, mut last_code, mut last_number) = (sections[span.section_index].0, 0, 0);
         for code in properties[span.section_index].values.iter_range(span.rows.clone()) {
             if code != std::mem::replace(&mut last_code, code) {
-                let next_index = strings.len() as u32;
-                last_index = if code == 0 { 0 } else { *string_indexes.entry((run_index, code)).or_insert(next_index) };
-                if last_index == next_index {
-                    strings
-                        .append_value(section.run().dictionary(property_index)?.get(code as usize - 1, &mut buffer)?);
-                }
+                let next_number = numbers.len() as u32 + 1;
+                last_number = if code == 0 { 0 } else { *numbers.entry((run_index, code)).or_insert(next_number) };
             }
-            indexes.push(last_index);
+            indexes.push(last_number);
         }
     }
+    let mut numbers = Vec::from_iter(numbers);
+    numbers.sort_unstable_by_key(|(key, _)| *key);
+    let mut strings = StringViewBuilder::with_capacity(numbers.len() + 1);
+    strings.append_null();
+    for run_numbers in numbers.chunk_by(|((left_run, _), _), ((right_run, _), _)| left_run == right_run) {
+        let ((run_index, _), _) = run_numbers[0];
+        let (_, section) = sections.iter().find(|(index, _)| *index == run_index).expect("a section had the code");
+        let entry_indexes = run_numbers.iter().map(|((_, code), _)| *code as usize - 1);
+        section.run().dictionary(property_index)?.visit_entries(entry_indexes, |_, text| strings.append_value(text))?;
+    }
+    let mut string_indexes = vec![0; numbers.len() + 1];
+    numbers.iter().zip(1..).for_each(|((_, number), string_index)| string_indexes[*number as usize] = string_index);
+    indexes.iter_mut().for_each(|index| *index = string_indexes[*index as usize]);
     Ok(take_strings(&strings.finish(), indexes))
 }
 
