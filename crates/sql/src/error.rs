@@ -24,7 +24,7 @@ pub(crate) fn convert_error(error: DataFusionError) -> Error {
     let mut message = match root {
         DataFusionError::SQL(error, _) => error.to_string(),
         DataFusionError::NotImplemented(feature) => format!("not supported: {feature}"),
-        _ => root.message().into_owned(),
+        _ => root.message().replace(".\n", ". "),
     };
     if let Some(span) = error.diagnostic().and_then(|diagnostic| diagnostic.span) {
         message =
