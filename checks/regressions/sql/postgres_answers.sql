@@ -617,3 +617,5 @@ SELECT count(*) FROM ads JOIN crm USING (user_id) WHERE user_id = '12'
 SELECT user_id, count(tier) FROM ads LEFT JOIN crm USING (user_id) WHERE user_id IN ('10', '12') GROUP BY 1
 SELECT user_id, count(bid) FROM ads RIGHT JOIN crm c USING (user_id) WHERE user_id LIKE '11%' GROUP BY 1
 SELECT count(*) FROM crm JOIN ads USING (user_id) LEFT JOIN campaigns USING (campaign) WHERE user_id IN (SELECT user_id FROM ads WHERE bid = 1)
+SELECT min(timestamp + interval '-3 days 5 hours'), max(timestamp::timestamp - interval '2 days -1 microsecond') FROM ads
+SELECT (timestamp - interval '36 hours')::date, count(*) FROM ads GROUP BY (timestamp - interval '36 hours')::date

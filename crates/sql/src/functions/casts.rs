@@ -14,7 +14,7 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
 
-use super::intervals::{compare_lengths, is_interval, sort_by_lengths};
+use super::intervals::{compare_lengths, convert_to_duration, is_interval, sort_by_lengths};
 use super::kernel::apply_kernel;
 use super::optimizer_guards::guard_expression;
 use super::rewrite::rewrite_expressions;
@@ -92,6 +92,16 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
         {
             let sum = add_local_interval((*binary.left.clone(), zone.clone()), binary.op, *binary.right.clone());
             return Ok(Transformed::yes(cast(sum, DataType::Timestamp(unit, Some(zone)))));
+        }
+        // Arrow would convert each time to a date and back, although all days of UTC have one length.
+        Expr::BinaryExpr(binary)
+            if matches!(binary.op, Operator::Plus | Operator::Minus)
+                && let Ok(DataType::Timestamp(TimeUnit::Microsecond, zone)) = binary.left.get_type(schema)
+                && zone.as_deref().is_none_or(|zone| zone == "UTC")
+                && let Some(duration) = convert_to_duration(&binary.right) =>
+        {
+            *binary.right = duration;
+            return Ok(Transformed::yes(expression));
         }
         Expr::ScalarFunction(call)
             if ["to_char", "to_date", "to_timestamp"].contains(&call.name()) && call.args.len() == 2 =>

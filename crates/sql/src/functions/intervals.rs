@@ -9,9 +9,9 @@ use datafusion::arrow::datatypes::{
     TimeUnit,
 };
 use datafusion::arrow::error::ArrowError;
-use datafusion::common::DFSchema;
 use datafusion::common::tree_node::Transformed;
-use datafusion::logical_expr::{Case, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, cast};
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::{Case, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
 use userseq_model::MICROS_PER_DAY;
 
 use super::kernel::{apply_kernel, create_kernel};
@@ -75,12 +75,7 @@ fn measure_interval(interval: Expr, schema: &DFSchema) -> Expr {
     match interval {
         Expr::Cast(cast) if cast.expr.get_type(schema).is_ok_and(|it| it == DURATION_TYPE) => *cast.expr,
         interval => apply_kernel("interval_length", (interval, INTERVAL_TYPE), DURATION_TYPE, |intervals| {
-            let measure = |interval: IntervalMonthDayNano| {
-                let day_count = i64::from(interval.months) * DAYS_PER_MONTH + i64::from(interval.days);
-                let length =
-                    day_count.checked_mul(MICROS_PER_DAY).and_then(|it| it.checked_add(interval.nanoseconds / 1000));
-                length.ok_or_else(create_range_error)
-            };
+            let measure = |interval| count_microseconds(interval).ok_or_else(create_range_error);
             Ok(Arc::new(
                 intervals
                     .as_primitive::<IntervalMonthDayNanoType>()
@@ -88,6 +83,18 @@ fn measure_interval(interval: Expr, schema: &DFSchema) -> Expr {
             ))
         }),
     }
+}
+
+fn count_microseconds(interval: IntervalMonthDayNano) -> Option<i64> {
+    let day_count = i64::from(interval.months) * DAYS_PER_MONTH + i64::from(interval.days);
+    day_count.checked_mul(MICROS_PER_DAY)?.checked_add(interval.nanoseconds / 1000)
+}
+
+/// Returns the length of `interval` in UTC, if it is a constant of days and whole microseconds.
+pub(super) fn convert_to_duration(interval: &Expr) -> Option<Expr> {
+    let ScalarValue::IntervalMonthDayNano(Some(interval)) = interval.as_literal()? else { return None };
+    let length = count_microseconds(*interval).filter(|_| interval.months == 0 && interval.nanoseconds % 1000 == 0)?;
+    Some(lit(ScalarValue::DurationMicrosecond(Some(length))))
 }
 
 /// Multiplies or divides `interval` by `number`. The fraction of a month goes to the days, and that of a day to the time.
