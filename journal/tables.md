@@ -48,6 +48,26 @@ Searching 512 keys in passes lets them overlap. Not tried: a merge join with the
 Saving an audience of 303,383 users from a filter took 0.4 CPU-seconds. Saving a funnel's cell reuses the sampler, which
 bisects sets of users: 1.5 s for 11,683 members, and 11 s for 578,931. The ids pass through one coordinator.
 
+## Owners
+
+Names stay shared within a dataset, and the first to put one owns it. Names per person (`ana/buyers`) would never conflict, but a shared
+report or view would then mean another audience for each reader, or need a qualified name in every query.
+
+The commit compares the owners, not only the begin of the load, so two people who create one name at once cannot replace each other. The
+old limit counted contents, including replaced ones, which is why a full dataset could not be refreshed. Quotas now count names.
+
+A first attempt gave readers the tables of writers, and had two bugs:
+
+| bug | design now |
+|---|---|
+| An audience `geo` reserved its prefix, so the feed's new property `geo.city` was refused. | A reader's table is *shadowable*: it reserves nothing, and a property hides its column. An error for the ambiguous name would have let a reader block queries. |
+| A table of the same name in another dataset made a view ambiguous. A table with the name of a view also hid it. | A view stores the dataset of each table. Elsewhere, shadowable tables come last. |
+
+Two more ways to block a writer were closed by reading the code: a reader's load could take the idempotency key of a nightly load, and a
+restore removed every property with the prefix of a table.
+
+A query now lists only the tables whose names occur in its text, and a statement of SQL sends the nodes only those that it uses.
+
 ## A wrong answer
 
 `any` added a field to `Matcher`. A funnel shortcut that compared two steps by their types and conditions ignored it, and

@@ -4,17 +4,28 @@ import os
 import subprocess
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 from conftest import BINARY, START_TIMEOUT_SECONDS, find_free_port
 
 from userseq import Client, RequestError, UnavailableError
 
 
-def create_token(secret_file: Path, role: str) -> str:
+def create_token(secret_file: Path, role: str, name: str = "test") -> str:
     if not secret_file.exists():
         subprocess.run([BINARY, "secret", "create", secret_file], check=True)
-    arguments = ["--secret-file", str(secret_file), "--name", "test", "--role", role]
+    arguments = ["--secret-file", str(secret_file), "--name", name, "--role", role]
     return subprocess.check_output([BINARY, "token", "create", *arguments], text=True)
+
+
+def check_table_ownership(reader: Client, admin: Client) -> None:
+    frame = pa.table({"user_id": ["1", "2"], "arm": ["a", "b"]})
+    assert reader.put_table("ads", "test", frame, key="user_id") == 2
+    with pytest.raises(RequestError, match='belongs to "ana"'):
+        admin.put_table("ads", "test", frame, key="user_id")
+    assert admin.put_table("ads", "test", frame, key="user_id", owner="ben") == 2
+    assert reader.list_tables("ads", owner="ana") == []
+    assert [table.name for table in reader.list_tables("ads", owner="ben")] == ["test"]
 
 
 def test_a_token_authenticates_both_sides(tmp_path: Path) -> None:
@@ -29,6 +40,9 @@ def test_a_token_authenticates_both_sides(tmp_path: Path) -> None:
             assert Client(address, token=admin_token).put_dataset("ads", {}).name == "ads"
             with pytest.raises(RequestError, match="forbidden"):
                 Client(f"http://{address}", token=create_token(secret_file, "read")).put_dataset("other", {})
+            check_table_ownership(
+                Client(address, token=create_token(secret_file, "read", "ana")), Client(address, token=admin_token)
+            )
             with pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
                 Client(address, token=create_token(tmp_path / "other_secret", "admin"), retry_timeout=0).get_cluster()
         finally:

@@ -45,7 +45,7 @@ def test_a_lookup_table_gives_reach_per_advertiser(client: Client, dataset: str)
     assert count_users(client, dataset, "campaigns.advertiser") == {"acme": 2, "acme ltd": 1, None: 1}
     computed = [Extract("brand", "campaigns.advertiser", r"^\w+")]
     assert count_users(client, dataset, "brand", computed=computed) == {"acme": 2, None: 1}
-    assert client.list_tables(dataset) == [Table("campaigns", "campaign", {"advertiser": "string"}, 3)]
+    assert client.list_tables(dataset) == [Table("campaigns", "campaign", {"advertiser": "string"}, 3, "loopback")]
     assert client.read_table(dataset, "campaigns").sort_by("campaign")["campaign"].to_pylist() == ["1", "2", "3"]
     with pytest.raises(RequestError, match="repeat the key"):
         client.put_table(dataset, "campaigns", frame.assign(campaign=1), key="campaign")

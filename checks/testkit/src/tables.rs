@@ -17,7 +17,7 @@ pub static TABLES: LazyLock<Vec<Arc<Table>>> = LazyLock::new(|| {
     let columns = columns.map(|(name, property_type)| Property { name: name.to_owned(), property_type });
     let define_table = |name: &str, key: &str, columns: &[Property]| {
         let (name, key, columns) = (name.to_owned(), key.to_owned(), columns.to_vec());
-        Arc::new(Table { name, key, columns, version: TableVersion::default() })
+        Arc::new(Table { name, key, columns, version: TableVersion::default(), is_shadowable: false })
     };
     let lookup_keys = ["campaign", "page", "quantity", "revenue", "is_mobile", "event_type"];
     let lookup_tables = lookup_keys.map(|key| define_table(&format!("by_{key}"), key, &columns));

@@ -74,6 +74,9 @@ pub struct View {
     pub definition: String,
     /// The datasets that it reads.
     pub datasets: Vec<String>,
+    /// The dataset of each table that it names without one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub table_datasets: BTreeMap<String, String>,
 }
 
 /// The views that read a dataset, by name.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Property, PropertyType, Table, TableVersion, USER_KEY};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 /// A table without its rows. An audience is a table whose key is `user_id`, and which needs no columns.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -19,13 +19,21 @@ pub struct TableDefinition {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, PropertyType>)]
     pub columns: IndexMap<String, PropertyType>,
+    /// In a load: replaces the table whoever owns it, and gives it to the tokens with this name or, if that is empty, to all
+    /// with the role `write`. It needs that role.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
+    /// Whether the dataset may have properties with its prefix, which then hide its columns. It holds for every table of a
+    /// token without the role `write`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_shadowable: bool,
 }
 
 impl TableDefinition {
     /// Defines the table `name`.
     pub fn new(name: &str, key: &str, columns: &[Property]) -> Self {
         let columns = columns.iter().map(|column| (column.name.clone(), column.property_type)).collect();
-        Self { name: name.to_owned(), key: key.to_owned(), columns }
+        Self { name: name.to_owned(), key: key.to_owned(), columns, owner: None, is_shadowable: false }
     }
 
     /// Returns the table, without a version.
@@ -36,6 +44,7 @@ impl TableDefinition {
             key: self.key.clone(),
             columns: columns.collect(),
             version: TableVersion::default(),
+            is_shadowable: self.is_shadowable,
         }
     }
 
@@ -51,7 +60,7 @@ impl TableDefinition {
 
 impl From<&Table> for TableDefinition {
     fn from(table: &Table) -> Self {
-        Self::new(&table.name, &table.key, &table.columns)
+        Self { is_shadowable: table.is_shadowable, ..Self::new(&table.name, &table.key, &table.columns) }
     }
 }
 
@@ -65,6 +74,12 @@ pub struct TableSummary {
     /// See [`TableDefinition::columns`].
     #[schema(value_type = BTreeMap<String, PropertyType>)]
     pub columns: IndexMap<String, PropertyType>,
+    /// The name of the tokens that own it. Without one, all tokens with the role `write` share it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
+    /// See [`TableDefinition::is_shadowable`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_shadowable: bool,
     /// The exact number of its keys.
     pub row_count: u64,
     /// Present if an operator has abandoned some of its rows. Queries then refuse the table.
@@ -73,10 +88,24 @@ pub struct TableSummary {
 }
 
 impl TableSummary {
-    /// Returns the summary without its count.
+    /// Returns the definition with which a load gives the table the same owner.
     pub fn to_definition(&self) -> TableDefinition {
-        TableDefinition { name: self.name.clone(), key: self.key.clone(), columns: self.columns.clone() }
+        let Self { name, key, columns, owner, is_shadowable, .. } = self.clone();
+        TableDefinition { name, key, columns, owner: Some(owner.unwrap_or_default()), is_shadowable }
     }
+}
+
+/// Selects the tables of a list.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct TableSelection {
+    /// The default is the first that has every acknowledged commit.
+    pub snapshot: Option<u64>,
+    /// Only the table with this name.
+    pub name: Option<String>,
+    /// Only the tables of this owner.
+    pub owner: Option<String>,
 }
 
 /// The tables of a dataset in one snapshot.

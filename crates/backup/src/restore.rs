@@ -171,7 +171,7 @@ fn iter_restored_tables(manifest: &Manifest) -> impl Iterator<Item = &TableSumma
 /// was dropped, so the snapshot has no value of them.
 fn create_schema(manifest: &Manifest) -> Schema {
     let mut schema = manifest.plan.dataset.to_schema();
-    for table in iter_restored_tables(manifest) {
+    for table in iter_restored_tables(manifest).filter(|table| !table.is_shadowable) {
         schema.properties.retain(|property| Table::strip_prefix(&table.name, &property.name).is_none());
     }
     schema

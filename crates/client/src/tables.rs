@@ -7,20 +7,37 @@ use std::convert::identity;
 use bytes::Bytes;
 use reqwest::{Method, RequestBuilder};
 
-use crate::wire::{DeletionCommit, TableCommit, TableList};
+use crate::wire::{DeletionCommit, TableCommit, TableList, TableSelection, TableSummary};
 use crate::{Client, ClientError, Export};
 
 impl Client {
     /// Returns the tables of `snapshot`, or else those of every acknowledged commit.
     pub async fn list_tables(&self, dataset: &str, snapshot: Option<u64>) -> Result<TableList, ClientError> {
-        self.fetch((Method::GET, &["datasets", dataset, "tables"]), |request| request.query(&[("snapshot", snapshot)]))
-            .await
+        self.select_tables(dataset, &TableSelection { snapshot, ..TableSelection::default() }).await
     }
 
-    /// Creates or replaces the audience `name` with all users of `query_json`.
-    pub async fn save_audience(&self, dataset: &str, name: &str, query_json: &str) -> Result<TableCommit, ClientError> {
+    /// Returns the tables that `selection` names.
+    pub async fn select_tables(&self, dataset: &str, selection: &TableSelection) -> Result<TableList, ClientError> {
+        self.fetch((Method::GET, &["datasets", dataset, "tables"]), |request| request.query(selection)).await
+    }
+
+    /// Returns the table `name` with every acknowledged commit, if it exists.
+    pub async fn find_table(&self, dataset: &str, name: &str) -> Result<Option<TableSummary>, ClientError> {
+        let selection = TableSelection { name: Some(name.to_owned()), ..TableSelection::default() };
+        Ok(self.select_tables(dataset, &selection).await?.tables.pop())
+    }
+
+    /// Creates or replaces the audience `name` with all users of `query_json`. `owner` is as in a
+    /// [`crate::wire::TableDefinition`].
+    pub async fn save_audience(
+        &self,
+        dataset: &str,
+        name: &str,
+        owner: Option<&str>,
+        query_json: &str,
+    ) -> Result<TableCommit, ClientError> {
         self.fetch_once((Method::PUT, &["datasets", dataset, "audiences", name]), |request| {
-            request.body(query_json.to_owned())
+            request.query(&[("owner", owner)]).body(query_json.to_owned())
         })
         .await
     }

@@ -218,7 +218,7 @@ impl Node {
     pub async fn list_datasets(&self) -> Result<Vec<Arc<Dataset>>> {
         self.catalog().check_ready()?;
         let state = self.context.refresh_state().await.unwrap_or_else(|_| self.catalog().get_state());
-        Ok(state.datasets.values().filter(|dataset| state.find_stored_table(dataset.id).is_none()).cloned().collect())
+        Ok(state.iter_event_datasets().cloned().collect())
     }
 
     /// Returns a dataset with every property that any node has acknowledged. It requires a quorum.

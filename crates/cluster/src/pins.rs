@@ -115,7 +115,8 @@ impl Node {
         check_duration(duration)?;
         let create = || async move {
             // This needs the catalog, so a node that is cut off neither pins its old snapshot nor pins only itself.
-            let (_, new_sequence) = self.list_retained_tables(&Default::default(), dataset_name, sequence).await?;
+            let (_, new_sequence) =
+                self.list_retained_tables(&Default::default(), dataset_name, sequence, |_| false).await?;
             let dataset_id = self.get_dataset(dataset_name).await?.id;
             let check_sequence = |pinned_sequence| match sequence {
                 Some(sequence) if sequence != pinned_sequence => Err(Error::new(

@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use userseq_catalog::{
     AbortLoad, BeginLoad, BeginTableLoad, DatasetId, DropTable, IdempotencyKey, Load, LoadId, LoadPart, LoadStatus,
-    RequestedChange, Sequence,
+    RequestedChange, Sequence, TableClaim,
 };
 use userseq_model::{
-    DictionaryColumn, Error, ErrorCode, EventBatch, Id, Namespace, Principal, Property, ROW_KEY, Result, TABLE_ROW_ID,
-    TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table, USER_KEY, UserRow,
+    DictionaryColumn, Error, ErrorCode, EventBatch, Id, Namespace, Principal, Property, ROW_KEY, Result, Role,
+    TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table, USER_KEY, UserRow,
 };
 use userseq_storage::Slice;
 
@@ -23,6 +24,8 @@ use crate::{CommitOptions, LoadHandle, LoadReceipt, Node, SliceAddress};
 
 /// The users that an audience gathers before it stages them.
 const SLICE_USER_COUNT: usize = 1 << 20;
+/// A list of tables waits for its snapshot as long as a query does by default.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What a load puts as a table.
 #[derive(Clone, Debug)]
@@ -33,12 +36,19 @@ pub struct TableDefinition {
     pub key: String,
     /// See [`Table::columns`].
     pub columns: Vec<Property>,
+    /// Who may change it.
+    pub claim: TableClaim,
 }
 
 impl TableDefinition {
+    /// Defines an audience that has no owner.
+    pub fn for_audience(name: &str) -> Self {
+        Self { name: name.to_owned(), key: USER_KEY.to_owned(), columns: Vec::new(), claim: TableClaim::default() }
+    }
+
     fn into_command(self, load: BeginLoad, source_sequence: Option<Sequence>) -> BeginTableLoad {
-        let is_standalone = self.key == ROW_KEY;
-        BeginTableLoad { load, name: self.name, key: self.key, columns: self.columns, source_sequence, is_standalone }
+        let (is_standalone, Self { name, key, columns, claim }) = (self.key == ROW_KEY, self);
+        BeginTableLoad { load, name, key, columns, source_sequence, is_standalone, claim: Some(claim) }
     }
 }
 
@@ -168,17 +178,16 @@ impl Node {
         self.complete_table_load(load_id, staging, options).await
     }
 
-    /// Creates or replaces the audience `name` with all users of `query_json`, a query for users or with a `sample`.
+    /// Creates or replaces the audience `table` with all users of `query_json`, a query for users or with a `sample`.
     pub async fn save_audience(
         &self,
         principal: &Principal,
         dataset_name: &str,
-        name: &str,
+        table: TableDefinition,
         query_json: &str,
         options: CommitOptions,
     ) -> Result<LoadReceipt> {
         let listing = self.coordinator.list_users(principal, dataset_name, query_json).await?;
-        let table = TableDefinition { name: name.to_owned(), key: USER_KEY.to_owned(), columns: Vec::new() };
         let load_id = self
             .begin_derived_load(self.create_own_load(listing.dataset_id), table, Some(listing.sequence))
             .await?
@@ -229,15 +238,18 @@ impl Node {
         outcome
     }
 
-    /// Returns the tables of a dataset in `namespace` and the snapshot `sequence`, and that sequence. By default it is the first snapshot
-    /// that has every acknowledged commit. Fails if it has expired, since a replaced or dropped table may be gone by then.
+    /// Returns the tables of a dataset in `namespace` and the snapshot `sequence` whose name satisfies `is_selected`, and
+    /// that sequence. By default it is the first snapshot that has every acknowledged commit. Fails if it has expired, since
+    /// a replaced or dropped table may be gone by then.
     pub async fn list_tables(
         &self,
         namespace: &Namespace,
         dataset_name: &str,
         sequence: Option<Sequence>,
+        is_selected: impl Fn(&str) -> bool,
     ) -> Result<(Vec<Arc<Table>>, Sequence)> {
-        let (tables, sequence) = self.list_retained_tables(namespace, dataset_name, sequence).await?;
+        let (tables, sequence) =
+            self.wait_for_tables(namespace, dataset_name, sequence, is_selected, PUBLICATION_TIMEOUT).await?;
         // The snapshot floor only grows, so a snapshot that is readable now was so during the listing.
         self.coordinator.find_requested_snapshot(sequence).await.map(|_| (tables, sequence))
     }
@@ -248,29 +260,49 @@ impl Node {
         namespace: &Namespace,
         dataset_name: &str,
         sequence: Option<Sequence>,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Result<(Vec<Arc<Table>>, Sequence)> {
+        self.wait_for_tables(namespace, dataset_name, sequence, is_selected, self.context.settings().rpc_timeout).await
+    }
+
+    async fn wait_for_tables(
+        &self,
+        namespace: &Namespace,
+        dataset_name: &str,
+        sequence: Option<Sequence>,
+        is_selected: impl Fn(&str) -> bool,
+        timeout: Duration,
     ) -> Result<(Vec<Arc<Table>>, Sequence)> {
         let dataset = self.refresh_dataset(dataset_name).await?;
         let min_sequence = sequence.unwrap_or(self.catalog().get_state().last_sequence);
         let publication = self.catalog().wait_until(|state| state.published.sequence >= min_sequence);
-        let state = tokio::time::timeout(self.context.settings().rpc_timeout, publication).await;
+        let state = tokio::time::timeout(timeout, publication).await;
         let state = state.map_err(|_| ClusterError::ReplicaBehind(min_sequence))?;
         let sequence = sequence.unwrap_or(state.published.sequence);
         dataset.check_snapshot(sequence)?;
         self.record_returned_snapshot();
-        Ok((state.list_tables_in(namespace, dataset.id, sequence), sequence))
+        Ok((state.select_tables_in(namespace, dataset.id, sequence, is_selected), sequence))
     }
 
-    /// Removes a table, and returns the sequence of that commit. `request_key` is as for [`Self::apply_once`].
+    /// Removes the table that `principal` calls `name`, and returns the sequence of that commit. That of another owner
+    /// needs the role `write`. `request_key` is as for [`Self::apply_once`].
     pub async fn drop_table(
         &self,
+        principal: &Principal,
         dataset_name: &str,
         name: &str,
         request_key: Option<IdempotencyKey>,
     ) -> Result<Sequence> {
         let change = self.refresh_dataset(dataset_name).await.and_then(|dataset| {
             let state = self.catalog().get_state();
-            let table = Table::find(&state.list_tables(dataset.id, state.last_sequence), name)?.clone();
-            Ok(RequestedChange::DropTable(DropTable { storage_id: DatasetId(table.version.storage_id) }))
+            let (storage_id, table) = state
+                .find_current_table(dataset.id, &principal.get_namespace().qualify_name(name))
+                .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("table {name:?} does not exist")))?;
+            if table.claim.owner_name.as_ref() != Some(&principal.name) {
+                let authorization = principal.authorize_dataset(Role::Write, dataset_name);
+                authorization.map_err(|error| error.with_context(table.describe_ownership()))?;
+            }
+            Ok(RequestedChange::DropTable(DropTable { storage_id }))
         });
         self.apply_once(request_key, change).await
     }

@@ -86,7 +86,7 @@ pub use sparse_column::SparseColumn;
 pub use standalone::{ROW_KEY, is_standalone_metadata, prepare_standalone_rows};
 pub use table::{
     MAX_LOOKUP_KEY_COUNT, MEMBERSHIP_COLUMN, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table, TableVersion,
-    USER_KEY, validate_table_name,
+    USER_KEY, create_table_name_filter, validate_table_name,
 };
 pub use tiles::{Tile, TileChecksums};
 pub use time::{

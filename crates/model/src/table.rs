@@ -3,6 +3,7 @@
 //! The rows of a table are stored as the events of a dataset of their own. A row's key is its `user_id`, so the rows of
 //! a user table lie in the partitions of their users. All rows have one timestamp, type and event id.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,9 @@ pub struct Table {
     pub columns: Vec<Property>,
     /// Differs between any two contents of any tables.
     pub version: TableVersion,
+    /// Whether the dataset may have properties with its prefix. Each then hides the column of its name.
+    #[serde(default)]
+    pub is_shadowable: bool,
 }
 
 /// Identifies the rows of a table.
@@ -61,6 +65,14 @@ impl Table {
     pub fn strip_prefix<'a>(table_name: &str, property: &'a str) -> Option<&'a str> {
         property.strip_prefix(table_name)?.strip_prefix('.')
     }
+}
+
+/// Returns a condition that holds for the name of each table that `query_json` uses, and for few others.
+pub fn create_table_name_filter(query_json: &str) -> impl Fn(&str) -> bool {
+    let prefixes = BTreeSet::from_iter(query_json.split('"').filter_map(|text| text.split('.').next()));
+    // No other escape spells a character of a name.
+    let has_unicode_escape = query_json.contains("\\u");
+    move |name| has_unicode_escape || prefixes.contains(name)
 }
 
 /// Fails unless `name` is valid for a table.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use userseq_catalog::View;
 use userseq_model::{Schema, Table, Timestamp};
 
 /// The names that one principal can use in one snapshot.
@@ -12,8 +13,9 @@ pub(crate) struct Scope {
     pub datasets: BTreeMap<String, DatasetScope>,
     /// The JSON of each report, by the names of its dataset and itself.
     pub reports: BTreeMap<(String, String), String>,
-    /// The `CREATE VIEW` statement of each view.
-    pub views: BTreeMap<String, String>,
+    pub views: BTreeMap<String, Arc<View>>,
+    /// In the scope that a statement has used: the dataset of each table that it names without one.
+    pub table_datasets: BTreeMap<String, String>,
     pub now: Timestamp,
     pub time_zone: Arc<str>,
 }
@@ -22,12 +24,6 @@ pub(crate) struct Scope {
 pub(crate) struct DatasetScope {
     pub id: u64,
     pub schema: Arc<Schema>,
-    /// Each with the schema of the dataset that stores its rows.
-    pub tables: Vec<(Arc<Table>, Arc<Schema>)>,
-}
-
-impl DatasetScope {
-    pub fn has_table(&self, name: &str) -> bool {
-        self.tables.iter().any(|(table, _)| table.name == name)
-    }
+    /// By name, each with the schema of the dataset that stores its rows.
+    pub tables: BTreeMap<String, (Arc<Table>, Arc<Schema>)>,
 }

@@ -201,37 +201,50 @@ class Client:
         *,
         key: str | None = None,
         on_conflict: Literal["fail", "keep-first"] = "fail",
+        owner: str | None = None,
     ) -> int:
         """Create or replace a table whose key column, `key`, is a property or `user_id`. Return its number of rows.
 
         It fails if two rows have one key and other values, unless `on_conflict` is `"keep-first"`.
         Without `key`, the table is standalone: only SQL reads it, and its rows must fit one request.
+        Another owner's table is a conflict, unless a token with the role `write` names the new `owner`.
         """
         if key is None:
             body = _frames.encode_table(_frames.convert_index(_frames.convert_to_table(frame), []))
             headers = {"Content-Type": _frames.ARROW_CONTENT_TYPE, **_build_key_header(None)}
-            return self._put_rows(dataset, _get_path(dataset, "tables", name), body, headers)
+            return self._put_rows(dataset, _get_path(dataset, "tables", name), owner, body, headers)
         table = _frames.convert_index(_frames.convert_to_table(frame), [key])
         if not _frames.flatten_table(table).num_columns:
             raise ValueError(f"the frame has no columns; a table needs at least its key {key!r}")
         columns = self._infer_schema(dataset, table, {"table_key": key})["definition"]["properties"]
-        request = {"table": {"name": name, "key": key, "columns": columns}}
+        request = {"table": {"name": name, "key": key, "columns": columns, "owner": owner}}
         return self._run_load(dataset, request, table, None, on_conflict, {}).inserted_count or 0
 
-    def save_audience(self, dataset: str, name: str, query: Query | Mapping[str, Any]) -> int:
-        """Create or replace an audience with all users of `Users` or of a query's `sample`. Return their number."""
-        path, body = _get_path(dataset, "audiences", name), encode_json(self._convert_query(dataset, query)).encode()
-        return self._put_rows(dataset, path, body, _build_key_header(None))
+    def save_audience(
+        self, dataset: str, name: str, query: Query | Mapping[str, Any], *, owner: str | None = None
+    ) -> int:
+        """Create or replace an audience with all users of `Users` or of a query's `sample`. Return their number.
 
-    def _put_rows(self, dataset: str, path: str, body: bytes, headers: Mapping[str, str]) -> int:
+        `owner` is as for `put_table`.
+        """
+        path, body = _get_path(dataset, "audiences", name), encode_json(self._convert_query(dataset, query)).encode()
+        return self._put_rows(dataset, path, owner, body, _build_key_header(None))
+
+    def _put_rows(self, dataset: str, path: str, owner: str | None, body: bytes, headers: Mapping[str, str]) -> int:
+        path += _format_query_string({"owner": owner})
         commit = self._request("PUT", path, body, headers=headers, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
         if "warning" in commit:
             warnings.warn(commit["warning"], stacklevel=2)
         return self._record_commit(dataset, {**commit, "event_count": commit["row_count"]}).event_count
 
-    def list_tables(self, dataset: str) -> list[Table]:
-        tables = self._request("GET", _get_path(dataset, "tables"))["tables"]
-        return [Table(table["name"], table["key"], table["columns"], table["row_count"]) for table in tables]
+    def list_tables(self, dataset: str, *, owner: str | None = None) -> list[Table]:
+        """Return the tables and audiences of `owner`, or all."""
+        path = _get_path(dataset, "tables") + _format_query_string({"owner": owner})
+        tables = self._request("GET", path, extra_seconds=DEFAULT_QUERY_TIMEOUT_SECONDS)["tables"]
+        return [
+            Table(table["name"], table["key"], table["columns"], table["row_count"], table.get("owner"))
+            for table in tables
+        ]
 
     def read_table(self, dataset: str, name: str) -> pa.Table:
         """Return all rows of a table or an audience. The keys are strings."""

@@ -53,6 +53,7 @@ class Table:
     key: str
     columns: dict[str, PropertyType]
     row_count: int
+    owner: str | None = None
 
 
 @dataclass(frozen=True)

@@ -86,9 +86,19 @@ impl CatalogState {
             .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("dataset {name:?} does not exist")))
     }
 
+    /// Iterates over the datasets that store no table, by name, without visiting those that do.
+    pub fn iter_event_datasets(&self) -> impl Iterator<Item = &Arc<Dataset>> {
+        // Only the name of a storage dataset starts with '.', and '/' is the next character.
+        let (before, after) = (self.datasets.range(..".".to_owned()), self.datasets.range("/".to_owned()..));
+        before.chain(after).map(|(_, dataset)| dataset)
+    }
+
     /// Returns the dataset with `id`, or a `not_found` error.
     pub fn get_dataset_by_id(&self, id: DatasetId) -> Result<&Arc<Dataset>, Error> {
-        let dataset = self.datasets.values().find(|dataset| dataset.id == id);
+        if self.tables.contains_key(&id) {
+            return Ok(self.get_storage(id));
+        }
+        let dataset = self.iter_event_datasets().find(|dataset| dataset.id == id);
         dataset.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("dataset id {id} does not exist")))
     }
 

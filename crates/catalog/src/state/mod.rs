@@ -40,6 +40,7 @@ mod reports;
 mod requests;
 mod revocations;
 mod shared_filters;
+mod table_claims;
 mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -83,6 +84,7 @@ pub use replacements::*;
 pub use reports::*;
 pub use requests::*;
 pub use revocations::*;
+pub use table_claims::TableClaim;
 pub use tables::*;
 pub use userseq_model::{Sequence, hash_event_type};
 pub use views::*;

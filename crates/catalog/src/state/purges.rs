@@ -336,6 +336,7 @@ mod tests {
         let (load, name, key) = (create_begin(state, dataset_id), format!("by_{key}"), key.to_owned());
         state
             .apply(&BeginTableLoad {
+                claim: None,
                 load,
                 name,
                 key,

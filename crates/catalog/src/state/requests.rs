@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode};
+use userseq_model::{Error, ErrorCode, Namespace};
 
 use super::{
     CatalogState, ChangeReport, CommitLoad, DatasetId, DropDataset, DropTable, ExtendDataset, IdempotencyKey, Proposal,
@@ -106,8 +106,9 @@ impl CatalogState {
         let Some(table) = self.find_stored_table(storage_id).filter(|table| table.sequences.is_none()) else {
             return Ok(());
         };
-        if self.list_tables(table.owner_id, self.last_sequence).iter().any(|other| other.name == table.name) {
-            return Err(Error::new(ErrorCode::Conflict, format!("table {:?} already exists", table.name)));
+        if self.find_current_table(table.owner_id, &table.name).is_some() {
+            let name = Namespace::split_name(&table.name).0;
+            return Err(Error::new(ErrorCode::Conflict, format!("table {name:?} already exists")));
         }
         Ok(())
     }

@@ -6,7 +6,7 @@
 //! Invariants:
 //! - At most one content of a table is visible in a snapshot, and it is dropped only once no readable snapshot has it.
 //! - After its load, a storage dataset changes only by the erasures of its owner, and only if its key is the user.
-//! - No property of a dataset has the prefix of one of its current tables.
+//! - No property of a dataset has the prefix of one of its current tables, unless that is shadowable.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,13 +20,14 @@ use userseq_model::{
 
 use super::{
     BeginLoad, CatalogState, Dataset, DatasetId, DeletionKind, Load, LoadStatus, MAX_PURGE_BLOCKING_TIME, Proposal,
-    Sequence,
+    Sequence, TableClaim,
 };
 use crate::Rejection;
 
 /// The name of every storage dataset starts with this, and that of no other dataset.
 pub const TABLE_STORAGE_PREFIX: &str = ".table-";
-/// It counts the contents that are being loaded, and those that only older snapshots have, unless those have expired.
+/// The limit of a load without a [`TableClaim`]. It counts the contents that are being loaded, and those that only older
+/// snapshots have, unless those have expired.
 const MAX_TABLES_PER_DATASET: usize = 200;
 
 /// One content of a table.
@@ -44,11 +45,14 @@ pub struct StoredTable {
     source_sequence: Option<Sequence>,
     /// If only pinned snapshots have it: the catalog's clock at which it is dropped regardless.
     #[serde(default)]
-    pin_deadline: Option<Duration>,
+    pub(super) pin_deadline: Option<Duration>,
+    /// Who may change it.
+    #[serde(default)]
+    pub claim: TableClaim,
 }
 
 impl StoredTable {
-    fn is_visible_at(&self, sequence: Sequence) -> bool {
+    pub(super) fn is_visible_at(&self, sequence: Sequence) -> bool {
         self.sequences.as_ref().is_some_and(|sequences| sequences.contains(&sequence))
     }
 }
@@ -71,15 +75,32 @@ impl CatalogState {
 
     /// Like [`Self::list_tables`], for those in `namespace`, with the names that they have there.
     pub fn list_tables_in(&self, namespace: &Namespace, owner_id: DatasetId, sequence: Sequence) -> Vec<Arc<Table>> {
+        self.select_tables_in(namespace, owner_id, sequence, |_| true)
+    }
+
+    /// Like [`Self::list_tables_in`], for those whose name there satisfies `is_selected`.
+    pub fn select_tables_in(
+        &self,
+        namespace: &Namespace,
+        owner_id: DatasetId,
+        sequence: Sequence,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Vec<Arc<Table>> {
         let tables = self.iter_tables(owner_id).filter(|(_, table)| table.is_visible_at(sequence));
         let mut tables = Vec::from_iter(tables.filter_map(|(storage_id, table)| {
-            let name = namespace.find_local_name(&table.name)?.to_owned();
+            let name = namespace.find_local_name(&table.name).filter(|name| is_selected(name))?.to_owned();
             let storage = self.get_storage(storage_id);
             let version = TableVersion { storage_id: storage_id.0, sequence: storage.deleted_sequence.min(sequence) };
-            Some(Arc::new(Table { name, key: table.key.clone(), columns: storage.schema.properties.clone(), version }))
+            let (key, columns) = (table.key.clone(), storage.schema.properties.clone());
+            Some(Arc::new(Table { name, key, columns, version, is_shadowable: table.claim.is_shadowable }))
         }));
         tables.sort_by(|left, right| left.name.cmp(&right.name));
         tables
+    }
+
+    /// Returns the newest content of the table with the stored `name`, and its storage dataset.
+    pub fn find_current_table(&self, owner_id: DatasetId, name: &str) -> Option<(DatasetId, &StoredTable)> {
+        self.iter_tables(owner_id).find(|(_, table)| table.name == name && table.is_visible_at(self.last_sequence))
     }
 
     /// Returns a content that was dropped or replaced up to `sequence`, and that older snapshots still have.
@@ -87,11 +108,12 @@ impl CatalogState {
         self.tables.values().find(|table| table.sequences.as_ref().is_some_and(|sequences| sequences.end <= sequence))
     }
 
-    fn iter_tables(&self, owner_id: DatasetId) -> impl Iterator<Item = (DatasetId, &StoredTable)> {
+    pub(super) fn iter_tables(&self, owner_id: DatasetId) -> impl Iterator<Item = (DatasetId, &StoredTable)> {
         self.tables.iter().filter(move |(_, table)| table.owner_id == owner_id).map(|(id, table)| (*id, table))
     }
 
-    fn get_storage(&self, storage_id: DatasetId) -> &Arc<Dataset> {
+    /// Returns the dataset `storage_id`, which must store a table.
+    pub(super) fn get_storage(&self, storage_id: DatasetId) -> &Arc<Dataset> {
         &self.datasets[&format_storage_name(storage_id)]
     }
 
@@ -102,7 +124,7 @@ impl CatalogState {
     }
 
     /// Fails if a property of `dataset` has the prefix of one of its current tables, or of an uncommitted one for whose storage
-    /// `is_included` holds.
+    /// `is_included` holds. Shadowable tables do not count.
     pub(super) fn check_table_prefixes(
         &self,
         dataset: &Dataset,
@@ -111,14 +133,8 @@ impl CatalogState {
         let tables = self.iter_tables(dataset.id).filter(|(storage_id, table)| {
             table.is_visible_at(self.last_sequence) || table.sequences.is_none() && is_included(*storage_id)
         });
-        for (_, StoredTable { name, .. }) in tables {
-            let mut properties = dataset.schema.properties.iter().map(|property| &property.name);
-            if let Some(property) = properties.find(|property| Table::strip_prefix(name, property).is_some()) {
-                let message = format!("table {name:?} and property {property:?} clash: a query could mean either");
-                return Err(Error::invalid_request(message));
-            }
-        }
-        Ok(())
+        let mut tables = tables.filter(|(_, table)| !table.claim.is_shadowable);
+        tables.try_for_each(|(_, table)| check_table_prefix(&table.name, &dataset.schema))
     }
 
     /// Makes the rows that the commit `sequence` loads into `storage_id` visible, if that is a storage dataset.
@@ -133,7 +149,8 @@ impl CatalogState {
             .map_err(|error| Error::new(ErrorCode::Conflict, error.message))?;
         let previous =
             self.iter_tables(table.owner_id).find(|(_, it)| it.name == table.name && it.is_visible_at(sequence));
-        if let Some((previous_id, _)) = previous {
+        if let Some((previous_id, previous_table)) = previous {
+            table.claim.check_replacement(previous_table)?;
             self.end_table(previous_id, sequence);
         }
         self.tables[&storage_id].sequences = Some(sequence..Sequence::MAX);
@@ -171,6 +188,15 @@ impl CatalogState {
     }
 }
 
+/// Fails if a property of `schema` has the prefix of the table `name`.
+pub fn check_table_prefix(name: &str, schema: &Schema) -> Result<(), Error> {
+    let mut properties = schema.properties.iter().map(|property| &property.name);
+    properties.find(|property| Table::strip_prefix(name, property).is_some()).map_or(Ok(()), |property| {
+        let message = format!("table {name:?} and property {property:?} clash: a query could mean either");
+        Err(Error::invalid_request(message))
+    })
+}
+
 /// Returns the name of a storage dataset.
 pub fn format_storage_name(storage_id: DatasetId) -> String {
     format!("{TABLE_STORAGE_PREFIX}{storage_id}")
@@ -192,6 +218,9 @@ pub struct BeginTableLoad {
     /// Whether `key` needs to be no property of the owner.
     #[serde(default)]
     pub is_standalone: bool,
+    /// Only the commands of earlier releases have none.
+    #[serde(default)]
+    pub claim: Option<TableClaim>,
 }
 
 impl Proposal for BeginTableLoad {
@@ -212,10 +241,18 @@ impl Proposal for BeginTableLoad {
         let storage = state.allocate_dataset(format_storage_name, self.build_schema(state, &owner)?);
         let id = storage.id;
         state.datasets.insert(storage.name.clone(), Arc::new(storage));
-        let source_sequence = self.source_sequence;
+        let (source_sequence, claim) = (self.source_sequence, self.claim.clone().unwrap_or_default());
         state.tables.insert(
             id,
-            StoredTable { owner_id, name, key: self.key.clone(), sequences: None, source_sequence, pin_deadline: None },
+            StoredTable {
+                owner_id,
+                name,
+                key: self.key.clone(),
+                sequences: None,
+                source_sequence,
+                pin_deadline: None,
+                claim,
+            },
         );
         state.check_table_prefixes(&owner, |storage_id| storage_id == id)?;
         BeginLoad { dataset_id: id, key }.apply(state)
@@ -224,11 +261,16 @@ impl Proposal for BeginTableLoad {
 
 impl BeginTableLoad {
     fn build_schema(&self, state: &CatalogState, owner: &Dataset) -> Result<Schema, Error> {
-        validate_table_name(&self.name)?;
-        let tables = state.iter_tables(owner.id).filter(|(_, table)| table.pin_deadline.is_none());
-        if tables.count() >= MAX_TABLES_PER_DATASET {
-            let message = format!("dataset {:?} has the limit of {MAX_TABLES_PER_DATASET} tables", owner.name);
-            return Err(Error::new(ErrorCode::TooLarge, message));
+        if let Some(claim) = &self.claim {
+            validate_table_name(Namespace::split_name(&self.name).0)?;
+            claim.check_admission(state, owner.id, &self.name)?;
+        } else {
+            validate_table_name(&self.name)?;
+            let tables = state.iter_tables(owner.id).filter(|(_, table)| table.pin_deadline.is_none());
+            if tables.count() >= MAX_TABLES_PER_DATASET {
+                let message = format!("dataset {:?} has the limit of {MAX_TABLES_PER_DATASET} tables", owner.name);
+                return Err(Error::new(ErrorCode::TooLarge, message));
+            }
         }
         if self.key != USER_KEY && self.key != "event_type" && !self.is_standalone {
             owner.schema.require_property(&self.key).map_err(|error| error.with_context("key"))?;

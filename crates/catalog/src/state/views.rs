@@ -2,10 +2,11 @@
 //!
 //! Invariant: every change names the version that it replaces, so a delayed or repeated command undoes no later one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode};
+use userseq_model::{Error, ErrorCode, Namespace};
 
 use super::{CatalogState, Proposal};
 use crate::Rejection;
@@ -13,6 +14,10 @@ use crate::Rejection;
 const MAX_NAME_BYTES: usize = 200;
 /// Every node holds all views, and every checkpoint rewrites them.
 const MAX_TOTAL_BYTES: usize = 32 << 20;
+
+/// For one namespace.
+const MAX_VIEWS_PER_OWNER: usize = 200;
+const MAX_BYTES_PER_OWNER: usize = 1 << 20;
 
 /// A stored query.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,8 +28,36 @@ pub struct View {
     pub definition: String,
     /// The datasets that it read when it was saved. Only their readers see it.
     pub dataset_names: Vec<String>,
+    /// The dataset of each table that it names without one.
+    #[serde(default)]
+    pub table_datasets: BTreeMap<String, String>,
     /// A random number, drawn for each change.
     pub version: u64,
+}
+
+impl CatalogState {
+    /// Fails unless the quotas allow `view` under the stored `name`. New views may fill only a part of each limit of bytes,
+    /// so that existing ones can still grow.
+    pub fn check_view_quota(&self, name: &str, view: &View) -> Result<(), Error> {
+        let (is_new, namespace) = (!self.views.contains_key(name), Namespace::split_name(name).1);
+        let (mut own_count, mut own_bytes, mut total_bytes) = (1, view.definition.len(), view.definition.len());
+        for (other_name, other) in self.views.iter().filter(|(other_name, _)| *other_name != name) {
+            total_bytes += other.definition.len();
+            if other.owner == view.owner && Namespace::split_name(other_name).1 == namespace {
+                (own_count, own_bytes) = (own_count + 1, own_bytes + other.definition.len());
+            }
+        }
+        let max_own_bytes = if is_new { MAX_BYTES_PER_OWNER / 2 } else { MAX_BYTES_PER_OWNER };
+        let max_total_bytes = MAX_TOTAL_BYTES / 4 * 3;
+        let message = if is_new && own_count > MAX_VIEWS_PER_OWNER || own_bytes > max_own_bytes {
+            format!("owner {:?} may have {MAX_VIEWS_PER_OWNER} views with {max_own_bytes} bytes; drop some", view.owner)
+        } else if is_new && total_bytes > max_total_bytes {
+            format!("no view can be added while all views together have {max_total_bytes} bytes; drop some")
+        } else {
+            return Ok(());
+        };
+        Err(Error::new(ErrorCode::TooLarge, message))
+    }
 }
 
 /// Creates, replaces or drops a view.
@@ -78,11 +111,34 @@ mod tests {
     use super::*;
 
     fn put_view(state: &mut CatalogState, replaced_version: Option<u64>, version: Option<u64>) -> bool {
-        let create_view =
-            |version| View { owner: "ana".into(), definition: "SELECT 1".into(), dataset_names: Vec::new(), version };
+        let create_view = |version| View {
+            owner: "ana".into(),
+            definition: "SELECT 1".into(),
+            dataset_names: Vec::new(),
+            table_datasets: BTreeMap::new(),
+            version,
+        };
         PutView { name: "totals".into(), replaced_version, view: version.map(create_view).map(Arc::new) }
             .apply(state)
             .is_ok()
+    }
+
+    #[test]
+    fn a_full_quota_stops_neither_a_replacement_nor_another_owner() {
+        let create_view = |owner: &str, byte_count| View {
+            owner: owner.into(),
+            definition: "x".repeat(byte_count),
+            dataset_names: Vec::new(),
+            table_datasets: BTreeMap::new(),
+            version: 1,
+        };
+        for (view_count, byte_count) in [(MAX_VIEWS_PER_OWNER, 10), (4, MAX_BYTES_PER_OWNER / 8)] {
+            let mut state = CatalogState::default();
+            state.views.extend((0..view_count).map(|index| (index.to_string(), create_view("ana", byte_count))));
+            assert_eq!(state.check_view_quota("new", &create_view("ana", 1)).unwrap_err().code, ErrorCode::TooLarge);
+            assert_eq!(state.check_view_quota("0", &create_view("ana", 2 * byte_count)), Ok(()));
+            assert_eq!(state.check_view_quota("new", &create_view("ben", byte_count)), Ok(()));
+        }
     }
 
     #[test]

@@ -43,7 +43,9 @@ use tokio::time::{Instant, timeout_at};
 use userseq_catalog::{CatalogState, Dataset, DatasetId, PublishedSnapshot, Sequence};
 use userseq_engine::ScanRequest;
 use userseq_model::query::Scope;
-use userseq_model::{Error, ErrorCode, Principal, Query, Result, Table, Timestamp, get_lag_seconds};
+use userseq_model::{
+    Error, ErrorCode, Principal, Query, Result, Table, Timestamp, create_table_name_filter, get_lag_seconds,
+};
 
 pub use self::answer::Answer;
 pub(crate) use self::audiences::UserListing;
@@ -164,18 +166,20 @@ impl Coordinator {
         query_json: &Arc<str>,
         now: Option<Timestamp>,
     ) -> Result<Arc<ScanRequest>> {
-        let prepare = async |state: Arc<CatalogState>| {
+        // An error names the tables that the query does not.
+        let prepare = async |state: Arc<CatalogState>, lists_all_tables: bool| {
             let dataset = state.get_dataset(dataset)?;
             let sequence = Query::peek_snapshot(query_json).filter(|sequence| state.find_snapshot(*sequence).is_some());
-            let tables =
-                state.list_tables_in(&principal.get_namespace(), dataset.id, sequence.unwrap_or(state.last_sequence));
+            let (sequence, is_named) = (sequence.unwrap_or(state.last_sequence), create_table_name_filter(query_json));
+            let is_selected = |name: &str| lists_all_tables || is_named(name);
+            let tables = state.select_tables_in(&principal.get_namespace(), dataset.id, sequence, is_selected);
             self.parse_query(principal, dataset.clone(), tables, query_json, now).await
         };
-        let error: Error = match prepare(self.context.catalog.get_state()).await {
+        let error: Error = match prepare(self.context.catalog.get_state(), false).await {
             Err(error) => error,
             prepared => return prepared,
         };
-        prepare(self.context.refresh_state().await.map_err(|failure| failure.with_context(error))?).await
+        prepare(self.context.refresh_state().await.map_err(|failure| failure.with_context(error))?, true).await
     }
 
     /// Returns `request`, or a new one if the snapshot `sequence` has other tables or may hold values of a wider type.
@@ -189,7 +193,12 @@ impl Coordinator {
     ) -> Result<Arc<ScanRequest>> {
         let state = self.context.catalog.get_state();
         let dataset = state.get_dataset_by_id(dataset_id)?;
-        let tables = state.list_tables_in(&principal.get_namespace(), dataset_id, sequence);
+        let tables = state.select_tables_in(
+            &principal.get_namespace(),
+            dataset_id,
+            sequence,
+            create_table_name_filter(query_json),
+        );
         let hides_property = |table: &Arc<Table>| {
             dataset.schema.properties.iter().any(|property| Table::strip_prefix(&table.name, &property.name).is_some())
         };

@@ -226,7 +226,17 @@ async fn a_replica_below_the_log_floor_keeps_the_tables_that_it_has() {
     let save_audience = async |cluster: &Cluster, name| {
         let options = CommitOptions::new(ConflictPolicy::Fail);
         let principal = userseq_model::Principal::for_node();
-        cluster.node(0).save_audience(&principal, DATASET, name, r#"{"type": "users"}"#, options).await.unwrap();
+        cluster
+            .node(0)
+            .save_audience(
+                &principal,
+                DATASET,
+                userseq_cluster::TableDefinition::for_audience(name),
+                r#"{"type": "users"}"#,
+                options,
+            )
+            .await
+            .unwrap();
     };
     cluster.load(0, 400..500).await;
     cluster.wait_until_log_is_truncated().await;

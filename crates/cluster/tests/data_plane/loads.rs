@@ -158,7 +158,12 @@ async fn a_key_returns_only_the_load_of_the_same_request() {
         None => node.begin_load_of_input(DATASET, Some(idempotency_key), fingerprint, None).await,
         Some((key, column)) => {
             let columns = vec![Property { name: column.to_owned(), property_type: PropertyType::String }];
-            let table = TableDefinition { name: "accounts".to_owned(), key: key.to_owned(), columns };
+            let table = TableDefinition {
+                name: "accounts".to_owned(),
+                key: key.to_owned(),
+                columns,
+                claim: Default::default(),
+            };
             node.begin_table_load_of_input(DATASET, table, Some(idempotency_key), fingerprint).await
         }
     };

@@ -191,7 +191,7 @@ async fn the_table_load_of_a_lost_node_does_not_block_a_removal() {
         if is_removed {
             cluster.node(0).remove_node(&Cluster::get_address(4)).await.unwrap();
         }
-        let table = TableDefinition { name: "buyers".to_owned(), key: "user_id".to_owned(), columns: Vec::new() };
+        let table = TableDefinition::for_audience("buyers");
         let (node, options) = (cluster.node(4).clone(), CommitOptions::new(ConflictPolicy::Fail));
         let mut request = Box::pin(node.put_table(DATASET, table, Vec::new(), options));
         tokio::select! {

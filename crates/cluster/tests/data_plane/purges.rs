@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use userseq_cluster::{CommitOptions, TableDefinition};
 use userseq_model::{
     ConflictPolicy, DeletionFilter, Event, EventBatch, OwnedId, Schema, Sequence, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP,
-    TABLE_ROW_TYPE, USER_KEY,
+    TABLE_ROW_TYPE,
 };
 
 use crate::deletions::{ERASED_USER, create_user_batch};
@@ -27,7 +27,7 @@ impl Cluster {
             event_id: OwnedId::parse(&TABLE_ROW_ID.to_string()),
             properties: Default::default(),
         };
-        let table = TableDefinition { name: name.to_owned(), key: USER_KEY.to_owned(), columns: Vec::new() };
+        let table = TableDefinition::for_audience(name);
         let batches = vec![EventBatch::from_events(&Schema::default(), &[row])];
         self.node(0)
             .put_table(DATASET, table, batches, CommitOptions::new(ConflictPolicy::Fail))
@@ -100,7 +100,11 @@ async fn a_dropped_or_replaced_table_leaves_every_file() {
         cluster.put_audience("buyers", ERASED_USER).await;
         cluster.wait_until_log_is_truncated().await;
         let sequence = match is_dropped {
-            true => cluster.node(0).drop_table(DATASET, "buyers", None).await.unwrap(),
+            true => cluster
+                .node(0)
+                .drop_table(&userseq_model::Principal::for_node(), DATASET, "buyers", None)
+                .await
+                .unwrap(),
             false => cluster.put_audience("buyers", "other").await,
         };
         cluster.check_purge(sequence).await;

@@ -218,7 +218,7 @@ async fn a_returned_snapshot_is_readable_on_any_node_until_it_expires() {
 async fn the_table_list_of_an_expired_snapshot_is_an_error_and_not_incomplete() {
     let cluster = start_cluster(3).await;
     let node = cluster.node(0);
-    let table = TableDefinition { name: "buyers".to_owned(), key: "user_id".to_owned(), columns: Vec::new() };
+    let table = TableDefinition::for_audience("buyers");
     node.put_table(
         DATASET,
         table,
@@ -227,12 +227,12 @@ async fn the_table_list_of_an_expired_snapshot_is_an_error_and_not_incomplete() 
     )
     .await
     .unwrap();
-    let (_, snapshot) = node.list_tables(&Default::default(), DATASET, None).await.unwrap();
-    node.drop_table(DATASET, "buyers", None).await.unwrap();
-    assert_eq!(node.list_tables(&Default::default(), DATASET, Some(snapshot)).await.unwrap().0.len(), 1);
+    let (_, snapshot) = node.list_tables(&Default::default(), DATASET, None, |_| true).await.unwrap();
+    node.drop_table(&userseq_model::Principal::for_node(), DATASET, "buyers", None).await.unwrap();
+    assert_eq!(node.list_tables(&Default::default(), DATASET, Some(snapshot), |_| true).await.unwrap().0.len(), 1);
     sleep(2 * create_config().catalog.snapshot_retention).await;
     assert_eq!(
-        node.list_tables(&Default::default(), DATASET, Some(snapshot)).await.unwrap_err().code,
+        node.list_tables(&Default::default(), DATASET, Some(snapshot), |_| true).await.unwrap_err().code,
         ErrorCode::SnapshotExpired
     );
     cluster.shut_down().await;

@@ -70,7 +70,7 @@ async fn an_audience_that_a_widening_overtakes_has_the_same_users() {
     let mut suspended = Box::pin(node.save_audience(
         &principal,
         DATASET,
-        "small",
+        TableDefinition::for_audience("small"),
         &query_json,
         CommitOptions::new(ConflictPolicy::Fail),
     ));
@@ -103,7 +103,7 @@ async fn a_query_does_not_join_an_execution_older_than_a_disclosed_snapshot() {
             "status" => node.get_status().await.unwrap().snapshot,
             "export" => node.export(DATASET, None).await.unwrap().snapshot().0,
             "pin" => node.create_pin(DATASET, 1, None, Duration::from_secs(1)).await.unwrap().0,
-            _ => node.list_tables(&Default::default(), DATASET, None).await.unwrap().1.0,
+            _ => node.list_tables(&Default::default(), DATASET, None, |_| true).await.unwrap().1.0,
         };
         assert_eq!(node.query(DATASET, query_json).await.unwrap().snapshot, disclosed, "{request_name}");
     }
@@ -139,7 +139,7 @@ async fn a_recreated_dataset_refuses_the_snapshots_of_its_predecessor() {
         node.export(DATASET, Some(snapshot)).await.err(),
         node.export_range(DATASET, snapshot, HashRange::FULL, None).await.err(),
         node.create_pin(DATASET, 1, Some(snapshot), Duration::from_secs(60)).await.err(),
-        node.list_tables(&Default::default(), DATASET, Some(snapshot)).await.err(),
+        node.list_tables(&Default::default(), DATASET, Some(snapshot), |_| true).await.err(),
     ];
     assert_eq!(errors.map(|error| error.map(|error| error.code)), [Some(ErrorCode::SnapshotExpired); 5]);
     cluster.shut_down().await;
@@ -161,14 +161,14 @@ async fn a_query_that_resolved_a_dropped_dataset_reads_its_successor() {
 async fn a_new_property_does_not_hide_the_table_column_of_an_older_snapshot() {
     let (cluster, _) = start_cluster().await;
     let node = cluster.node(0);
-    let table = TableDefinition { name: "buyers".to_owned(), key: "user_id".to_owned(), columns: Vec::new() };
+    let table = TableDefinition::for_audience("buyers");
     let snapshot =
         node.put_table(DATASET, table, Vec::new(), CommitOptions::new(ConflictPolicy::Fail)).await.unwrap().sequence;
     wait_until_published(node, snapshot).await;
     let column = format!("buyers.{}", userseq_model::MEMBERSHIP_COLUMN);
     let query_json = format!(r#"{{"type": "count", "breakdown": ["{column}"], "snapshot": {snapshot}}}"#);
     let expected = node.query(DATASET, &query_json).await.unwrap();
-    node.drop_table(DATASET, "buyers", None).await.unwrap();
+    node.drop_table(&userseq_model::Principal::for_node(), DATASET, "buyers", None).await.unwrap();
     let properties = Schema::with_properties([(column.as_str(), PropertyType::String)]).unwrap().properties;
     node.put_dataset(DATASET, properties, None).await.unwrap();
     assert_eq!(node.query(DATASET, &query_json).await.unwrap().result, expected.result);

@@ -80,13 +80,18 @@ async fn a_part_of_an_unpublished_sequence_is_refused_or_has_exactly_its_commits
 #[tokio::test(start_paused = true)]
 async fn a_restarted_node_aborts_the_load_of_its_audience_and_none_of_a_client() {
     let mut cluster = Cluster::start(3, create_config()).await;
-    let table =
-        userseq_cluster::TableDefinition { name: "crm".to_owned(), key: "user_id".to_owned(), columns: Vec::new() };
+    let table = userseq_cluster::TableDefinition::for_audience("crm");
     let node = cluster.node(1).clone();
     let client_load_id = node.begin_table_load(DATASET, table, None).await.unwrap().load_id;
     let options = userseq_cluster::CommitOptions::new(userseq_model::ConflictPolicy::Fail);
     let principal = userseq_model::Principal::for_node();
-    let mut save = Box::pin(node.save_audience(&principal, DATASET, "all", r#"{"type": "users"}"#, options));
+    let mut save = Box::pin(node.save_audience(
+        &principal,
+        DATASET,
+        userseq_cluster::TableDefinition::for_audience("all"),
+        r#"{"type": "users"}"#,
+        options,
+    ));
     tokio::select! {
         biased;
         _ = node.catalog().wait_until(|state| state.loads.values().any(|load| load.parts.len() == 1)) => {}

@@ -8,7 +8,7 @@ use userseq_model::{ConflictPolicy, ErrorCode};
 use crate::harness::{Cluster, DATASET, create_config};
 
 fn define_table() -> TableDefinition {
-    TableDefinition { name: "buyers".to_owned(), key: "user_id".to_owned(), columns: Vec::new() }
+    TableDefinition::for_audience("buyers")
 }
 
 #[tokio::test(start_paused = true)]
@@ -49,7 +49,13 @@ async fn saving_an_audience_ends_at_the_timeout_of_its_query() {
     let query_json = format!(r#"{{"type": "users", "timeout": "2s", "min_snapshot": {sequence}}}"#);
     let options = CommitOptions::new(ConflictPolicy::Fail);
     let principal = userseq_model::Principal::for_node();
-    let mut suspended = Box::pin(cluster.node(0).save_audience(&principal, DATASET, "all", &query_json, options));
+    let mut suspended = Box::pin(cluster.node(0).save_audience(
+        &principal,
+        DATASET,
+        userseq_cluster::TableDefinition::for_audience("all"),
+        &query_json,
+        options,
+    ));
     assert!(futures::poll!(&mut suspended).is_pending());
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     assert_eq!(suspended.await.unwrap_err().code, ErrorCode::Timeout);

@@ -70,6 +70,16 @@ impl Derivation {
     }
 }
 
+/// Lists the first of `tables` for an error message.
+fn format_table_names<'a>(mut tables: impl Iterator<Item = &'a Arc<Table>>) -> String {
+    const MAX_NAME_COUNT: usize = 50;
+    let names = Vec::from_iter(tables.by_ref().take(MAX_NAME_COUNT).map(|table| &table.name));
+    match tables.count() {
+        0 => format!("{names:?}"),
+        omitted_count => format!("{names:?} and {omitted_count} more"),
+    }
+}
+
 impl Fields<'_> {
     /// Looks up `property`, which the field `name` refers to.
     pub(super) fn resolve_field(&self, name: &str, property: &str) -> Result<Field> {
@@ -79,11 +89,20 @@ impl Fields<'_> {
     /// Returns the field that says whether the user table `table_name` has an event's user.
     pub(super) fn resolve_audience(&self, name: &str, table_name: &str) -> Result<Field> {
         let audiences = || self.context.scope.tables.iter().filter(|table| table.is_user_table());
-        if audiences().all(|table| table.name != table_name) {
-            let names = Vec::from_iter(audiences().map(|table| &table.name));
-            return Err(self.reject(name, format!("unknown audience {table_name:?}; the dataset has {names:?}")));
-        }
-        self.resolve_field(name, &format!("{table_name}.{MEMBERSHIP_COLUMN}"))
+        let Some(table) = audiences().find(|table| table.name == table_name) else {
+            let names = format_table_names(audiences());
+            return Err(self.reject(name, format!("unknown audience {table_name:?}; the dataset has {names}")));
+        };
+        // A property of this name does not hide the membership.
+        let property = format!("{table_name}.{MEMBERSHIP_COLUMN}");
+        let field = self.find_derived_field(&property);
+        let field = field.map_or_else(|| self.add_table_column(&property, table, MEMBERSHIP_COLUMN), Ok);
+        field.map_err(|error| self.reject(name, error))
+    }
+
+    fn find_derived_field(&self, name: &str) -> Option<Field> {
+        let derived_fields = self.context.derived_fields.borrow();
+        derived_fields.iter().find(|derived| derived.field.name == name).map(|derived| derived.field.clone())
     }
 
     fn find_field(&self, property: &str) -> Result<Field> {
@@ -91,24 +110,27 @@ impl Fields<'_> {
         if property == "event_type" {
             return Ok(Field::event_type());
         }
-        // A property can take the name of a table's column only once the table is dropped. So in a snapshot that has the
-        // table, the name means the column.
+        // Unless a table is shadowable, a property can take the name of its column only once it is dropped. So in a
+        // snapshot that has the table, the name means the column.
         let table = scope.tables.iter().find_map(|table| Some((table, Table::strip_prefix(&table.name, property)?)));
-        if let Some((index, property_type)) = scope.schema.find_property(property).filter(|_| table.is_none()) {
+        let is_reserved = table.is_some_and(|(table, _)| !table.is_shadowable);
+        if let Some((index, property_type)) = scope.schema.find_property(property).filter(|_| !is_reserved) {
             return Ok(Field { name: property.to_owned(), property_index: Some(index), property_type });
         }
-        if let Some(derived) = self.context.derived_fields.borrow().iter().find(|other| other.field.name == property) {
-            return Ok(derived.field.clone());
+        if let Some(field) = self.find_derived_field(property) {
+            return Ok(field);
         }
         match table {
             Some((table, column)) => self.add_table_column(property, table, column),
             None => {
                 let error = scope.schema.require_property(property).expect_err("the schema lacks the property");
-                let names = Vec::from_iter(scope.tables.iter().map(|table| &table.name));
-                Err(if names.is_empty() {
+                Err(if scope.tables.is_empty() {
                     error
                 } else {
-                    Error::invalid_request(format!("{error} and the tables {names:?}"))
+                    Error::invalid_request(format!(
+                        "{error} and the tables {}",
+                        format_table_names(scope.tables.iter())
+                    ))
                 })
             }
         }

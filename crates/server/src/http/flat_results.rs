@@ -8,7 +8,9 @@ use userseq_api::{LAG_HEADER, WARNING_HEADER, WATERMARK_HEADER};
 use userseq_cluster::{Answer, describe_losses};
 use userseq_formats::{Format, RowWriter};
 use userseq_model::query::Scope;
-use userseq_model::{FlatLayout, Principal, Query, Result, Sequence, Value, check_flat_limit, format_timestamp};
+use userseq_model::{
+    FlatLayout, Principal, Query, Result, Sequence, Value, check_flat_limit, create_table_name_filter, format_timestamp,
+};
 
 use super::Api;
 use super::download::{PendingOutput, ResultBody, stream_file};
@@ -63,7 +65,8 @@ pub(super) fn send_flat_result(
     let has_own_limit = check_flat_limit(query_json, &answer.result)?;
     let (state, snapshot) = (api.node.catalog().get_state(), Sequence(answer.snapshot));
     let dataset = state.get_dataset(dataset)?;
-    let tables = state.list_tables_in(&principal.get_namespace(), dataset.id, snapshot);
+    let tables =
+        state.select_tables_in(&principal.get_namespace(), dataset.id, snapshot, create_table_name_filter(query_json));
     let now = Some(api.node.get_corrected_time());
     let query = Query::parse_in_scope(query_json, Scope { schema: &dataset.schema, tables: &tables, now })?;
     let warning = describe_losses(&state, dataset.id);

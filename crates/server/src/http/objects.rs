@@ -117,6 +117,7 @@ pub(super) async fn load_object(
     Path(PartPath { load_id, part }): Path<PartPath>,
     JsonBody(request): JsonBody<ObjectInput>,
 ) -> ApiResult<Json<ReadReport<FinishedPart>>> {
+    access.authorize(Role::Write)?;
     api.writes.authorize_load(&access.principal, &access.name, load_id).await?;
     let _slot = api.object_slots.acquire().await;
     // An object is not read again if its reading depends on the schema, so that must be current.

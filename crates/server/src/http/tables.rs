@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
-use userseq_api::{DeletionCommit, TableCommit, TableList};
+use userseq_api::{DeletionCommit, TableCommit, TableList, TableSelection};
 use userseq_formats::RowWriter;
 use userseq_model::{Error, Property, PropertyType, Query, Sequence};
 use userseq_service::{ExportPart, TableRequest};
@@ -25,18 +25,22 @@ pub(super) struct TablePath {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub(super) struct SnapshotParameter {
-    /// The default is the first that has every acknowledged commit.
-    snapshot: Option<u64>,
+pub(super) struct OwnerParameter {
+    /// Replaces the audience whoever owns it, and gives it to the tokens with this name or, if that is empty, to all with
+    /// the role `write`. It needs that role.
+    owner: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub(super) struct KeyParameter {
+pub(super) struct PutParameters {
     /// The key column: a property of the dataset, or `user_id`. Without one, the table is standalone.
     #[serde(default)]
     key: String,
+    /// Replaces the table whoever owns it, and gives it to the tokens with this name or, if that is empty, to all with the
+    /// role `write`. It needs that role.
+    owner: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -54,20 +58,20 @@ pub(super) struct RowsParameters {
 }
 
 /// Returns the tables and audiences of a dataset, with the number of their rows.
-#[utoipa::path(get, path = "/v1/datasets/{dataset}/tables", params(SnapshotParameter), responses((status = OK, body = TableList)))]
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/tables", params(TableSelection), responses((status = OK, body = TableList)))]
 pub(super) async fn list_tables(
     State(api): ApiState,
     access: DatasetAccess,
-    QueryString(SnapshotParameter { snapshot }): QueryString<SnapshotParameter>,
+    QueryString(selection): QueryString<TableSelection>,
 ) -> ApiResult<Json<TableList>> {
-    Ok(Json(api.queries.list_tables(&access.principal, &access.name, snapshot.map(Sequence)).await?))
+    Ok(Json(api.queries.list_tables(&access.principal, &access.name, selection).await?))
 }
 
-/// Creates or replaces a table with the rows of one file, whose column types are inferred.
+/// Creates or replaces a table with the rows of one file, whose column types are inferred. Another owner's is a `conflict`.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/tables/{table}",
-    params(KeyParameter, ("Idempotency-Key" = Option<String>, Header), ("If-None-Match" = Option<String>, Header)),
+    params(PutParameters, ("Idempotency-Key" = Option<String>, Header), ("If-None-Match" = Option<String>, Header)),
     request_body(content_type = "*/*"),
     responses((status = OK, body = TableCommit))
 )]
@@ -75,12 +79,12 @@ pub(super) async fn put_table(
     State(api): ApiState,
     access: DatasetAccess,
     Path(TablePath { table: name }): Path<TablePath>,
-    QueryString(KeyParameter { key }): QueryString<KeyParameter>,
+    QueryString(PutParameters { key, owner }): QueryString<PutParameters>,
     RequestKey(request_key): RequestKey,
     CreateOnly(is_create_only): CreateOnly,
     RequestBody(body): RequestBody,
 ) -> ApiResult<Json<TableCommit>> {
-    let request = TableRequest { name, request_key, is_create_only };
+    let request = TableRequest { name, owner, request_key, is_create_only };
     Ok(Json(api.writes.put_table(&access.principal, &access.name, request, key, body).await?))
 }
 
@@ -88,7 +92,7 @@ pub(super) async fn put_table(
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/audiences/{table}",
-    params(("Idempotency-Key" = Option<String>, Header), ("If-None-Match" = Option<String>, Header)),
+    params(OwnerParameter, ("Idempotency-Key" = Option<String>, Header), ("If-None-Match" = Option<String>, Header)),
     request_body = Query,
     responses((status = OK, body = TableCommit))
 )]
@@ -96,11 +100,12 @@ pub(super) async fn save_audience(
     State(api): ApiState,
     access: DatasetAccess,
     Path(TablePath { table }): Path<TablePath>,
+    QueryString(OwnerParameter { owner }): QueryString<OwnerParameter>,
     RequestKey(request_key): RequestKey,
     CreateOnly(is_create_only): CreateOnly,
     RequestBody(body): RequestBody,
 ) -> ApiResult<Json<TableCommit>> {
-    let request = TableRequest { name: table, request_key, is_create_only };
+    let request = TableRequest { name: table, owner, request_key, is_create_only };
     Ok(Json(api.writes.save_audience(&access.principal, &access.name, request, &body.read_text().await?).await?))
 }
 
@@ -121,7 +126,7 @@ pub(super) async fn export_table(
     Ok(stream_export(&api, export, format, FileWriter::Table(writer), output))
 }
 
-/// Removes a table or an audience, in one commit.
+/// Removes a table or an audience, in one commit. Another owner's needs the role `write`.
 #[utoipa::path(
     delete,
     path = "/v1/datasets/{dataset}/tables/{table}",

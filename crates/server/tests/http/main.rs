@@ -10,6 +10,7 @@ mod load_schemas;
 mod loads;
 mod offsets;
 mod openapi;
+mod owners;
 mod parse_settings;
 mod queries;
 mod refusals;

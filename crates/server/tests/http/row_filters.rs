@@ -268,7 +268,41 @@ impl Fixture {
     async fn check_tables(&self) {
         assert_eq!(self.send("GET D/tables", "").await.expect_json()["tables"], json!([]));
         assert_eq!(self.send_as(&self.filtered_token, "GET D/tables/zenith/export", "").await.status, 404);
-        self.served_operations.lock().insert(("get".to_owned(), format!("{DATASET_PATH}/tables/{{table}}/export")));
+        assert_eq!(self.send_as(&self.filtered_token, "DELETE D/tables/zenith", "").await.status, 404);
+        // The other tokens have the same name, and save the same audience first.
+        let query = json!({"type": "users", "user_filters": [{"event": "purchase", "min_count": 2}]});
+        for token in [&self.admin_token, &self.other_token] {
+            self.send_as(token, "PUT D/audiences/buyers", &query).await.expect_json();
+        }
+        self.send("PUT D/audiences/{table=buyers}", &query).await.expect_json();
+        let request = format!("POST /v1/datasets/{SELECTED_DATASET}/query");
+        let expected = self.send_as(&self.admin_token, &request, &query).await.expect_json();
+        let expected_ids = expected["rows"].as_array().unwrap().iter().map(|row| row["user_id"].as_str().unwrap());
+        let rows = self.send("GET D/tables/{table=buyers}/export?format=csv", "").await.text.replace('"', "");
+        assert_eq!(BTreeSet::from_iter(rows.lines().skip(1)), BTreeSet::from_iter(expected_ids));
+        let reply =
+            self.send_as(&self.admin_token, "PUT D/audiences/buyers@advertiser=acme?owner=client", &query).await;
+        reply.expect_error(403, "forbidden", "lacks the row filter");
+        let reply = self.send_as(&self.filtered_token, "PUT D/audiences/buyers@advertiser=zenith", &query).await;
+        reply.expect_error(400, "invalid_request", "table name");
+
+        self.send("PUT D/tables/{table=labels}?key=campaign", "campaign,label\nacme-0,first\n").await.expect_json();
+        let tables = self.send("GET D/tables", "").await.expect_json()["tables"].clone();
+        assert_eq!(Vec::from_iter(tables.as_array().unwrap().iter().map(|table| &table["name"])), ["buyers", "labels"]);
+        let query = json!({"type": "count", "breakdown": "labels.label", "user_filters": [{"audience": "buyers"}]});
+        self.send("POST D/query", query).await.expect_json();
+        self.send("DELETE D/tables/{table=buyers}", "").await.expect_json();
+        self.send_as(&self.other_token, "GET D/tables/buyers/export", "")
+            .await
+            .headers
+            .get("userseq-snapshot")
+            .unwrap();
+
+        // A load is open only to the namespace that began it. The end of the test sends each step for a load of events.
+        let request = json!({"table": {"name": "crm", "key": "user_id"}});
+        let load = self.send_as(&self.other_token, "POST D/loads", request).await.expect_json();
+        let reply = self.send(&format!("POST D/loads/{}/commit", load["load_id"]), "").await;
+        reply.expect_error(403, "forbidden", "has the row filter");
     }
 
     async fn check_running_queries(&self) {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde_json::value::RawValue;
 use userseq_cluster::Node;
 use userseq_model::query::Scope;
-use userseq_model::{Principal, Query, Result};
+use userseq_model::{Principal, Query, Result, create_table_name_filter};
 use userseq_runtime::Environment;
 
 use crate::AUDIT_TARGET;
@@ -38,7 +38,8 @@ pub(crate) async fn run_audited_query<T>(
     let (caller, namespace) = (principal.name.as_str(), principal.get_namespace());
     let parse_query = move || {
         let dataset = state.get_dataset(&dataset_name)?;
-        let tables = state.list_tables_in(&namespace, dataset.id, state.last_sequence);
+        let tables =
+            state.select_tables_in(&namespace, dataset.id, state.last_sequence, create_table_name_filter(&text));
         Query::parse_in_scope(&text, Scope { schema: &dataset.schema, tables: &tables, now }).map(drop)
     };
     if environment.run_blocking(parse_query).await.is_ok() {

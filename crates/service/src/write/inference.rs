@@ -94,7 +94,10 @@ impl WriteService {
         name: &str,
         InferenceOptions { table_key, parsing }: InferenceOptions,
     ) -> Result<(Option<Schema>, ReadOptions)> {
-        authorize_dataset(principal, Role::Write, name)?;
+        match table_key {
+            Some(_) => self.authorize_table(principal, name, None).await?,
+            None => authorize_dataset(principal, Role::Write, name)?,
+        }
         let schema = match self.node.refresh_dataset(name).await {
             Err(error) if error.code == ErrorCode::NotFound => None,
             dataset => Some(dataset?.schema.clone()).filter(|_| table_key.is_none()),

@@ -5,15 +5,18 @@ use std::sync::Arc;
 use userseq_api::{
     FinishedPart, Load, LoadCommit, LoadCounts, LoadList, LoadRequest, LoadSummary, TableDefinition, parse_range,
 };
-use userseq_catalog::{CatalogState, Dataset, ExtendDataset, LoadId, LoadPart, LoadStatus, Replacement};
+use userseq_catalog::{
+    CatalogState, Dataset, ExtendDataset, LoadId, LoadPart, LoadStatus, Replacement, StoredTable, TableClaim,
+};
 use userseq_cluster::{CommitOptions, LoadHandle, LoadReceipt};
 use userseq_formats::limits::MAX_COLUMN_COUNT;
 use userseq_formats::name_header_properties;
-use userseq_model::{Error, ErrorCode, LoadReport, Principal, Result, Role, Table, describe_range};
+use userseq_model::{Error, ErrorCode, LoadReport, Namespace, Principal, Result, Role, Table, describe_range};
 
 use super::WriteService;
 use super::definitions::convert_definition;
-use crate::{AUDIT_TARGET, authorize_dataset};
+use super::tables::{is_writer, qualify_key};
+use crate::{AUDIT_TARGET, authorize_dataset, authorize_filtered_access};
 
 impl WriteService {
     /// Lists the bulk loads that are running, or were committed in the last day.
@@ -47,7 +50,11 @@ impl WriteService {
         request: LoadRequest,
         idempotency_key: Option<&str>,
     ) -> Result<Load> {
-        authorize_dataset(principal, if request.replace.is_some() { Role::Admin } else { Role::Write }, name)?;
+        match (&request.replace, &request.table) {
+            (Some(_), _) => authorize_dataset(principal, Role::Admin, name)?,
+            (None, Some(table)) => self.authorize_table(principal, name, table.owner.as_deref()).await?,
+            (None, None) => authorize_dataset(principal, Role::Write, name)?,
+        }
         let load = match request {
             LoadRequest {
                 table: Some(table),
@@ -56,7 +63,7 @@ impl WriteService {
                 fingerprint,
                 replace: None,
                 base_load_id: None,
-            } => self.node.begin_table_load_of_input(name, convert_table(&table), idempotency_key, fingerprint).await?,
+            } => self.begin_table_load(principal, name, table, idempotency_key, fingerprint).await?,
             LoadRequest { table: Some(_), .. } => {
                 return Err(Error::invalid_request("table excludes the other fields but fingerprint"));
             }
@@ -92,6 +99,27 @@ impl WriteService {
             }
         };
         Ok(self.describe_load(load))
+    }
+
+    async fn begin_table_load(
+        &self,
+        principal: &Principal,
+        dataset: &str,
+        definition: TableDefinition,
+        idempotency_key: Option<&str>,
+        fingerprint: Option<u64>,
+    ) -> Result<LoadHandle> {
+        let Table { name, key, columns, is_shadowable, .. } = definition.to_table();
+        let (name, dataset_id) = (principal.authorize_name(&name)?, self.node.refresh_dataset(dataset).await?.id);
+        let mut claim = self.create_claim(principal, dataset_id, &name, definition.owner)?;
+        claim.is_shadowable |= is_shadowable;
+        // A reader must not take the key of a writer's load.
+        let qualified_key =
+            idempotency_key.filter(|_| !is_writer(principal, dataset)).map(|key| qualify_key(principal, key));
+        let table = userseq_cluster::TableDefinition { name, key, columns, claim };
+        self.node
+            .begin_table_load_of_input(dataset, table, qualified_key.as_deref().or(idempotency_key), fingerprint)
+            .await
     }
 
     /// Returns the load of events that has `idempotency_key`, and never opens one.
@@ -194,12 +222,17 @@ impl WriteService {
     }
 
     /// Returns the dataset that the load writes to, if that is the dataset `name` or the storage of one of its tables. Load
-    /// ids are cluster-wide, so without this check a token for one dataset could write to a load of another.
+    /// ids are cluster-wide, so without this check a token for one dataset could write to a load of another. Without
+    /// the role `write`, it must be a load of the principal's own table.
     pub async fn authorize_load(&self, principal: &Principal, name: &str, load_id: u64) -> Result<Arc<Dataset>> {
-        authorize_dataset(principal, Role::Write, name)?;
+        authorize_filtered_access(&self.node, principal, name).await?;
         let catalog = self.node.catalog();
         catalog.check_ready()?;
         let find_dataset = |state: &CatalogState| {
+            let table = state.loads.get(&LoadId(load_id)).and_then(|load| state.find_stored_table(load.dataset_id));
+            if !table.is_some_and(|table| is_own_upload(principal, table)) {
+                authorize_dataset(principal, Role::Write, name)?;
+            }
             let owner = state.get_dataset(name)?;
             let load = state.loads.get(&LoadId(load_id)).filter(|load| state.get_load_owner_id(load) == owner.id);
             // A committed load outlasts the storage of a table that was replaced or dropped.
@@ -215,9 +248,10 @@ impl WriteService {
     }
 }
 
-fn convert_table(definition: &TableDefinition) -> userseq_cluster::TableDefinition {
-    let Table { name, key, columns, .. } = definition.to_table();
-    userseq_cluster::TableDefinition { name, key, columns }
+/// Returns whether `principal` could have begun the load of `table` with the role `read`.
+fn is_own_upload(principal: &Principal, table: &StoredTable) -> bool {
+    let claim = TableClaim { owner_name: Some(principal.name.clone()), is_shadowable: true, is_takeover: false };
+    table.claim == claim && Namespace::split_name(&table.name).1 == principal.get_namespace()
 }
 
 pub(super) fn convert_receipt(LoadReceipt { sequence, event_count, report }: LoadReceipt) -> LoadCommit {

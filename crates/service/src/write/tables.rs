@@ -1,20 +1,24 @@
-//! Puts and drops tables and audiences.
+//! Puts and drops tables and audiences. Whoever may read a dataset can own some of its tables.
+//!
+//! Invariant: no table of a token without the role `write` makes a write of events or properties fail.
 
 use userseq_api::{DeletionCommit, TableCommit, TableDefinition};
-use userseq_catalog::IdempotencyKey;
+use userseq_catalog::{DatasetId, IdempotencyKey, TableClaim, check_table_prefix};
 use userseq_cluster::{CommitOptions, describe_losses};
 use userseq_formats::{BodyBudget, Format, ReadOptions};
-use userseq_model::{ConflictPolicy, Principal, ROW_KEY, Result, Role, Table, prepare_standalone_rows};
+use userseq_model::{ConflictPolicy, Namespace, Principal, ROW_KEY, Result, Role, prepare_standalone_rows};
 
 use super::loads::convert_receipt;
 use super::{RequestKey, WriteService};
 use crate::query::run_audited_query;
-use crate::{Upload, authorize_dataset};
+use crate::{Upload, authorize_dataset, authorize_filtered_access};
 
 /// A request to create or replace a table or an audience.
 pub struct TableRequest {
     /// The name of the table.
     pub name: String,
+    /// See [`TableDefinition::owner`].
+    pub owner: Option<String>,
     /// Identifies the copies of this request.
     pub request_key: RequestKey,
     /// Whether an existing table is a `conflict`.
@@ -25,7 +29,71 @@ fn create_commit_options(request_key: Option<IdempotencyKey>, is_create_only: bo
     CommitOptions { request_key, is_create_only, ..CommitOptions::new(ConflictPolicy::Fail) }
 }
 
+/// Returns whether `principal` has the role `write` on all events of `dataset`.
+pub(super) fn is_writer(principal: &Principal, dataset: &str) -> bool {
+    authorize_dataset(principal, Role::Write, dataset).is_ok()
+}
+
+/// Returns an idempotency `key` that no token of another name or row filter can have.
+pub(super) fn qualify_key(principal: &Principal, key: &str) -> String {
+    // No header has a control character, so no key of a writer starts like this.
+    format!("\n{:?}", (&principal.name, principal.row_filter.to_string(), key))
+}
+
+/// Returns `key`, in a form that no other reader's request has.
+fn qualify_request_key(principal: &Principal, dataset: &str, key: RequestKey) -> RequestKey {
+    match key.0 {
+        Some([key, operation, target]) if !is_writer(principal, dataset) => {
+            RequestKey::new(Some(qualify_key(principal, &key)), operation, target)
+        }
+        _ => key,
+    }
+}
+
 impl WriteService {
+    /// Checks that `principal` may put tables into `dataset`, and may give them to `owner`.
+    pub(super) async fn authorize_table(
+        &self,
+        principal: &Principal,
+        dataset: &str,
+        owner: Option<&str>,
+    ) -> Result<()> {
+        authorize_filtered_access(&self.node, principal, dataset).await?;
+        if owner.is_some() {
+            authorize_dataset(principal, Role::Write, dataset).map_err(|error| error.with_context("owner"))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the terms on which `principal` puts the table with the stored `name`. The catalog checks them against the
+    /// table that it replaces. `owner` must have passed [`Self::authorize_table`].
+    pub(super) fn create_claim(
+        &self,
+        principal: &Principal,
+        dataset_id: DatasetId,
+        name: &str,
+        owner: Option<String>,
+    ) -> Result<TableClaim> {
+        let state = self.node.catalog().get_state();
+        let (dataset, previous) = (state.get_dataset_by_id(dataset_id)?, state.find_current_table(dataset_id, name));
+        let (is_writer, (local_name, namespace)) = (is_writer(principal, &dataset.name), Namespace::split_name(name));
+        let previous_claim = previous.map(|(_, table)| &table.claim);
+        let is_shadowable = !is_writer || !namespace.is_root();
+        if let Some(owner) = owner {
+            let owner_name = Some(owner).filter(|name| !name.is_empty());
+            return Ok(TableClaim { owner_name, is_shadowable, is_takeover: true });
+        }
+        if is_shadowable && previous.is_none() {
+            check_table_prefix(local_name, &dataset.schema)?;
+        }
+        let stays_shared = is_writer && previous_claim.is_some_and(|claim| claim.owner_name.is_none());
+        Ok(TableClaim {
+            owner_name: (!stays_shared).then(|| principal.name.clone()),
+            is_shadowable: is_shadowable || previous_claim.is_some_and(|claim| claim.is_shadowable),
+            is_takeover: false,
+        })
+    }
+
     /// Puts the rows of one file as a table with the key column `key`. The types of its columns are inferred.
     /// If `key` is empty, the table is standalone.
     pub async fn put_table(
@@ -36,8 +104,10 @@ impl WriteService {
         key: String,
         body: Upload,
     ) -> Result<TableCommit> {
-        authorize_dataset(principal, Role::Write, dataset)?;
-        let TableRequest { name, request_key, is_create_only } = request;
+        let TableRequest { name, owner: owner_name, request_key, is_create_only } = request;
+        self.authorize_table(principal, dataset, owner_name.as_deref()).await?;
+        let (name, request_key) =
+            (principal.authorize_name(&name)?, qualify_request_key(principal, dataset, request_key));
         let format = Format::from_content_type(&body.content_type);
         let (bytes, _reservation) = self.uploads.read_body(body).await?;
         let content = (bytes.clone(), is_create_only);
@@ -56,7 +126,8 @@ impl WriteService {
         };
         let key = if is_standalone { ROW_KEY.to_owned() } else { key };
         let (schema, body) = self.environment.run_blocking(self.reserve_parser(parse).await).await?;
-        let table = userseq_cluster::TableDefinition { name, key, columns: schema.properties };
+        let claim = self.create_claim(principal, owner.id, &name, owner_name)?;
+        let table = userseq_cluster::TableDefinition { name, key, columns: schema.properties, claim };
         let options = create_commit_options(request_key, is_create_only);
         Ok(convert_receipt(self.node.put_table(dataset, table, body.batches, options).await?).into())
     }
@@ -69,20 +140,29 @@ impl WriteService {
         request: TableRequest,
         query_json: &str,
     ) -> Result<TableCommit> {
-        authorize_dataset(principal, Role::Write, dataset)?;
-        let TableRequest { name, request_key, is_create_only } = request;
-        let key = request_key.bind(&(query_json, is_create_only));
-        self.node.resolve_request_target(dataset, key).await?;
+        let TableRequest { name, owner, request_key, is_create_only } = request;
+        self.authorize_table(principal, dataset, owner.as_deref()).await?;
+        let stored_name = principal.authorize_result_name(&name)?;
+        let key = qualify_request_key(principal, dataset, request_key).bind(&(query_json, is_create_only));
+        let dataset_id = self.node.resolve_request_target(dataset, key).await?.id;
         let receipt = match self.node.find_request_receipt(key) {
             // The query may no longer be valid.
             Some(receipt) => receipt,
             None => {
-                let (tables, _) = self.node.list_tables(&principal.get_namespace(), dataset, None).await?;
-                if let Ok(table) = Table::find(&tables, &name) {
-                    TableDefinition::from(&**table).check_audience()?;
+                // The query then reads every acknowledged commit.
+                self.node.list_tables(&principal.get_namespace(), dataset, None, |_| false).await?;
+                let (state, namespace) = (self.node.catalog().get_state(), principal.get_namespace());
+                for table in state.select_tables_in(&namespace, dataset_id, state.last_sequence, |other| other == name)
+                {
+                    TableDefinition::from(&*table).check_audience()?;
                 }
+                let claim = self.create_claim(principal, dataset_id, &stored_name, owner)?;
+                let table = userseq_cluster::TableDefinition {
+                    claim,
+                    ..userseq_cluster::TableDefinition::for_audience(&stored_name)
+                };
                 let options = create_commit_options(key, is_create_only);
-                let execution = self.node.save_audience(principal, dataset, &name, query_json, options);
+                let execution = self.node.save_audience(principal, dataset, table, query_json, options);
                 run_audited_query(&self.environment, &self.node, (principal, dataset, None), query_json, execution)
                     .await?
             }
@@ -100,7 +180,8 @@ impl WriteService {
         name: &str,
         key: RequestKey,
     ) -> Result<DeletionCommit> {
-        authorize_dataset(principal, Role::Write, dataset)?;
-        Ok(DeletionCommit { sequence: self.node.drop_table(dataset, name, key.bind(&())).await?.0 })
+        authorize_filtered_access(&self.node, principal, dataset).await?;
+        let key = qualify_request_key(principal, dataset, key).bind(&());
+        Ok(DeletionCommit { sequence: self.node.drop_table(principal, dataset, name, key).await?.0 })
     }
 }

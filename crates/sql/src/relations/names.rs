@@ -2,6 +2,9 @@
 //!
 //! Datasets and views are in the schema `public`. A table is in the schema that has its dataset's name, and needs no
 //! qualifier unless its name is ambiguous.
+//!
+//! Invariant: a new table of a reader changes the meaning of no view, and of no other name than that of a reader's table.
+//! So a view keeps the datasets of its tables, and a shadowable table comes after views and other tables.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,6 +15,7 @@ use datafusion::common::{plan_datafusion_err, plan_err};
 use datafusion::datasource::ViewTable;
 use datafusion::logical_expr::TableType;
 use parking_lot::Mutex;
+use userseq_catalog::View;
 use userseq_model::{Query, query};
 
 use super::stored::StoredRelation;
@@ -24,17 +28,24 @@ pub(crate) const DEFAULT_SCHEMA_NAME: &str = "public";
 /// It also ends a cycle of views.
 const MAX_VIEW_EXPANSION_COUNT: usize = 64;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Names {
     pub scope: Arc<Scope>,
-    used_scope: Mutex<Scope>,
-    view_expansion_count: AtomicUsize,
+    /// The view in whose definition the names occur, if any.
+    view: Option<Arc<View>>,
+    used_scope: Arc<Mutex<Scope>>,
+    view_expansion_count: Arc<AtomicUsize>,
 }
 
 impl Names {
     pub fn new(scope: Arc<Scope>) -> Arc<Self> {
         let used_scope = Scope { now: scope.now, time_zone: scope.time_zone.clone(), ..Scope::default() };
-        Arc::new(Self { scope, used_scope: used_scope.into(), view_expansion_count: 0.into() })
+        Arc::new(Self {
+            scope,
+            view: None,
+            used_scope: Arc::new(used_scope.into()),
+            view_expansion_count: Arc::default(),
+        })
     }
 
     /// Returns the part of the scope in which the statements planned so far have the same plans.
@@ -42,10 +53,12 @@ impl Names {
         self.used_scope.lock().clone()
     }
 
+    /// Records the dataset as used, without its tables.
     pub fn get_dataset(&self, name: &str) -> Result<&DatasetScope> {
         let dataset =
             self.scope.datasets.get(name).ok_or_else(|| plan_datafusion_err!("dataset {name:?} not found"))?;
-        self.used_scope.lock().datasets.insert(name.to_owned(), dataset.clone());
+        let used_dataset = DatasetScope { id: dataset.id, schema: dataset.schema.clone(), tables: Default::default() };
+        self.used_scope.lock().datasets.entry(name.to_owned()).or_insert(used_dataset);
         Ok(dataset)
     }
 
@@ -60,9 +73,13 @@ impl Names {
     /// Parses a native query of a dataset.
     pub fn parse_query(&self, dataset_name: &str, query_json: &str) -> Result<Query> {
         let dataset = self.get_dataset(dataset_name)?;
-        let tables = Vec::from_iter(dataset.tables.iter().map(|(table, _)| table.clone()));
+        let tables = Vec::from_iter(dataset.tables.values().map(|(table, _)| table.clone()));
         let scope = query::Scope { schema: &dataset.schema, tables: &tables, now: Some(self.scope.now) };
-        Query::parse_in_scope(query_json, scope).map_err(wrap_error)
+        let query = Query::parse_in_scope(query_json, scope).map_err(wrap_error)?;
+        for table in query.derived_fields.iter().filter_map(|derived| derived.derivation.find_table()) {
+            self.find_table(dataset_name, &table.name)?;
+        }
+        Ok(query)
     }
 
     /// With `is_listing`, each view is planned by itself, and one that is no longer valid is absent.
@@ -79,31 +96,61 @@ impl Names {
     }
 
     fn find_table(&self, dataset_name: &str, name: &str) -> Result<Option<StoredRelation>> {
-        let table = self.get_dataset(dataset_name)?.tables.iter().find(|(table, _)| table.name == name);
-        Ok(table.map(|(table, storage_schema)| StoredRelation::for_table(table, storage_schema)))
+        let Some(entry @ (table, storage_schema)) = self.get_dataset(dataset_name)?.tables.get(name) else {
+            return Ok(None);
+        };
+        if let Some(dataset) = self.used_scope.lock().datasets.get_mut(dataset_name) {
+            dataset.tables.insert(name.to_owned(), entry.clone());
+        }
+        Ok(Some(StoredRelation::for_table(table, storage_schema)))
+    }
+
+    /// Returns the datasets whose table `name` is, or is not, shadowable. A view has only the tables of its own datasets.
+    fn list_table_datasets(&self, name: &str, is_shadowable: bool) -> Vec<&String> {
+        let datasets = self.scope.datasets.iter().filter(|(dataset_name, dataset)| {
+            self.view.as_ref().is_none_or(|view| view.dataset_names.contains(dataset_name))
+                && dataset.tables.get(name).is_some_and(|(table, _)| table.is_shadowable == is_shadowable)
+        });
+        datasets.map(|(dataset_name, _)| dataset_name).collect()
+    }
+
+    /// Returns the dataset in which the current view found its table `name` when it was saved.
+    fn find_bound_dataset(&self, name: &str) -> Option<&String> {
+        self.view.as_ref()?.table_datasets.get(name)
     }
 
     fn find_unqualified_relation(&self, name: &str) -> Result<Option<StoredRelation>> {
+        if let Some(dataset_name) = self.find_bound_dataset(name) {
+            return self.find_table(dataset_name, name);
+        }
         if let Ok(dataset) = self.get_dataset(name) {
             return Ok(Some(StoredRelation::for_events(dataset.id, &dataset.schema, &self.scope.time_zone)));
         }
-        match Vec::from_iter(self.scope.datasets.iter().filter(|(_, dataset)| dataset.has_table(name)))[..] {
+        let mut dataset_names = self.list_table_datasets(name, false);
+        if dataset_names.is_empty() && self.view.is_none() {
+            dataset_names = self.list_table_datasets(name, true);
+        }
+        match dataset_names[..] {
             [] => Ok(None),
-            [(dataset_name, _)] => self.find_table(dataset_name, name),
-            [(first, _), (second, _), ..] => {
-                plan_err!("table {name:?} is ambiguous; write {first}.{name} or {second}.{name}")
+            [dataset_name] => {
+                if self.view.is_none() {
+                    self.used_scope.lock().table_datasets.insert(name.to_owned(), dataset_name.clone());
+                }
+                self.find_table(dataset_name, name)
             }
+            [first, second, ..] => plan_err!("table {name:?} is ambiguous; write {first}.{name} or {second}.{name}"),
         }
     }
 
-    async fn expand_view(self: &Arc<Self>, name: &str, definition: &str) -> Result<Arc<dyn TableProvider>> {
+    async fn expand_view(&self, name: &str, view: &Arc<View>) -> Result<Arc<dyn TableProvider>> {
         if self.view_expansion_count.fetch_add(1, Ordering::Relaxed) >= MAX_VIEW_EXPANSION_COUNT {
             return plan_err!(
                 "view {name:?} refers to itself, or the statement uses over {MAX_VIEW_EXPANSION_COUNT} views"
             );
         }
-        self.used_scope.lock().views.insert(name.to_owned(), definition.to_owned());
-        Ok(Arc::new(ViewTable::new(plan_view(self, definition).await?, Some(definition.to_owned()))))
+        self.used_scope.lock().views.insert(name.to_owned(), view.clone());
+        let names = Arc::new(Self { view: Some(view.clone()), ..self.clone() });
+        Ok(Arc::new(ViewTable::new(plan_view(&names, &view.definition).await?, Some(view.definition.clone()))))
     }
 }
 
@@ -115,9 +162,13 @@ struct Namespace {
 }
 
 impl Namespace {
-    fn find_view(&self, name: &str) -> Option<&String> {
+    fn find_view(&self, name: &str) -> Option<&Arc<View>> {
         let Scope { datasets, views, .. } = &*self.names.scope;
-        let is_hidden = || datasets.contains_key(name) || datasets.values().any(|dataset| dataset.has_table(name));
+        let is_hidden = || {
+            datasets.contains_key(name)
+                || self.names.find_bound_dataset(name).is_some()
+                || !self.names.list_table_datasets(name, false).is_empty()
+        };
         views.get(name).filter(|_| self.name == DEFAULT_SCHEMA_NAME && !is_hidden())
     }
 }
@@ -133,15 +184,15 @@ impl SchemaProvider for Namespace {
                 .cloned()
                 .collect();
         }
-        datasets[&self.name].tables.iter().map(|(table, _)| table.name.clone()).collect()
+        datasets[&self.name].tables.keys().cloned().collect()
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
         let relation = match self.find_view(name) {
-            Some(definition) if self.is_listing => {
-                return Ok(Names::new(self.names.scope.clone()).expand_view(name, definition).await.ok());
+            Some(view) if self.is_listing => {
+                return Ok(Names::new(self.names.scope.clone()).expand_view(name, view).await.ok());
             }
-            Some(definition) => return self.names.expand_view(name, definition).await.map(Some),
+            Some(view) => return self.names.expand_view(name, view).await.map(Some),
             None if self.name == DEFAULT_SCHEMA_NAME => self.names.find_unqualified_relation(name)?,
             None => self.names.find_table(&self.name, name)?,
         };

@@ -233,14 +233,14 @@ impl Session {
 /// Returns what `principal` may read in the snapshot `sequence`.
 fn list_names(state: &CatalogState, principal: &Principal, sequence: Sequence) -> Scope {
     let (mut scope, namespace) = (Scope::default(), principal.get_namespace());
-    for (name, dataset) in &state.datasets {
-        let is_visible = state.find_stored_table(dataset.id).is_none() && dataset.check_snapshot(sequence).is_ok();
-        if !is_visible || !principal.can_read_dataset(name, &dataset.schema) {
+    for dataset in state.iter_event_datasets() {
+        let name = &dataset.name;
+        if dataset.check_snapshot(sequence).is_err() || !principal.can_read_dataset(name, &dataset.schema) {
             continue;
         }
         let tables = state.list_tables_in(&namespace, dataset.id, sequence).into_iter().filter_map(|table| {
             let storage = state.get_dataset_by_id(DatasetId(table.version.storage_id)).ok()?;
-            Some((table, Arc::new(storage.schema.clone())))
+            Some((table.name.clone(), (table, Arc::new(storage.schema.clone()))))
         });
         let dataset_scope =
             DatasetScope { id: dataset.id.0, schema: dataset.schema.clone().into(), tables: tables.collect() };
@@ -251,8 +251,7 @@ fn list_names(state: &CatalogState, principal: &Principal, sequence: Sequence) -
             .extend(reports.map(|(title, report)| ((name.clone(), title.to_owned()), report.query_json.clone())));
     }
     let views = state.views.iter().filter(|(_, view)| views::covers_datasets(principal, view));
-    let views =
-        views.filter_map(|(name, view)| Some((namespace.find_local_name(name)?.to_owned(), view.definition.clone())));
+    let views = views.filter_map(|(name, view)| Some((namespace.find_local_name(name)?.to_owned(), view.clone())));
     scope.views = views.collect();
     scope
 }

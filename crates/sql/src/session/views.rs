@@ -36,11 +36,12 @@ impl SqlService {
         }
         let (state, namespace) = (self.node.catalog().get_state(), principal.get_namespace());
         let has_table = |dataset: &Dataset| {
-            state.list_tables_in(&namespace, dataset.id, state.last_sequence).iter().any(|table| table.name == name)
+            // The table of a reader must not stop the owner of a view from replacing it.
+            let table = state.find_current_table(dataset.id, &stored_name);
+            table.is_some_and(|(_, table)| replaced_version.is_none() || !table.claim.is_shadowable)
         };
         let mut datasets = state
-            .datasets
-            .values()
+            .iter_event_datasets()
             .filter(|dataset| namespace.is_root() || principal.can_read_dataset(&dataset.name, &dataset.schema));
         if datasets.any(|dataset| dataset.name == name || has_table(dataset)) {
             return Err(Error::new(ErrorCode::Conflict, format!("a dataset or table has the name {name:?}")));
@@ -49,8 +50,10 @@ impl SqlService {
             owner: principal.name.clone(),
             definition: definition.to_owned(),
             dataset_names: scope.datasets.keys().cloned().collect(),
+            table_datasets: scope.table_datasets.clone(),
             version: self.environment.generate_random(),
         };
+        state.check_view_quota(&stored_name, &view)?;
         self.put_view(principal, PutView { name: stored_name, replaced_version, view: Some(view.into()) }).await
     }
 
@@ -65,6 +68,7 @@ impl SqlService {
             owner: view.owner.clone(),
             definition: view.definition.clone(),
             datasets: view.dataset_names.clone(),
+            table_datasets: view.table_datasets.clone(),
         });
         Ok(views.collect())
     }
@@ -76,7 +80,7 @@ impl SqlService {
         dataset: &str,
         view: userseq_api::View,
     ) -> Result<()> {
-        let userseq_api::View { name, owner, definition, datasets: dataset_names } = view;
+        let userseq_api::View { name, owner, definition, datasets: dataset_names, table_datasets } = view;
         let session = self.open_session();
         let is_view = match &session.parse_statements(definition.clone()).await?[..] {
             [statement] => {
@@ -98,7 +102,8 @@ impl SqlService {
             None => {}
         }
         let owner = if principal.role == Role::Admin { owner } else { principal.name.clone() };
-        let view = View { owner, definition, dataset_names, version: self.environment.generate_random() };
+        let view =
+            View { owner, definition, dataset_names, table_datasets, version: self.environment.generate_random() };
         self.put_view(principal, PutView { name, replaced_version: None, view: Some(view.into()) }).await
     }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use userseq_client::wire::{LoadRequest, TableCommit, TableDefinition, TableList};
+use userseq_client::wire::{LoadRequest, TableCommit, TableDefinition, TableList, TableSelection};
 use userseq_formats::{ReadOptions, open_inputs};
 use userseq_loader::Loader;
 use userseq_model::{ROW_KEY, USER_KEY};
@@ -25,7 +25,7 @@ pub enum TableCommand {
     /// Create or replace a table, whose columns queries can then use as NAME.COLUMN
     Put {
         #[command(flatten)]
-        upload: UploadArguments,
+        upload: Box<UploadArguments>,
         /// The key column: a property of the dataset, or user_id for the attributes of users. Without one, only SQL
         /// reads the table
         #[arg(long, value_name = "COLUMN")]
@@ -43,6 +43,8 @@ pub enum AudienceCommand {
         table: TableName,
         /// A file with the query as JSON, - for standard input, or the JSON itself
         query: PathBuf,
+        #[command(flatten)]
+        ownership: OwnerArguments,
     },
     /// Create or replace an audience with the column user_id of files
     Import(UploadArguments),
@@ -57,6 +59,9 @@ pub enum SharedCommand {
     List {
         /// The name of the dataset
         dataset: String,
+        /// List only those that belong to the tokens with this name
+        #[arg(long, value_name = "NAME")]
+        owner: Option<String>,
     },
     /// Write all rows to a file
     Export {
@@ -83,9 +88,19 @@ pub struct TableName {
 }
 
 #[derive(Args)]
+pub struct OwnerArguments {
+    /// Replace it whoever owns it, and give it to the tokens with this name, or with '' to all writers. It needs the role
+    /// write
+    #[arg(long, value_name = "NAME")]
+    owner: Option<String>,
+}
+
+#[derive(Args)]
 pub struct UploadArguments {
     #[command(flatten)]
     table: TableName,
+    #[command(flatten)]
+    ownership: OwnerArguments,
     #[command(flatten)]
     source: FileArguments,
     #[command(flatten)]
@@ -106,9 +121,10 @@ impl TableCommand {
 impl AudienceCommand {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         match self {
-            Self::Save { table: TableName { dataset, name }, query } => {
+            Self::Save { table: TableName { dataset, name }, query, ownership } => {
                 let (client, spinner) = (arguments.create_writer()?, start_spinner("Saving"));
-                let commit = client.save_audience(&dataset, &name, &read_query(&query)?).await?;
+                let commit =
+                    client.save_audience(&dataset, &name, ownership.owner.as_deref(), &read_query(&query)?).await?;
                 drop(spinner);
                 commit.warning.as_deref().inspect(|warning| print_warning(warning));
                 wait_until_visible(&client, commit.sequence).await;
@@ -116,11 +132,9 @@ impl AudienceCommand {
             }
             Self::Import(upload) => {
                 let TableName { dataset, name } = &upload.table;
-                let tables = arguments.create_writer()?.list_tables(dataset, None).await?.tables;
-                tables
-                    .iter()
-                    .filter(|table| table.name == *name)
-                    .try_for_each(|table| table.to_definition().check_audience())?;
+                if let Some(table) = arguments.create_writer()?.find_table(dataset, name).await? {
+                    table.to_definition().check_audience()?;
+                }
                 upload.put_table(USER_KEY, false, arguments).await
             }
             Self::Shared(command) => command.run(arguments).await,
@@ -131,8 +145,9 @@ impl AudienceCommand {
 impl SharedCommand {
     async fn run(self, arguments: &ClientArguments) -> Result<()> {
         match self {
-            Self::List { dataset } => {
-                let list = arguments.create_reader()?.list_tables(&dataset, None).await?;
+            Self::List { dataset, owner } => {
+                let selection = TableSelection { owner, ..TableSelection::default() };
+                let list = arguments.create_reader()?.select_tables(&dataset, &selection).await?;
                 match arguments.format {
                     OutputFormat::Json => print_json(&list),
                     OutputFormat::Table => print_text(describe_tables(&list)),
@@ -141,8 +156,7 @@ impl SharedCommand {
             Self::Export { table: TableName { dataset, name }, file } => {
                 let format = find_file_format(&file)?.extension();
                 let client = arguments.create_reader()?;
-                let tables = client.list_tables(&dataset, None).await?.tables.into_iter();
-                for warning in tables.filter(|table| table.name == name).filter_map(|table| table.warning) {
+                if let Some(warning) = client.find_table(&dataset, &name).await?.and_then(|table| table.warning) {
                     print_warning(&warning);
                 }
                 save_download(client.export_table(&dataset, &name, format).await?, &file).await
@@ -170,8 +184,11 @@ impl UploadArguments {
             "" => (ROW_KEY, self.source.read_standalone_table(inputs, schema).await?),
             _ => (key, (schema.clone(), self.source.read_part(inputs, &schema).await?)),
         };
-        let request =
-            LoadRequest { table: Some(TableDefinition::new(name, key, &schema.properties)), ..LoadRequest::default() };
+        let table = TableDefinition {
+            owner: self.ownership.owner.clone(),
+            ..TableDefinition::new(name, key, &schema.properties)
+        };
+        let request = LoadRequest { table: Some(table), ..LoadRequest::default() };
         let loader = Loader {
             client: &client,
             dataset,
@@ -189,7 +206,7 @@ fn describe_tables(list: &TableList) -> Table {
     let mut output = Table::default();
     output.add_text_columns(["name", "key"]);
     output.add_number_columns(["rows"]);
-    output.add_text_columns(["columns"]);
+    output.add_text_columns(["columns", "owner"]);
     for table in &list.tables {
         table.warning.as_deref().inspect(|warning| print_warning(warning));
         let columns = Vec::from_iter(table.columns.iter().map(|(name, column_type)| format!("{name} ({column_type})")));
@@ -198,6 +215,7 @@ fn describe_tables(list: &TableList) -> Table {
             escape_text(&table.key),
             format_count(table.row_count),
             escape_text(&columns.join(", ")),
+            escape_text(table.owner.as_deref().unwrap_or_default()),
         ]);
     }
     output

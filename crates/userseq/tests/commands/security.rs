@@ -3,6 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
+use serde_json::json;
 use userseq_testkit::cluster::wait_until;
 
 use crate::shell::{Background, Shell, assert_contains, format_purchases};
@@ -120,4 +121,39 @@ fn a_token_with_a_row_filter_queries_and_exports_only_its_events() {
     use_token(&mut shell, &writer_token);
     shell.run("load copy exported");
     assert_eq!(shell.count_events("copy"), 1);
+}
+
+#[test]
+fn the_tables_of_readers_are_restored_with_their_owners() {
+    let mut shell = Shell::create_offline();
+    shell.run("secret create cluster.secret");
+    let _cluster = shell.start_cluster_with(1, "--secret-file cluster.secret");
+    let [writer_token, reader_token, filtered_token] =
+        [("etl", "write"), ("ana", "read"), ("ben", "read --where geo.city=Oslo")]
+            .map(|(name, role)| create_token(&shell, name, role));
+    shell.write_file("old.csv", "user_id,timestamp,event_type,event_id\n1,2026-11-01,click,1\n");
+    shell.write_file("new.csv", "user_id,timestamp,event_type,event_id,geo.city\n2,2026-11-02,click,2,Oslo\n");
+    use_token(&mut shell, &writer_token);
+    shell.run("load ads old.csv");
+    use_token(&mut shell, &reader_token);
+    shell.run("audience import ads geo old.csv");
+    use_token(&mut shell, &writer_token);
+    shell.run("load ads new.csv --add-columns");
+    use_token(&mut shell, &filtered_token);
+    shell.run(r#"audience save ads geo2 {"type":"users"}"#);
+    shell.run("audience import ads imported old.csv");
+
+    use_token(&mut shell, &writer_token);
+    shell.run("backup ads backup");
+    shell.run("restore copy backup");
+    let tables = shell.run_json("table list ads")["tables"].take();
+    assert_eq!((&shell.run_json("table list copy")["tables"], tables.as_array().unwrap().len()), (&tables, 3));
+    assert_eq!(
+        shell.query_rows("copy", json!({"type": "count", "breakdown": "geo.city"})).as_array().unwrap().len(),
+        2
+    );
+    assert_contains(&shell.run_failing("audience import copy geo old.csv"), &["belongs to \"ana\""]);
+    use_token(&mut shell, &reader_token);
+    shell.run("audience import copy geo new.csv");
+    assert_eq!(shell.run_json("table list copy --owner ana")["tables"].as_array().unwrap().len(), 1);
 }

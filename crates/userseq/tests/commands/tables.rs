@@ -133,7 +133,8 @@ fn derived_fields_equal_stored_ones_through_deltas_compaction_and_a_restore() {
     assert_eq!(tables, shell.run_json("table list ads")["tables"]);
     assert_eq!(
         tables[2],
-        json!({"name": "crm", "key": "user_id", "columns": {"country": "string", "score": "integer"}, "row_count": 1_998})
+        json!({"name": "crm", "key": "user_id", "columns": {"country": "string", "score": "integer"}, "row_count": 1_998,
+               "owner": "loopback"})
     );
     assert_eq!(shell.run_json("dataset list")["datasets"].as_array().unwrap().len(), 2);
 }

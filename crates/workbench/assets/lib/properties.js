@@ -6,7 +6,7 @@ export const ROW_KEY = "_row_number";
 /** The fields of a query that can name a property of the type `string`. */
 const TEXT_PROPERTY_FIELDS = ["property", "breakdown", "label", "match_property"];
 
-/** Returns `dataset` with the columns of its tables among its properties. */
+/** Returns `dataset` with the columns of its tables among its properties. A stored property hides a column of its name. */
 export function addTableColumns({ tables = [], ...dataset }) {
   const listColumns = ({ name, key, columns }) =>
     Object.entries({ ...columns, ...(key === USER_KEY && { is_member: "boolean" }) }).map(([column, type]) => [
@@ -14,10 +14,12 @@ export function addTableColumns({ tables = [], ...dataset }) {
       type,
     ]);
   const keyedTables = tables.filter(({ key }) => key !== ROW_KEY);
+  const columns = keyedTables.flatMap(listColumns).filter(([name]) => !Object.hasOwn(dataset.properties, name));
   return {
     ...dataset,
     tables,
-    properties: { ...dataset.properties, ...Object.fromEntries(keyedTables.flatMap(listColumns)) },
+    storedPropertyNames: Object.keys(dataset.properties),
+    properties: { ...dataset.properties, ...Object.fromEntries(columns) },
   };
 }
 

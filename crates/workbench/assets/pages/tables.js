@@ -17,6 +17,8 @@ import { formatNumber } from "../lib/format.js";
 import { ROW_KEY, USER_KEY } from "../lib/properties.js";
 import { createActionColumn, createItemList } from "./item_list.js";
 
+/** A list counts the rows of each table. */
+const LIST_TIMEOUT_SECONDS = 60;
 const UPLOAD_OPTIONS = {
   method: "PUT",
   extraSeconds: TRANSFER_TIMEOUT_SECONDS,
@@ -51,8 +53,7 @@ function openUploadDialog(dataset, tables, onUpload) {
     createNameInput(),
     html.input({ type: "file", "aria-label": "File", required: true }),
   ];
-  const isStored = (property) => !dataset.tables.some(({ name }) => property.startsWith(`${name}.`));
-  const keys = [USER_KEY, "event_type", ...Object.keys(dataset.properties).filter(isStored)];
+  const keys = [USER_KEY, "event_type", ...dataset.storedPropertyNames];
   let key = USER_KEY;
   const keySelect = createSelect(
     "Key",
@@ -95,11 +96,12 @@ export function createTablesPage({ dataset, signal }) {
     createTextColumn("Key", (table) => table.key),
     createTextColumn("Columns", (table) => Object.keys(table.columns).join(", ")),
     createTextColumn("Rows", (table) => table.row_count, formatNumber),
+    createTextColumn("Owner", (table) => table.owner ?? "All writers"),
     createActionColumn(createButtons),
   ];
 
   async function loadTables() {
-    ({ tables } = await callApi(`datasets/${dataset.name}/tables`, { signal }));
+    ({ tables } = await callApi(`datasets/${dataset.name}/tables`, { signal, extraSeconds: LIST_TIMEOUT_SECONDS }));
     const emptyState = createEmptyState(
       "No tables",
       "Upload one, or click a number in a result and save its users as an audience.",
