@@ -15,3 +15,7 @@ result that the default `limit` cuts is a 413: a CSV has no place for a flag tha
 Writing about 160,000 groups as CSV or Parquet took the node 0.3 CPU-seconds, the count of 11 million events included.
 
 **Queries saved in a browser move only on a click.** Reports are visible to all readers, and those queries were private.
+
+**A parameter is a JSON pointer into a valid query,** not a placeholder in a template. The stored query has its defaults, so the workbench, SQL,
+backups and the check at saving need no knowledge of parameters, and no text of an existing report can turn into one. The price is that a pointer
+does not survive an edit of the query.

@@ -34,6 +34,21 @@ def test_a_link_serves_the_result_until_it_is_revoked(client: Client, dataset: s
         client.run_report(dataset, "Revenue / shop")
 
 
+def test_arguments_replace_the_values_of_parameters(client: Client, dataset: str) -> None:
+    query = {
+        "type": "count",
+        "from": "2026-01-01",
+        "events": {"where": [{"property": "revenue", "op": "in", "value": [2]}]},
+    }
+    client.save_report(dataset, "sales", query, parameters={"since": "/from", "amounts": "/events/where/0/value"})
+    assert client.list_reports(dataset)[0].parameters["since"] == ["/from"]
+    assert client.run_report(dataset, "sales").rows[0]["events"] == 1
+    arguments = {"amounts": [Decimal("1.5"), 2, 4.0], "since": datetime(2026, 11, 1, 9)}
+    assert client.run_report(dataset, "sales", arguments).rows[0]["events"] == 2
+    with pytest.raises(ValueError, match="has no value"):
+        client.run_report(dataset, "sales", {"amounts": []})
+
+
 def test_events_are_read_by_range_matcher_and_columns(client: Client, dataset: str) -> None:
     table = client.read_events(dataset, Event("purchase"), start=datetime(2026, 11, 1, 9), columns=["revenue"])
     assert table.column_names[4:] == ["revenue"]

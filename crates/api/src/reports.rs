@@ -17,6 +17,9 @@ pub struct ReportDefinition {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub view: Option<Box<RawValue>>,
+    /// By the name of each parameter, the JSON pointers of the values in the query that `param.NAME` replaces.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub parameters: BTreeMap<String, Vec<String>>,
     /// Gives the report to the tokens with this name. It needs the role `admin`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<String>,
@@ -47,6 +50,9 @@ pub struct Report {
     /// How the workbench shows the result.
     #[schema(value_type = Option<Object>)]
     pub view: Option<Box<RawValue>>,
+    /// See [`ReportDefinition::parameters`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub parameters: BTreeMap<String, Vec<String>>,
     /// When the query was last saved, in RFC 3339.
     pub saved_at: String,
     /// Whether it has a link.

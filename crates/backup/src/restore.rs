@@ -193,7 +193,8 @@ fn check_no_other_content(
         return Err(create_content_error(dataset, name, "the backup lacks"));
     }
     let get_content = |report: &Report| {
-        (report.name.clone(), redact_user_id(report.query.get()), report.view.as_ref().map(ToString::to_string))
+        let view = report.view.as_ref().map(ToString::to_string);
+        (report.name.clone(), redact_user_id(report.query.get()), view, report.parameters.clone())
     };
     let saved_contents = BTreeSet::from_iter(manifest.plan.reports.iter().map(get_content));
     match reports.iter().find(|report| !saved_contents.contains(&get_content(report))) {
@@ -206,9 +207,9 @@ fn check_no_other_content(
 async fn restore_report(
     client: &Client,
     dataset: &str,
-    Report { name, owner, query, view, .. }: Report,
+    Report { name, owner, query, view, parameters, .. }: Report,
 ) -> Result<(), ClientError> {
-    let definition = ReportDefinition { query, view, owner: Some(owner), is_unchecked: true };
+    let definition = ReportDefinition { query, view, parameters, owner: Some(owner), is_unchecked: true };
     match client.put_report(dataset, &name, &definition).await {
         Err(error) if error.code() == Some(ErrorCode::Forbidden) => {
             client.put_report(dataset, &name, &ReportDefinition { owner: None, ..definition }).await?

@@ -5,8 +5,13 @@ use std::convert::identity;
 use reqwest::{Method, RequestBuilder};
 use userseq_model::ErrorCode;
 
-use crate::wire::{Empty, Report, ReportDefinition, ReportLink, ReportList};
+use crate::wire::{ARGUMENT_PREFIX, Empty, Report, ReportDefinition, ReportLink, ReportList};
 use crate::{Client, ClientError, Export};
+
+/// Adds the `arguments` of a report to the query string of `request`.
+pub(crate) fn add_arguments(request: RequestBuilder, arguments: &[(String, String)]) -> RequestBuilder {
+    request.query(&Vec::from_iter(arguments.iter().map(|(name, value)| (format!("{ARGUMENT_PREFIX}{name}"), value))))
+}
 
 impl Client {
     /// Runs a query, and starts to download its result as a file of `format`, such as `csv`.
@@ -18,6 +23,17 @@ impl Client {
     /// Returns the reports of a dataset, by name.
     pub async fn list_reports(&self, dataset: &str) -> Result<Vec<Report>, ClientError> {
         Ok(self.fetch::<ReportList>((Method::GET, &["datasets", dataset, "reports"]), identity).await?.reports)
+    }
+
+    /// Returns a report, with `arguments` in its query.
+    pub async fn get_report(
+        &self,
+        dataset: &str,
+        name: &str,
+        arguments: &[(String, String)],
+    ) -> Result<Report, ClientError> {
+        self.fetch((Method::GET, &["datasets", dataset, "reports", name]), |request| add_arguments(request, arguments))
+            .await
     }
 
     /// Creates a report or changes its query.

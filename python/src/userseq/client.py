@@ -11,7 +11,6 @@ import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import fields
 from datetime import timedelta
-from http import HTTPStatus
 from typing import Any, Literal, Self, Unpack
 from urllib.parse import quote, urlencode
 
@@ -255,21 +254,33 @@ class Client:
         commit = self._request("DELETE", _get_path(dataset, "tables", name), headers=_build_key_header(None))
         return self._record_commit(dataset, {**commit, "event_count": 0}).sequence
 
-    def save_report(self, dataset: str, name: str, query: Query | Mapping[str, Any]) -> None:
-        """Create a report, which everybody who can read the dataset sees, or change its query."""
+    def save_report(
+        self,
+        dataset: str,
+        name: str,
+        query: Query | Mapping[str, Any],
+        *,
+        parameters: Mapping[str, str | Sequence[str]] = {},
+    ) -> None:
+        """Create a report, which everybody who can read the dataset sees, or change its query.
+
+        `parameters` names the values that a run or a link may replace, by JSON pointers such as `"/from"`.
+        """
         fields = query.to_dict() if isinstance(query, Query) else convert_to_fields(query)
-        body = encode_json({"query": fields}).encode()
+        pointers = {key: [value] if isinstance(value, str) else list(value) for key, value in parameters.items()}
+        body = encode_json({"query": fields, "parameters": pointers}).encode()
         self._request("PUT", _get_path(dataset, "reports", name), body, headers=_build_key_header(None))
 
     def list_reports(self, dataset: str) -> list[Report]:
-        reports = self._request("GET", _get_path(dataset, "reports"))["reports"]
-        return [Report(report["name"], report["owner"], report["query"], report["has_link"]) for report in reports]
+        return [
+            Report(report["name"], report["owner"], report["query"], report["has_link"], report.get("parameters", {}))
+            for report in self._request("GET", _get_path(dataset, "reports"))["reports"]
+        ]
 
-    def run_report(self, dataset: str, name: str) -> Result:
-        for report in self.list_reports(dataset):
-            if report.name == name:
-                return self.query(dataset, report.query)
-        raise RequestError(HTTPStatus.NOT_FOUND, "not_found", f"report {name!r} does not exist")
+    def run_report(self, dataset: str, name: str, arguments: Mapping[str, Any] = {}) -> Result:
+        """Run a report, with `arguments` as the values of its parameters."""
+        report = self._request("GET", _get_path(dataset, "reports", name) + _format_arguments(arguments))
+        return self.query(dataset, report["query"])
 
     def create_report_link(self, dataset: str, name: str) -> str:
         """Return a new secret path at which any node serves the report's result as CSV. It revokes the previous one."""
@@ -536,6 +547,22 @@ def _format_query_string(parameters: Mapping[str, Any]) -> str:
     """Return the parameters that are neither `None` nor `False`, after a `?` if there are any."""
     items = [(name, value) for name, value in parameters.items() if value is not None and value is not False]
     return "?" + urlencode([(name, "true" if value is True else value) for name, value in items]) if items else ""
+
+
+def _list_arguments(arguments: Mapping[str, Any]) -> list[tuple[str, str]]:
+    """Return a pair of the name and the text for each value, or each item of a list, in `arguments`."""
+    pairs = []
+    for name, value in arguments.items():
+        items = json.loads(encode_json(value), parse_float=str, parse_int=str)
+        if items is None or items == []:
+            raise ValueError(f"argument {name!r} has no value")
+        for item in items if isinstance(items, list) else [items]:
+            pairs.append((name, item if isinstance(item, str) else json.dumps(item)))
+    return pairs
+
+
+def _format_arguments(arguments: Mapping[str, Any]) -> str:
+    return "?" + urlencode([(f"param.{name}", text) for name, text in _list_arguments(arguments)]) if arguments else ""
 
 
 def _check_options(options: ParseOptions) -> ParseOptions:

@@ -64,3 +64,4 @@ class Report:
     owner: str
     query: dict[str, Any]
     has_link: bool
+    parameters: dict[str, list[str]] = field(default_factory=dict)

@@ -3,6 +3,7 @@
 //! Invariant: every change names the version that it replaces, so a delayed or repeated command undoes no later one, and
 //! cannot bring back a revoked link token.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,9 @@ pub struct Report {
     pub query_json: String,
     /// How the workbench shows the result, as JSON.
     pub view_json: Option<String>,
+    /// By the name of each parameter, the JSON pointers of its values in the query.
+    #[serde(default)]
+    pub parameters: BTreeMap<String, Vec<String>>,
     /// When the query was last saved.
     pub saved_at: Timestamp,
     /// The token that lets anybody fetch its result, if there is one.
@@ -50,7 +54,8 @@ pub struct ReportLink {
 
 impl Report {
     fn count_bytes(&self) -> usize {
-        self.query_json.len() + self.view_json.as_ref().map_or(0, String::len)
+        let parameter_texts = self.parameters.iter().flat_map(|(name, pointers)| pointers.iter().chain([name]));
+        parameter_texts.chain([&self.query_json]).chain(&self.view_json).map(String::len).sum()
     }
 }
 

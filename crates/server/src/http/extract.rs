@@ -5,8 +5,10 @@ use std::sync::Arc;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::header::IF_NONE_MATCH;
 use axum::http::request::Parts;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use userseq_api::IDEMPOTENCY_KEY_HEADER;
+use serde::de::value::MapDeserializer;
+use userseq_api::{ARGUMENT_PREFIX, Arguments, IDEMPOTENCY_KEY_HEADER};
 use userseq_model::{Error, Principal};
 
 use super::body::RequestBody;
@@ -35,6 +37,34 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for QueryString<T>
         Ok(Self(axum::extract::Query::try_from_uri(&parts.uri)?.0))
     }
 }
+
+/// Like [`QueryString`], with the arguments `param.NAME=VALUE` of a report apart from the other parameters.
+pub(super) struct ArgumentsAnd<T>(pub Arguments, pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for ArgumentsAnd<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let QueryString(pairs) = QueryString::<Arguments>::from_request_parts(parts, state).await?;
+        let (mut arguments, mut other_pairs) = (Vec::new(), Vec::new());
+        for (name, value) in pairs {
+            match name.strip_prefix(ARGUMENT_PREFIX) {
+                Some(name) => arguments.push((name.to_owned(), value)),
+                None => other_pairs.push((name, serde_json::Value::String(value))),
+            }
+        }
+        let parameters = T::deserialize(MapDeserializer::<_, serde_json::Error>::new(other_pairs.into_iter()));
+        let reject = |error| {
+            Error::invalid_request(format!("invalid query string: {error}; an argument is {ARGUMENT_PREFIX}NAME=VALUE"))
+        };
+        Ok(Self(arguments, parameters.map_err(reject)?))
+    }
+}
+
+/// The parameters of a route that takes none.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NoParameters {}
 
 /// A JSON body, whatever its `Content-Type`, so that `curl -d` works. An empty body is `{}`.
 pub(super) struct JsonBody<T>(pub T);

@@ -173,6 +173,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(tables::export_table))
         .routes(routes!(tables::drop_table))
         .routes(routes!(reports::list_reports))
+        .routes(routes!(reports::get_report))
         .routes(routes!(reports::put_report))
         .routes(routes!(reports::delete_report))
         .routes(routes!(reports::run_report))

@@ -15,16 +15,16 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use userseq_api::{Empty, ReportDefinition, ReportList};
+use userseq_api::{Empty, ReportDefinition, ReportList, bind_arguments, check_parameters};
 use userseq_catalog::{CatalogState, ChangeReport, DatasetId, IdempotencyKey, Report, ReportLink, RequestedChange};
 use userseq_model::query::QueryType;
 use userseq_model::{Error, ErrorCode, Result, format_timestamp};
-use userseq_service::{describe_dataset, read_dataset};
+use userseq_service::{authorize_filtered_access, describe_dataset, read_dataset};
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
 use super::error::ApiResult;
-use super::extract::{CreateOnly, JsonBody, Path, QueryString, RequestKey};
+use super::extract::{ArgumentsAnd, CreateOnly, JsonBody, NoParameters, Path, RequestKey};
 use super::queries::{FormatParameter, answer_query, parse_result_format};
 use super::{Api, ApiState};
 use crate::security::{Principal, Role};
@@ -63,9 +63,28 @@ fn describe_report(api: &Api, name: &str, report: &Report) -> userseq_api::Repor
         owner: report.owner.clone(),
         query: convert_json(&report.query_json),
         view: report.view_json.as_ref().map(convert_json),
+        parameters: report.parameters.clone(),
         saved_at: format_timestamp(report.saved_at),
         has_link: report.link.as_ref().is_some_and(|link| is_link_active(api, link)),
     }
+}
+
+/// Describes `report` with `arguments` in its query.
+pub(super) fn describe_bound_report(
+    api: &Api,
+    name: &str,
+    report: &Report,
+    arguments: &[(String, String)],
+) -> Result<userseq_api::Report> {
+    let query_json = bind_arguments(&report.query_json, &report.parameters, arguments)?;
+    Ok(describe_report(api, name, &Report { query_json, ..report.clone() }))
+}
+
+/// Returns the report of `dataset` that `principal` calls `name`.
+pub(super) async fn read_report(api: &Api, principal: &Principal, dataset: &str, name: &str) -> Result<Arc<Report>> {
+    authorize_filtered_access(&api.node, principal, dataset).await?;
+    let dataset_id = read_dataset(&api.node, dataset).await?.id;
+    api.node.catalog().get_state().get_report(dataset_id, &principal.get_namespace().qualify_name(name)).cloned()
 }
 
 /// Returns the id of the dataset, and the report with the stored `name` or the error of its absence. Fails unless the caller may
@@ -144,6 +163,18 @@ pub(super) async fn list_reports(State(api): ApiState, access: DatasetAccess) ->
     Ok(Json(ReportList { reports: reports.collect() }))
 }
 
+/// Returns a report. Its query has the arguments `param.NAME=VALUE` of the query string.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/reports/{report}", responses((status = OK, body = userseq_api::Report)))]
+pub(super) async fn get_report(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(ReportPath { report: name, .. }): Path<ReportPath>,
+    ArgumentsAnd(arguments, NoParameters {}): ArgumentsAnd<NoParameters>,
+) -> ApiResult<Json<userseq_api::Report>> {
+    let report = read_report(&api, &access.principal, &access.name, &name).await?;
+    Ok(Json(describe_bound_report(&api, &name, &report, &arguments)?))
+}
+
 /// Creates a report that the caller owns, or changes its query. With `If-None-Match: *`, a change is a `conflict`.
 #[utoipa::path(
     put,
@@ -158,9 +189,11 @@ pub(super) async fn put_report(
     access: DatasetAccess,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
     RequestKey(key): RequestKey,
-    JsonBody(ReportDefinition { query, view, owner, is_unchecked }): JsonBody<ReportDefinition>,
+    JsonBody(ReportDefinition { query, view, parameters, owner, is_unchecked }): JsonBody<ReportDefinition>,
 ) -> ApiResult<Json<userseq_api::Report>> {
-    let key = key.bind(&(query.get(), view.as_deref().map(RawValue::get), &owner, is_create_only));
+    let content = (query.get(), view.as_deref().map(RawValue::get), &owner, is_create_only);
+    // A request without parameters keeps the key that earlier releases gave it.
+    let key = if parameters.is_empty() { key.bind(&content) } else { key.bind(&(content, &parameters)) };
     let stored_name = access.principal.authorize_name(&name)?;
     let (dataset_id, previous) = open_report(&api, &access, key, &stored_name).await?;
     if owner.as_ref().is_some_and(|owner| *owner != access.principal.name) {
@@ -170,6 +203,7 @@ pub(super) async fn put_report(
     let previous = previous.ok().filter(|_| !is_create_only);
     let (query_json, now) = (query.get().to_owned(), api.environment.get_wall_time());
     check_query_kind(&query_json)?;
+    check_parameters(&query_json, &parameters)?;
     if !is_unchecked {
         let dataset = describe_dataset(&api.node, &access.principal, &*api.node.get_dataset(&dataset).await?);
         let parse = move || dataset.parse_query(query.get(), now).map(drop);
@@ -181,6 +215,7 @@ pub(super) async fn put_report(
             .unwrap_or_else(|| access.principal.name.clone()),
         query_json: userseq_api::redact_user_id(&query_json),
         view_json: view.map(|view| view.get().to_owned()),
+        parameters,
         saved_at: now,
         link: previous.as_ref().and_then(|report| report.link.clone()),
         version: previous.as_ref().map_or(0, |report| report.version),
@@ -214,19 +249,18 @@ pub(super) async fn delete_report(
     Ok(Json(Empty {}))
 }
 
-/// Runs a report. The default format is `json`.
+/// Runs a report, with the arguments `param.NAME=VALUE` of the query string. The default format is `json`.
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/reports/{report}/result", params(FormatParameter), responses((status = OK)))]
 pub(super) async fn run_report(
     State(api): ApiState,
     access: DatasetAccess,
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
-    QueryString(FormatParameter { format }): QueryString<FormatParameter>,
+    ArgumentsAnd(arguments, FormatParameter { format }): ArgumentsAnd<FormatParameter>,
 ) -> ApiResult<Response> {
-    let (dataset, format) = (access.authorize_filtered_access(&api).await?, parse_result_format(format.as_deref())?);
-    let name = access.principal.get_namespace().qualify_name(&name);
-    let dataset_id = read_dataset(&api.node, dataset).await?.id;
-    let query_json = api.node.catalog().get_state().get_report(dataset_id, &name)?.query_json.clone();
-    Ok(answer_query(&api, &access.principal, dataset, &query_json, format).await?)
+    let report = read_report(&api, &access.principal, &access.name, &name).await?;
+    let query_json = bind_arguments(&report.query_json, &report.parameters, &arguments)?;
+    Ok(answer_query(&api, &access.principal, &access.name, &query_json, parse_result_format(format.as_deref())?)
+        .await?)
 }
 
 fn compute_digest(token: &str) -> [u8; 32] {
@@ -284,18 +318,18 @@ pub(super) async fn revoke_link(
     Ok(Json(Empty {}))
 }
 
-/// Runs a report for the holder of its link, who needs no bearer token.
+/// Runs a report for the holder of its link, who needs no bearer token, with the arguments `param.NAME=VALUE`.
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/reports/{report}/link", params(LinkParameters), responses((status = OK)))]
 pub(super) async fn follow_link(
     State(api): ApiState,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
-    QueryString(LinkParameters { token, format }): QueryString<LinkParameters>,
+    ArgumentsAnd(arguments, LinkParameters { token, format }): ArgumentsAnd<LinkParameters>,
 ) -> ApiResult<Response> {
     api.node.catalog().check_ready().map_err(hide_cause)?;
     let find_query = |state: &CatalogState| {
         let is_valid = |link: &ReportLink| link.token_digest == compute_digest(&token) && is_link_active(&api, link);
         let report = state.get_dataset(&dataset).and_then(|dataset| state.get_report(dataset.id, &name)).ok()?;
-        report.link.clone().filter(is_valid).map(|link| (report.query_json.clone(), link.row_filter))
+        report.link.clone().filter(is_valid).map(|link| (report.clone(), link.row_filter))
     };
     let query = match find_query(&api.node.catalog().get_state()) {
         // Another node may have just created the link.
@@ -303,9 +337,10 @@ pub(super) async fn follow_link(
         query => query,
     };
     // The error does not tell whether the dataset or the report exists.
-    let (query_json, row_filter) =
+    let (report, row_filter) =
         query.ok_or_else(|| Error::new(ErrorCode::Unauthorized, "the link is wrong, revoked or expired"))?;
     let format = parse_result_format(format.as_deref().or(Some("csv")))?;
+    let query_json = bind_arguments(&report.query_json, &report.parameters, &arguments)?;
     let (name, datasets) = (format!("link of report {name}"), vec![dataset.clone()]);
     let principal = Principal { name, datasets, row_filter, ..Principal::for_report_link() };
     let mut response = answer_query(&api, &principal, &dataset, &query_json, format).await.map_err(hide_cause)?;

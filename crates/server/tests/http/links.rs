@@ -1,8 +1,9 @@
 //! The link of a report works on every node at once, and reveals nothing else.
 
 use reqwest::Method;
+use serde_json::json;
 
-use crate::harness::{Reply, TestCluster};
+use crate::harness::{Reply, TestCluster, create_csv};
 
 const REPORT_PATH: &str = "/v1/datasets/ads/reports/weekly";
 
@@ -24,6 +25,26 @@ async fn the_error_of_a_link_names_nothing_of_the_dataset() {
     let reply = cluster.send(Method::GET, &create_link(&cluster).await, "").await;
     reply.expect_error(400, "invalid_request", "the report failed");
     assert!(!reply.text.contains("revenue"), "{}", reply.text);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_takes_only_the_parameters_of_its_report() {
+    let cluster = TestCluster::start_single_node().await;
+    cluster.count_events(cluster.commit_csv(create_csv(0..3)).await.sequence).await;
+    let query =
+        json!({"type": "count", "events": {"where": [{"property": "campaign", "op": "eq", "value": "winter"}]}});
+    let create_definition = |pointer| json!({"query": query, "parameters": {"campaign": [pointer]}}).to_string();
+    let reply = cluster.send(Method::PUT, REPORT_PATH, create_definition("/events/where/1/value")).await;
+    reply.expect_error(400, "invalid_request", "points to no value");
+    cluster.send(Method::PUT, REPORT_PATH, create_definition("/events/where/0/value")).await.expect_json();
+    for path in [create_link(&cluster).await + "&format=json", format!("{REPORT_PATH}/result?format=json")] {
+        let send = async |arguments| cluster.send(Method::GET, &format!("{path}{arguments}"), "").await;
+        for (arguments, expected) in [("", 0), ("&param.campaign=summer", 3), ("&param.campaign=summer%22", 0)] {
+            assert_eq!(send(arguments).await.expect_json()["rows"][0]["events"], expected, "{arguments}");
+        }
+        send("&param.from=today").await.expect_error(400, "invalid_request", "unknown parameter");
+        send("&campaign=summer").await.expect_error(400, "invalid_request", "param.NAME");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

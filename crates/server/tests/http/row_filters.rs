@@ -248,7 +248,9 @@ impl Fixture {
     async fn check_reports(&self) {
         let query = &list_queries()[0];
         assert_eq!(self.send("GET D/reports/{report=weekly}/result", "").await.status, 404);
+        assert_eq!(self.send("GET D/reports/{report=weekly}", "").await.status, 404);
         self.send("PUT D/reports/{report=weekly}", json!({"query": query})).await.expect_json();
+        assert_eq!(self.send("GET D/reports/{report=weekly}", "").await.expect_json()["query"], *query);
         let reports = &self.send("GET D/reports", "").await.expect_json()["reports"];
         assert!(reports.as_array().unwrap().len() == 1 && reports[0]["name"] == "weekly", "{reports}");
         self.check_result(query, &self.send("GET D/reports/{report=weekly}/result", "").await);

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use serde_json::value::RawValue;
-use userseq_client::wire::{Empty, Report, ReportDefinition, ReportList};
+use userseq_client::wire::{Empty, Report, ReportDefinition, ReportList, ReportParameters};
 
 use super::query::{ResultArguments, read_query};
 use crate::connection::ClientArguments;
@@ -21,6 +21,9 @@ pub enum ReportCommand {
         report: ReportName,
         /// A file with the query as JSON, - for standard input, or the JSON itself
         query: PathBuf,
+        /// Let a run or a link replace the value at this JSON pointer of the query, as in advertiser=/events/where/0/value
+        #[arg(long = "define", value_name = "NAME=POINTER", value_parser = parse_pair)]
+        definitions: Vec<(String, String)>,
         /// Give the report to the tokens with this name. It needs the role admin
         #[arg(long, value_name = "NAME")]
         owner: Option<String>,
@@ -34,6 +37,8 @@ pub enum ReportCommand {
     Run {
         #[command(flatten)]
         report: ReportName,
+        #[command(flatten)]
+        parameters: ParameterArguments,
         #[command(flatten)]
         output: ResultArguments,
     },
@@ -53,12 +58,28 @@ pub struct ReportName {
     name: String,
 }
 
+#[derive(Args)]
+pub struct ParameterArguments {
+    /// The value of a parameter of the report. Repeat it for a list
+    #[arg(long = "param", value_name = "NAME=VALUE", value_parser = parse_pair)]
+    pub pairs: Vec<(String, String)>,
+}
+
+fn parse_pair(text: &str) -> Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("expected a name, '=' and a value")?;
+    Ok((name.to_owned(), value.to_owned()))
+}
+
 impl ReportCommand {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         match self {
-            Self::Save { report: ReportName { dataset, name }, query, owner } => {
+            Self::Save { report: ReportName { dataset, name }, query, definitions, owner } => {
                 let query = RawValue::from_string(read_query(&query)?).context("the query is not valid JSON")?;
-                let definition = ReportDefinition { query, view: None, owner, is_unchecked: false };
+                let mut parameters = ReportParameters::new();
+                for (name, pointer) in definitions {
+                    parameters.entry(name).or_default().push(pointer);
+                }
+                let definition = ReportDefinition { query, view: None, parameters, owner, is_unchecked: false };
                 let report = arguments.create_writer()?.put_report(&dataset, &name, &definition).await?;
                 print_outcome(arguments.format, &report, "Saved the report.")
             }
@@ -69,10 +90,8 @@ impl ReportCommand {
                     OutputFormat::Table => print_text(describe_reports(&reports)),
                 }
             }
-            Self::Run { report: ReportName { dataset, name }, output } => {
-                let reports = arguments.create_reader()?.list_reports(&dataset).await?;
-                let report = reports.iter().find(|report| report.name == name);
-                let report = report.with_context(|| format!("report {name:?} does not exist"))?;
+            Self::Run { report: ReportName { dataset, name }, parameters, output } => {
+                let report = arguments.create_reader()?.get_report(&dataset, &name, &parameters.pairs).await?;
                 output.run_query(&dataset, report.query.get(), arguments).await
             }
             Self::Link(ReportName { dataset, name }) => {
@@ -99,13 +118,14 @@ impl ReportCommand {
 
 fn describe_reports(reports: &[Report]) -> Table {
     let mut table = Table::default();
-    table.add_text_columns(["name", "owner", "saved", "link"]);
-    for Report { name, owner, saved_at, has_link, .. } in reports {
+    table.add_text_columns(["name", "owner", "saved", "link", "parameters"]);
+    for Report { name, owner, saved_at, has_link, parameters, .. } in reports {
         table.add_row([
             escape_text(name),
             escape_text(owner),
             saved_at.clone(),
             if *has_link { "yes" } else { "no" }.to_owned(),
+            Vec::from_iter(parameters.keys().map(String::as_str)).join(", "),
         ]);
     }
     table

@@ -84,8 +84,9 @@ fn a_report_is_run_linked_and_restored() {
     let shell = start_shell();
     let fetch_url = |url: &str| wait_for_success(shell.spawn_script(&format!("curl --silent '{}'", url.trim())));
     assert_contains(&shell.run_failing(r#"report save ads a/b {"type":"count","sum":"cost"}"#), &["unknown property"]);
-    shell.run(r#"report save ads a/b {"type":"count","sum":"revenue"} --owner ana"#);
+    shell.run(r#"report save ads a/b {"type":"count","sum":"revenue"} --owner ana --define amount=/sum"#);
     assert_contains(&shell.run("report run ads a/b"), &["19.99"]);
+    assert_eq!(shell.run_json("report run ads a/b --param amount=users")["rows"][0]["sum"], 16);
     let (first_url, url) = (shell.run("report link ads a/b"), shell.run("report link ads a/b"));
     assert_contains(&fetch_url(&first_url), &["unauthorized"]);
     assert_contains(&fetch_url(&url), &["events,users,sum,snapshot\n3,2,19.99,"]);
@@ -98,8 +99,8 @@ fn a_report_is_run_linked_and_restored() {
     shell.run("restore copy backup");
     let report = shell.run_json("report list copy")["reports"][0].take();
     assert_eq!(
-        json!([report["name"], report["owner"], report["query"]["sum"], report["has_link"]]),
-        json!(["a/b", "ana", "revenue", false])
+        json!([report["name"], report["owner"], report["query"]["sum"], report["has_link"], report["parameters"]]),
+        json!(["a/b", "ana", "revenue", false, {"amount": ["/sum"]}])
     );
 }
 

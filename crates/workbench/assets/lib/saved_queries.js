@@ -18,7 +18,8 @@ export function saveReport(dataset, { name, query, view }, { signal, isCreateOnl
 /** Copies `report` to `name`, and deletes the original with its link. Only its owner or an admin can save the copy. */
 export async function renameReport(dataset, report, { name, signal, isCreateOnly }) {
   if (name === report.name) return;
-  const body = { query: report.query, view: report.view, owner: report.owner, is_unchecked: true };
+  const { query, view, parameters, owner } = report;
+  const body = { query, view, parameters, owner, is_unchecked: true };
   await callApi(formatItemPath(dataset, "reports", name), { method: "PUT", body, signal, isCreateOnly });
   await callApi(formatItemPath(dataset, "reports", report.name), { method: "DELETE", signal });
 }

@@ -23,6 +23,11 @@ import { createActionColumn, createItemList } from "./item_list.js";
 const SHARING_NOTE = "Everybody who can read the dataset sees its saved queries.";
 const DOWNLOAD_REMEDIES = { too_large: "Open the query, set its limit under Limits or narrow it, and save it again." };
 
+/** The pointers of parameters may mean other values in another query, so they do not outlast theirs. */
+function confirmParameterLoss({ name, parameters } = {}) {
+  return !parameters || confirm(`Replacing “${name}” removes its parameters. Links and schedules that set them will fail.`);
+}
+
 /** Asks for the name of `entry`, saves it, and passes the name to `onSave`. `reports` are those that exist. */
 export function openSaveDialog(dataset, reports, entry, onSave) {
   openPrompt({
@@ -30,7 +35,10 @@ export function openSaveDialog(dataset, reports, entry, onSave) {
     note: SHARING_NOTE,
     nameInput: createNameInput(entry.name),
     knownNames: reports.map(({ name }) => name),
-    submit: ({ name, ...options }) => saveReport(dataset, { ...entry, name }, options),
+    submit: async ({ name, ...options }) => {
+      if (!confirmParameterLoss(reports.find((report) => report.name === name))) throw new Error("Choose another name.");
+      return saveReport(dataset, { ...entry, name }, options);
+    },
     onSuccess: ({ name }) => onSave(name),
   });
 }
