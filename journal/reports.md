@@ -19,3 +19,6 @@ Writing about 160,000 groups as CSV or Parquet took the node 0.3 CPU-seconds, th
 **A parameter is a JSON pointer into a valid query,** not a placeholder in a template. The stored query has its defaults, so the workbench, SQL,
 backups and the check at saving need no knowledge of parameters, and no text of an existing report can turn into one. The price is that a pointer
 does not survive an edit of the query.
+
+**A dashboard stores no results.** Its client runs the queries. A cache would have to be keyed by row filter, be dropped by each erasure on
+every node, and count against memory, and shared executions already serve many viewers who arrive at once.

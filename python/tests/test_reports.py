@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 import urllib3
 
-from userseq import Client, Count, Event, RequestError
+from userseq import Client, Count, Dashboard, Event, RequestError
 
 
 @pytest.fixture(autouse=True)
@@ -47,6 +47,20 @@ def test_arguments_replace_the_values_of_parameters(client: Client, dataset: str
     assert client.run_report(dataset, "sales", arguments).rows[0]["events"] == 2
     with pytest.raises(ValueError, match="has no value"):
         client.run_report(dataset, "sales", {"amounts": []})
+
+
+def test_a_dashboard_has_the_result_of_each_report(client: Client, dataset: str) -> None:
+    client.save_report(dataset, "some", Count(events=Event("purchase")), parameters={"type": "/events/event"})
+    client.save_report(dataset, "all", Count())
+    client.save_dashboard(dataset, "main", ["some", "all"])
+    assert client.list_dashboards(dataset) == [Dashboard("main", "loopback", ["some", "all"])]
+    results = client.run_dashboard(dataset, "main", {"type": "click"})
+    assert [(name, result.rows[0]["events"]) for name, result in results.items()] == [("some", 0), ("all", 3)]
+    client.delete_report(dataset, "all")
+    with pytest.raises(RequestError, match="'all' does not exist"):
+        client.run_dashboard(dataset, "main")
+    client.delete_dashboard(dataset, "main")
+    assert client.list_dashboards(dataset) == []
 
 
 def test_events_are_read_by_range_matcher_and_columns(client: Client, dataset: str) -> None:

@@ -3,6 +3,7 @@
 //! Requests reject unknown fields. Responses accept them, so that an older client can read a newer node.
 
 mod cluster;
+mod dashboards;
 mod datasets;
 mod deletions;
 mod exports;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::cluster::*;
+pub use self::dashboards::*;
 pub use self::datasets::*;
 pub use self::deletions::*;
 pub use self::exports::*;

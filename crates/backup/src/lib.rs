@@ -5,6 +5,7 @@
 //! `docs/backup.md` describes the files.
 
 mod chain;
+mod dashboards;
 mod error;
 mod export;
 mod location;
@@ -16,6 +17,7 @@ mod snapshot;
 mod views;
 
 pub use chain::PreviousBackup;
+pub use dashboards::restore_dashboards;
 pub use error::{BackupError, Result};
 pub use export::export_snapshot;
 pub use location::Location;

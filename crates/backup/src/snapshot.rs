@@ -8,7 +8,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use userseq_client::Client;
-use userseq_client::wire::{Dataset, ExportFilter, OffsetsBySource, Report, TableSummary, TileSelection, View};
+use userseq_client::wire::{
+    Dashboard, Dataset, ExportFilter, OffsetsBySource, Report, TableSummary, TileSelection, View,
+};
 use userseq_model::query::QueryType;
 use userseq_model::{QueryResponse, QueryResult, Timestamp, WriteHistory};
 
@@ -58,6 +60,9 @@ pub struct SnapshotPlan {
     /// The reports of the dataset when the backup began. Only a backup has them.
     #[serde(default)]
     pub reports: Vec<Report>,
+    /// Its dashboards then. Only a backup has them.
+    #[serde(default)]
+    pub dashboards: Vec<Dashboard>,
     /// The SQL views that read the dataset when the backup began. Only a backup has them.
     #[serde(default)]
     pub views: Vec<View>,
@@ -120,7 +125,10 @@ impl SnapshotPlan {
             PlanScope::Export(_) => None,
             PlanScope::Backup => Some(client.list_offsets(dataset, Some(snapshot)).await?),
         };
-        let views = if matches!(scope, PlanScope::Export(_)) { Vec::new() } else { client.list_views(dataset).await? };
+        let (views, dashboards) = match scope {
+            PlanScope::Export(_) => Default::default(),
+            PlanScope::Backup => (client.list_views(dataset).await?, client.list_dashboards(dataset).await?),
+        };
         // The tables are listed before the count, during which the snapshot may expire.
         let (filter, tables, reports, write_history) = match scope {
             PlanScope::Export(filter) => (filter, Vec::new(), Vec::new(), WriteHistory::default()),
@@ -150,6 +158,7 @@ impl SnapshotPlan {
             complete_until,
             tables: tables.into_iter().map(plan_table).collect(),
             reports,
+            dashboards,
             views,
             write_history,
             previous: None,

@@ -5,6 +5,7 @@
 
 mod client;
 mod connection;
+mod dashboards;
 mod deletions;
 mod error;
 mod export;

@@ -11,6 +11,7 @@ import { addTableColumns } from "./lib/properties.js";
 import { formatRoute, readRoute } from "./lib/route.js";
 import { createAnalysisPage } from "./pages/analysis.js";
 import { createClusterPage } from "./pages/cluster.js";
+import { createDashboardsPage } from "./pages/dashboards.js";
 import { createSavedPage } from "./pages/saved.js";
 import { createSignInPage } from "./pages/sign_in.js";
 import { createSqlPage } from "./pages/sql.js";
@@ -26,6 +27,7 @@ const PAGES = new Map([
   ["sql", { title: "SQL", section: "Analyses", create: createSqlPage, needsDataset: true }],
   ["users", { title: "Users", section: "Browse", create: createUsersPage, needsDataset: true }],
   ["saved", { title: "Saved", section: "Browse", create: createSavedPage, needsDataset: true }],
+  ["dashboards", { title: "Dashboards", section: "Browse", create: createDashboardsPage, needsDataset: true }],
   ["tables", { title: "Tables", section: "Browse", create: createTablesPage, needsDataset: true }],
   ["cluster", { title: "Cluster", section: "Browse", create: createClusterPage }],
 ]);

@@ -11,6 +11,7 @@ import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import fields
 from datetime import timedelta
+from http import HTTPStatus
 from typing import Any, Literal, Self, Unpack
 from urllib.parse import quote, urlencode
 
@@ -21,7 +22,7 @@ from userseq._fingerprints import fingerprint_values
 from userseq._frames import DataFrame
 from userseq._json import convert_to_fields, encode_json, list_items
 from userseq._transport import Transport
-from userseq.datasets import Commit, Dataset, ParseOptions, PropertyType, Report, Table
+from userseq.datasets import Commit, Dashboard, Dataset, ParseOptions, PropertyType, Report, Table
 from userseq.errors import RequestError, UnavailableError, UserseqError
 from userseq.matchers import Event, Instant
 from userseq.producer import Producer
@@ -299,6 +300,25 @@ class Client:
 
     def delete_report(self, dataset: str, name: str) -> None:
         self._request("DELETE", _get_path(dataset, "reports", name), headers=_build_key_header(None))
+
+    def save_dashboard(self, dataset: str, name: str, reports: Sequence[str]) -> None:
+        """Create a dashboard of the reports with these names, or change it."""
+        body = encode_json({"reports": reports}).encode()
+        self._request("PUT", _get_path(dataset, "dashboards", name), body, headers=_build_key_header(None))
+
+    def list_dashboards(self, dataset: str) -> list[Dashboard]:
+        dashboards = self._request("GET", _get_path(dataset, "dashboards"))["dashboards"]
+        return [Dashboard(dashboard["name"], dashboard["owner"], dashboard["reports"]) for dashboard in dashboards]
+
+    def run_dashboard(self, dataset: str, name: str, arguments: Mapping[str, Any] = {}) -> dict[str, Result]:
+        """Return the result of each report by its name. An argument applies to the reports that have its parameter."""
+        content = self._request("GET", _get_path(dataset, "dashboards", name) + _format_arguments(arguments))
+        if missing_names := content["missing_reports"]:
+            raise RequestError(HTTPStatus.NOT_FOUND, "not_found", f"report {missing_names[0]!r} does not exist")
+        return {report["name"]: self.query(dataset, report["query"]) for report in content["reports"]}
+
+    def delete_dashboard(self, dataset: str, name: str) -> None:
+        self._request("DELETE", _get_path(dataset, "dashboards", name), headers=_build_key_header(None))
 
     def read_events(
         self,

@@ -65,3 +65,12 @@ class Report:
     query: dict[str, Any]
     has_link: bool
     parameters: dict[str, list[str]] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Dashboard:
+    """A named list of reports."""
+
+    name: str
+    owner: str
+    reports: list[str]

@@ -147,6 +147,7 @@ define_commands![
     DeclareAppend,
     RecordLiveRows,
     RecordPartHistory,
+    ChangeDashboard,
     // Only the Raft logs of earlier releases have these.
     CommitSegmentsV2,
     CommitLoadV2,

@@ -60,6 +60,8 @@ pub(super) struct DatasetRecords {
     pub latest_timestamps: OrdMap<Sequence, Timestamp>,
     /// Its saved queries, by name.
     pub reports: OrdMap<String, Arc<Report>>,
+    /// Its dashboards, by name.
+    pub dashboards: OrdMap<String, Arc<super::Dashboard>>,
     /// The event types that [`super::AddEventTypes`] has recorded.
     pub event_type_hashes: OrdSet<u64>,
     pub writes: super::write_histories::DatasetWrites,

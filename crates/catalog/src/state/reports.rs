@@ -120,13 +120,19 @@ impl Proposal for ChangeReport {
     }
 }
 
-fn validate_report(name: &str, report: &Report) -> Result<(), Error> {
+/// Fails unless `name` is valid for a report or a dashboard, which is the `kind`.
+pub(super) fn validate_item_name(kind: &str, name: &str) -> Result<(), Error> {
     // Clients resolve the path segments `.` and `..`.
     if name.len() > MAX_NAME_BYTES || name.trim_matches(['.', ' ']).is_empty() || name.contains(char::is_control) {
         return Err(Error::invalid_request(format!(
-            "report name {name:?} must have 1 to {MAX_NAME_BYTES} bytes, no control character, and not only dots and spaces"
+            "{kind} name {name:?} must have 1 to {MAX_NAME_BYTES} bytes, no control character, and not only dots and spaces"
         )));
     }
+    Ok(())
+}
+
+fn validate_report(name: &str, report: &Report) -> Result<(), Error> {
+    validate_item_name("report", name)?;
     if report.count_bytes() > MAX_QUERY_BYTES {
         let message =
             format!("the query has {} bytes, and the limit of a report is {MAX_QUERY_BYTES}", report.count_bytes());

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, Namespace};
 
 use super::{
-    CatalogState, ChangeReport, CommitLoad, DatasetId, DropDataset, DropTable, ExtendDataset, IdempotencyKey, Proposal,
-    Sequence, SetTimeToLive, remove_where,
+    CatalogState, ChangeDashboard, ChangeReport, CommitLoad, DatasetId, DropDataset, DropTable, ExtendDataset,
+    IdempotencyKey, Proposal, Sequence, SetTimeToLive, remove_where,
 };
 use crate::Rejection;
 
@@ -62,6 +62,8 @@ pub enum RequestedChange {
     CommitNewTable(CommitLoad),
     /// See [`ExtendDataset`].
     ExtendDataset(ExtendDataset),
+    /// See [`ChangeDashboard`].
+    ChangeDashboard(ChangeDashboard),
 }
 
 impl RequestedChange {
@@ -73,6 +75,7 @@ impl RequestedChange {
             Self::CommitLoad(command) => state.apply(command),
             Self::DropTable(command) => state.apply(command),
             Self::ChangeReport(command) => state.apply(command).map(|()| state.last_sequence),
+            Self::ChangeDashboard(command) => state.apply(command).map(|()| state.last_sequence),
             Self::CommitNewTable(command) => {
                 state.check_table_is_new(state.get_load(command.load_id)?.dataset_id)?;
                 state.apply(command)

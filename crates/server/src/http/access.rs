@@ -150,6 +150,15 @@ impl DatasetAccess {
         authorize_dataset(&self.principal, role, &self.name).map(|()| self.name.as_str())
     }
 
+    /// Checks that the caller may change the object `name` of `owner`, which is a report or another `kind`.
+    pub fn authorize_owner(&self, kind: &str, name: &str, owner: &str) -> Result<()> {
+        if owner != self.principal.name {
+            self.authorize(Role::Admin)
+                .map_err(|error| error.with_context(format!("{kind} {name:?} belongs to {owner:?}")))?;
+        }
+        Ok(())
+    }
+
     /// See [`authorize_filtered_access`].
     pub async fn authorize_filtered_access(&self, api: &Api) -> Result<&str> {
         authorize_filtered_access(&api.node, &self.principal, &self.name).await.map(|()| self.name.as_str())

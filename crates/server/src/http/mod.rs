@@ -6,6 +6,7 @@ mod access;
 mod audit;
 mod body;
 mod cluster;
+mod dashboards;
 mod datasets;
 mod deletions;
 mod download;
@@ -180,6 +181,10 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(reports::create_link))
         .routes(routes!(reports::revoke_link))
         .routes(routes!(reports::follow_link))
+        .routes(routes!(dashboards::list_dashboards))
+        .routes(routes!(dashboards::get_dashboard))
+        .routes(routes!(dashboards::put_dashboard))
+        .routes(routes!(dashboards::delete_dashboard))
         .routes(routes!(queries::run_query))
         .routes(routes!(sql::run_sql))
         .routes(routes!(views::list_views))

@@ -97,10 +97,8 @@ async fn open_report(
 ) -> Result<(DatasetId, Result<Arc<Report>>)> {
     let dataset_id = api.node.resolve_request_target(access.authorize_filtered_access(api).await?, key).await?.id;
     let report = api.node.catalog().get_state().get_report(dataset_id, name).cloned();
-    if let Some(Report { owner, .. }) = report.as_deref().ok().filter(|report| report.owner != access.principal.name) {
-        access
-            .authorize(Role::Admin)
-            .map_err(|error| error.with_context(format!("report {name:?} belongs to {owner:?}")))?;
+    if let Ok(report) = &report {
+        access.authorize_owner("report", name, &report.owner)?;
     }
     Ok((dataset_id, report))
 }

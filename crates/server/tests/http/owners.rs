@@ -138,3 +138,19 @@ async fn a_new_table_changes_no_view() {
     // Outside the view, the table of a writer comes first.
     assert_eq!(fixture.run_sql("cho", "SELECT amount FROM spend").await, json!([[300]]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_its_owner_or_an_admin_changes_a_dashboard() {
+    let (fixture, definition) = (Fixture::start().await, json!({"reports": ["weekly"]}));
+    fixture.send("ben", "PUT D/reports/weekly", json!({"query": {"type": "count"}})).await.expect_json();
+    fixture.send("ana", "PUT D/dashboards/main", &definition).await.expect_json();
+    for caller in ["ben", "etl"] {
+        for request in ["PUT D/dashboards/main", "DELETE D/dashboards/main"] {
+            fixture.send(caller, request, &definition).await.expect_error(403, "forbidden", r#"belongs to "ana""#);
+        }
+        fixture.send(caller, "GET D/dashboards/main", "").await.expect_json();
+    }
+    let request = fixture.build_request("ana", "PUT D/dashboards/main", &definition).header("if-none-match", "*");
+    Reply::receive(request).await.expect_error(409, "conflict", "already exists");
+    assert_eq!(fixture.send("admin", "PUT D/dashboards/main", &definition).await.expect_json()["owner"], "ana");
+}

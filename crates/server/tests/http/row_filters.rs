@@ -267,6 +267,20 @@ impl Fixture {
         self.send_as(&self.other_token, "GET D/reports/weekly/result", "").await.expect_json();
     }
 
+    async fn check_dashboards(&self) {
+        for token in [&self.admin_token, &self.other_token] {
+            self.send_as(token, "PUT D/dashboards/zenith", json!({"reports": ["weekly"]})).await.expect_json();
+        }
+        assert_eq!(self.send_as(&self.filtered_token, "GET D/dashboards/zenith", "").await.status, 404);
+        assert_eq!(self.send("PUT D/dashboards/{dashboard=main}", json!({"reports": ["weekly"]})).await.status, 404);
+        let definition = json!({"reports": ["weekly"], "is_unchecked": true});
+        self.send("PUT D/dashboards/{dashboard=main}", definition).await.expect_json();
+        let content = self.send("GET D/dashboards/{dashboard=main}", "").await.expect_json();
+        assert_eq!(content, json!({"reports": [], "missing_reports": ["weekly"]}));
+        assert_eq!(self.send("GET D/dashboards", "").await.expect_json()["dashboards"].as_array().unwrap().len(), 1);
+        self.send("DELETE D/dashboards/{dashboard=main}", "").await.expect_json();
+    }
+
     async fn check_tables(&self) {
         assert_eq!(self.send("GET D/tables", "").await.expect_json()["tables"], json!([]));
         assert_eq!(self.send_as(&self.filtered_token, "GET D/tables/zenith/export", "").await.status, 404);
@@ -363,6 +377,7 @@ async fn every_endpoint_applies_the_row_filter_or_refuses_the_token() {
     fixture.check_sql().await;
     fixture.check_exports().await;
     fixture.check_reports().await;
+    fixture.check_dashboards().await;
     fixture.check_tables().await;
     fixture.check_running_queries().await;
 

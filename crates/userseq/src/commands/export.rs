@@ -7,7 +7,8 @@ use clap::Args;
 use indicatif::ProgressBar;
 use serde_json::json;
 use userseq_backup::{
-    Location, Manifest, SnapshotOptions, export_snapshot, restore_backup, restore_views, save_backup,
+    Location, Manifest, SnapshotOptions, export_snapshot, restore_backup, restore_dashboards, restore_views,
+    save_backup,
 };
 use userseq_client::Client;
 use userseq_client::wire::ExportFilter;
@@ -155,6 +156,10 @@ impl RestoreArguments {
             .context("the events are restored, but not the views; repeat the command")?
             .iter()
             .for_each(|it| print_warning(it));
+        let warnings = restore_dashboards(&client, &self.dataset, &manifest).await;
+        for warning in warnings.context("the events are restored, but not the dashboards; repeat the command")? {
+            print_warning(&warning);
+        }
         if manifest.plan.dataset.warning.is_some() {
             print_warning("the backup is incomplete: an operator had abandoned events of its dataset");
         }

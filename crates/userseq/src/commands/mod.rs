@@ -4,6 +4,7 @@ mod bench;
 mod cluster;
 #[cfg(feature = "kafka")]
 mod consume;
+mod dashboards;
 mod dataset;
 mod deletion;
 mod demo;
@@ -100,6 +101,9 @@ enum Command {
     /// Save, list, run, share or delete the named queries of a dataset
     #[command(subcommand)]
     Report(reports::ReportCommand),
+    /// Save, list, run or delete named lists of reports
+    #[command(subcommand)]
+    Dashboard(dashboards::DashboardCommand),
     /// List or cancel the running queries of the nodes in --url
     #[command(subcommand)]
     Queries(running_queries::QueriesCommand),
@@ -190,6 +194,7 @@ impl CommandLine {
             Command::Sql(arguments) => arguments.run(client).await,
             Command::Query(arguments) => arguments.run(client).await,
             Command::Report(command) => command.run(client).await,
+            Command::Dashboard(command) => command.run(client).await,
             Command::Queries(command) => command.run(client).await,
             Command::Group(command) => command.run(client).await,
             Command::Usage(arguments) => arguments.run(client).await,

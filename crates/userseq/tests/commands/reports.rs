@@ -105,6 +105,29 @@ fn a_report_is_run_linked_and_restored() {
 }
 
 #[test]
+fn a_dashboard_runs_its_reports_and_is_restored() {
+    let shell = start_shell();
+    shell.run(r#"report save ads some {"type":"count","events":{"event":"click"}} --define type=/events/event"#);
+    shell.run(r#"report save ads all {"type":"count"}"#);
+    assert_contains(&shell.run_failing("dashboard save ads main some absent"), &["\"absent\" does not exist"]);
+    shell.run("dashboard save ads main some all --owner ana");
+    let responses = shell.run_json("dashboard run ads main --param type=purchase");
+    assert_eq!(["some", "all"].map(|name| responses[name]["rows"][0]["events"].clone()), [1, 3]);
+    assert_contains(&shell.run_failing("dashboard run ads main --param other=1"), &["unknown parameter", "type"]);
+
+    shell.run("report delete ads some");
+    let output = shell.run_to_exit("dashboard run ads main");
+    assert!(!output.status.success() && output.stdout.starts_with(b"all\n"));
+    assert_contains(&String::from_utf8_lossy(&output.stderr), &["\"some\" does not exist"]);
+    shell.run("backup ads backup");
+    shell.run("dashboard delete ads main");
+    assert_eq!(shell.run_json("dashboard list ads"), json!({"dashboards": []}));
+    shell.run("restore copy backup");
+    let expected = json!([{"name": "main", "owner": "ana", "reports": ["some", "all"]}]);
+    assert_eq!(shell.run_json("dashboard list copy")["dashboards"], expected);
+}
+
+#[test]
 fn an_export_takes_a_range_a_matcher_and_columns() {
     let shell = start_shell();
     let matcher = json!({"any": [{"event": "purchase"}, {"where": [{"property": "users", "op": "gt", "value": 5}]}]});

@@ -26,3 +26,12 @@ export function createItemList(load, signal) {
 export function createActionColumn(createButtons) {
   return { header: "", createCell: (item) => html.td({ class: "number" }, createButtons(item)) };
 }
+
+/** A table column that sorts by the `name` of its items, and shows what `createContent(item)` returns. */
+export function createNameColumn(createContent) {
+  return {
+    header: "Name",
+    getValue: (item) => item.name,
+    createCell: (item) => html.td({ class: "text" }, createContent(item)),
+  };
+}

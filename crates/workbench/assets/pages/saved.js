@@ -18,7 +18,7 @@ import { html } from "../lib/dom.js";
 import { formatIdentifier } from "../lib/format.js";
 import { formatRoute } from "../lib/route.js";
 import { listLocalQueries, listReports, moveLocalQuery, renameReport, saveReport } from "../lib/saved_queries.js";
-import { createActionColumn, createItemList } from "./item_list.js";
+import { createActionColumn, createItemList, createNameColumn } from "./item_list.js";
 
 const SHARING_NOTE = "Everybody who can read the dataset sees its saved queries.";
 const DOWNLOAD_REMEDIES = { too_large: "Open the query, set its limit under Limits or narrow it, and save it again." };
@@ -48,14 +48,6 @@ function createQueryLink(page, dataset, { name, query, view }) {
   return html.a({ href: formatRoute(page, { dataset: dataset.name, name, query, view }) }, name);
 }
 
-function createNameColumn(createContent) {
-  return {
-    header: "Name",
-    getValue: (item) => item.name,
-    createCell: (item) => html.td({ class: "text" }, createContent(item)),
-  };
-}
-
 export function createSavedPage({ dataset, signal }) {
   const createName = ({ name, query, view }) =>
     ANALYSES.has(query.type) && !query.sample
@@ -71,7 +63,7 @@ export function createSavedPage({ dataset, signal }) {
     };
     openPrompt({
       title: "Rename query",
-      note: `${has_link ? "Its CSV link is revoked. " : ""}Scripts and SQL that use the old name stop working.`,
+      note: `${has_link ? "Its CSV link is revoked. " : ""}Dashboards, scripts and SQL that use the old name stop working.`,
       nameInput: createNameInput(name),
       knownNames: [],
       submit,
