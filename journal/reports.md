@@ -22,3 +22,12 @@ does not survive an edit of the query.
 
 **A dashboard stores no results.** Its client runs the queries. A cache would have to be keyed by row filter, be dropped by each erasure on
 every node, and count against memory, and shared executions already serve many viewers who arrive at once.
+
+**A schedule has no lease.** Its node is a function of the members that are up. A lease would not have stopped a paused node that wakes after
+its expiry, so the effects have to be fenced anyway, and with that a second attempt costs only CPU time. The commit of an audience carries its
+due time, and fails unless that is still pending. An idempotency key would not do: the key of a skipped due time is unused, so a late
+attempt would replace a newer audience. S3 has no such commit, so the name of a file has its due time and the write is conditional.
+
+**Output has its own `--allow-output`.** Any reader may schedule, and a file below `--allow-location` could become events with the next load.
+The server appends the dataset and the stored name of the schedule to the prefix, so two owners never have the same key, and "the object
+exists" can count as success.

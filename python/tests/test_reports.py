@@ -1,7 +1,7 @@
 """Reports, their links and exports, against a real node."""
 
 import io
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 
 import pandas as pd
@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 import urllib3
 
-from userseq import Client, Count, Dashboard, Event, RequestError
+from userseq import Client, Count, Dashboard, Event, RequestError, Users
 
 
 @pytest.fixture(autouse=True)
@@ -61,6 +61,19 @@ def test_a_dashboard_has_the_result_of_each_report(client: Client, dataset: str)
         client.run_dashboard(dataset, "main")
     client.delete_dashboard(dataset, "main")
     assert client.list_dashboards(dataset) == []
+
+
+def test_schedules_are_saved_listed_and_deleted(client: Client, dataset: str) -> None:
+    schedule = client.schedule_audience(
+        dataset, "buyers", Users(), every=timedelta(days=1), start=datetime(2100, 1, 1, 6), timezone="Asia/Tokyo"
+    )
+    assert (schedule.next_due_at, schedule.last_due_at) == (datetime(2099, 12, 31, 21, tzinfo=UTC), None)
+    assert client.list_schedules(dataset) == [schedule]
+    client.delete_schedule(dataset, "buyers")
+    client.save_report(dataset, "sales", Count(events=Event("purchase")), parameters={"type": "/events/event"})
+    with pytest.raises(RequestError, match="--allow-output"):
+        client.schedule_report(dataset, "daily", "sales", "s3://logs", arguments={"type": "click"}, every="1d")
+    assert client.list_schedules(dataset) == []
 
 
 def test_events_are_read_by_range_matcher_and_columns(client: Client, dataset: str) -> None:

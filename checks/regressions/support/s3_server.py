@@ -1,7 +1,7 @@
 """An in-memory S3 server on loopback for the reproduction scripts. Standard library only.
 
-It serves ListObjectsV2, HeadObject, GetObject with Range and If-Match, PutObject and DeleteObject for one bucket, and does
-not verify signatures.
+It serves ListObjectsV2, HeadObject, GetObject with Range and If-Match, PutObject with If-None-Match and DeleteObject
+for one bucket, and does not verify signatures.
 """
 
 import functools
@@ -51,7 +51,10 @@ class RequestHandler(BaseHTTPRequestHandler):
         if "list-type" in self.parameters:
             return self.send_listing(store)
         if self.command == "PUT":
-            store.objects[self.key] = body
+            if self.headers.get("If-None-Match") != "*":
+                store.objects[self.key] = body
+            elif store.objects.setdefault(self.key, body) is not body:
+                return self.send_reply(412, b"<Error><Code>PreconditionFailed</Code></Error>")
             return self.send_reply(200, headers={"ETag": compute_etag(body)})
         if self.command == "DELETE":
             store.objects.pop(self.key, None)

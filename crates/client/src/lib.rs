@@ -13,6 +13,7 @@ mod metrics;
 mod parse_settings;
 mod reports;
 mod revocations;
+mod schedules;
 mod scheduling;
 mod sources;
 mod tables;

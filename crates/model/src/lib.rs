@@ -38,6 +38,7 @@ mod standalone;
 mod table;
 mod tiles;
 mod time;
+mod timetable;
 mod value;
 mod write_history;
 
@@ -93,6 +94,7 @@ pub use time::{
     MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp, format_duration, format_timestamp,
     get_lag_seconds, parse_duration, parse_instant, parse_timestamp,
 };
+pub use timetable::Timetable;
 pub use value::Value;
 pub use write_history::{AmbiguousRows, Coverage, FileDigest, IdKind, PartHistory, WriteHistory, hash_event_type};
 

@@ -16,7 +16,7 @@ use object_store::client::{HttpError, HttpErrorKind};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    GetOptions, GetRange, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, Result, RetryConfig, RetryError,
+    GetOptions, GetRange, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, Result, RetryConfig, RetryError,
 };
 use tokio::time::Instant;
 
@@ -114,9 +114,21 @@ impl Bucket {
 
     /// Creates or replaces an object.
     pub async fn write_object(&self, path: &Path, content: Bytes) -> Result<()> {
+        self.put_object(path, content, PutMode::Overwrite).await
+    }
+
+    /// Creates an object, unless it exists.
+    pub async fn create_object(&self, path: &Path, content: Bytes) -> Result<()> {
+        match self.put_object(path, content, PutMode::Create).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn put_object(&self, path: &Path, content: Bytes, mode: PutMode) -> Result<()> {
         let timeout = STALL_TIMEOUT + Duration::from_secs(content.len() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
         let client = build_client(self.builder.clone(), RequestTimeout::Total(timeout))?;
-        self.retry_operation(|| client.put(path, content.clone().into())).await.map(drop)
+        self.retry_operation(|| client.put_opts(path, content.clone().into(), mode.clone().into())).await.map(drop)
     }
 
     /// Deletes an object.

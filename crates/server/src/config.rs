@@ -44,6 +44,8 @@ pub struct NodeConfig {
     pub secret_file: Option<PathBuf>,
     /// The S3 prefixes from which clients may have the node load.
     pub allowed_locations: Vec<AllowedLocation>,
+    /// The S3 prefixes to which schedules may write.
+    pub allowed_outputs: Vec<AllowedLocation>,
 }
 
 impl NodeConfig {
@@ -66,6 +68,7 @@ impl NodeConfig {
             window_row_count: None,
             secret_file: None,
             allowed_locations: Vec::new(),
+            allowed_outputs: Vec::new(),
         }
     }
 

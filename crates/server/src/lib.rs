@@ -6,6 +6,7 @@ mod hung_disk;
 mod listener;
 mod memory;
 mod objects;
+mod outputs;
 mod resumption;
 pub mod security;
 mod server;

@@ -21,16 +21,23 @@ const MAX_OBJECT_COUNT: usize = 100_000;
 /// The first page of a listing.
 const MAX_LOG_ENTRY_COUNT: usize = 1_000;
 /// After this the client gets `overloaded`, and decides how long to go on.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const RANGE_BYTES: u64 = 8 << 20;
 const CONCURRENT_RANGE_COUNT: usize = 4;
 
-/// A prefix from which clients may load, written as `[DATASET=]s3://BUCKET/PREFIX`.
+/// A prefix that clients may load from, or have schedules write to, written as `[DATASET=]s3://BUCKET/PREFIX`.
 #[derive(Clone, Debug)]
 pub struct AllowedLocation {
-    /// The only dataset that may load from it. Without one, only tokens for all datasets may.
+    /// The only dataset that may use it. Without one, only tokens for all datasets may.
     dataset: Option<String>,
-    prefix: S3Url,
+    pub(crate) prefix: S3Url,
+}
+
+impl AllowedLocation {
+    /// Returns whether it has `url`, and serves a request about `dataset` by a token that `covers_all_datasets` or not.
+    pub(crate) fn allows_url(&self, url: &S3Url, dataset: &str, covers_all_datasets: bool) -> bool {
+        self.prefix.contains(url) && self.dataset.as_ref().map_or(covers_all_datasets, |name| name == dataset)
+    }
 }
 
 impl FromStr for AllowedLocation {
@@ -131,10 +138,7 @@ impl ObjectReader {
     fn authorize_url(&self, requester: Requester<'_>, text: &str) -> Result<(S3Url, &Bucket)> {
         let url: S3Url = text.parse().map_err(|error: S3Error| Error::invalid_request(error.to_string()))?;
         let Requester { dataset, may_write_all_datasets } = requester;
-        let is_allowed = |location: &AllowedLocation| {
-            location.prefix.contains(&url)
-                && location.dataset.as_ref().map_or(may_write_all_datasets, |name| name == dataset)
-        };
+        let is_allowed = |location: &AllowedLocation| location.allows_url(&url, dataset, may_write_all_datasets);
         let Some((_, bucket)) = self.locations.iter().find(|(location, _)| is_allowed(location)) else {
             let message = format!(
                 "{url} is outside this node's --allow-location for this token and dataset; \
@@ -247,16 +251,21 @@ fn create_change_error(url: &S3Url) -> Error {
 }
 
 fn convert_error(url: &S3Url, error: object_store::Error) -> Error {
-    let code = match error {
-        object_store::Error::Precondition { .. } => return create_change_error(url),
+    match error {
+        object_store::Error::Precondition { .. } => create_change_error(url),
+        error => Error::new(classify_error(&error), format!("cannot read {url}: {error}")),
+    }
+}
+
+pub(crate) fn classify_error(error: &object_store::Error) -> ErrorCode {
+    match error {
         object_store::Error::NotFound { .. } => ErrorCode::NotFound,
         object_store::Error::PermissionDenied { .. } | object_store::Error::Unauthenticated { .. } => {
             ErrorCode::Forbidden
         }
-        _ if is_transient(&error) => ErrorCode::Overloaded,
+        _ if is_transient(error) => ErrorCode::Overloaded,
         _ => ErrorCode::Internal,
-    };
-    Error::new(code, format!("cannot read {url}: {error}"))
+    }
 }
 
 #[cfg(test)]

@@ -21,11 +21,12 @@ use userseq_sql::{FragmentLoader, SqlService};
 use userseq_storage::{Disk, DiskCounters, LocalDisk};
 
 use crate::NodeConfig;
-use crate::http::{Api, create_router};
+use crate::http::{Api, create_router, run_schedules};
 use crate::hung_disk::wait_until_disk_hangs;
 use crate::listener::accept_connections;
 use crate::memory::start_column_cache;
 use crate::objects::ObjectReader;
+use crate::outputs::OutputWriter;
 use crate::resumption::wait_until_restart_is_due;
 use crate::security::{ClusterSecret, NodeTls, SecurityError};
 use crate::volatile_disk::open_volatile_disk;
@@ -63,7 +64,7 @@ pub enum ServerError {
     #[error(transparent)]
     Security(#[from] SecurityError),
     /// The allowed locations cannot be opened.
-    #[error("cannot use --allow-location")]
+    #[error("cannot use --allow-location or --allow-output")]
     Location(#[from] userseq_s3::S3Error),
     /// The data directory cannot be opened.
     #[error("cannot open data directory {}", path.display())]
@@ -131,6 +132,7 @@ impl Server {
             require_loopback(&config).await?;
         }
         let objects = ObjectReader::new(&config.allowed_locations, config.data_directory.clone())?;
+        let outputs = OutputWriter::new(&config.allowed_outputs)?;
         let listen_address = resolve_address("--listen", &config.listen).await?;
         let (listener, bound_port) = bind_listener(listen_address).map_err(with_address("--listen", &config.listen))?;
         let (host, port) =
@@ -161,7 +163,8 @@ impl Server {
         let services = Services::start(&environment, &node, &node_config, disk.clone(), token_verifier).await;
         let sql = SqlService::new(environment.clone(), node.clone(), &node_config, services.queries.clone());
         let postgres = PostgresServer::new(sql.clone(), services.authenticator.clone(), acceptor.as_ref());
-        let api = Api::new(environment.clone(), node.clone(), &node_config, services, sql, host, objects);
+        let api = Api::new(environment.clone(), node.clone(), &node_config, services, sql, host, (objects, outputs));
+        environment.spawn(run_schedules(api.clone()));
         let router = create_router(api, rpc);
         environment.spawn(accept_connections(environment.clone(), listener, acceptor, router, postgres));
         tracing::info!(listen = %listen_address, advertise = server.address, zone = config.zone, "the node started");

@@ -13,6 +13,7 @@ import { createAnalysisPage } from "./pages/analysis.js";
 import { createClusterPage } from "./pages/cluster.js";
 import { createDashboardsPage } from "./pages/dashboards.js";
 import { createSavedPage } from "./pages/saved.js";
+import { createSchedulesPage } from "./pages/schedules.js";
 import { createSignInPage } from "./pages/sign_in.js";
 import { createSqlPage } from "./pages/sql.js";
 import { createTablesPage } from "./pages/tables.js";
@@ -29,6 +30,7 @@ const PAGES = new Map([
   ["saved", { title: "Saved", section: "Browse", create: createSavedPage, needsDataset: true }],
   ["dashboards", { title: "Dashboards", section: "Browse", create: createDashboardsPage, needsDataset: true }],
   ["tables", { title: "Tables", section: "Browse", create: createTablesPage, needsDataset: true }],
+  ["schedules", { title: "Schedules", section: "Browse", create: createSchedulesPage, needsDataset: true }],
   ["cluster", { title: "Cluster", section: "Browse", create: createClusterPage }],
 ]);
 

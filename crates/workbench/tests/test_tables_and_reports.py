@@ -140,3 +140,14 @@ def test_an_empty_utf16_file_replaces_no_table(workbench: Workbench, dataset: st
     assert request.put(f"{url}/plans?key=user_id", data="user_id,plan\na,free\nb,paid\n").ok
     request.put(f"{url}/plans?key=user_id", data="\r\n".encode("utf-16"))
     assert [table["row_count"] for table in request.get(url).json()["tables"]] == [2]
+
+
+def test_a_schedule_is_listed_and_deleted(workbench: Workbench, dataset: str) -> None:
+    page, audience = workbench.page, {"name": "all", "query": {"type": "users"}}
+    definition = {"every": "1d", "start": "2100-01-01", "audience": audience}
+    assert page.request.put(f"{workbench.url}/v1/datasets/{dataset}/schedules/daily", data=definition).ok
+    workbench.open_page("schedules", dataset)
+    workbench.expect_column(4, ["2100-01-01 00:00:00 UTC"])
+    page.once("dialog", lambda dialog: dialog.accept())
+    workbench.find_button("Delete daily").click()
+    expect(page.get_by_text("No schedules")).to_be_visible()

@@ -1,7 +1,7 @@
 """Client for userseq: exact funnels, retention, paths and attribution over per-user event sequences."""
 
 from userseq.client import Client
-from userseq.datasets import Commit, Dashboard, Dataset, ParseOptions, Report, Table
+from userseq.datasets import Commit, Dashboard, Dataset, ParseOptions, Report, Schedule, Table
 from userseq.errors import DeliveryError, RequestError, TruncatedResultError, UnavailableError, UserseqError
 from userseq.matchers import Buckets, Condition, Event, Exclusion, Extract, Property, Step, Touch, UserFilter
 from userseq.producer import Producer
@@ -47,6 +47,7 @@ __all__ = [
     "Result",
     "Retention",
     "Sample",
+    "Schedule",
     "Step",
     "Table",
     "Touch",

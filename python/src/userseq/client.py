@@ -10,7 +10,7 @@ import uuid
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import fields
-from datetime import timedelta
+from datetime import datetime, timedelta
 from http import HTTPStatus
 from typing import Any, Literal, Self, Unpack
 from urllib.parse import quote, urlencode
@@ -22,7 +22,7 @@ from userseq._fingerprints import fingerprint_values
 from userseq._frames import DataFrame
 from userseq._json import convert_to_fields, encode_json, list_items
 from userseq._transport import Transport
-from userseq.datasets import Commit, Dashboard, Dataset, ParseOptions, PropertyType, Report, Table
+from userseq.datasets import Commit, Dashboard, Dataset, ParseOptions, PropertyType, Report, Schedule, Table, Timetable
 from userseq.errors import RequestError, UnavailableError, UserseqError
 from userseq.matchers import Event, Instant
 from userseq.producer import Producer
@@ -320,6 +320,43 @@ class Client:
     def delete_dashboard(self, dataset: str, name: str) -> None:
         self._request("DELETE", _get_path(dataset, "dashboards", name), headers=_build_key_header(None))
 
+    def schedule_audience(
+        self, dataset: str, name: str, query: Query | Mapping[str, Any], **timetable: Unpack[Timetable]
+    ) -> Schedule:
+        """Create or replace the schedule `name`, which saves the audience `name` with this client's token."""
+        fields = query.to_dict() if isinstance(query, Query) else convert_to_fields(query)
+        return self._put_schedule(dataset, name, {**timetable, "audience": {"name": name, "query": fields}})
+
+    def schedule_report(
+        self,
+        dataset: str,
+        name: str,
+        report: str,
+        location: str,
+        *,
+        arguments: Mapping[str, Any] = {},
+        file_format: Literal["csv", "parquet", "arrow", "ndjson"] = "csv",
+        **timetable: Unpack[Timetable],
+    ) -> Schedule:
+        """Create or replace the schedule `name`, which writes the result of `report` below the S3 prefix `location`."""
+        output = {
+            "report": report,
+            "arguments": _list_arguments(arguments),
+            "location": location,
+            "format": file_format,
+        }
+        return self._put_schedule(dataset, name, {**timetable, "output": output})
+
+    def _put_schedule(self, dataset: str, name: str, definition: Mapping[str, Any]) -> Schedule:
+        path, body = _get_path(dataset, "schedules", name), encode_json(definition).encode()
+        return _parse_schedule(self._request("PUT", path, body, headers=_build_key_header(None)))
+
+    def list_schedules(self, dataset: str) -> list[Schedule]:
+        return list(map(_parse_schedule, self._request("GET", _get_path(dataset, "schedules"))["schedules"]))
+
+    def delete_schedule(self, dataset: str, name: str) -> None:
+        self._request("DELETE", _get_path(dataset, "schedules", name), headers=_build_key_header(None))
+
     def read_events(
         self,
         dataset: str,
@@ -615,6 +652,12 @@ def _parse_dataset(body: Mapping[str, Any]) -> Dataset:
     return Dataset(
         body["name"], body["properties"], body["event_order"], time_to_live, key, append, body.get("parsing", {})
     )
+
+
+def _parse_schedule(body: Mapping[str, Any]) -> Schedule:
+    next_due_at = datetime.fromisoformat(body["next_due_at"])
+    last_due_at = body["last_due_at"] and datetime.fromisoformat(body["last_due_at"])
+    return Schedule(body["name"], body["owner"], body["definition"], next_due_at, last_due_at, body["last_error"])
 
 
 def _renumber_row(error: RequestError, first_row: int) -> RequestError:

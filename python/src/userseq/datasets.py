@@ -1,8 +1,8 @@
 """The descriptions of datasets and their parts, and the options and acknowledgements of writes."""
 
 from dataclasses import dataclass, field
-from datetime import timedelta
-from typing import Any, Literal, TypeAlias, TypedDict
+from datetime import datetime, timedelta
+from typing import Any, Literal, Required, TypeAlias, TypedDict
 
 PropertyType: TypeAlias = Literal["string", "integer", "decimal", "boolean", "unknown"]
 
@@ -16,6 +16,14 @@ class ParseOptions(TypedDict, total=False):
     float_labels: Literal["integer", "text", "verbatim"]
     date_labels: Literal["date", "text"]
     zero_padding: Literal["allow", "refuse"]
+
+
+class Timetable(TypedDict, total=False):
+    """The due times of a schedule: `start`, which is now by default, and each multiple of `every` after it."""
+
+    every: Required[timedelta | str]
+    start: datetime | str
+    timezone: str
 
 
 @dataclass(frozen=True)
@@ -74,3 +82,15 @@ class Dashboard:
     name: str
     owner: str
     reports: list[str]
+
+
+@dataclass(frozen=True)
+class Schedule:
+    """A task that the cluster runs at fixed times. `last_error` is that of the run that was due at `last_due_at`."""
+
+    name: str
+    owner: str
+    definition: dict[str, Any]
+    next_due_at: datetime
+    last_due_at: datetime | None
+    last_error: str | None

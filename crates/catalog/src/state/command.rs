@@ -148,6 +148,8 @@ define_commands![
     RecordLiveRows,
     RecordPartHistory,
     ChangeDashboard,
+    ChangeSchedule,
+    FinishRun,
     // Only the Raft logs of earlier releases have these.
     CommitSegmentsV2,
     CommitLoadV2,

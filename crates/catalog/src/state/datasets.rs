@@ -62,6 +62,8 @@ pub(super) struct DatasetRecords {
     pub reports: OrdMap<String, Arc<Report>>,
     /// Its dashboards, by name.
     pub dashboards: OrdMap<String, Arc<super::Dashboard>>,
+    /// Its schedules, by name.
+    pub schedules: OrdMap<String, Arc<super::Schedule>>,
     /// The event types that [`super::AddEventTypes`] has recorded.
     pub event_type_hashes: OrdSet<u64>,
     pub writes: super::write_histories::DatasetWrites,

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, Namespace};
 
 use super::{
-    CatalogState, ChangeDashboard, ChangeReport, CommitLoad, DatasetId, DropDataset, DropTable, ExtendDataset,
-    IdempotencyKey, Proposal, Sequence, SetTimeToLive, remove_where,
+    CatalogState, ChangeDashboard, ChangeReport, ChangeSchedule, CommitLoad, DatasetId, DropDataset, DropTable,
+    ExtendDataset, IdempotencyKey, Proposal, Sequence, SetTimeToLive, remove_where,
 };
 use crate::Rejection;
 
@@ -64,6 +64,8 @@ pub enum RequestedChange {
     ExtendDataset(ExtendDataset),
     /// See [`ChangeDashboard`].
     ChangeDashboard(ChangeDashboard),
+    /// See [`ChangeSchedule`].
+    ChangeSchedule(ChangeSchedule),
 }
 
 impl RequestedChange {
@@ -76,6 +78,7 @@ impl RequestedChange {
             Self::DropTable(command) => state.apply(command),
             Self::ChangeReport(command) => state.apply(command).map(|()| state.last_sequence),
             Self::ChangeDashboard(command) => state.apply(command).map(|()| state.last_sequence),
+            Self::ChangeSchedule(command) => state.apply(command).map(|()| state.last_sequence),
             Self::CommitNewTable(command) => {
                 state.check_table_is_new(state.get_load(command.load_id)?.dataset_id)?;
                 state.apply(command)

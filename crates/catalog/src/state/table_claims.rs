@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, Namespace};
 
-use super::{CatalogState, DatasetId, StoredTable, validate_token_name};
+use super::{CatalogState, DatasetId, ScheduledRun, StoredTable, validate_token_name};
 
 /// For one dataset and namespace. The tables without an owner count as those of one.
 const MAX_TABLES_PER_OWNER: usize = 200;
@@ -28,11 +28,14 @@ pub struct TableClaim {
     pub is_shadowable: bool,
     /// Whether the content may replace one that has another owner.
     pub is_takeover: bool,
+    /// The run of a schedule that the commit finishes, if any.
+    #[serde(default)]
+    pub run: Option<Box<ScheduledRun>>,
 }
 
 impl TableClaim {
     /// Fails with `conflict` unless a content with this claim may replace `previous`.
-    pub(super) fn check_replacement(&self, previous: &StoredTable) -> Result<(), Error> {
+    pub fn check_replacement(&self, previous: &StoredTable) -> Result<(), Error> {
         if self.is_takeover || self.owner_name == previous.claim.owner_name {
             return Ok(());
         }
@@ -108,7 +111,7 @@ mod tests {
     }
 
     fn begin_load(state: &mut CatalogState, owner_name: &str, name: &str) -> Result<DatasetId, ErrorCode> {
-        let claim = TableClaim { owner_name: Some(owner_name.into()), is_shadowable: true, is_takeover: false };
+        let claim = TableClaim { owner_name: Some(owner_name.into()), is_shadowable: true, ..TableClaim::default() };
         let command = BeginTableLoad {
             load: BeginLoad { dataset_id: state.datasets["ads"].id, key: IdempotencyKey::hash_request(&state.last_id) },
             name: name.into(),

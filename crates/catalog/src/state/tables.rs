@@ -154,7 +154,7 @@ impl CatalogState {
             self.end_table(previous_id, sequence);
         }
         self.tables[&storage_id].sequences = Some(sequence..Sequence::MAX);
-        Ok(())
+        table.claim.run.map_or(Ok(()), |run| self.finish_committed_run(&run))
     }
 
     fn end_table(&mut self, storage_id: DatasetId, sequence: Sequence) {

@@ -27,6 +27,8 @@ mod queries;
 mod reports;
 mod response_length;
 mod revocations;
+mod schedule_runner;
+mod schedules;
 mod scheduling;
 mod sql;
 mod tables;
@@ -46,7 +48,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::metrics::Metrics;
+pub(crate) use self::schedule_runner::run_schedules;
 use crate::objects::ObjectReader;
+use crate::outputs::OutputWriter;
 
 /// One object per GiB of the memory limit is read at a time. Each takes about 300 MB.
 const MEMORY_BYTES_PER_OBJECT: u64 = 1 << 30;
@@ -61,6 +65,7 @@ pub(crate) struct Api {
     sql: Arc<SqlService>,
     advertised_host: String,
     objects: ObjectReader,
+    outputs: OutputWriter,
     /// Bounds the objects that are downloaded or parsed at one time.
     object_slots: Semaphore,
     metrics: Metrics,
@@ -77,7 +82,7 @@ impl Api {
         Services { authenticator, queries, writes }: Services,
         sql: Arc<SqlService>,
         advertised_host: &str,
-        objects: ObjectReader,
+        (objects, outputs): (ObjectReader, OutputWriter),
     ) -> Arc<Self> {
         let max_object_count =
             config.memory_limit.map_or(usize::MAX, |limit| (limit / MEMORY_BYTES_PER_OBJECT) as usize);
@@ -90,6 +95,7 @@ impl Api {
             sql,
             advertised_host: advertised_host.to_owned(),
             objects,
+            outputs,
             object_slots: Semaphore::new(config.thread_count.min(max_object_count).max(1)),
             metrics: Metrics::new(),
         })
@@ -185,6 +191,9 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(dashboards::get_dashboard))
         .routes(routes!(dashboards::put_dashboard))
         .routes(routes!(dashboards::delete_dashboard))
+        .routes(routes!(schedules::list_schedules))
+        .routes(routes!(schedules::put_schedule))
+        .routes(routes!(schedules::delete_schedule))
         .routes(routes!(queries::run_query))
         .routes(routes!(sql::run_sql))
         .routes(routes!(views::list_views))

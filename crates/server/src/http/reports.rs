@@ -130,8 +130,8 @@ async fn store_link(
     api.node.apply_once(key.bind(&()), change).await.map(|_| dataset_id)
 }
 
-/// Refuses what no report can have, whatever its dataset.
-fn check_query_kind(query_json: &str) -> Result<()> {
+/// Refuses what no stored query can have, whatever its dataset.
+pub(super) fn check_query_kind(query_json: &str) -> Result<()> {
     #[derive(Deserialize)]
     struct Fields {
         r#type: QueryType,
@@ -143,11 +143,11 @@ fn check_query_kind(query_json: &str) -> Result<()> {
     }
     match serde_json::from_str(query_json).map_err(|error| Error::invalid_request(format!("query: {error}")))? {
         Fields { snapshot: Some(_), .. } => {
-            Err(Error::invalid_request("query: a report cannot name a snapshot, which expires"))
+            Err(Error::invalid_request("query: a stored query cannot name a snapshot, which expires"))
         }
-        Fields { r#type: QueryType::Timeline, .. } => {
-            Err(Error::invalid_request("query: a report cannot be a timeline, whose user an erasure would not remove"))
-        }
+        Fields { r#type: QueryType::Timeline, .. } => Err(Error::invalid_request(
+            "query: a stored query cannot be a timeline, whose user an erasure would not remove",
+        )),
         _ => Ok(()),
     }
 }

@@ -18,4 +18,5 @@ mod repeats;
 mod request_contents;
 mod requests;
 mod row_filters;
+mod schedules;
 mod security;

@@ -19,12 +19,12 @@ impl Fixture {
         Self { cluster }
     }
 
-    /// `request` is a method and a path, in which `D` stands for the path of [`DATASET`]. The callers `etl` and `admin`
-    /// have the roles `write` and `admin`, and all others `read`.
+    /// `request` is a method and a path, in which `D` stands for the path of [`DATASET`]. The caller `etl` has the
+    /// role `write`, `admin` and `operator` have `admin`, and all others `read`.
     pub fn build_request(&self, caller: &str, request: &str, body: impl ToString) -> reqwest::RequestBuilder {
         let role = match caller {
             "etl" => Role::Write,
-            "admin" => Role::Admin,
+            "admin" | "operator" => Role::Admin,
             _ => Role::Read,
         };
         let token = self.cluster.secret.as_ref().unwrap().issue_token(&Principal::new(caller, role));

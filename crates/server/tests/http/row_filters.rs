@@ -321,6 +321,22 @@ impl Fixture {
         reply.expect_error(403, "forbidden", "has the row filter");
     }
 
+    async fn check_schedules(&self) {
+        let definition = json!({"every": "1d", "audience": {"name": "everybody", "query": {"type": "users"}}});
+        for token in [&self.admin_token, &self.other_token] {
+            self.send_as(token, "PUT D/schedules/zenith", &definition).await.expect_json();
+        }
+        self.send("PUT D/schedules/{schedule=daily}", &definition).await.expect_json();
+        let list_schedules = async || self.send("GET D/schedules", "").await.expect_json()["schedules"].take();
+        wait_until("the schedule has run", async || list_schedules().await[0]["last_due_at"].is_string()).await;
+        assert_eq!(list_schedules().await.as_array().unwrap().len(), 1);
+        let user_ids = BTreeSet::from_iter(self.selected_events.iter().map(|event| event.user_id.as_id().to_string()));
+        let tables = self.send("GET D/tables?name=everybody", "").await.expect_json();
+        assert_eq!(tables["tables"][0]["row_count"], user_ids.len());
+        assert_eq!(self.send_as(&self.filtered_token, "DELETE D/schedules/zenith", "").await.status, 404);
+        self.send("DELETE D/schedules/{schedule=daily}", "").await.expect_json();
+    }
+
     async fn check_running_queries(&self) {
         let create_query = |name| json!({"type": "count", "events": {"event": name}, "min_snapshot": 1_000_000});
         let list_queries = async || self.send("GET /v1/queries", "").await.expect_json()["queries"].clone();
@@ -379,6 +395,7 @@ async fn every_endpoint_applies_the_row_filter_or_refuses_the_token() {
     fixture.check_reports().await;
     fixture.check_dashboards().await;
     fixture.check_tables().await;
+    fixture.check_schedules().await;
     fixture.check_running_queries().await;
 
     // Whatever was not checked above must be refused, even if the token claims the highest role.

@@ -250,7 +250,7 @@ impl WriteService {
 
 /// Returns whether `principal` could have begun the load of `table` with the role `read`.
 fn is_own_upload(principal: &Principal, table: &StoredTable) -> bool {
-    let claim = TableClaim { owner_name: Some(principal.name.clone()), is_shadowable: true, is_takeover: false };
+    let claim = TableClaim { owner_name: Some(principal.name.clone()), is_shadowable: true, ..TableClaim::default() };
     table.claim == claim && Namespace::split_name(&table.name).1 == principal.get_namespace()
 }
 

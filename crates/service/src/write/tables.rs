@@ -3,10 +3,12 @@
 //! Invariant: no table of a token without the role `write` makes a write of events or properties fail.
 
 use userseq_api::{DeletionCommit, TableCommit, TableDefinition};
-use userseq_catalog::{DatasetId, IdempotencyKey, TableClaim, check_table_prefix};
-use userseq_cluster::{CommitOptions, describe_losses};
+use userseq_catalog::{DatasetId, IdempotencyKey, ScheduledRun, TableClaim, check_table_prefix};
+use userseq_cluster::{CommitOptions, LoadReceipt, describe_losses};
 use userseq_formats::{BodyBudget, Format, ReadOptions};
-use userseq_model::{ConflictPolicy, Namespace, Principal, ROW_KEY, Result, Role, prepare_standalone_rows};
+use userseq_model::{
+    ConflictPolicy, Namespace, Principal, ROW_KEY, Result, Role, prepare_standalone_rows, validate_table_name,
+};
 
 use super::loads::convert_receipt;
 use super::{RequestKey, WriteService};
@@ -81,7 +83,7 @@ impl WriteService {
         let is_shadowable = !is_writer || !namespace.is_root();
         if let Some(owner) = owner {
             let owner_name = Some(owner).filter(|name| !name.is_empty());
-            return Ok(TableClaim { owner_name, is_shadowable, is_takeover: true });
+            return Ok(TableClaim { owner_name, is_shadowable, is_takeover: true, run: None });
         }
         if is_shadowable && previous.is_none() {
             check_table_prefix(local_name, &dataset.schema)?;
@@ -90,7 +92,7 @@ impl WriteService {
         Ok(TableClaim {
             owner_name: (!stays_shared).then(|| principal.name.clone()),
             is_shadowable: is_shadowable || previous_claim.is_some_and(|claim| claim.is_shadowable),
-            is_takeover: false,
+            ..TableClaim::default()
         })
     }
 
@@ -142,7 +144,7 @@ impl WriteService {
     ) -> Result<TableCommit> {
         let TableRequest { name, owner, request_key, is_create_only } = request;
         self.authorize_table(principal, dataset, owner.as_deref()).await?;
-        let stored_name = principal.authorize_result_name(&name)?;
+        principal.authorize_result_name(&name)?;
         let key = qualify_request_key(principal, dataset, request_key).bind(&(query_json, is_create_only));
         let dataset_id = self.node.resolve_request_target(dataset, key).await?.id;
         let receipt = match self.node.find_request_receipt(key) {
@@ -151,25 +153,70 @@ impl WriteService {
             None => {
                 // The query then reads every acknowledged commit.
                 self.node.list_tables(&principal.get_namespace(), dataset, None, |_| false).await?;
-                let (state, namespace) = (self.node.catalog().get_state(), principal.get_namespace());
-                for table in state.select_tables_in(&namespace, dataset_id, state.last_sequence, |other| other == name)
-                {
-                    TableDefinition::from(&*table).check_audience()?;
-                }
-                let claim = self.create_claim(principal, dataset_id, &stored_name, owner)?;
-                let table = userseq_cluster::TableDefinition {
-                    claim,
-                    ..userseq_cluster::TableDefinition::for_audience(&stored_name)
-                };
+                let table = self.define_audience(principal, dataset_id, &name, owner)?;
                 let options = create_commit_options(key, is_create_only);
-                let execution = self.node.save_audience(principal, dataset, table, query_json, options);
-                run_audited_query(&self.environment, &self.node, (principal, dataset, None), query_json, execution)
-                    .await?
+                self.run_audience_query(principal, dataset, table, query_json, options).await?
             }
         };
         let state = self.node.catalog().get_state();
         let warning = state.get_dataset(dataset).ok().and_then(|dataset| describe_losses(&state, dataset.id));
         Ok(TableCommit { warning, ..convert_receipt(receipt).into() })
+    }
+
+    /// Like [`Self::save_audience`], in a commit that finishes `run`. It fails if another attempt has finished that.
+    pub async fn save_scheduled_audience(
+        &self,
+        principal: &Principal,
+        dataset: &str,
+        (name, query_json): (&str, &str),
+        run: &ScheduledRun,
+    ) -> Result<()> {
+        self.authorize_table(principal, dataset, None).await?;
+        let mut table = self.define_audience(principal, run.dataset_id, name, None)?;
+        table.claim.run = Some(Box::new(run.clone()));
+        self.run_audience_query(principal, dataset, table, query_json, create_commit_options(None, false))
+            .await
+            .map(drop)
+    }
+
+    /// Fails if `principal`, which may read the dataset, could not save the audience `name` now, whatever its query.
+    pub fn check_audience_name(&self, principal: &Principal, dataset_id: DatasetId, name: &str) -> Result<()> {
+        validate_table_name(name)?;
+        let (table, state) =
+            (self.define_audience(principal, dataset_id, name, None)?, self.node.catalog().get_state());
+        state
+            .find_current_table(dataset_id, &table.name)
+            .map_or(Ok(()), |(_, previous)| table.claim.check_replacement(previous))
+    }
+
+    /// Fails if the audience `name` would replace a table that is none.
+    fn define_audience(
+        &self,
+        principal: &Principal,
+        dataset_id: DatasetId,
+        name: &str,
+        owner: Option<String>,
+    ) -> Result<userseq_cluster::TableDefinition> {
+        let (state, stored_name) = (self.node.catalog().get_state(), principal.authorize_result_name(name)?);
+        for table in
+            state.select_tables_in(&principal.get_namespace(), dataset_id, state.last_sequence, |other| other == name)
+        {
+            TableDefinition::from(&*table).check_audience()?;
+        }
+        let claim = self.create_claim(principal, dataset_id, &stored_name, owner)?;
+        Ok(userseq_cluster::TableDefinition { claim, ..userseq_cluster::TableDefinition::for_audience(&stored_name) })
+    }
+
+    async fn run_audience_query(
+        &self,
+        principal: &Principal,
+        dataset: &str,
+        table: userseq_cluster::TableDefinition,
+        query_json: &str,
+        options: CommitOptions,
+    ) -> Result<LoadReceipt> {
+        let execution = self.node.save_audience(principal, dataset, table, query_json, options);
+        run_audited_query(&self.environment, &self.node, (principal, dataset, None), query_json, execution).await
     }
 
     /// Removes a table or an audience, in one commit.

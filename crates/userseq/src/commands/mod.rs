@@ -22,6 +22,7 @@ mod reference;
 mod replacement;
 mod reports;
 mod running_queries;
+mod schedules;
 mod scheduling;
 mod security;
 mod sql;
@@ -104,6 +105,9 @@ enum Command {
     /// Save, list, run or delete named lists of reports
     #[command(subcommand)]
     Dashboard(dashboards::DashboardCommand),
+    /// Refresh an audience, or write the result of a report to S3, at fixed times
+    #[command(subcommand)]
+    Schedule(schedules::ScheduleCommand),
     /// List or cancel the running queries of the nodes in --url
     #[command(subcommand)]
     Queries(running_queries::QueriesCommand),
@@ -195,6 +199,7 @@ impl CommandLine {
             Command::Query(arguments) => arguments.run(client).await,
             Command::Report(command) => command.run(client).await,
             Command::Dashboard(command) => command.run(client).await,
+            Command::Schedule(command) => command.run(client).await,
             Command::Queries(command) => command.run(client).await,
             Command::Group(command) => command.run(client).await,
             Command::Usage(arguments) => arguments.run(client).await,

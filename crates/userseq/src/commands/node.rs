@@ -70,6 +70,9 @@ pub struct NodeArguments {
     /// Let DATASET, or else tokens for all datasets, load from this prefix with the node's AWS_* variables (repeatable)
     #[arg(long = "allow-location", value_name = "[DATASET=]s3://BUCKET/PREFIX")]
     allowed_locations: Vec<AllowedLocation>,
+    /// Let the schedules of DATASET, or else of tokens for all datasets, write below this prefix (repeatable)
+    #[arg(long = "allow-output", value_name = "[DATASET=]s3://BUCKET/PREFIX")]
+    allowed_outputs: Vec<AllowedLocation>,
     /// The form of log records
     #[arg(long, value_enum, value_name = "FORMAT", default_value = "text")]
     log_format: LogFormat,
@@ -110,6 +113,7 @@ impl NodeArguments {
             window_row_count: self.window_row_count.map(usize::from),
             secret_file: self.secret_file,
             allowed_locations: self.allowed_locations,
+            allowed_outputs: self.allowed_outputs,
         };
         config.resolve_memory_limit().inspect(|limit_bytes| adapt_to_memory_limit(*limit_bytes));
         let mut signals = TerminationSignals::install()?;
