@@ -186,6 +186,9 @@ pub struct Settings {
     pub purge_events_per_second: u64,
     /// The rate at which this node copies replicas and segments from its peers.
     pub repair_bytes_per_second: u64,
+    /// The tables that all readers together may have. Each costs every node a store for each of its partitions, which
+    /// delays snapshots and erasures (`journal/tables.md`).
+    pub max_reader_table_count: usize,
     /// The size of the requests that copy a file.
     pub download_chunk_bytes: usize,
     /// The approximate number of events that an export reads per request.
@@ -224,6 +227,7 @@ impl Default for Settings {
             scrub_interval: Duration::from_secs(12 * 3600),
             purge_events_per_second: 100_000,
             repair_bytes_per_second: 1_000_000_000,
+            max_reader_table_count: 2_000,
             download_chunk_bytes: 2 << 20,
             export_page_event_count: 1 << 20,
             min_divided_event_count: 8_000_000,

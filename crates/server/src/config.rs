@@ -33,6 +33,8 @@ pub struct NodeConfig {
     pub release_free_memory: fn(),
     /// The bytes per second at which the node copies data from its peers. `None` selects the default.
     pub repair_rate: Option<u64>,
+    /// The tables that all tokens without the role `write` may have together. `None` selects the default.
+    pub max_reader_table_count: Option<usize>,
     /// How long a snapshot stays readable after a newer one is published. `None` selects the default.
     pub snapshot_retention: Option<Duration>,
     /// The mean time between two flushes of a replica. `None` selects the default.
@@ -63,6 +65,7 @@ impl NodeConfig {
             sharing_node_count: NonZeroU64::MIN,
             release_free_memory: || (),
             repair_rate: None,
+            max_reader_table_count: None,
             snapshot_retention: None,
             flush_interval: None,
             window_row_count: None,

@@ -193,6 +193,7 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let mut settings = userseq_cluster::Settings::default();
     settings.repair_bytes_per_second = config.repair_rate.unwrap_or(settings.repair_bytes_per_second);
+    settings.max_reader_table_count = config.max_reader_table_count.unwrap_or(settings.max_reader_table_count);
     settings.flush_interval = config.flush_interval.unwrap_or(settings.flush_interval);
     settings.store.window_layout =
         config.window_row_count.map(userseq_storage::WindowLayout::create_minimal).unwrap_or_default();

@@ -12,12 +12,11 @@ use userseq_model::{Error, ErrorCode, Namespace};
 
 use super::{CatalogState, DatasetId, ScheduledRun, StoredTable, validate_token_name};
 
-/// For one dataset and namespace. The tables without an owner count as those of one.
-const MAX_TABLES_PER_OWNER: usize = 200;
-/// Likewise, with the contents that are being loaded or that only recent snapshots have.
-const MAX_CONTENTS_PER_OWNER: usize = 1_000;
-/// For the cluster, since every node has a store of each table for each of its partitions. It spares the tables of writers.
-const MAX_SHADOWABLE_TABLES: usize = 20_000;
+/// For one owner, dataset and namespace. The tables without an owner count as those of one.
+const MAX_TABLES_PER_WRITER: usize = 200;
+const MAX_TABLES_PER_READER: usize = 50;
+/// An owner may have this many times as many contents, with those that are being loaded or that only recent snapshots have.
+const CONTENTS_PER_TABLE: usize = 4;
 
 /// The terms on which a content of a table was put. The default is that of the tables of earlier releases.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,31 +57,35 @@ impl TableClaim {
                 && Namespace::split_name(&table.name).1 == namespace
         }));
         let owner = self.owner_name.as_ref().map_or("the role write".to_owned(), |name| format!("owner {name:?}"));
-        if own_tables.len() >= MAX_CONTENTS_PER_OWNER {
+        let is_reader = self.is_shadowable && !self.is_takeover;
+        let max_table_count = if is_reader { MAX_TABLES_PER_READER } else { MAX_TABLES_PER_WRITER };
+        let names = own_tables.iter().filter(|table| state.is_table_counted(table)).map(|table| table.name.as_str());
+        let table_count = BTreeSet::from_iter(names.chain([name])).len();
+        if previous.is_none() && table_count > max_table_count {
+            let message =
+                format!("{owner} has the limit of {max_table_count} tables and audiences in the dataset; drop one");
+            return Err(Error::new(ErrorCode::TooLarge, message));
+        }
+        let max_content_count = CONTENTS_PER_TABLE * table_count.max(MAX_TABLES_PER_READER);
+        if own_tables.len() >= max_content_count {
             let message = format!(
-                "{owner} has {MAX_CONTENTS_PER_OWNER} tables that are current, being loaded or recently replaced; \
+                "{owner} has {max_content_count} tables that are current, being loaded or recently replaced; \
                  retry in a few minutes"
             );
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
-        if previous.is_some() {
-            return Ok(());
-        }
-        let is_counted = |table: &&StoredTable| table.sequences.is_none() || table.is_visible_at(state.last_sequence);
-        let names = own_tables.into_iter().filter(is_counted).map(|table| table.name.as_str());
-        if BTreeSet::from_iter(names.chain([name])).len() > MAX_TABLES_PER_OWNER {
-            let message = format!(
-                "{owner} has the limit of {MAX_TABLES_PER_OWNER} tables and audiences in the dataset; drop one"
-            );
-            return Err(Error::new(ErrorCode::TooLarge, message));
-        }
-        let shadowable_tables = state.tables.values().filter(is_counted).filter(|table| table.claim.is_shadowable);
-        if self.is_shadowable && shadowable_tables.count() >= MAX_SHADOWABLE_TABLES {
-            let message =
-                format!("the cluster has the limit of {MAX_SHADOWABLE_TABLES} tables and audiences of readers");
-            return Err(Error::new(ErrorCode::TooLarge, message));
-        }
         Ok(())
+    }
+}
+
+impl CatalogState {
+    /// Returns the number of the shadowable tables of all datasets that are current or being loaded.
+    pub fn count_shadowable_tables(&self) -> usize {
+        self.tables.values().filter(|table| table.claim.is_shadowable && self.is_table_counted(table)).count()
+    }
+
+    fn is_table_counted(&self, table: &StoredTable) -> bool {
+        table.sequences.is_none() || table.is_visible_at(self.last_sequence)
     }
 }
 
@@ -150,7 +153,7 @@ mod tests {
     #[test]
     fn a_full_quota_stops_neither_a_refresh_nor_another_owner() {
         let mut state = create_state();
-        for index in (0..MAX_TABLES_PER_OWNER).chain(0..MAX_TABLES_PER_OWNER) {
+        for index in (0..MAX_TABLES_PER_READER).chain(0..MAX_TABLES_PER_READER) {
             assert_eq!(put_table(&mut state, "ana", &format!("audience-{index}")), Ok(()));
         }
         assert_eq!(put_table(&mut state, "ana", "another"), Err(ErrorCode::TooLarge));

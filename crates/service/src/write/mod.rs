@@ -41,6 +41,7 @@ pub struct WriteService {
     decoded_bodies: BodyBudget,
     /// Bounds the bodies that are parsed at one time, and with them the threads and the memory for decompression.
     parser_slots: Arc<Semaphore>,
+    max_reader_table_count: usize,
 }
 
 impl WriteService {
@@ -55,6 +56,7 @@ impl WriteService {
             decoded_bodies: BodyBudget::new(decoded_bytes),
             // A live batch need not wait for a table or for the inference of a schema, even on one core.
             parser_slots: Arc::new(Semaphore::new(config.thread_count + 2)),
+            max_reader_table_count: config.settings.max_reader_table_count,
         }
     }
 }

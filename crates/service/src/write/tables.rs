@@ -7,7 +7,8 @@ use userseq_catalog::{DatasetId, IdempotencyKey, ScheduledRun, TableClaim, check
 use userseq_cluster::{CommitOptions, LoadReceipt, describe_losses};
 use userseq_formats::{BodyBudget, Format, ReadOptions};
 use userseq_model::{
-    ConflictPolicy, Namespace, Principal, ROW_KEY, Result, Role, prepare_standalone_rows, validate_table_name,
+    ConflictPolicy, Error, ErrorCode, Namespace, Principal, ROW_KEY, Result, Role, prepare_standalone_rows,
+    validate_table_name,
 };
 
 use super::loads::convert_receipt;
@@ -87,6 +88,14 @@ impl WriteService {
         }
         if is_shadowable && previous.is_none() {
             check_table_prefix(local_name, &dataset.schema)?;
+        }
+        if !is_writer && previous.is_none() && state.count_shadowable_tables() >= self.max_reader_table_count {
+            let message = format!(
+                "all readers together have the limit of {} tables and audiences; drop one, or have an operator raise \
+                 --max-reader-tables",
+                self.max_reader_table_count
+            );
+            return Err(Error::new(ErrorCode::TooLarge, message));
         }
         let stays_shared = is_writer && previous_claim.is_some_and(|claim| claim.owner_name.is_none());
         Ok(TableClaim {

@@ -53,6 +53,10 @@ pub struct NodeArguments {
     /// The bytes per second at which the node copies data for repair and rebalancing [default: 1GB]
     #[arg(long, value_name = "SIZE")]
     repair_rate: Option<ByteSize>,
+    /// The tables and audiences that all readers may have together. Each costs every node memory and CPU time. Use one
+    /// value on all nodes [default: 2000]
+    #[arg(long = "max-reader-tables", value_name = "N")]
+    max_reader_table_count: Option<usize>,
     /// How long a snapshot stays readable after a newer one is published, from 1s to 10m. It is five times longer while
     /// a node is down. Use one value on all nodes [default: 75s]
     #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
@@ -108,6 +112,7 @@ impl NodeArguments {
             sharing_node_count: self.nodes_on_machine,
             release_free_memory,
             repair_rate: self.repair_rate.map(|size| size.as_u64()),
+            max_reader_table_count: self.max_reader_table_count,
             snapshot_retention: self.snapshot_retention,
             flush_interval: self.flush_interval,
             window_row_count: self.window_row_count.map(usize::from),

@@ -127,7 +127,7 @@ fn a_token_with_a_row_filter_queries_and_exports_only_its_events() {
 fn the_tables_of_readers_are_restored_with_their_owners() {
     let mut shell = Shell::create_offline();
     shell.run("secret create cluster.secret");
-    let _cluster = shell.start_cluster_with(1, "--secret-file cluster.secret");
+    let _cluster = shell.start_cluster_with(1, "--secret-file cluster.secret -- --max-reader-tables 3");
     let [writer_token, reader_token, filtered_token] =
         [("etl", "write"), ("ana", "read"), ("ben", "read --where geo.city=Oslo")]
             .map(|(name, role)| create_token(&shell, name, role));
@@ -142,6 +142,8 @@ fn the_tables_of_readers_are_restored_with_their_owners() {
     use_token(&mut shell, &filtered_token);
     shell.run(r#"audience save ads geo2 {"type":"users"}"#);
     shell.run("audience import ads imported old.csv");
+    // The full quota stops neither the restore nor the refresh below.
+    assert_contains(&shell.run_failing("audience import ads another old.csv"), &["--max-reader-tables"]);
 
     use_token(&mut shell, &writer_token);
     shell.run("backup ads backup");
