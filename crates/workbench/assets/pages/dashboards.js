@@ -18,7 +18,10 @@ function openDashboardDialog(dataset, reports, dashboard, onSuccess) {
     const onchange = ({ target }) => (target.checked ? chosenNames.add(name) : chosenNames.delete(name));
     return html.label({}, html.input({ type: "checkbox", checked: chosenNames.has(name), onchange }), name);
   };
-  const choices = html.div({ class: "dashboard-choices" }, [...new Set([...chosenNames, ...names])].map(createCheckbox));
+  const choices = html.div(
+    { class: "dashboard-choices" },
+    [...new Set([...chosenNames, ...names])].map(createCheckbox),
+  );
   openPrompt({
     title: "Save dashboard",
     note: "It shows the saved queries in the order in which you choose them.",

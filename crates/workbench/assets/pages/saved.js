@@ -25,7 +25,9 @@ const DOWNLOAD_REMEDIES = { too_large: "Open the query, set its limit under Limi
 
 /** The pointers of parameters may mean other values in another query, so they do not outlast theirs. */
 function confirmParameterLoss({ name, parameters } = {}) {
-  return !parameters || confirm(`Replacing “${name}” removes its parameters. Links and schedules that set them will fail.`);
+  return (
+    !parameters || confirm(`Replacing “${name}” removes its parameters. Links and schedules that set them will fail.`)
+  );
 }
 
 /** Asks for the name of `entry`, saves it, and passes the name to `onSave`. `reports` are those that exist. */
@@ -36,7 +38,8 @@ export function openSaveDialog(dataset, reports, entry, onSave) {
     nameInput: createNameInput(entry.name),
     knownNames: reports.map(({ name }) => name),
     submit: async ({ name, ...options }) => {
-      if (!confirmParameterLoss(reports.find((report) => report.name === name))) throw new Error("Choose another name.");
+      if (!confirmParameterLoss(reports.find((report) => report.name === name)))
+        throw new Error("Choose another name.");
       return saveReport(dataset, { ...entry, name }, options);
     },
     onSuccess: ({ name }) => onSave(name),
