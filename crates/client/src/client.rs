@@ -288,6 +288,7 @@ impl Client {
         let segments = ["datasets", dataset, "loads", &load_id.to_string(), "commit"];
         let on_conflict = [("on_conflict", options.on_conflict)];
         let flags = [("incomplete", options.is_incomplete), ("allow_reread", options.allows_reread)];
+        let flags = Vec::from_iter(flags.into_iter().filter(|(_, is_set)| *is_set));
         let customize = |request: RequestBuilder| request.query(&complete_until).query(&on_conflict).query(&flags);
         self.fetch((Method::POST, &segments), customize).await
     }
