@@ -16,6 +16,7 @@ import os
 import random
 import resource
 import statistics
+import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
@@ -24,7 +25,7 @@ from pathlib import Path
 from unittest import mock
 
 from support.bot_attribution import ALL_MODELS_QUERY, start_bot_cluster
-from support.harness import Cluster
+from support.harness import Cluster, get_binary_path
 from support.kafka_broker import KafkaBroker, consume_until_end, count_events
 from support.memory_watchdog import MemoryWatchdog
 
@@ -239,6 +240,27 @@ def measure_queries_beside_overload() -> None:
         overload_feed(cluster, 1000, seconds=45, retry_seconds=0.1)
         statuses, durations = zip(*outcomes, strict=True)
         print(f"  counts by status: {dict(Counter(statuses))}; slowest: {max(durations):.1f} s")
+
+
+def measure_busy_core() -> None:
+    """A node on one core is offered 90,000 events a second for a minute, alone and beside four busy processes."""
+    rows = (f"{index * 7919 % 10**5},2026-06-01T00:00:00Z,click,#{index:05}\n" for index in range(90_000))
+    template, core = f"{HEADER},event_id\n" + "".join(rows), max(os.sched_getaffinity(0))
+    for process_count in (0, 4):
+        with tempfile.TemporaryDirectory() as directory:
+            # A wrapper puts the processes in the node's scheduling group, within which its niceness counts.
+            wrapper_path, busy_loop = Path(directory, "userseq"), f"taskset -c {core} sh -c 'while :; do :; done' &\n"
+            wrapper_path.write_text(f'#!/bin/sh\n{busy_loop * process_count}exec "{get_binary_path()}" "$@"\n')
+            wrapper_path.chmod(0o755)
+            with Cluster(1, ["--memory-limit", "1GB"], thread_count=1, binary_path=wrapper_path) as cluster:
+                create_dataset(cluster)
+                pin_nodes(cluster, 1)
+                start_time, statuses = time.monotonic(), []
+                for index in range(60):
+                    time.sleep(max(0, start_time + index - time.monotonic()))
+                    statuses.append(send_batch(cluster, template.replace("#", str(index + 1)))[0])
+                lag_seconds = cluster.request("GET", "/v1/cluster")[1]["lag_seconds"]
+        print(f"  {process_count} processes: batches by status {dict(Counter(statuses))}; lag {lag_seconds:.1f} s")
 
 
 def consume_messages(cluster: Cluster, title: str, messages: list[dict[str, object]]) -> None:
