@@ -67,9 +67,8 @@ impl Binding {
         }
     }
 
-    /// Returns the target of each column of a format whose rows all have the same columns. Empty names are dropped.
+    /// Returns the target of each column in `header`, which every row has. Empty names are dropped.
     pub(crate) fn bind_header(&self, header: &[String]) -> Result<Vec<Target>> {
-        check_header(&self.input, header, &self.conventions.options)?;
         let mut targets = Vec::new();
         for column in header {
             let fail =

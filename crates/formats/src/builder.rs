@@ -62,6 +62,11 @@ impl<'a> BatchBuilder<'a> {
         }
     }
 
+    /// Sets the targets of the first columns, before any row is pushed.
+    pub(crate) fn set_targets(&mut self, targets: &[Target]) {
+        self.targets = targets.iter().copied().map(Ok).collect();
+    }
+
     /// Returns the builder with its rows, and continues as an empty one for the same header.
     pub(crate) fn take_rows(&mut self) -> Self {
         let targets = self.targets.clone();

@@ -6,7 +6,7 @@ use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 use userseq_model::{DecimalSeparator, ParseSettings, Property, PropertyType, Schema, is_same_name};
 
-use crate::arrow::{DATASET_SETTINGS_KEY, EVENT_ORDER_KEY, infer_property_type};
+use crate::arrow::{DATASET_SETTINGS_KEY, EVENT_ORDER_KEY, has_entries, infer_property_type};
 use crate::binding::{check_header, describe_repeated_column};
 use crate::evidence::Evidence;
 use crate::label_evidence::LabelEvidence;
@@ -66,7 +66,7 @@ impl Input {
 fn infer_part(input: &Input) -> Result<PartInference> {
     let (layout, options) = (input.open_reader()?.layout, &input.descriptor.options);
     let names = layout.create_names(options);
-    if layout.is_fixed() {
+    if layout.is_fixed(&names) {
         check_header(input.name(), &layout.get_header(), options)?;
     }
     let mut columns = match &layout {
@@ -244,7 +244,7 @@ fn list_declared_columns(
     // An export declares the types of its dataset. Other writers give an empty column an arbitrary type.
     let empty_columns = if layout.is_export() { Vec::new() } else { input.open_reader()?.list_empty_columns()? };
     let mut columns = Vec::new();
-    for field in schema.fields() {
+    for field in schema.fields().iter().filter(|field| !has_entries(field, names)) {
         let is_empty = empty_columns.contains(field.name());
         let property_type = if is_empty { PropertyType::Unknown } else { infer_property_type(field.data_type()) };
         let mut column = Candidate::new(field.name(), Evidence::from_type(property_type));
@@ -259,6 +259,10 @@ fn list_declared_columns(
         let describe_type = || format!("its type in {}", input.name());
         column.first_text = column.first_text.or_else(|| (property_type == PropertyType::String).then(describe_type));
         columns.push(column);
+    }
+    if !layout.is_fixed(names) {
+        let entries = list_surveyed_columns(input, layout)?.into_iter();
+        columns.extend(entries.filter(|column| schema.column_with_name(&column.name).is_none()));
     }
     Ok(columns)
 }

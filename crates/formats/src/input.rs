@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use userseq_model::{ParseSettings, Schema, is_same_name};
 
+use crate::arrow::EntryColumns;
 use crate::directory::{parse_partition_values, resolve_path};
 use crate::load::Load;
 use crate::names::is_within;
@@ -139,18 +140,33 @@ impl Input {
         Ok(names)
     }
 
-    /// Returns the names of the columns. The rows of NDJSON are read until `is_sufficient` holds for the keys so far.
+    /// Returns the names of the columns. The rows of NDJSON and of maps are read until `is_sufficient` holds for the keys so far.
     pub(crate) fn list_columns(
         &self,
         is_sufficient: impl Fn(&BTreeSet<String>) -> bool + Sync,
     ) -> Result<BTreeSet<String>> {
         let reader = self.open_reader()?;
         let columns = Mutex::new(BTreeSet::from_iter(reader.layout.get_header()));
-        if reader.layout.is_fixed() || is_sufficient(&columns.lock()) {
+        let names = reader.layout.create_names(&self.descriptor.options);
+        if reader.layout.is_fixed(&names) || is_sufficient(&columns.lock()) {
             return Ok(columns.into_inner());
         }
         let add_keys = |block: Result<(Block, u64)>| {
-            let (Block::Text { syntax, chunk }, _) = block? else { return Ok(()) };
+            let (syntax, chunk) = match block?.0 {
+                Block::Text { syntax, chunk } => (syntax, chunk),
+                Block::Arrow { batches, .. } => {
+                    return stop_after_error(batches).try_for_each(|batch| {
+                        let batch = batch?;
+                        let describe = |cause| Error::from_input(self.name(), cause);
+                        let entries = EntryColumns::new(&batch, &names).map_err(describe)?;
+                        let mut reader = entries.create_reader(&batch, &names);
+                        // An invalid row is reported with its number when the rows are read.
+                        _ = (0..batch.num_rows()).try_for_each(|row| reader.read_row(row));
+                        columns.lock().extend(reader.header);
+                        Ok(())
+                    });
+                }
+            };
             let mut key_count = 0;
             syntax.visit_records(&chunk, |record| {
                 if let Some(row) = record.row.ok().filter(|row| row.header.len() > key_count) {

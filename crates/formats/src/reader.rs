@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use arrow_array::{ArrayRef, RecordBatch};
-use arrow_schema::SchemaRef;
+use arrow_schema::{Field, SchemaRef};
 
-use crate::arrow::{EVENT_ORDER_KEY, FILE_MAGIC, IpcReader, ParquetFile, get_header};
+use crate::arrow::{EVENT_ORDER_KEY, FILE_MAGIC, IpcReader, ParquetFile, get_header, has_entries};
 use crate::names::ColumnNames;
 use crate::source::{self, Content, Source};
 use crate::text::{Chunk, Syntax, TextReader};
@@ -47,9 +47,23 @@ impl Layout {
         }
     }
 
-    /// Returns whether every row has the header's columns, which is not so in NDJSON.
-    pub(crate) fn is_fixed(&self) -> bool {
-        !matches!(self, Self::Text(syntax) if syntax.delimiter().is_none())
+    /// Returns whether every row has just the header's columns, which is not so in NDJSON, nor with a map.
+    pub(crate) fn is_fixed(&self, names: &ColumnNames) -> bool {
+        match self {
+            Self::Text(syntax) => syntax.delimiter().is_some(),
+            Self::Arrow(schema) => !schema.fields().iter().any(|field| has_entries(field, names)),
+        }
+    }
+
+    /// Returns the columns that every row has. The name of a map is empty, since only its entries are read.
+    pub(crate) fn list_fixed_columns(&self, names: &ColumnNames) -> Vec<String> {
+        match self {
+            Self::Text(syntax) => syntax.delimiter().map(|_| self.get_header()).unwrap_or_default(),
+            Self::Arrow(schema) => {
+                let get_name = |field: &Field| if has_entries(field, names) { String::new() } else { field.name().clone() };
+                schema.fields().iter().map(|field| get_name(field)).collect()
+            }
+        }
     }
 
     /// Returns whether this crate wrote the input.

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use arrow_array::RecordBatch;
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use userseq_model::{DateOrder, ParseOptions};
 
-use crate::arrow::{ArrowColumn, get_header};
+use crate::arrow::{ArrowColumn, EntryColumns, has_entries};
 use crate::error::shorten_text;
 use crate::evidence::Evidence;
 use crate::label_evidence::LabelEvidence;
@@ -155,21 +156,32 @@ impl Surveyor<'_> {
             })?,
             Block::Arrow { batches, mut first_row } => {
                 for batch in stop_after_error(batches) {
-                    let (batch, mut arrays) = (batch?, Vec::new());
-                    survey.add_columns(&self.names, &get_header(batch.schema_ref()));
-                    for (index, (field, array)) in batch.schema_ref().fields().iter().zip(batch.columns()).enumerate() {
-                        if survey.columns[index].role != Role::Dropped {
-                            let describe = |cause| Error::from_input(input, cause);
-                            arrays.push((index, ArrowColumn::new(field, array).map_err(describe)?));
-                        }
-                    }
-                    for row in 0..batch.num_rows() {
-                        let get_cells = || arrays.iter().map(|(index, array)| (*index, array.get_cell(row)));
-                        self.add_row(&mut survey.columns, get_cells, first_row + row as u64);
-                    }
+                    let batch = batch?;
+                    survey.merge(self.survey_batch(&batch, first_row).map_err(|cause| Error::from_input(input, cause))?);
                     first_row += batch.num_rows() as u64;
                 }
             }
+        }
+        Ok(survey)
+    }
+
+    fn survey_batch(&self, batch: &RecordBatch, first_row: u64) -> Result<Survey, String> {
+        let (mut survey, mut arrays) = (Survey::default(), Vec::new());
+        for (index, (field, array)) in batch.schema_ref().fields().iter().zip(batch.columns()).enumerate() {
+            if self.names.get_role(field.name()) != Role::Dropped && !has_entries(field, &self.names) {
+                arrays.push((index, ArrowColumn::new(field, array)?));
+            }
+        }
+        let entry_columns = EntryColumns::new(batch, &self.names)?;
+        let mut entries = entry_columns.create_reader(batch, &self.names);
+        for (row, row_number) in (0..batch.num_rows()).zip(first_row..) {
+            entries.read_row(row).map_err(|cause| format!("row {row_number}, {cause}"))?;
+            survey.add_columns(&self.names, &entries.header);
+            let get_cells = || {
+                let cells = arrays.iter().map(|(index, array)| (*index, array.get_cell(row)));
+                cells.chain(entries.cells.iter().copied())
+            };
+            self.add_row(&mut survey.columns, get_cells, row_number);
         }
         Ok(survey)
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use userseq_model::{EventBatch, ParseSettings, Schema};
 
 use crate::arrow::{USED_SETTINGS_KEY, convert_record_batch};
-use crate::binding::{Binding, Target};
+use crate::binding::{Binding, Target, check_header};
 use crate::builder::BatchBuilder;
 use crate::names::Reserved;
 use crate::parse::{Conventions, Inference};
@@ -22,7 +22,7 @@ pub type Batches = Box<dyn Iterator<Item = Result<EventBatch>> + Send>;
 /// The state that the units of one input share.
 struct Shared {
     binding: Binding,
-    /// The target of each column, for the formats whose columns are fixed.
+    /// The target of each column that every row has.
     targets: Vec<Target>,
     /// The targets of all columns in the file. They take precedence over the values in its path.
     own_targets: Vec<Target>,
@@ -48,11 +48,15 @@ impl Units {
     ) -> Result<Self> {
         let (layout, load) = (&reader.layout, input.map(Input::get_load));
         let (header, options) = (layout.get_header(), descriptor.options.clone().adapt_to_schema(schema));
-        if input.is_none() && layout.is_fixed() {
-            header.iter().for_each(|column| options.add_stream_column(column));
-            options.check_stream_columns(&descriptor.name)?;
-        }
         let names = layout.create_names(&options);
+        let is_fixed = layout.is_fixed(&names);
+        if is_fixed {
+            if input.is_none() {
+                header.iter().for_each(|column| options.add_stream_column(column));
+                options.check_stream_columns(&descriptor.name)?;
+            }
+            check_header(&descriptor.name, &header, &options)?;
+        }
         let has_occurrence_column = names.has_column(&header, Reserved::Occurrence).into();
         let inference = input.and_then(|input| input.inference.clone()).or_else(|| load.clone().map(Inference::Survey));
         let schema = match options.table_key {
@@ -79,8 +83,8 @@ impl Units {
             used_aliases: Default::default(),
             bound_properties: Default::default(),
         };
-        let targets = if layout.is_fixed() { binding.bind_header(&header)? } else { Vec::new() };
-        let own_targets = match input.filter(|input| !layout.is_fixed() && !input.is_body) {
+        let targets = binding.bind_header(&layout.list_fixed_columns(&binding.names))?;
+        let own_targets = match input.filter(|input| !is_fixed && !input.is_body) {
             Some(input) => {
                 let bind =
                     |columns: &BTreeSet<String>| Vec::from_iter(columns.iter().flat_map(|it| binding.find_target(it)));
@@ -152,11 +156,13 @@ impl Unit {
             Block::Text { syntax, chunk } => {
                 Box::new(std::iter::once_with(move || convert_chunk(&shared, &syntax, &chunk)).flatten())
             }
-            Block::Arrow { batches, mut first_row } => Box::new(batches.map(move |batch| {
-                let batch = batch?;
-                let events = convert_record_batch(&shared.binding, &shared.targets, &batch, first_row);
-                first_row = first_row.saturating_add(batch.num_rows() as u64);
-                events
+            Block::Arrow { batches, mut first_row } => Box::new(batches.flat_map(move |batch| {
+                let events = batch.and_then(|batch| {
+                    let events = convert_record_batch(&shared.binding, &shared.targets, &batch, first_row);
+                    first_row = first_row.saturating_add(batch.num_rows() as u64);
+                    events
+                });
+                events.map_or_else(|error| vec![Err(error)], |events| events.into_iter().map(Ok).collect())
             })),
         };
         let batches = batches.filter(|batch| !batch.as_ref().is_ok_and(EventBatch::is_empty)).map(move |batch| {

@@ -8,26 +8,29 @@ use userseq_model::{
 
 use super::column::round_nanoseconds;
 use super::strings::{copy_dictionary, copy_distinct_strings, copy_text_ids};
-use super::{ArrowColumn, get_header};
+use super::{ArrowColumn, EntryColumns, has_entries};
 use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
 use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::names::Reserved;
 use crate::parse::{Cell, CellReader, IdValue, Problem, check_timestamp, is_placeholder_id};
+use crate::reader::MAX_BATCH_CELL_COUNT;
 use crate::{Error, Result};
 
-/// `targets` has one entry per column of `batch`, whose first row has the number `first_row`.
+/// `targets` has one entry per column of `batch`, whose first row has the number `first_row`. Returns one batch, or several if
+/// its maps have many keys.
 pub(crate) fn convert_record_batch(
     binding: &Binding,
     targets: &[Target],
     batch: &RecordBatch,
     first_row: u64,
-) -> Result<EventBatch> {
+) -> Result<Vec<EventBatch>> {
     let (mut columns, mut rounding_reader) = (Vec::new(), CellReader::new(&binding.conventions));
     let describe = |cause: &dyn std::fmt::Display| Error::from_input(&binding.input, cause);
     for ((field, array), &target) in batch.schema_ref().fields().iter().zip(batch.columns()).zip(targets) {
         if target == Target::Dropped
             && !field.name().is_empty()
+            && !has_entries(field, &binding.names)
             && array.logical_null_count() < array.len()
             && let Err(problem) = binding.find_target(field.name())
         {
@@ -43,20 +46,23 @@ pub(crate) fn convert_record_batch(
         let column = if target == Target::Dropped { Ok(ArrowColumn::Null) } else { ArrowColumn::new(field, &array) };
         columns.push(column.map_err(|cause| describe(&cause))?);
     }
-    let (header, row_count) = (get_header(batch.schema_ref()), batch.num_rows());
-    let converter = Converter { binding, targets, header, columns, row_count };
+    let entries = EntryColumns::new(batch, &binding.names).map_err(|cause| describe(&cause))?;
+    let converter = Converter { binding, targets, columns, entries, row_count: batch.num_rows() };
     let events = converter.can_convert_by_column().then(|| converter.convert_by_column().ok()).flatten();
-    let mut events = events.map_or_else(|| converter.convert_by_row(first_row), Ok)?;
+    let mut batches = events.map_or_else(|| converter.convert_by_row(batch, first_row), |events| Ok(vec![events]))?;
     rounding_reader.accept_claims().map_err(|problem| problem.locate(&binding.input, first_row))?;
-    events.parse_settings.merge(&rounding_reader.into_settings()).map_err(|cause| describe(&cause))?;
-    Ok(events)
+    let settings = rounding_reader.into_settings();
+    for events in &mut batches {
+        events.parse_settings.merge(&settings).map_err(|cause| describe(&cause))?;
+    }
+    Ok(batches)
 }
 
 struct Converter<'a> {
     binding: &'a Binding,
     targets: &'a [Target],
-    header: Vec<String>,
     columns: Vec<ArrowColumn>,
+    entries: EntryColumns,
     row_count: usize,
 }
 
@@ -76,6 +82,7 @@ impl Converter<'_> {
             _ => false,
         };
         has_plain_user_ids
+            && self.entries.is_empty()
             && !conventions.is_table()
             && !(conventions.is_stream() && self.targets.iter().zip(&self.columns).any(is_untyped))
     }
@@ -109,18 +116,27 @@ impl Converter<'_> {
         reader.defer_claims().map(|()| cell)
     }
 
-    fn convert_by_row(&self, first_row: u64) -> Result<EventBatch> {
-        let mut builder = BatchBuilder::new(self.binding);
+    fn convert_by_row(&self, batch: &RecordBatch, first_row: u64) -> Result<Vec<EventBatch>> {
+        let (mut builder, mut batches) = (BatchBuilder::new(self.binding), Vec::new());
+        let mut entries = self.entries.create_reader(batch, &self.binding.names);
+        builder.set_targets(self.targets);
         for row in 0..self.row_count {
+            if builder.count_cells() >= MAX_BATCH_CELL_COUNT {
+                batches.push(builder.take_rows().finish());
+            }
+            let describe = |cause| format!("row {}, {cause}", first_row + row as u64);
+            entries.read_row(row).map_err(|cause| Error::from_input(&self.binding.input, describe(cause)))?;
             let cells = self.columns.iter().map(|column| column.get_cell(row)).enumerate();
             let cells = cells.filter(|(column_index, _)| self.targets[*column_index] != Target::Dropped);
-            if let Err(problem) = builder.push_row(&self.header, cells.clone()) {
+            let cells = cells.chain(entries.cells.iter().copied());
+            if let Err(problem) = builder.push_row(&entries.header, cells.clone()) {
                 let record: serde_json::Value =
-                    cells.map(|(index, cell)| (self.header[index].clone(), cell.format_value())).collect();
+                    cells.map(|(index, cell)| (entries.header[index].clone(), cell.format_value())).collect();
                 self.binding.reject_row(*problem, first_row + row as u64, &record.to_string())?;
             }
         }
-        Ok(builder.finish())
+        batches.push(builder.finish());
+        Ok(batches)
     }
 
     fn get_column(&self, reserved: Reserved) -> &ArrowColumn {

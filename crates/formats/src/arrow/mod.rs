@@ -2,6 +2,7 @@
 
 mod column;
 mod convert;
+mod entries;
 mod flatten;
 mod ipc;
 mod page_limit;
@@ -11,6 +12,7 @@ mod strings;
 
 pub(crate) use column::{ArrowColumn, get_dictionary_type, infer_property_type};
 pub(crate) use convert::convert_record_batch;
+pub(crate) use entries::{EntryColumns, has_entries};
 pub(crate) use ipc::{FILE_MAGIC, IpcReader, count_decompressed_ipc_bytes};
 pub(crate) use parquet::ParquetFile;
 

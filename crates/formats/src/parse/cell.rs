@@ -40,7 +40,7 @@ pub(crate) enum Cell<'a> {
     LocalTimestamp(Timestamp),
     /// A date, as its midnight in UTC.
     Date(Timestamp),
-    /// The text of a list or a map.
+    /// The text of a list.
     Nested(&'a str),
 }
 

@@ -1,6 +1,7 @@
 //! Lists such as `[{"key": "page", "value": "/"}]`, in which BigQuery and web analytics export a map as JSON.
 
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
 #[derive(Deserialize)]
@@ -20,6 +21,9 @@ struct TypedValue<'a> {
     int_value: Option<&'a RawValue>,
     float_value: Option<&'a RawValue>,
     double_value: Option<&'a RawValue>,
+    /// The time at which a user property was set.
+    #[serde(rename = "set_timestamp_micros")]
+    _set_time: Option<IgnoredAny>,
 }
 
 /// Returns the key and the JSON of each value in `json`, unless that is no list of entries. The values borrow from `json`.
@@ -29,14 +33,22 @@ pub(super) fn parse_entries(json: &str) -> Option<Vec<(String, &str)>> {
     for item in items {
         let Entry { key, value } = parse_object(item.get())?;
         match parse_object(value.get()) {
-            Some(TypedValue { string_value, int_value, float_value, double_value }) => {
-                let values = [string_value, int_value, float_value, double_value].into_iter().flatten();
-                entries.extend(values.map(|value| (key.clone(), value.get())));
+            Some(TypedValue { string_value, int_value, float_value, double_value, .. }) => {
+                let [text, integer, float, double] =
+                    [string_value, int_value, float_value, double_value].map(|value| value.map(RawValue::get));
+                let values = [text, integer.map(unquote_integer), float, double].into_iter().flatten();
+                entries.extend(values.map(|value| (key.clone(), value)));
             }
             None => entries.push((key, value.get())),
         }
     }
     Some(entries)
+}
+
+/// BigQuery writes every integer as a string.
+fn unquote_integer(json: &str) -> &str {
+    let text = json.strip_prefix('"').and_then(|text| text.strip_suffix('"'));
+    text.filter(|text| text.parse::<i64>().is_ok_and(|value| itoa::Buffer::new().format(value) == *text)).unwrap_or(json)
 }
 
 /// The library would also read a list as a struct.

@@ -12,7 +12,7 @@ use userseq_model::{Event, OwnedId, Value};
 use crate::support::*;
 
 /// Returns a Parquet file with two rows per row group, and an Arrow IPC file, in which `name` is `array`.
-fn encode_column(name: &str, array: impl Array + 'static) -> [Vec<u8>; 2] {
+pub fn encode_column(name: &str, array: impl Array + 'static) -> [Vec<u8>; 2] {
     let row_count = array.len();
     let mut columns: Vec<(&str, ArrayRef)> = vec![
         ("user_id", Arc::new(Int32Array::from(vec![7; row_count]))),

@@ -5,6 +5,7 @@ mod corruption;
 mod csv;
 mod inference;
 mod inputs;
+mod key_values;
 mod loads;
 mod lost_digits;
 mod names;
