@@ -60,7 +60,8 @@ impl Layout {
         match self {
             Self::Text(syntax) => syntax.delimiter().map(|_| self.get_header()).unwrap_or_default(),
             Self::Arrow(schema) => {
-                let get_name = |field: &Field| if has_entries(field, names) { String::new() } else { field.name().clone() };
+                let get_name =
+                    |field: &Field| if has_entries(field, names) { String::new() } else { field.name().clone() };
                 schema.fields().iter().map(|field| get_name(field)).collect()
             }
         }

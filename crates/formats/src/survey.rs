@@ -157,7 +157,8 @@ impl Surveyor<'_> {
             Block::Arrow { batches, mut first_row } => {
                 for batch in stop_after_error(batches) {
                     let batch = batch?;
-                    survey.merge(self.survey_batch(&batch, first_row).map_err(|cause| Error::from_input(input, cause))?);
+                    survey
+                        .merge(self.survey_batch(&batch, first_row).map_err(|cause| Error::from_input(input, cause))?);
                     first_row += batch.num_rows() as u64;
                 }
             }

@@ -188,7 +188,9 @@ impl<'a> EntryReader<'a> {
         });
         self.cells.push((column_index, cell));
         if self.header.len().max(self.cells.len()) > MAX_COLUMN_COUNT {
-            return Err(format!("the keys exceed the limit of {MAX_COLUMN_COUNT} columns; drop it with --rename COLUMN="));
+            return Err(format!(
+                "the keys exceed the limit of {MAX_COLUMN_COUNT} columns; drop it with --rename COLUMN="
+            ));
         }
         Ok(())
     }

@@ -25,7 +25,9 @@ pub(crate) enum Problem {
     NeedsSurvey,
     #[error("every column of --user-id is empty or a placeholder")]
     PlaceholderUserId,
-    #[error("a list cannot be loaded unless it has keys and values; flatten it into columns, or drop the column with --rename COLUMN=")]
+    #[error(
+        "a list cannot be loaded unless it has keys and values; flatten it into columns, or drop the column with --rename COLUMN="
+    )]
     Nested,
     #[error("expected text or an integer")]
     NotText,

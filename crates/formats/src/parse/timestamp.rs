@@ -17,7 +17,9 @@ const MAX_OFFSET_HOURS: i32 = 18;
 
 impl CellReader<'_> {
     pub(super) fn parse_timestamp(&mut self, text: &str) -> Result<Timestamp, Problem> {
-        if let Some(number) = parse_short_integer(text) {
+        if let Some((datetime, zone)) = parse_iso_datetime(text) {
+            return convert_with_zone(datetime, zone, self.conventions.get_timezone());
+        } else if let Some(number) = parse_short_integer(text) {
             return self.convert_epoch(number);
         } else if !super::starts_with_iso_date(text) && is_plain_number(text) {
             return match text.parse() {
@@ -95,6 +97,29 @@ impl CellReader<'_> {
     }
 }
 
+/// The fast path for the commonest spelling: `2026-11-13T09:30:00`, with up to six places, and then `Z` or nothing, which it
+/// returns too. It returns `None` for any other text, valid or not.
+#[inline]
+fn parse_iso_datetime(text: &str) -> Option<(DateTime, &str)> {
+    let (head, rest) = text.as_bytes().split_first_chunk::<19>()?;
+    if !matches!(head, [_, _, _, _, b'-', _, _, b'-', _, _, b'T' | b' ', _, _, b':', _, _, b':', _, _]) {
+        return None;
+    }
+    let parse = |digits: &[u8]| {
+        let value = digits.iter().fold(0, |value, digit| value * 10 + i32::from(digit & 0xf));
+        digits.iter().fold(true, |is_valid, digit| is_valid & digit.is_ascii_digit()).then_some(value)
+    };
+    let (fraction, zone) = rest.strip_suffix(b"Z").map_or((rest, ""), |fraction| (fraction, "Z"));
+    let nanosecond = match fraction {
+        [] => 0,
+        [b'.', digits @ ..] if (1..=6).contains(&digits.len()) => parse(digits)? * 10_i32.pow(9 - digits.len() as u32),
+        _ => return None,
+    };
+    let parse_pair = |start: usize| parse(&head[start..start + 2]).map(|value| value as i8);
+    let date = Date::new(parse(&head[..4])? as i16, parse_pair(5)?, parse_pair(8)?).ok()?;
+    Some((date.to_datetime(Time::new(parse_pair(11)?, parse_pair(14)?, parse_pair(17)?, nanosecond).ok()?), zone))
+}
+
 /// Converts `datetime`, which is followed by the text `zone`, or else is in `default_timezone`.
 #[inline]
 fn convert_with_zone(
@@ -104,7 +129,7 @@ fn convert_with_zone(
 ) -> Result<Timestamp, Problem> {
     if zone.is_empty() {
         return convert_local_time(datetime, default_timezone);
-    } else if let Some(offset) = parse_offset(zone) {
+    } else if let Some(offset) = if zone == "Z" { Some(Offset::UTC) } else { parse_offset(zone) } {
         return convert_with_offset(datetime, offset);
     }
     // Abbreviations such as CST or IST name several zones; only IANA names with an area are accepted.
@@ -248,4 +273,25 @@ fn parse_offset(text: &str) -> Option<Offset> {
     };
     let is_complete = scanner.0.is_empty() || scanner.0.starts_with([' ', '[']);
     Offset::from_seconds(sign * (hours * 3600 + minutes * 60)).ok().filter(|_| is_complete && hours <= MAX_OFFSET_HOURS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config { rng_seed: proptest::test_runner::RngSeed::Fixed(1), cases: 20_000, ..Default::default() })]
+
+        /// The fast path does not take a lowercase `t`.
+        #[test]
+        fn the_fast_path_reads_like_the_general_one(
+            date in "(0000|0001|1969|20[0-9:]{2}|9000|9999)-(0[0-9]|1[0-3])-[0-3][0-9]",
+            time in "[0-2][0-9]:[0-6][0-9/]:[0-6][0-9](\\.[0-9]{0,8})?(Z|Z|ZZ|\\+01)?",
+        ) {
+            let conventions = Conventions::default();
+            let [fast, general] =
+                ['T', 't'].map(|letter| CellReader::new(&conventions).parse_timestamp(&format!("{date}{letter}{time}")));
+            assert_eq!(fast, general);
+        }
+    }
 }

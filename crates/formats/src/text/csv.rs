@@ -11,6 +11,7 @@ use super::quoting::is_row_ambiguous;
 use super::row::{Field, FieldKind, Fields, Record, Row, build_row_problem, decode_row};
 use super::table_csv::{TableDialect, has_enclosed_table_row};
 use crate::error::RowProblem;
+use crate::limits::MAX_ROW_BYTES;
 use crate::parse::{DateReadings, Problem};
 use crate::{Quoting, Result};
 
@@ -81,8 +82,10 @@ pub(super) fn visit_records(
     let (mut rest, mut line) = (&chunk.bytes[..], chunk.first_line);
     let mut splitter = RowSplitter::new(dialect);
     let is_fully_named = header.iter().all(|name| !name.is_empty());
+    // One long validation is several times faster than one for each row.
+    let chunk_text = str::from_utf8(&chunk.bytes).ok();
     while !rest.is_empty() {
-        let bytes = splitter.split_row(rest);
+        let (bytes, start) = (splitter.split_row(rest), chunk.bytes.len() - rest.len());
         let inner_line_count = if splitter.may_span_lines { count_lines(bytes) } else { 0 };
         if inner_line_count > 0 && !dialect.is_export && dialect.has_enclosed_row(bytes, header.len()) {
             splitter.problem.get_or_insert(Problem::QuotedRows);
@@ -91,27 +94,29 @@ pub(super) fn visit_records(
             splitter.problem = Some(Problem::AmbiguousQuoting);
         }
         if splitter.has_value() {
-            let row = splitter.finish_row(bytes).and_then(|text| {
-                if dialect.is_export {
-                    convert_quoted_fields(&mut splitter.fields, text);
-                } else if let Some(table) = dialect.table {
-                    // Where rows end with CRLF, a lone LF ends none.
-                    let is_crlf_row = rest[bytes.len()..].starts_with(b"\r\n");
-                    let may_have_stray_quotes =
-                        dialect.has_quotes() && !dialect.is_quoting_declared && (!is_crlf_row || text.contains('\r'));
-                    if inner_line_count > 0
-                        && may_have_stray_quotes
-                        && has_enclosed_table_row(&splitter.fields, text, dialect, header.len())
-                    {
-                        return Err(build_row_problem(bytes, Problem::QuotedRows));
+            let row =
+                splitter.finish_row(bytes, chunk_text.map(|text| &text[start..start + bytes.len()])).and_then(|text| {
+                    if dialect.is_export {
+                        convert_quoted_fields(&mut splitter.fields, text);
+                    } else if let Some(table) = dialect.table {
+                        // Where rows end with CRLF, a lone LF ends none.
+                        let is_crlf_row = rest[bytes.len()..].starts_with(b"\r\n");
+                        let may_have_stray_quotes = dialect.has_quotes()
+                            && !dialect.is_quoting_declared
+                            && (!is_crlf_row || text.contains('\r'));
+                        if inner_line_count > 0
+                            && may_have_stray_quotes
+                            && has_enclosed_table_row(&splitter.fields, text, dialect, header.len())
+                        {
+                            return Err(build_row_problem(bytes, Problem::QuotedRows));
+                        }
+                        table.interpret_quotes(&mut splitter.fields, text);
                     }
-                    table.interpret_quotes(&mut splitter.fields, text);
-                }
-                if !is_fully_named || splitter.fields.fields.len() != header.len() {
-                    splitter.keep_named_fields(header, text)?;
-                }
-                Ok(text)
-            });
+                    if !is_fully_named || splitter.fields.fields.len() != header.len() {
+                        splitter.keep_named_fields(header, text)?;
+                    }
+                    Ok(text)
+                });
             visit(Record { line, bytes, row: row.map(|text| Row { header, text, fields: &splitter.fields }) })?;
         }
         line += 1 + inner_line_count;
@@ -124,7 +129,7 @@ pub(super) fn visit_records(
 pub(super) fn split_line(line: &[u8], dialect: Dialect) -> Option<Vec<(String, bool)>> {
     let mut splitter = RowSplitter::new(dialect);
     let bytes = splitter.split_row(line);
-    let text = splitter.finish_row(bytes).ok()?;
+    let text = splitter.finish_row(bytes, None).ok()?;
     // `""` is null, so only the byte before its range tells it from an empty field.
     let is_quoted = |field: &Field| field.kind == FieldKind::Quoted || bytes[..field.range.start].ends_with(b"\"");
     let fields = &splitter.fields;
@@ -320,10 +325,13 @@ impl RowSplitter {
         self.problem.is_some() || self.fields.fields.iter().any(|field| field.kind != FieldKind::Null)
     }
 
-    fn finish_row<'a>(&mut self, bytes: &'a [u8]) -> Result<&'a str, Box<RowProblem>> {
-        match self.problem.take() {
-            Some(problem) => Err(build_row_problem(bytes, problem)),
-            None => decode_row(bytes),
+    /// `text` is `bytes`, if those are known to be UTF-8.
+    #[inline]
+    fn finish_row<'a>(&mut self, bytes: &'a [u8], text: Option<&'a str>) -> Result<&'a str, Box<RowProblem>> {
+        match (self.problem.take(), text) {
+            (Some(problem), _) => Err(build_row_problem(bytes, problem)),
+            (None, Some(text)) if text.len() <= MAX_ROW_BYTES => Ok(text),
+            (None, _) => decode_row(bytes),
         }
     }
 

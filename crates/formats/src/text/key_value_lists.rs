@@ -48,7 +48,8 @@ pub(super) fn parse_entries(json: &str) -> Option<Vec<(String, &str)>> {
 /// BigQuery writes every integer as a string.
 fn unquote_integer(json: &str) -> &str {
     let text = json.strip_prefix('"').and_then(|text| text.strip_suffix('"'));
-    text.filter(|text| text.parse::<i64>().is_ok_and(|value| itoa::Buffer::new().format(value) == *text)).unwrap_or(json)
+    text.filter(|text| text.parse::<i64>().is_ok_and(|value| itoa::Buffer::new().format(value) == *text))
+        .unwrap_or(json)
 }
 
 /// The library would also read a list as a struct.

@@ -70,7 +70,8 @@ fn an_export_of_google_analytics_has_the_same_events_in_every_format() {
         ("set_timestamp_micros", Arc::new(Int64Array::from(vec![5; 8]))),
     ]);
     let keys = ["page", "session", "value", "engaged", "value", "engaged", "empty", "late"].map(Some);
-    let (schema, events) = load_params(build_lists(&[Some(4), None, Some(0), Some(3), Some(1)], &keys, values), "").unwrap();
+    let (schema, events) =
+        load_params(build_lists(&[Some(4), None, Some(0), Some(3), Some(1)], &keys, values), "").unwrap();
     let expected_schema = Schema::with_properties([
         ("params.page", PropertyType::String),
         ("params.session", PropertyType::Integer),
@@ -110,14 +111,18 @@ fn maps_and_nested_values_read_like_json_objects() {
     let json = r#"{"from":{"city":"Lyon","counts":{"a":1}},"to":{"city":null,"counts":{"b":2}}}"#;
     let lists = build_lists(&[Some(2)], &[Some("from"), Some("to")], values);
     assert_eq!(load_params(lists.clone(), "").unwrap(), load_json_params(&[json]));
-    assert_eq!(list_names(&load_params(lists, "rename:params.to=").unwrap().0), ["params.from.city", "params.from.counts.a"]);
+    assert_eq!(
+        list_names(&load_params(lists, "rename:params.to=").unwrap().0),
+        ["params.from.city", "params.from.counts.a"]
+    );
 }
 
 #[test]
 fn options_name_entries_and_whole_maps() {
     let maps = build_maps(&[&[("a", 1), ("id", 11)], &[("id", 12)], &[("id", 13), ("b", 2)]]);
     assert!(load_params(maps.clone(), "rename:params=").unwrap().0.properties.is_empty());
-    let (schema, events) = load_params(maps.clone(), "rename:params= rename:params.b=b rename:params.id=event_id").unwrap();
+    let (schema, events) =
+        load_params(maps.clone(), "rename:params= rename:params.b=b rename:params.id=event_id").unwrap();
     assert_eq!(list_names(&schema), ["b"]);
     assert_eq!(Vec::from_iter(events.iter().map(|event| event.event_id.as_id().to_string())), ["11", "12", "13"]);
     for bytes in encode_column("params", maps) {
@@ -143,7 +148,8 @@ fn the_columns_of_a_file_are_the_keys_of_all_its_rows() {
 fn a_stream_reads_entries_and_refuses_unknown_keys_and_columns() {
     let schema = Schema::with_properties([("params.a", PropertyType::Unknown)]).unwrap();
     let read = |columns| {
-        let units = read_stream("events", Box::new(Cursor::new(encode_arrow(columns))), &ReadOptions::default(), &schema);
+        let units =
+            read_stream("events", Box::new(Cursor::new(encode_arrow(columns))), &ReadOptions::default(), &schema);
         collect_events(units?.into_batches())
     };
     let params = |rows| ("params", Arc::new(build_maps(rows)) as ArrayRef);
