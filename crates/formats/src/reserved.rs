@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use userseq_model::{Id, Timestamp};
 
 use crate::names::{ColumnNames, Reserved};
-use crate::parse::{Cell, CellReader, IdValue, Problem, is_placeholder_id};
+use crate::parse::{Cell, CellReader, IdValue, Problem, is_placeholder_id, parse_positive_integer};
 
 /// The cells, indexed by [`Reserved`], each with the file's name for its column.
 #[derive(Default)]
@@ -71,19 +71,35 @@ impl<'a> ReservedCells<'a> {
             cell if names.has_user_id_option() && is_placeholder_id(cell) => Err(Problem::PlaceholderUserId),
             // An event type loses the spaces around it, and so does the key that it is matched with.
             Cell::Bare(text) if reader.conventions.options.table_key.as_deref() == Some(Reserved::EventType.name()) => {
-                self.normalize_key(Cell::Bare(text.trim_ascii()), Reserved::UserId, reader).and_then(Cell::to_id)
+                self.convert_id(Cell::Bare(text.trim_ascii()), Reserved::UserId, reader)
             }
-            cell => self.normalize_key(cell, Reserved::UserId, reader).and_then(Cell::to_id),
+            cell => self.convert_id(cell, Reserved::UserId, reader),
         };
         let user_id = user_id.and_then(|id| id.ok_or(Problem::Missing)).map_err(locate(Reserved::UserId))?;
         let timestamp = get_cell(Reserved::Timestamp).to_timestamp(reader).map_err(locate(Reserved::Timestamp))?;
         let event_type = self.normalize_key(get_cell(Reserved::EventType), Reserved::EventType, reader);
         let event_type = event_type.and_then(Cell::to_event_type).map_err(locate(Reserved::EventType))?;
-        let event_id = self.normalize_key(get_cell(Reserved::EventId), Reserved::EventId, reader);
-        let event_id = event_id.and_then(Cell::to_id).map_err(locate(Reserved::EventId))?;
+        let event_id = self.convert_id(get_cell(Reserved::EventId), Reserved::EventId, reader);
+        let event_id = event_id.map_err(locate(Reserved::EventId))?;
         let generated_id = get_cell(Reserved::Occurrence).to_generated_id().map_err(locate(Reserved::Occurrence))?;
         let event_id = event_id.unwrap_or(IdValue::Parsed(Id::Generated(generated_id)));
         Ok(ReservedValues { user_id, timestamp, event_type, event_id })
+    }
+
+    /// No setting applies to an id of plain digits, which skips the checks for floats and words for null.
+    #[inline(always)]
+    fn convert_id(
+        &self,
+        cell: Cell<'a>,
+        reserved: Reserved,
+        reader: &mut CellReader<'_>,
+    ) -> Result<Option<IdValue<'a>>, Problem> {
+        match cell {
+            Cell::Bare(text) | Cell::Number(text) if let Some(value) = parse_positive_integer(text) => {
+                Ok(Some(IdValue::Parsed(Id::Integer(value))))
+            }
+            _ => self.normalize_key(cell, reserved, reader).and_then(Cell::to_id),
+        }
     }
 
     #[inline(always)]

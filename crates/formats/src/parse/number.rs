@@ -121,6 +121,28 @@ pub(crate) fn parse_short_integer(text: &str) -> Option<i64> {
     is_plain.then(|| text.bytes().try_fold(0, add_digit))?
 }
 
+/// Parses digits without a leading zero whose value is below 2^63. It converts eight at a time, since ids are long.
+#[inline]
+pub(crate) fn parse_positive_integer(text: &str) -> Option<u64> {
+    const ONES: u64 = u64::MAX / 0xff;
+    if !matches!(text.as_bytes(), [b'1'..=b'9', ..]) || text.len() > 19 {
+        return None;
+    }
+    let add_word = |value: u64, bytes: &[u8; 8]| {
+        let digits = u64::from_le_bytes(*bytes) ^ (ONES * u64::from(b'0'));
+        // Adding 0x76 sets the high bit of a byte above 9.
+        if (digits | digits.wrapping_add(ONES * 0x76)) & (ONES << 7) != 0 {
+            return None;
+        }
+        let pairs = (digits * 10 + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
+        let quadruples = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
+        Some(value * 100_000_000 + (quadruples & 0xffff) * 10_000 + (quadruples >> 32))
+    };
+    let add_digit = |value: u64, byte: &u8| byte.is_ascii_digit().then(|| value * 10 + u64::from(byte - b'0'));
+    let (words, rest) = text.as_bytes().as_chunks();
+    rest.iter().try_fold(words.iter().try_fold(0, add_word)?, add_digit).filter(|value| value >> 63 == 0)
+}
+
 /// `192.168.100.200` is a number under a decimal comma, but does not prove one.
 pub(crate) fn is_ip_address(text: &str) -> bool {
     text.parse::<std::net::Ipv4Addr>().is_ok()
@@ -202,5 +224,18 @@ mod tests {
         assert_eq!(["12", "12.0", "1.2e1"].map(parse_integer), [Some(12); 3]);
         assert_eq!(parse_integer("9223372036854775807.0"), Some(i64::MAX));
         assert_eq!(["12.000000001", "9223372036854775808", "1e40"].map(parse_integer), [None; 3]);
+    }
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config { rng_seed: proptest::test_runner::RngSeed::Fixed(1), cases: 20_000, ..Default::default() })]
+
+        #[test]
+        fn a_positive_integer_is_the_id_of_its_text(text in "[0-9]{0,20}|9[0-3][0-9]{17}|[0-9]{0,18}[-+./: eé][0-9]{0,9}") {
+            let expected = match userseq_model::Id::parse(&text) {
+                userseq_model::Id::Integer(value @ 1..) => Some(value),
+                _ => None,
+            };
+            assert_eq!(parse_positive_integer(&text), expected);
+        }
     }
 }
