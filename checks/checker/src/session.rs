@@ -46,6 +46,8 @@ pub struct Session {
     pub datasets: Vec<Dataset>,
     pub nodes: Mutex<Vec<Node>>,
     pub record: Mutex<Record>,
+    /// Each live batch holds it shared until its last retry, so an upgrade can wait for them.
+    pub live_batch_lock: tokio::sync::RwLock<()>,
     is_earlier_release: AtomicBool,
     random: Mutex<Random>,
 }
@@ -89,6 +91,7 @@ impl Session {
         Self {
             options,
             datasets,
+            live_batch_lock: tokio::sync::RwLock::default(),
             is_earlier_release,
             nodes: Mutex::default(),
             record: Mutex::default(),

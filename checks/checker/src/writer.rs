@@ -124,6 +124,7 @@ impl Session {
 
     /// Commits `rows` as one live batch and returns its sequence.
     pub async fn write_live_rows(&self, dataset_index: usize, rows: &[Event]) -> Result<u64> {
+        let _guard = self.live_batch_lock.read().await;
         let (dataset, random) = (&self.datasets[dataset_index], &mut self.fork_random());
         let (body, can_reuse_key) = (&encode_body(dataset, rows, random)?, !self.is_earlier_release());
         let key = &generate_idempotency_key();

@@ -15,19 +15,29 @@ use crate::status::wait_for_stable_placement;
 /// The sizes to which the cluster grows, each with its row in the report.
 const GROWTH_STEPS: [(usize, &str); 2] = [(3, "grow-to-3"), (30, "grow-to-30")];
 
-/// Restarts every node at once with the executable `binary`.
+/// Restarts every node at once with the executable `binary`. Loads, deletions and queries stay in flight.
 pub fn upgrade_cluster(binary: &Path, cluster: &mut LocalCluster, workload: &Workload) -> Result<()> {
+    let session = &*workload.session;
     cluster.set_binary(binary);
     let injection =
         Injection::new(define_fault("upgrade", Action::Restart, FaultTargets::AllNodes), cluster, workload)?;
-    injection.run(|_| Ok(()))?;
+    // As `docs/upgrading.md` requires: a batch that is repeated after the upgrade may get 409 instead of its sequence.
+    let guard = workload.wait_for("live batches have finished", async { Ok(session.live_batch_lock.write().await) })?;
+    injection.run(|_| {
+        // Until then, loads without ids are refused, and live rows that repeat stored ones add nothing.
+        declare_append(workload).map(|()| drop(guard))
+    })?;
+    session.record_upgrade();
+    Ok(())
+}
+
+fn declare_append(workload: &Workload) -> Result<()> {
     let (client, mut definition) =
         (workload.session.connect_retrying_client()?, userseq_client::wire::DatasetDefinition::default());
     definition.identity.append = Some(true);
     for dataset in &workload.session.datasets {
         workload.wait_for("append is declared", async { Ok(client.put_dataset(&dataset.name, &definition).await?) })?;
     }
-    workload.session.record_upgrade();
     Ok(())
 }
 
