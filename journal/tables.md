@@ -61,7 +61,7 @@ A first attempt gave readers the tables of writers, and had two bugs:
 | bug | design now |
 |---|---|
 | An audience `geo` reserved its prefix, so the feed's new property `geo.city` was refused. | A reader's table is *shadowable*: it reserves nothing, and a property hides its column. An error for the ambiguous name would have let a reader block queries. |
-| A table of the same name in another dataset made a view ambiguous. A table with the name of a view also hid it. | A view stores the dataset of each table. Elsewhere, shadowable tables come last. |
+| A table of the same name in another dataset made a view ambiguous. A table with the name of a view also hid it. | A view stores the dataset of each table. Elsewhere, a view comes before all tables, and shadowable tables come last. |
 
 Two more ways to block a writer were closed by reading the code: a reader's load could take the idempotency key of a nightly load, and a
 restore removed every property with the prefix of a table.

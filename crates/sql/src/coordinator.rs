@@ -96,6 +96,7 @@ impl<'a> Coordinator<'a> {
             warnings: dataset_ids.filter_map(|dataset_id| describe_losses(&state, dataset_id)).collect(),
             ..SqlRead::default()
         };
+        report.warnings.extend(plan.used_scope.warnings.iter().cloned());
         let mut outputs = StageOutputs::default();
         for stage in self.split_plan(plan.clone()).await? {
             let batches =

@@ -1,6 +1,6 @@
 //! Everything besides its text that decides what a statement means.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,9 @@ pub(crate) struct Scope {
     pub views: BTreeMap<String, Arc<View>>,
     /// In the scope that a statement has used: the dataset of each table that it names without one.
     pub table_datasets: BTreeMap<String, String>,
+    /// In that scope: remarks on its names that have two meanings.
+    #[serde(skip)]
+    pub warnings: BTreeSet<String>,
     pub now: Timestamp,
     pub time_zone: Arc<str>,
 }

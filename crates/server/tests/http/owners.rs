@@ -137,6 +137,17 @@ async fn a_new_table_changes_no_view() {
     }
     // Outside the view, the table of a writer comes first.
     assert_eq!(fixture.run_sql("cho", "SELECT amount FROM spend").await, json!([[300]]));
+
+    let run_with_warnings = async |sql: &str| {
+        let response = fixture.send("cho", "POST /v1/sql", json!({"sql": sql})).await.expect_json();
+        (response["rows"].clone(), response.to_string())
+    };
+    fixture.commit("etl", "PUT /v1/datasets/web/tables/totals", "total\n4000\n").await;
+    let (rows, text) = run_with_warnings("SELECT total::int FROM totals").await;
+    assert!(rows == json!([[1]]) && text.contains("write web.totals"), "{text}");
+    fixture.send("etl", "PUT /v1/datasets/totals", "").await.expect_json();
+    let (rows, text) = run_with_warnings("SELECT total::int, (SELECT count(*) FROM totals) FROM outer_totals").await;
+    assert!(rows == json!([[1, 0]]) && text.contains("hides the view"), "{text}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,8 +3,9 @@
 //! Datasets and views are in the schema `public`. A table is in the schema that has its dataset's name, and needs no
 //! qualifier unless its name is ambiguous.
 //!
-//! Invariant: a new table of a reader changes the meaning of no view, and of no other name than that of a reader's table.
-//! So a view keeps the datasets of its tables, and a shadowable table comes after views and other tables.
+//! Invariant: a new table neither hides a view nor changes what one reads, and a new dataset does not change that either.
+//! So a view keeps the datasets of its tables, and a name is that of a dataset, a view, a writer's table or a reader's
+//! table, in this order.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -114,13 +115,20 @@ impl Names {
         datasets.map(|(dataset_name, _)| dataset_name).collect()
     }
 
-    /// Returns the dataset in which the current view found its table `name` when it was saved.
-    fn find_bound_dataset(&self, name: &str) -> Option<&String> {
-        self.view.as_ref()?.table_datasets.get(name)
+    /// Returns a warning if the statement itself names a view that shares `name` with a dataset or a writer's table.
+    fn describe_hidden_relation(&self, name: &str) -> Option<String> {
+        if self.view.is_some() || !self.scope.views.contains_key(name) {
+            return None;
+        }
+        if self.scope.datasets.contains_key(name) {
+            return Some(format!("{name:?} is the dataset, which hides the view of that name"));
+        }
+        let dataset_name = self.list_table_datasets(name, false).into_iter().next()?;
+        Some(format!("{name:?} is the view; write {dataset_name}.{name} for the table of that name"))
     }
 
     fn find_unqualified_relation(&self, name: &str) -> Result<Option<StoredRelation>> {
-        if let Some(dataset_name) = self.find_bound_dataset(name) {
+        if let Some(dataset_name) = self.view.as_ref().and_then(|view| view.table_datasets.get(name)) {
             return self.find_table(dataset_name, name);
         }
         if let Ok(dataset) = self.get_dataset(name) {
@@ -163,13 +171,14 @@ struct Namespace {
 
 impl Namespace {
     fn find_view(&self, name: &str) -> Option<&Arc<View>> {
-        let Scope { datasets, views, .. } = &*self.names.scope;
-        let is_hidden = || {
-            datasets.contains_key(name)
-                || self.names.find_bound_dataset(name).is_some()
-                || !self.names.list_table_datasets(name, false).is_empty()
+        let Names { scope, view: outer_view, .. } = &*self.names;
+        let is_hidden = match outer_view {
+            Some(view) => {
+                view.table_datasets.contains_key(name) || view.dataset_names.iter().any(|other| other == name)
+            }
+            None => scope.datasets.contains_key(name),
         };
-        views.get(name).filter(|_| self.name == DEFAULT_SCHEMA_NAME && !is_hidden())
+        scope.views.get(name).filter(|_| self.name == DEFAULT_SCHEMA_NAME && !is_hidden)
     }
 }
 
@@ -188,6 +197,9 @@ impl SchemaProvider for Namespace {
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+        if self.name == DEFAULT_SCHEMA_NAME {
+            self.names.used_scope.lock().warnings.extend(self.names.describe_hidden_relation(name));
+        }
         let relation = match self.find_view(name) {
             Some(view) if self.is_listing => {
                 return Ok(Names::new(self.names.scope.clone()).expand_view(name, view).await.ok());

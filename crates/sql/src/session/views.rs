@@ -36,9 +36,8 @@ impl SqlService {
         }
         let (state, namespace) = (self.node.catalog().get_state(), principal.get_namespace());
         let has_table = |dataset: &Dataset| {
-            // The table of a reader must not stop the owner of a view from replacing it.
-            let table = state.find_current_table(dataset.id, &stored_name);
-            table.is_some_and(|(_, table)| replaced_version.is_none() || !table.claim.is_shadowable)
+            // A later table must not stop the owner of a view from replacing it.
+            replaced_version.is_none() && state.find_current_table(dataset.id, &stored_name).is_some()
         };
         let mut datasets = state
             .iter_event_datasets()
