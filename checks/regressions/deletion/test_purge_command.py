@@ -5,15 +5,12 @@ import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-import pytest
-
 from support.harness import find_free_ports, get_binary_path
 
 COMPLETE_STATUS = {"is_complete": True, "pending_nodes": []}
 PENDING_STATUS = {"is_complete": False, "pending_nodes": [{"address": "a1:7700", "reason": "files are being deleted"}]}
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="`purge-status --wait` prints a second, later status")
 def test_waiting_for_a_purge_ends_with_a_complete_status():
     """A complete purge is briefly pending again while a node deletes a table that was replaced after the erasure."""
     statuses = [PENDING_STATUS, COMPLETE_STATUS, PENDING_STATUS]
@@ -31,5 +28,4 @@ def test_waiting_for_a_purge_ends_with_a_complete_status():
         arguments = ["purge-status", "1", "--wait", "--url", f"http://127.0.0.1:{server.server_port}"]
         result = subprocess.run([get_binary_path(), *arguments], capture_output=True, text=True, check=True)
         server.shutdown()
-    if json.loads(result.stdout) != COMPLETE_STATUS:
-        pytest.fail(f"purge-status --wait succeeded with {result.stdout}")
+    assert json.loads(result.stdout) == COMPLETE_STATUS

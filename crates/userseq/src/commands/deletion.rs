@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use serde_json::json;
 use userseq_client::Client;
-use userseq_client::wire::DeletionCommit;
+use userseq_client::wire::{DeletionCommit, PurgeStatus};
 use userseq_formats::is_float_spelling;
 use userseq_model::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES, Timestamp, parse_timestamp};
 
@@ -196,20 +196,22 @@ pub struct PurgeStatusArguments {
 impl PurgeStatusArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let client = arguments.create_writer()?;
-        if self.wait {
-            wait_until_purged(&client, self.sequence).await?;
-        }
-        print_json(&client.get_purge_status(self.sequence).await?)
+        print_json(&match self.wait {
+            true => wait_until_purged(&client, self.sequence).await?,
+            false => client.get_purge_status(self.sequence).await?,
+        })
     }
 }
 
-async fn wait_until_purged(client: &Client, sequence: u64) -> Result<()> {
+/// Returns the first complete status. A later one can be pending again, while a node deletes the files of a later commit.
+async fn wait_until_purged(client: &Client, sequence: u64) -> Result<PurgeStatus> {
     let spinner = start_spinner("Purging");
-    while let [node, ..] = &client.get_purge_status(sequence).await?.pending_nodes[..] {
+    loop {
+        let status = client.get_purge_status(sequence).await?;
+        let Some(node) = status.pending_nodes.first() else { return Ok(status) };
         spinner.set_message(escape_text(&format!("{}: {}", node.address, node.reason)));
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Ok(())
 }
 
 #[cfg(test)]
