@@ -48,6 +48,12 @@ pub trait DiskReader: Debug + Send + Sync {
     /// Fills `buffer` with the bytes from `offset` on. Fails with [`ErrorKind::UnexpectedEof`] if there are too few.
     fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()>;
 
+    /// Returns the bytes of `range`, followed by `padding_bytes` zeros.
+    fn read_padded(&self, range: Range<usize>, padding_bytes: usize) -> io::Result<Vec<u8>> {
+        let mut buffer = vec![0; range.len() + padding_bytes];
+        self.read_exact_at(&mut buffer[..range.len()], range.start).map(|()| buffer)
+    }
+
     /// Starts to fetch the bytes of `range`, which are about to be read, and does not wait for them.
     fn prefetch_range(&self, _range: Range<usize>) {}
 
@@ -56,8 +62,7 @@ pub trait DiskReader: Debug + Send + Sync {
 
     /// Returns the bytes of `range`.
     fn read_range(&self, range: Range<usize>) -> io::Result<Bytes> {
-        let mut buffer = vec![0; range.len()];
-        self.read_exact_at(&mut buffer, range.start).map(|()| buffer.into())
+        self.read_padded(range, 0).map(Bytes::from)
     }
 }
 

@@ -97,21 +97,18 @@ pub(crate) struct LocalReader {
     uses_page_cache: bool,
 }
 
-impl DiskReader for LocalReader {
-    fn byte_count(&self) -> usize {
-        self.byte_count
-    }
-
-    fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
-        let read_file = |file: &CountedFile, buffer: &mut [u8]| {
-            file.run_operation(buffer.len(), |file| file.read_exact_at(buffer, offset as u64))?;
+impl LocalReader {
+    /// Passes the file to `read`, which reads the bytes of `range`.
+    fn run_read(&self, range: Range<usize>, read: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        let read_file = |file: &CountedFile| {
+            file.run_operation(range.len(), read)?;
             if !self.uses_page_cache {
-                evict_pages(file, offset..(offset + buffer.len()).next_multiple_of(rustix::param::page_size()));
+                evict_pages(file, range.start..range.end.next_multiple_of(rustix::param::page_size()));
             }
             Ok(())
         };
         if let Some(file) = self.descriptor.get() {
-            return read_file(file, buffer);
+            return read_file(file);
         }
         let reopened_file = self
             .readers
@@ -120,9 +117,44 @@ impl DiskReader for LocalReader {
             .count_operation(|| self.readers.open_without_read_ahead(&self.key.0));
         // If the name has changed meanwhile, the descriptor was assigned before that.
         match self.descriptor.get() {
-            Some(file) => read_file(file, buffer),
-            None => read_file(&reopened_file?, buffer),
+            Some(file) => read_file(file),
+            None => read_file(&reopened_file?),
         }
+    }
+}
+
+/// Appends the bytes of `range` in `file` to `buffer`, which must have the capacity for them.
+fn append_range(file: &File, mut range: Range<usize>, buffer: &mut Vec<u8>) -> io::Result<()> {
+    while !range.is_empty() {
+        let read_bytes = rustix::io::retry_on_intr(|| {
+            let unread = &mut buffer.spare_capacity_mut()[..range.len()];
+            rustix::io::pread(file, unread, range.start as u64).map(|(initialized, _)| initialized.len())
+        })?;
+        if read_bytes == 0 {
+            return Err(io::Error::new(ErrorKind::UnexpectedEof, format!("the file ends before offset {}", range.end)));
+        }
+        // SAFETY: `pread` has initialized the first `read_bytes` bytes of the spare capacity.
+        unsafe { buffer.set_len(buffer.len() + read_bytes) };
+        range.start += read_bytes;
+    }
+    Ok(())
+}
+
+impl DiskReader for LocalReader {
+    fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
+        self.run_read(offset..offset + buffer.len(), |file| file.read_exact_at(buffer, offset as u64))
+    }
+
+    /// Unlike the default, it does not clear the buffer first.
+    fn read_padded(&self, range: Range<usize>, padding_bytes: usize) -> io::Result<Vec<u8>> {
+        let mut buffer = Vec::with_capacity(range.len() + padding_bytes);
+        self.run_read(range.clone(), |file| append_range(file, range.clone(), &mut buffer))?;
+        buffer.resize(range.len() + padding_bytes, 0);
+        Ok(buffer)
     }
 
     fn evict_pages(&self) {

@@ -55,12 +55,11 @@ impl ContainerFile {
 
     /// Returns the bytes of `range`. `name` appears in errors.
     pub fn read_unverified(&self, range: Range<usize>, name: &str) -> Result<Vec<u8>> {
-        let mut buffer = vec![0; range.len() + PADDING_BYTES];
         self.cache.record_read(range.len());
         let start = Instant::now();
-        let outcome = self.reader.read_exact_at(&mut buffer[..range.len()], range.start);
+        let outcome = self.reader.read_padded(range, PADDING_BYTES);
         READ_TIME.set(READ_TIME.get() + start.elapsed());
-        outcome.with_read_path(name).map(|()| buffer)
+        outcome.with_read_path(name)
     }
 
     /// Returns the bytes of `range`, whose CRC-32C must be `checksum`.
