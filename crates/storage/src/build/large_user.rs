@@ -13,7 +13,7 @@ use super::BuildPlan;
 use super::source::{Entry, RowGroup, Source};
 use crate::format::Container;
 use crate::identity::{OrderKey, RowReader};
-use crate::packed::{OwnedColumn, Packing};
+use crate::packed::OwnedColumn;
 use crate::{PackedColumn, Result, StoredId};
 
 /// The number of rows that are sampled for each part of a split.
@@ -122,8 +122,8 @@ impl UserRows<'_> {
         let RowSet::Unsorted(rows) = &self.rows else {
             return visit(self.get_group(&container), bounds, self.source.get_hidden_rows(&self.entry));
         };
-        let mut hidden = OwnedColumn::zeroed(Packing { len: bounds.end, base: 0, scale: 1, width: 1 });
-        rows.windows(2).for_each(|pair| hidden.fill(pair[0] as usize + 1..pair[1] as usize, 1));
+        let gaps = rows.windows(2).map(|pair| pair[0] as usize + 1..pair[1] as usize);
+        let hidden = OwnedColumn::from_set_bits(bounds.end, gaps);
         visit(self.get_group(&container), bounds, Some(hidden.as_column()))
     }
 

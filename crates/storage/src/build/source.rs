@@ -5,7 +5,7 @@ use std::ops::Range;
 use userseq_model::HashRange;
 
 use crate::format::{ColumnDescriptor, Container, Dictionaries, RowColumns};
-use crate::packed::{OwnedColumn, Packing};
+use crate::packed::OwnedColumn;
 use crate::run::SharedSection;
 use crate::{Origins, PackedColumn, Result, RunView, Slice, StoredId};
 
@@ -192,9 +192,8 @@ impl<'a> Source<'a> {
                     return visit(group, rows, None);
                 }
                 let origins = container.read_column(&group.columns.origins)?;
-                let mut hidden = OwnedColumn::zeroed(Packing { len: rows.end, base: 0, scale: 1, width: 1 });
                 let excluded_rows = rows.clone().filter(|&row| excluded_origins.contains(&(origins.get(row) as u32)));
-                excluded_rows.for_each(|row| hidden.fill(row..row + 1, 1));
+                let hidden = OwnedColumn::from_set_bits(rows.end, excluded_rows.map(|row| row..row + 1));
                 visit(group, rows, Some(hidden.as_column()))
             }
             Self::Run { view, .. } => view.run.find_block_indexes(range).try_for_each(|block_index| {

@@ -12,7 +12,7 @@ use userseq_model::{Amount, DictionaryBuilder, HashRange, PropertyType, StoredDe
 use super::user_rows::list_user_outputs;
 use super::{DerivedProperty, DerivedSource, ValueFunction};
 use crate::format::{
-    Cell, Container, ContainerWriter, ExpandedProperty, Footer, Magic, Retention, StoredContainer, TextOrder,
+    Cell, Container, ContainerWriter, ExpandedProperty, Footer, Layout, Magic, Retention, StoredContainer, TextOrder,
     TextSorter, Texts, TextsDescriptor,
 };
 use crate::packed::{OwnedColumn, Packing};
@@ -135,12 +135,8 @@ impl Mapping {
     pub fn encode_entries(&self, outputs: Vec<i64>, entry_offsets: PackedColumn) -> ExpandedProperty {
         let (entry_count, entries) = (outputs.len(), self.encode(outputs));
         let expand = |column: PackedColumn| {
-            let mut rows =
-                OwnedColumn::zeroed(Packing { len: entry_offsets.get(entry_count) as usize, ..column.packing() });
-            for entry in (0..entry_count).filter(|_| column.width() > 0) {
-                rows.fill(entry_offsets.get_offset_range(entry..entry + 1), column.get_raw(entry));
-            }
-            rows
+            let packing = Packing { len: entry_offsets.get(entry_count) as usize, ..column.packing() };
+            Layout::PerEntry(entry_offsets).expand_column(column.to_raw(), packing)
         };
         ExpandedProperty { values: expand(entries.values.as_column()), validity: expand(entries.validity.as_column()) }
     }

@@ -9,10 +9,11 @@
 
 use std::hint::select_unpredictable;
 
+use fearless_simd::{Level, dispatch};
 use serde::{Deserialize, Serialize};
 
 use super::{ColumnDescriptor, Container, ContainerWriter};
-use crate::packed::{Packing, pack_raw_values};
+use crate::packed::{CHUNK_LEN, Packing, pack_raw_values};
 use crate::{PackedColumn, Result};
 
 const SAMPLE_INTERVAL: usize = 64;
@@ -142,6 +143,24 @@ impl AscendingCursor<'_> {
             self.word = clear_lowest_ones(self.word, skip_count);
         }
         self.peek_value()
+    }
+
+    /// Returns the next `count` values, several times faster than `next`. Those after the end of the column are arbitrary.
+    pub fn read_values(self, count: usize, buffer: &mut [i64; CHUNK_LEN]) -> &[i64] {
+        let Ascending { first, words, lows, .. } = self.column;
+        lows.unpack(self.index, &mut buffer[..count.next_multiple_of(8)]);
+        dispatch!(Level::new(), _ => {
+            let (mut word_index, mut word, first, low_width) = (self.word_index, self.word, first, lows.width());
+            for (value, index) in buffer[..count].iter_mut().zip(self.index..) {
+                while word == 0 {
+                    word_index += 1;
+                    word = words.get(word_index).map_or(u64::MAX, |bytes| u64::from_le_bytes(*bytes));
+                }
+                let high = (word_index.wrapping_mul(64) + word.trailing_zeros() as usize).wrapping_sub(index) as u64;
+                (*value, word) = (first.wrapping_add(high << low_width | *value as u64) as i64, word & (word - 1));
+            }
+        });
+        &buffer[..count]
     }
 
     #[inline(always)]

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ascending::Ascending;
 use super::{AscendingDescriptor, ColumnDescriptor, Container, ContainerWriter};
+use crate::packed::{CHUNK_LEN, OwnedColumn, Packing};
 use crate::{PackedColumn, Result};
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -82,6 +83,39 @@ impl Layout<'_> {
                 }
             }
         }
+    }
+
+    /// Returns the column with `packing` in which each row has the raw value that `slots` has for its slot, or else 0.
+    pub fn expand_column(&self, slots: PackedColumn, packing: Packing) -> OwnedColumn {
+        OwnedColumn::from_spans(packing, |writer| {
+            let (indexes, mut buffer) = (self.find_slots(0..packing.len), [0; CHUNK_LEN]);
+            let mut first_index = indexes.start;
+            slots.visit_chunks(indexes, |raw_values| {
+                let len = raw_values.len();
+                match self {
+                    Self::PerRow => {
+                        buffer.iter_mut().zip(first_index as i64 + 1..).for_each(|(end, row)| *end = row);
+                        writer.write_spans(&buffer, raw_values);
+                    }
+                    Self::PerEntry(offsets) => {
+                        offsets.unpack(first_index + 1, &mut buffer[..len.next_multiple_of(8)]);
+                        writer.write_spans(&buffer, raw_values);
+                    }
+                    Self::RunLength(offsets) => {
+                        writer
+                            .write_spans(offsets.iter_from(first_index + 1).read_values(len, &mut buffer), raw_values);
+                    }
+                    Self::Sparse(rows) => {
+                        let (rows, [mut ends, mut values]) =
+                            (rows.iter_from(first_index).read_values(len, &mut buffer), [[[0; 2]; CHUNK_LEN]; 2]);
+                        ends.iter_mut().zip(rows).for_each(|(ends, row)| *ends = [*row, row.wrapping_add(1)]);
+                        values.iter_mut().zip(raw_values).for_each(|(values, raw)| values[1] = *raw);
+                        writer.write_spans(ends[..len].as_flattened(), values.as_flattened());
+                    }
+                }
+                first_index += len;
+            });
+        })
     }
 
     /// Writes the layout of `rows`, which are those of `entries` and not empty. Returns it with its slots.

@@ -3,14 +3,13 @@
 use std::convert::identity;
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{DECIMAL_SCALE, StoredDecimal};
 
 use super::{Cell, Cells, CodeMap, CodeSet, ColumnDescriptor, Container, Layout, LayoutDescriptor};
 use crate::packed::{OwnedColumn, Packing, Rows};
-use crate::run::OwnedEntryDictionaries;
+use crate::run::{OwnedEntryDictionaries, RequestCounter};
 use crate::{CacheSlot, CacheValue, PackedColumn, Result};
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -26,17 +25,17 @@ pub(crate) struct PropertyDescriptor {
     /// Whether the values repeat enough within entries for `entry_dictionaries`, once a reader has asked.
     #[serde(skip)]
     pub has_repeats: OnceLock<bool>,
-    /// Whether the last optional request for `entry_dictionaries` found them absent, and left them so.
+    /// The optional requests that found `entry_dictionaries` absent.
     #[serde(skip)]
-    pub has_refused_request: AtomicBool,
+    pub dictionary_requests: RequestCounter,
     #[serde(skip)]
     pub entry_dictionaries: CacheSlot<OwnedEntryDictionaries>,
 }
 
 impl PropertyDescriptor {
     pub fn new(index: usize, layout: LayoutDescriptor, values: ColumnDescriptor, validity: ColumnDescriptor) -> Self {
-        let (expanded, has_repeats, has_refused_request, entry_dictionaries) = Default::default();
-        Self { index, layout, values, validity, expanded, has_repeats, has_refused_request, entry_dictionaries }
+        let (expanded, has_repeats, dictionary_requests, entry_dictionaries) = Default::default();
+        Self { index, layout, values, validity, expanded, has_repeats, dictionary_requests, entry_dictionaries }
     }
 
     /// Returns whether a reader has used the property at `time` of the cache's clock or later.
@@ -173,13 +172,8 @@ impl StoredValues<'_> {
             });
             packing = Packing { len: row_count, base: 0, scale: 1, width: i64::BITS - used_bits.leading_zeros() };
         }
-        let mut expanded = OwnedColumn::zeroed(packing);
-        if packing.width > 0 {
-            self.layout.visit_spans(0..row_count, |slot, rows| {
-                expanded.fill(rows, if needs_zero { column.get(slot) as u64 } else { column.get_raw(slot) });
-            });
-        }
-        expanded
+        let column = if needs_zero { column } else { column.to_raw() };
+        self.layout.expand_column(column, packing)
     }
 }
 

@@ -8,7 +8,7 @@ use fearless_simd::{Level, dispatch, i64x8, u8x64, u64x8};
 use super::PackedColumn;
 
 /// The values that are decoded before they are consumed. They stay in the first-level cache.
-const CHUNK_LEN: usize = 256;
+pub(crate) const CHUNK_LEN: usize = 256;
 
 /// Ascending indexes into columns.
 pub(crate) trait Rows: Clone {
@@ -76,7 +76,7 @@ impl PackedColumn<'_> {
     }
 
     /// Fills `output`, whose length is a multiple of 8, with the values from `start` on.
-    fn unpack(self, start: usize, output: &mut [i64]) {
+    pub(crate) fn unpack(self, start: usize, output: &mut [i64]) {
         dispatch!(Level::new(), simd => match self.width {
             0 => output.fill(self.base),
             1..=56 if has_wide_vectors(simd) && start + output.len() < self.len + 8 => self.unpack_vectors(simd, start, output),

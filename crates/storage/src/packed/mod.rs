@@ -14,8 +14,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use userseq_model::HashRange;
 
-pub(crate) use decode::Rows;
 pub use decode::has_wide_vectors;
+pub(crate) use decode::{CHUNK_LEN, Rows};
 pub(crate) use encode::{copy_bits, pack_raw_values, pack_values};
 pub(crate) use owned::OwnedColumn;
 

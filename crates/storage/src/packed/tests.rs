@@ -1,7 +1,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{PADDING_BYTES, PackedColumn, Rows, pack_values};
+use super::{OwnedColumn, PADDING_BYTES, PackedColumn, Packing, Rows, pack_values};
 
 fn with_packed<T>(values: &[i64], check: impl FnOnce(PackedColumn) -> T) -> T {
     let mut bytes = Vec::new();
@@ -46,4 +46,27 @@ fn searches_agree_with_the_standard_library() {
             }
         }
     });
+}
+
+#[test]
+fn spans_of_every_width_and_length_are_written_with_zeros_between_them() {
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    for width in 1..=64 {
+        let (mut expected, mut spans) = (Vec::new(), Vec::new());
+        for max_len in [3, 20, 1200].repeat(30) {
+            let start = expected.len() + if rng.random() { rng.random_range(0..max_len) } else { 0 };
+            let (end, raw) = (start + rng.random_range(0..max_len), rng.random::<u64>() >> (64 - width));
+            expected.resize(start, 0);
+            expected.resize(end, raw as i64);
+            spans.push((start..end, raw));
+        }
+        expected.extend([0; 9]);
+        let packing = Packing { len: expected.len(), base: 0, scale: 1, width };
+        let column = OwnedColumn::from_spans(packing, |writer| {
+            spans
+                .iter()
+                .for_each(|(span, raw)| writer.write_spans(&[span.start as i64, span.end as i64], &[0, *raw as i64]));
+        });
+        assert_eq!(Vec::from_iter(column.as_column().iter_range(0..expected.len())), expected, "width {width}");
+    }
 }

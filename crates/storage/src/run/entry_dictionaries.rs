@@ -6,7 +6,6 @@ use std::convert::identity;
 use std::hint::select_unpredictable;
 use std::mem::take;
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 
 use userseq_model::PropertyType;
 
@@ -17,6 +16,8 @@ use crate::{CacheValue, PackedColumn, PropertyView, Result};
 
 /// With fewer rows for each slot, a pass over the rows is as fast.
 const MIN_ROWS_PER_SLOT: usize = 2;
+/// Computing the slots costs about as much as this many readers save with them.
+const REQUESTS_PER_BUILD: u8 = 6;
 /// The entries from which the number of slots is estimated, and the rows of each that are read at most.
 const SAMPLE_ENTRY_COUNT: usize = 32;
 const MAX_SAMPLED_ENTRY_ROWS: usize = 4096;
@@ -57,14 +58,15 @@ impl CacheValue for OwnedEntryDictionaries {
 
 impl<'a> Section<'a> {
     /// Like [`Self::read_entry_dictionaries`], for a reader that can use the rows instead. Computing the values costs
-    /// several passes over the rows, so unless they are cached, only every second request gets them.
+    /// several passes over the rows, so unless they are cached, only one request in several gets them.
     pub fn request_entry_dictionaries(
         &self,
         property_index: usize,
         property_type: PropertyType,
     ) -> Result<Option<EntryDictionaries<'a>>> {
         let is_granted = self.find_cache_slots(property_index).is_some_and(|descriptor| {
-            descriptor.entry_dictionaries.is_loaded() || descriptor.has_refused_request.fetch_not(Ordering::Relaxed)
+            descriptor.entry_dictionaries.is_loaded()
+                || descriptor.dictionary_requests.count_request(self.row_count(), REQUESTS_PER_BUILD)
         });
         if is_granted { self.read_entry_dictionaries(property_index, property_type) } else { Ok(None) }
     }

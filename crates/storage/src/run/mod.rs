@@ -8,6 +8,7 @@ mod presence;
 mod property_order;
 mod read_ahead;
 mod reader;
+mod request_counter;
 mod section_list;
 mod summaries;
 #[cfg(test)]
@@ -28,6 +29,7 @@ pub(crate) use entry_dictionaries::OwnedEntryDictionaries;
 pub use index::Candidates;
 pub(crate) use index::{IndexDescriptor, KeyMap};
 pub use reader::RunReader;
+pub(crate) use request_counter::RequestCounter;
 pub(crate) use section_list::{SectionList, SharedSection};
 use serde::{Deserialize, Serialize};
 use summaries::Summaries;

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::Section;
+use super::request_counter::RequestCounter;
 use crate::{CacheSlot, CacheValue, Result};
 
 /// The timestamps between two samples take one or two cache lines.
 pub const ROWS_PER_TIME_SAMPLE: usize = 16;
 /// With fewer rows for each entry, a search reads few cache lines without samples.
 const MIN_SAMPLED_ENTRY_ROWS: usize = ROWS_PER_TIME_SAMPLE / 2;
+/// Sampling reads all timestamps, which costs about as much as this many searches lose without the samples.
+const REQUESTS_PER_SAMPLING: u8 = 8;
 /// A vector of keys can be read at the index of any sample, and after the last.
 const KEY_PADDING: usize = 16;
 
@@ -62,6 +65,7 @@ struct SummarySlot {
 #[derive(Debug, Default)]
 pub(crate) struct Summaries {
     samples: CacheSlot<Vec<u32>>,
+    sample_requests: RequestCounter,
     slots: Mutex<Vec<SummarySlot>>,
 }
 
@@ -96,6 +100,14 @@ pub struct TimeSamples<'a> {
 }
 
 impl<'a> Section<'a> {
+    /// Like [`Self::read_time_samples`], for a search that can do without. Samples that are not cached are computed only
+    /// once the searches without them have cost as much.
+    pub fn request_time_samples(&self) -> Result<Option<TimeSamples<'a>>> {
+        let Summaries { samples, sample_requests, .. } = &self.descriptor.summaries;
+        let is_granted = samples.is_loaded() || sample_requests.count_request(self.row_count(), REQUESTS_PER_SAMPLING);
+        if is_granted { self.read_time_samples() } else { Ok(None) }
+    }
+
     /// Returns the samples of [`Self::timestamps`], unless the entries are small.
     pub fn read_time_samples(&self) -> Result<Option<TimeSamples<'a>>> {
         if self.row_count() < MIN_SAMPLED_ENTRY_ROWS * self.entry_count() {
