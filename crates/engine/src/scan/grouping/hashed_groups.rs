@@ -1,7 +1,9 @@
 //! Numbers groups as they occur, where there are too many possible ones for an array.
 //!
-//! The values of a group are packed into one 64-bit key. A number first gets a 32-bit id, and so does a key that has
-//! no room for the next value.
+//! The values of a group are packed into one 64-bit key. A number other than a boolean first gets a 32-bit id, and so
+//! does a key that has no room for the next value.
+
+use userseq_model::PropertyType;
 
 use super::code_groups::CodeGroups;
 use super::key_table::KeyTable;
@@ -10,6 +12,9 @@ use crate::scan::events::source::FieldColumn;
 use crate::scan::plan::FieldPlan;
 use crate::scan::simd::vectorize;
 use crate::scan::{Chunk, ChunkBuffer};
+
+/// The ids of null, false and true.
+const BOOLEAN_ID_COUNT: usize = 3;
 
 #[derive(Clone)]
 pub(crate) struct HashedGroups {
@@ -33,6 +38,8 @@ struct KeyPart {
     /// Whether `prefixes` replaces the key so far by an id.
     shortens_key: bool,
     prefixes: KeyTable,
+    /// If so, the id of a value is that value plus one, and `numbers` stays empty.
+    is_boolean: bool,
     /// The id of a number is its index here plus one.
     numbers: KeyTable,
 }
@@ -47,13 +54,16 @@ impl HashedGroups {
     pub fn new<'a>(fields: impl Iterator<Item = &'a FieldPlan>, period_count: Option<usize>) -> Self {
         let fields = Vec::from_iter(fields);
         let is_one_number = period_count.is_none() && matches!(fields[..], [field] if field.dictionary().is_none());
-        let fields = fields.iter().enumerate().map(|(index, field)| (Some(index), field.id_count()));
-        let create_part = |(field_index, id_count): (_, Option<usize>)| {
+        let create_part = |field_index, id_count: Option<usize>, is_boolean: bool| {
+            let id_count = if is_boolean { Some(BOOLEAN_ID_COUNT) } else { id_count };
             let bit_count = id_count.map_or(u32::BITS, |count| count.next_power_of_two().ilog2());
             let (prefixes, numbers) = Default::default();
-            KeyPart { field_index, bit_count, shortens_key: false, prefixes, numbers }
+            KeyPart { field_index, bit_count, shortens_key: false, prefixes, is_boolean, numbers }
         };
-        let mut parts = Vec::from_iter(fields.chain(period_count.map(|count| (None, Some(count)))).map(create_part));
+        let mut parts = Vec::from_iter(fields.iter().enumerate().map(|(index, field)| {
+            create_part(Some(index), field.id_count(), field.property_type == PropertyType::Boolean)
+        }));
+        parts.extend(period_count.map(|count| create_part(None, Some(count), false)));
         parts.sort_by_key(|part| std::cmp::Reverse(part.bit_count));
         let mut used_bit_count = 0;
         for part in &mut parts {
@@ -66,7 +76,11 @@ impl HashedGroups {
 
     #[inline]
     pub fn group_count(&self) -> usize {
-        if self.is_one_number { self.parts[0].numbers.keys().len() + 1 } else { self.groups.keys().len() }
+        match self.is_one_number {
+            true if self.parts[0].is_boolean => BOOLEAN_ID_COUNT,
+            true => self.parts[0].numbers.keys().len() + 1,
+            false => self.groups.keys().len(),
+        }
     }
 
     #[inline]
@@ -123,6 +137,7 @@ impl HashedGroups {
             match (part.field_index, key & ((1 << part.bit_count) - 1)) {
                 (None, period) => local_key.period = period as u32,
                 (_, 0) => {}
+                (Some(index), id) if part.is_boolean => local_key.set_value(index, id as i64 - 1),
                 (Some(index), id) => {
                     let number = part.numbers.keys().get(id as usize - 1).map(|key| *key as i64 ^ i64::MIN);
                     local_key.set_value(index, number.unwrap_or(id as i64));
@@ -148,6 +163,7 @@ impl KeyPart {
     fn get_id(&mut self, field: &FieldColumn, row: usize) -> u32 {
         match field {
             FieldColumn::ConstantText(_) | FieldColumn::Text { .. } => field.get_id(row),
+            _ if self.is_boolean => field.get(row).map_or(0, |value| u32::from(value != 0) + 1),
             _ => field.get(row).map_or(0, |number| self.numbers.intern_key(to_number_key(number)) + 1),
         }
     }
@@ -165,6 +181,14 @@ impl KeyPart {
             FieldColumn::ConstantText(_) | FieldColumn::Text { .. } => _ = chunk.read_ids(field, buffer),
             FieldColumn::Numbers { validity, .. } if validity.width() == 0 && validity.base() == 0 => {
                 buffer.get_slice(chunk).fill(0)
+            }
+            FieldColumn::Numbers { values, validity } if self.is_boolean => {
+                let ids = chunk.read_codes(values, buffer);
+                ids.iter_mut().for_each(|id| *id = u32::from(*id != 0) + 1);
+                if validity.width() > 0 {
+                    let pairs = ids.iter_mut().zip(chunk.read_column(validity, validity_buffer));
+                    pairs.for_each(|(id, is_valid)| *id *= *is_valid as u32);
+                }
             }
             FieldColumn::Numbers { values, validity } => {
                 let (numbers, ids) = (chunk.read_column(values, number_buffer), buffer.get_slice(chunk));

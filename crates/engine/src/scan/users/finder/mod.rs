@@ -75,7 +75,7 @@ impl<'a> IndexedSource<'a> {
 
     fn get_timestamps(&self) -> (PackedColumn<'a>, Option<TimeSamples<'a>>) {
         let read_samples =
-            || self.bound.source.section.read_time_samples().unwrap_or_else(|error| abort_scan(error.into()));
+            || self.bound.source.section.request_time_samples().unwrap_or_else(|error| abort_scan(error.into()));
         (self.bound.source.timestamps, *self.samples.get_or_init(read_samples))
     }
 
