@@ -20,13 +20,15 @@ pub(crate) use slot::Pins;
 const DEFAULT_CAPACITY_BYTES: usize = 1 << 30;
 /// The allocations and the bookkeeping of an entry, besides its value.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
-/// The number of random entries among which an eviction chooses.
-const EVICTION_SAMPLE_SIZE: usize = 16;
+/// The number of random entries among which an eviction chooses. Smaller samples often have only entries in frequent use.
+const EVICTION_SAMPLE_SIZE: usize = 64;
 /// A warm-up gives up after this many samples without an entry that it may evict. Under 1% of the entries then qualify.
-const MAX_SAMPLE_COUNT: usize = 16;
+const MAX_SAMPLE_COUNT: usize = 4;
 const REPEATED_USE_COUNT: u8 = 2;
 /// An entry is stale once readers have used this many times the capacity since its last use.
 const STALE_CAPACITY_FACTOR: u64 = 4;
+/// The same for a [costly](CacheValue::is_costly) entry.
+const COSTLY_CAPACITY_FACTOR: u64 = 64;
 /// An [expected](Demand::Expected) entry lasts this many times the capacity longer, until its run is published.
 const EXPECTED_CAPACITY_FACTOR: u64 = 16;
 /// A read of an [old](CacheOwner::set_old) file advances the clock by this fraction of its size, and a hit not at all. One
@@ -42,6 +44,12 @@ pub trait CacheValue: Send + Sync + 'static {
 
     /// Returns whether computing the value again would read many times its size. Such values are evicted last.
     fn is_summary(&self) -> bool {
+        false
+    }
+
+    /// Like [`Self::is_summary`], for a value that can become useless while its file lives. It is evicted after all
+    /// columns, unless it has long been unused.
+    fn is_costly(&self) -> bool {
         false
     }
 }
@@ -88,6 +96,7 @@ enum EvictionRank {
     Stale { priority: u64, time: u64 },
     UsedOnce(Reverse<u64>),
     UsedRepeatedly(u64),
+    Costly(u64),
     Summary,
 }
 
@@ -97,11 +106,14 @@ struct CachedEntry {
     entry: SharedEntry,
     owner_id: u64,
     byte_count: usize,
+    /// Those of the value, which an eviction thus need not read.
+    is_summary: bool,
+    is_costly: bool,
 }
 
 impl CachedEntry {
     fn count_summary_bytes(&self) -> usize {
-        if self.entry.value.is_summary() { self.byte_count } else { 0 }
+        if self.is_summary { self.byte_count } else { 0 }
     }
 }
 
@@ -142,10 +154,15 @@ impl State {
         now.saturating_sub(STALE_CAPACITY_FACTOR.saturating_mul(self.capacity_bytes as u64)).max(1)
     }
 
-    fn get_eviction_rank(&self, entry: &SharedEntry, now: u64) -> EvictionRank {
-        let time = entry.last_use_time.load(Ordering::Relaxed);
-        if entry.value.is_summary() && self.summary_bytes <= self.capacity_bytes / 4 * 3 {
+    /// `time` is that of the last use of `cached`.
+    #[inline]
+    fn get_eviction_rank(&self, cached: &CachedEntry, time: u64, now: u64) -> EvictionRank {
+        let (entry, costly_lifetime) =
+            (&cached.entry, COSTLY_CAPACITY_FACTOR.saturating_mul(self.capacity_bytes as u64));
+        if cached.is_summary && self.summary_bytes <= self.capacity_bytes / 4 * 3 {
             EvictionRank::Summary
+        } else if cached.is_costly && time > now.saturating_sub(costly_lifetime) {
+            EvictionRank::Costly(time)
         } else if time < self.get_stale_time(now) {
             EvictionRank::Stale { priority: entry.priority.load(Ordering::Relaxed), time }
         } else if entry.use_count.load(Ordering::Relaxed) < REPEATED_USE_COUNT {
@@ -159,9 +176,12 @@ impl State {
     fn evict_entry(&mut self, now: u64, rank_limit: &EvictionRank) -> Option<CachedEntry> {
         let indexes = [(); EVICTION_SAMPLE_SIZE].map(|()| {
             self.random_state = self.random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-            (self.random_state >> 32) as usize % self.entries.len()
+            (((self.random_state >> 32) * self.entries.len() as u64) >> 32) as usize
         });
-        let ranks = indexes.into_iter().map(|index| (self.get_eviction_rank(&self.entries[index].entry, now), index));
+        // A pass of its own lets the cache misses of all entries overlap.
+        let times = indexes.map(|index| self.entries[index].entry.last_use_time.load(Ordering::Relaxed));
+        let get_rank = |(index, time): (usize, u64)| (self.get_eviction_rank(&self.entries[index], time, now), index);
+        let ranks = indexes.into_iter().zip(times).map(get_rank);
         let (rank, index) = ranks.min().filter(|(rank, _)| rank < rank_limit)?;
         let cached = self.entries.swap_remove(index);
         cached.entry.is_cached.store(false, Ordering::Relaxed);
@@ -321,7 +341,8 @@ impl CacheOwner {
             return;
         }
         self.has_inserted.store(true, Ordering::Relaxed);
-        let cached = CachedEntry { entry: entry.clone(), owner_id: self.id, byte_count };
+        let (is_summary, is_costly) = (entry.value.is_summary(), entry.value.is_costly());
+        let cached = CachedEntry { entry: entry.clone(), owner_id: self.id, byte_count, is_summary, is_costly };
         let mut state = self.cache.state.lock();
         state.summary_bytes += cached.count_summary_bytes();
         state.entries.push(cached);

@@ -136,6 +136,29 @@ fn a_summary_outlasts_a_loop_over_many_columns() -> Result<()> {
 }
 
 #[test]
+fn a_costly_value_outlasts_columns_until_it_has_long_been_unused() -> Result<()> {
+    struct CostlyValue;
+
+    impl super::CacheValue for CostlyValue {
+        fn byte_count(&self) -> usize {
+            VALUE_BYTES
+        }
+
+        fn is_costly(&self) -> bool {
+            true
+        }
+    }
+
+    let ((_, owner), slot) = (create_cache(10), CacheSlot::default());
+    Pins::default().get_or_load(&slot, Some((&owner, Demand::Actual)), || Ok(CostlyValue))?;
+    count_loads(&create_slots(600), Some((&owner, Demand::Actual)));
+    assert!(slot.is_loaded());
+    count_loads(&create_slots(100), Some((&owner, Demand::Actual)));
+    assert!(!slot.is_loaded());
+    Ok(())
+}
+
+#[test]
 fn a_warm_up_stops_at_a_capacity_below_its_own_limit() {
     let ((cache, owner), slots) = (create_cache(100), create_slots(100));
     count_loads(&slots, Some((&owner, Demand::Speculative(1))));

@@ -53,6 +53,11 @@ impl CacheValue for MergedUsers {
     fn byte_count(&self) -> usize {
         self.own_numbers.byte_count() + self.earlier_numbers.byte_count()
     }
+
+    /// Its two bits for a user come from that user's hash and id in every block.
+    fn is_costly(&self) -> bool {
+        true
+    }
 }
 
 /// Stands for a list of blocks, each with a hash range. No other list ever has the same id.
