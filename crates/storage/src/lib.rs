@@ -35,8 +35,8 @@ pub use identity::compare_ties;
 pub use options::StoreOptions;
 pub use packed::{PADDING_BYTES, PackedColumn, has_wide_vectors};
 pub use run::{
-    Block, BlockInfo, Candidates, Dictionary, EntryDictionaries, ROWS_PER_TIME_SAMPLE, Run, RunReader, Section,
-    StoredValue, SummaryKey, TimeSamples, UserLinks,
+    Block, BlockInfo, Candidates, Dictionary, EntryDictionaries, ROWS_PER_TIME_SAMPLE, RowLookup, Run, RunReader,
+    Section, StoredValue, SummaryKey, TimeSamples, UserLinks,
 };
 pub use slice::{MAX_SLICE_ROWS, Slice};
 pub use snapshot::{RunView, Snapshot, WeakRunView};

@@ -92,8 +92,28 @@ pub(super) fn read_buckets(
         abort_if_cancelled();
         let reader = source.views[run_indexes[own.view_index]].run().open_reader();
         let (block, section) = own.open(&reader)?;
-        let section = source.open_section(run_indexes[own.view_index], (block, section), &[])?;
-        let (timestamps, chunk) = (&section.timestamps, chunk.get_or_insert_with(RowChunk::new));
+        let (run_index, chunk) = (run_indexes[own.view_index], chunk.get_or_insert_with(RowChunk::new));
+        let key_index = source.key.as_ref().and_then(|key| key.field.property_index);
+        if let Some(lookup) = section.request_row_lookup(key_index, lookups.len())? {
+            let hidden_rows = source.views[run_index].hidden_rows(block.index(), section.type_code());
+            for (user, bucket, entry) in lookups.drain(..) {
+                let (rows, times) = (section.user_offsets()?.get_entry_range(entry), part.scale.get_times(bucket));
+                for row in lookup.find_row(rows.clone(), times.start)?..rows.end {
+                    let time = lookup.read_timestamp(row)?;
+                    if time >= times.end {
+                        break;
+                    }
+                    if let Some((column, value)) = source.key.as_ref().zip(lookup.read_property(row)?) {
+                        column.read_ids(run_index, &value, 0..1, &mut chunk.keys);
+                    }
+                    let is_hidden = hidden_rows.is_some_and(|hidden_rows| hidden_rows.get(row) != 0);
+                    push_charged(&mut exact_rows, ExactRow { user, key: chunk.keys[0], time, is_hidden });
+                }
+            }
+            continue;
+        }
+        let section = source.open_section(run_index, (block, section), &[])?;
+        let timestamps = &section.timestamps;
         for (user, bucket, entry) in lookups.drain(..) {
             let (rows, times) = (section.row_offsets.get_offset_range(entry..entry + 1), part.scale.get_times(bucket));
             let section_times = own.time_range.0..own.time_range.1 + 1;

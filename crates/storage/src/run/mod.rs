@@ -9,6 +9,7 @@ mod property_order;
 mod read_ahead;
 mod reader;
 mod request_counter;
+mod row_lookup;
 mod section_list;
 mod summaries;
 #[cfg(test)]
@@ -30,6 +31,7 @@ pub use index::Candidates;
 pub(crate) use index::{IndexDescriptor, KeyMap};
 pub use reader::RunReader;
 pub(crate) use request_counter::RequestCounter;
+pub use row_lookup::RowLookup;
 pub(crate) use section_list::{SectionList, SharedSection};
 use serde::{Deserialize, Serialize};
 use summaries::Summaries;

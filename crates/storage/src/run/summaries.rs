@@ -66,6 +66,8 @@ struct SummarySlot {
 pub(crate) struct Summaries {
     samples: CacheSlot<Vec<u32>>,
     sample_requests: RequestCounter,
+    /// Those of [`Section::request_row_lookup`].
+    pub(super) lookup_requests: RequestCounter,
     slots: Mutex<Vec<SummarySlot>>,
 }
 

@@ -112,6 +112,35 @@ fn from_its_third_block_on_a_scan_reads_exactly_what_was_prefetched() -> Result<
 }
 
 #[test]
+fn a_row_lookup_has_the_values_of_the_columns_and_caches_nothing() -> Result<()> {
+    let (run, schema) = create_wide_run()?;
+    let (bytes, mut lookup_count) = (run.stored.get_memory_bytes().unwrap(), 0);
+    for index in 0..schema.properties.len() {
+        let cache = Arc::default();
+        let reader = Arc::new(Run::open_file(Arc::new(bytes.clone()), &cache, "run")?).open_reader();
+        let section = reader.read_block(0)?.find_section(0).unwrap();
+        let Some(lookup) = section.request_row_lookup(Some(index), 1)? else { continue };
+        let (rows, cached_bytes) = (0..section.row_count(), cache.get_statistics().byte_count);
+        let read_row = |row| Ok((lookup.read_timestamp(row)?, lookup.read_property(row)?.unwrap()));
+        let values = rows.map(read_row).collect::<Result<Vec<_>>>()?;
+        assert_eq!(cache.get_statistics().byte_count, cached_bytes);
+        let (timestamps, expected, offsets) =
+            (section.timestamps()?, section.property(index)?, section.user_offsets()?);
+        for (row, (time, view)) in values.into_iter().enumerate() {
+            let get_cell = |view: PropertyView, row| (view.values.get(row), view.validity.get(row));
+            assert_eq!((time, get_cell(view, 0)), (timestamps.get(row), get_cell(expected, row)));
+        }
+        for rows in (0..section.entry_count()).map(|entry| offsets.get_entry_range(entry)) {
+            let time = timestamps.get(rows.start.midpoint(rows.end)) + rows.start as i64 % 2;
+            assert_eq!(lookup.find_row(rows.clone(), time)?, timestamps.partition_point(rows, |other| other < time));
+        }
+        lookup_count += 1;
+    }
+    assert!(lookup_count > 2, "only {lookup_count} properties had a lookup");
+    Ok(())
+}
+
+#[test]
 fn entry_dictionaries_list_the_distinct_values_of_each_entry() -> Result<()> {
     let mut outcome_counts = [0; 2];
     for seed in list_seeds(40) {
