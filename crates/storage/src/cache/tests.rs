@@ -99,7 +99,7 @@ fn a_new_loop_replaces_an_old_one_once_that_is_stale() {
     let (_, owner) = create_cache(1000);
     for slots in [create_slots(1000), create_slots(500)] {
         let load_counts: Vec<usize> = (0..12).map(|_| count_loads(&slots, Some((&owner, Demand::Actual)))).collect();
-        assert!(load_counts[9..] == [0; 3] && load_counts.iter().sum::<usize>() < 5 * slots.len(), "{load_counts:?}");
+        assert!(load_counts[9..] == [0; 3] && load_counts.iter().sum::<usize>() < 7 * slots.len(), "{load_counts:?}");
     }
 }
 

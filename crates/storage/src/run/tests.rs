@@ -114,10 +114,10 @@ fn from_its_third_block_on_a_scan_reads_exactly_what_was_prefetched() -> Result<
 #[test]
 fn a_row_lookup_has_the_values_of_the_columns_and_caches_nothing() -> Result<()> {
     let (run, schema) = create_wide_run()?;
-    let (bytes, mut lookup_count) = (run.stored.get_memory_bytes().unwrap(), 0);
+    let mut lookup_count = 0;
     for index in 0..schema.properties.len() {
         let cache = Arc::default();
-        let reader = Arc::new(Run::open_file(Arc::new(bytes.clone()), &cache, "run")?).open_reader();
+        let reader = Arc::new(Run::open_file(run.stored.get_file(), &cache, "run")?).open_reader();
         let section = reader.read_block(0)?.find_section(0).unwrap();
         let Some(lookup) = section.request_row_lookup(Some(index), 1)? else { continue };
         let (rows, cached_bytes) = (0..section.row_count(), cache.get_statistics().byte_count);
