@@ -65,7 +65,7 @@ measured at the 1 GB of the earlier design.
 On 4 GB machines the used columns of a node's three replicas take 2.2 GB, and the cache had 1.8 to 2.6. A night's swap made each of 60
 nodes read 20 GB to write 4.
 
-**Eviction.** Each eviction takes the worst of 16 random entries: first the stale ones, by their distance from the node's share; then
+**Eviction.** Each eviction takes the worst of 16 random entries ([now 64](cache-misses.md#eviction)): first the stale ones, by their distance from the node's share; then
 the newest of those used once; then the oldest of the rest. An entry is stale once readers have used four capacities since. A loop over
 1.1 times the capacity misses 17% (the optimum is 9%, the test of the second chance allowed 36%), and one over twice the capacity under
 65% (optimum 50%, LRU all). The cost is that a new loop of half the capacity needs eight passes to replace an old one. Counts that
