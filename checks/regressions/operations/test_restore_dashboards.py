@@ -1,15 +1,10 @@
-"""A restore with the role `write` takes over the dashboards of all owners."""
-
-import pytest
+"""A restore with the role `write` keeps the owners of dashboards."""
 
 from support.secured_cluster import SecuredCluster
 
 DASHBOARD_COUNT = 102
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="The dashboards of a restore count toward the quota of the token that runs it"
-)
 def test_a_writer_restores_more_dashboards_than_one_owner_may_save():
     with SecuredCluster(1) as cluster:
         writer_token = cluster.create_token("etl", "write")
@@ -23,8 +18,7 @@ def test_a_writer_restores_more_dashboards_than_one_owner_may_save():
             cluster.send_checked(reader_tokens[index % 2], "PUT", path, {"reports": ["all"]})
         cluster.run_checked_command("backup", "ads", backup_path, environment=environment)
 
-        result = cluster.run_command("restore", "copy", backup_path, environment=environment)
-        if result.returncode != 0:
-            pytest.fail(result.stderr)
+        cluster.run_checked_command("restore", "copy", backup_path, environment=environment)
         dashboards = cluster.send_checked(writer_token, "GET", "/v1/datasets/copy/dashboards")["dashboards"]
         assert len(dashboards) == DASHBOARD_COUNT
+        assert {dashboard["owner"] for dashboard in dashboards} == {"ana", "ben"}

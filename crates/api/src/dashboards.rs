@@ -11,7 +11,8 @@ use super::Report;
 pub struct DashboardDefinition {
     /// The names of its reports, in order.
     pub reports: Vec<String>,
-    /// Gives the dashboard to the tokens with this name. It needs the role `admin`.
+    /// Gives the dashboard to the tokens with this name. It needs the role `admin`, or `write` for a new one that
+    /// `is_unchecked`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<String>,
     /// Saves it even if one of the reports does not exist.

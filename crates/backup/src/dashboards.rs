@@ -2,12 +2,10 @@
 
 use userseq_client::Client;
 use userseq_client::wire::{Dashboard, DashboardDefinition};
-use userseq_model::ErrorCode;
 
 use crate::{Manifest, Result};
 
-/// Stores the dashboards of the backup, and returns a warning for each whose name another one of `dataset` has. They keep
-/// their owners only if the client has the role `admin`.
+/// Stores the dashboards of the backup, and returns a warning for each whose name another one of `dataset` has.
 pub async fn restore_dashboards(client: &Client, dataset: &str, manifest: &Manifest) -> Result<Vec<String>> {
     let (stored_dashboards, mut warnings) = (client.list_dashboards(dataset).await?, Vec::new());
     for Dashboard { name, owner, reports } in &manifest.plan.dashboards {
@@ -19,12 +17,7 @@ pub async fn restore_dashboards(client: &Client, dataset: &str, manifest: &Manif
         }
         let definition =
             DashboardDefinition { reports: reports.clone(), owner: Some(owner.clone()), is_unchecked: true };
-        match client.put_dashboard(dataset, name, &definition).await {
-            Err(error) if error.code() == Some(ErrorCode::Forbidden) => {
-                client.put_dashboard(dataset, name, &DashboardDefinition { owner: None, ..definition }).await?
-            }
-            outcome => outcome?,
-        };
+        client.put_dashboard(dataset, name, &definition).await?;
     }
     Ok(warnings)
 }

@@ -8,7 +8,7 @@ use axum::extract::State;
 use serde::Deserialize;
 use userseq_api::{DashboardContent, DashboardDefinition, DashboardList, Empty, check_argument_names};
 use userseq_catalog::{CatalogState, ChangeDashboard, Dashboard, DatasetId, IdempotencyKey, Report, RequestedChange};
-use userseq_model::{Error, ErrorCode, Namespace, Result};
+use userseq_model::{Error, ErrorCode, Namespace, Result, Role};
 use userseq_service::read_dataset;
 
 use super::access::DatasetAccess;
@@ -111,7 +111,10 @@ pub(super) async fn put_dashboard(
     let key = key.bind(&(&access.principal.name, &reports, &owner, is_create_only));
     let stored_name = access.principal.authorize_name(&name)?;
     let (dataset_id, previous) = open_dashboard(&api, &access, key, &stored_name).await?;
-    owner.iter().try_for_each(|owner| access.authorize_owner("dashboard", &name, owner))?;
+    // A restore keeps the owners, whose dashboards together may exceed the quota of one.
+    if !(is_unchecked && previous.is_err() && access.authorize(Role::Write).is_ok()) {
+        owner.iter().try_for_each(|owner| access.authorize_owner("dashboard", &name, owner))?;
+    }
     let state = api.node.catalog().get_state();
     for report_name in reports.iter().filter(|_| !is_unchecked) {
         get_listed_report(&state, dataset_id, &stored_name, report_name)?;
