@@ -66,6 +66,13 @@ A first attempt gave readers the tables of writers, and had two bugs:
 Two more ways to block a writer were closed by reading the code: a reader's load could take the idempotency key of a nightly load, and a
 restore removed every property with the prefix of a table.
 
+**600 people cannot have dozens each.** The quotas would allow it, but a hidden dataset per table does not. [The manual](../docs/tables.md#cost) has
+the measurements: 48 readers at a time saved `{"type": "users"}`, and visibility is the worst of three commits. Each table is 16 stores on one node, of about
+45 KB each. `wake_busy_stores` visits all of them at each change of the catalog and led the profile, and the interval of progress reports grows by
+50 µs for each. An erasure is one commit per user table, and `plan_deletions` has each store walk all of them, which is quadratic. 14,400 audiences
+would take about 11 GB on each node. So all readers have 1,000 by default. The fix is one storage dataset for all audiences of a dataset, with
+the content as its event type. That changes loads, losses, exports and purges, and was not attempted.
+
 A query now lists only the tables whose names occur in its text, and a statement of SQL sends the nodes only those that it uses.
 
 ## A wrong answer

@@ -227,7 +227,7 @@ impl Default for Settings {
             scrub_interval: Duration::from_secs(12 * 3600),
             purge_events_per_second: 100_000,
             repair_bytes_per_second: 1_000_000_000,
-            max_reader_table_count: 2_000,
+            max_reader_table_count: 1_000,
             download_chunk_bytes: 2 << 20,
             export_page_event_count: 1 << 20,
             min_divided_event_count: 8_000_000,

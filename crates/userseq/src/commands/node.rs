@@ -54,7 +54,7 @@ pub struct NodeArguments {
     #[arg(long, value_name = "SIZE")]
     repair_rate: Option<ByteSize>,
     /// The tables and audiences that all readers may have together. Each costs every node memory and CPU time. Use one
-    /// value on all nodes [default: 2000]
+    /// value on all nodes [default: 1000]
     #[arg(long = "max-reader-tables", value_name = "N")]
     max_reader_table_count: Option<usize>,
     /// How long a snapshot stays readable after a newer one is published, from 1s to 10m. It is five times longer while
