@@ -1,6 +1,8 @@
 //! Live batches, bulk loads and deletions, with the retries, lost replies and abandoned attempts of real clients.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -103,7 +105,7 @@ impl Session {
         if self.is_earlier_release() {
             // Its loads replace whole events.
             let names = self.datasets[dataset].domain.schema.properties.iter().map(|property| property.name.clone());
-            batches.iter_mut().for_each(|batch| batch.file_columns = std::sync::Arc::new(names.clone().collect()));
+            batches.iter_mut().for_each(|batch| batch.file_columns = Arc::new(names.clone().collect()));
         }
         let writes = &mut self.record.lock().histories[dataset].writes;
         writes.push(Write { kind, batches, sent_at, acknowledgements: Vec::new() });
@@ -309,6 +311,10 @@ impl Session {
             self.retry_request(Operation::BulkLoad, send).await?;
             batches.push(body.batch.clone());
         }
+        // The slices of one part are one file, so a row clears a column that only another slice has.
+        let names = batches.iter().flat_map(EventBatch::list_file_columns).map(str::to_owned);
+        let file_columns = Arc::new(BTreeSet::from_iter(names));
+        batches.iter_mut().for_each(|batch| batch.file_columns = file_columns.clone());
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
         Ok((FinishedPart { attempt, slice_count, event_count }, batches))
     }
