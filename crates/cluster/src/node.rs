@@ -7,6 +7,7 @@ use userseq_catalog::{
     Catalog, CatalogState, CommitKey, Dataset, DrainMember, ExtendDataset, KEY_CONFLICT, Lifecycle, LoadStatus,
     OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, Sequence,
 };
+use userseq_engine::ProjectionStatistics;
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Principal, Property, Result};
 use userseq_runtime::{Rpc, Traffic, frame};
 use userseq_storage::{CacheStatistics, Disk, StoreStatistics};
@@ -138,6 +139,11 @@ impl Node {
     /// Returns the counters of this node's column cache.
     pub fn get_cache_statistics(&self) -> CacheStatistics {
         self.context.settings().store.column_cache.get_statistics()
+    }
+
+    /// Returns the counters of this node's projections.
+    pub fn get_projection_statistics(&self) -> ProjectionStatistics {
+        self.replicas.projection_builder.get_statistics()
     }
 
     /// Drains the member with the id or address `name` and waits until it is removed. Safe to repeat.

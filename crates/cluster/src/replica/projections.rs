@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use userseq_catalog::DatasetId;
-use userseq_engine::{BuildPriority, Engine, ProjectionDefinition};
+use userseq_engine::{BuildPriority, Engine, ProjectionDefinition, ProjectionStatistics};
 use userseq_model::HashRange;
 use userseq_runtime::{JobPriority, frame};
 use userseq_storage::{RunView, Snapshot};
@@ -67,6 +67,10 @@ impl ProjectionBuilder {
             ranges.into_iter().for_each(|range| *miss_counts.entry((DatasetId(dataset_id), range)).or_default() += 1);
             requests.change.notify_one();
         });
+    }
+
+    pub fn get_statistics(&self) -> ProjectionStatistics {
+        self.engine.get().map(|engine| engine.get_projection_statistics()).unwrap_or_default()
     }
 
     /// Has the projections of a store follow its new masks, before the snapshot that has them is published.

@@ -143,6 +143,14 @@ async fn collect_gauges(api: &Api) -> Registry {
     add("cache_bytes", "Size of the cached columns", cache.byte_count as f64);
     add("cache_capacity_bytes", "Size above which columns are evicted", cache.capacity_bytes as f64);
     add("run_read_bytes", "Bytes read from run files since the node started", cache.read_bytes as f64);
+    add("cache_displaced_bytes", "Bytes evicted while in use since the node started", cache.displaced_bytes as f64);
+    let projections = api.node.get_projection_statistics();
+    add("projection_bytes", "Size of the projections", projections.byte_count as f64);
+    add(
+        "projection_built_rows",
+        "Rows added to projections since the node started",
+        projections.built_row_count as f64,
+    );
 
     let stores = api.node.list_store_statistics();
     let delta_event_count: u64 = stores.iter().map(|store| store.delta_event_count).sum();
