@@ -147,6 +147,11 @@ impl Engine {
         outcome
     }
 
+    /// Frees the projections of `dataset_id`, except their cells that have users of `ranges`.
+    pub fn retain_projections(&self, dataset_id: u64, ranges: &[HashRange]) {
+        self.projections.retain_ranges(dataset_id, ranges);
+    }
+
     /// Returns the counters of the projections.
     pub fn get_projection_statistics(&self) -> ProjectionStatistics {
         self.projections.get_statistics()

@@ -142,6 +142,11 @@ impl ProjectionBuilder {
         }
     }
 
+    /// Frees the projections of a dataset for the users outside `ranges`.
+    pub(super) fn retain_projections(&self, dataset_id: DatasetId, ranges: &[HashRange]) {
+        self.engine.get().inspect(|engine| engine.retain_projections(dataset_id.0, ranges));
+    }
+
     fn read_definitions(&self, context: &Context) -> Vec<ProjectionDefinition> {
         let read_file = || frame::decode(&context.disk.read(PATH).ok()?).ok();
         self.stored_definitions.lock().get_or_insert_with(|| read_file().unwrap_or_default()).clone()

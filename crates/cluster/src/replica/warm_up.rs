@@ -4,6 +4,7 @@
 //!
 //! The ids of those columns are stored, so that a node which restarts reads them before the first query asks.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +28,8 @@ const PATH: &str = "used-columns";
 /// have the same replicas. The partitions that prefer this node follow, and then all users.
 const MARGIN_STEPS: [u64; 6] = [0, 1, 2, 3, 4, 6];
 const STEP_COUNT: usize = MARGIN_STEPS.len() + 2;
-/// Projections are built for the share and its first margin. Further ones would take the memory of the share's columns.
+/// Projections are built for the share and its first margin. Those of other users are freed unless the cache holds the
+/// columns of all: they would take the memory of the share's columns, and each merge would build them again.
 const PROJECTED_STEP_COUNT: usize = 2;
 /// A share that does not fit counts as mostly on disk if the node stores this many times its cache.
 const MAX_STORED_FACTOR: u64 = 6;
@@ -113,6 +115,7 @@ struct Target {
     dataset_id: DatasetId,
     stores: Vec<Arc<OpenStore>>,
     share: Vec<HashRange>,
+    is_share_predicted: bool,
     segment_ranges: Vec<HashRange>,
     preferred_ranges: Vec<HashRange>,
 }
@@ -139,6 +142,19 @@ impl Target {
     fn list_added_ranges(&self, step_index: usize) -> Vec<HashRange> {
         let ranges = intersect_ranges(&[HashRange::FULL], &self.list_ranges(step_index + 1));
         subtract_ranges(&ranges, &self.list_ranges(step_index))
+    }
+
+    /// Returns the users whose projections stay in memory while the cache holds the columns of `step_count` steps, or
+    /// `None` for all. The share returns to the result of `predict_share` after a slow period, so that stays too.
+    fn list_projected_ranges(
+        &self,
+        step_count: usize,
+        predict_share: impl FnOnce() -> Vec<HashRange>,
+    ) -> Option<Vec<HashRange>> {
+        (step_count < STEP_COUNT && !self.is_share_predicted).then(|| match step_count {
+            0 => self.share.clone(),
+            _ => [self.list_ranges(step_count.min(PROJECTED_STEP_COUNT)), predict_share()].concat(),
+        })
     }
 
     fn list_columns(&self, used_columns: &UsedColumns) -> BTreeSet<ColumnId> {
@@ -214,6 +230,7 @@ fn list_targets(replicas: &Replicas) -> Vec<Target> {
     let (state, node_id) = (replicas.context.catalog.get_state(), replicas.context.node_id());
     let predict_share = || predict_share(&state, node_id);
     let create_target = |(dataset_id, share): (DatasetId, Option<Vec<HashRange>>)| {
+        let is_share_predicted = share.is_none();
         let share = share.unwrap_or_else(|| predicted_share.get_or_insert_with(predict_share).clone());
         Target {
             dataset_id,
@@ -223,6 +240,7 @@ fn list_targets(replicas: &Replicas) -> Vec<Target> {
                 .collect(),
             segment_ranges: list_segment_ranges(&state.placement, &share),
             share,
+            is_share_predicted,
             preferred_ranges: list_preferred_ranges(&state.placement, node_id),
         }
     };
@@ -268,6 +286,14 @@ impl Pass {
         build_projections(0, BuildPriority::Needed);
         projection_builder.store_definitions(context);
         let step_count = self.cache_columns(targets, used_columns)?;
+        if self.is_full || step_count == 0 {
+            let predicted_share = LazyCell::new(|| predict_share(&context.catalog.get_state(), context.node_id()));
+            for target in targets {
+                if let Some(ranges) = target.list_projected_ranges(step_count, || Vec::clone(&predicted_share)) {
+                    projection_builder.retain_projections(target.dataset_id, &ranges);
+                }
+            }
+        }
         if self.is_full {
             tracing::debug!(step_count, self.max_cache_bytes, "warmed up the cache");
             (1..step_count.min(PROJECTED_STEP_COUNT))
@@ -302,5 +328,31 @@ impl Pass {
             }
         }
         Ok(step_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn projections_beyond_the_share_are_kept_only_as_far_as_its_columns_fit() {
+        let [share, with_margins, predicted_share] =
+            [(1000, 1400), (900, 1500), (5000, 5400)].map(|(first, last)| HashRange::new(first, last));
+        let mut target = Target {
+            dataset_id: DatasetId(1),
+            stores: Vec::new(),
+            share: vec![share],
+            is_share_predicted: false,
+            segment_ranges: vec![HashRange::new(0, 2000)],
+            preferred_ranges: Vec::new(),
+        };
+        let list_ranges = |step_count| target.list_projected_ranges(step_count, || vec![predicted_share]);
+        assert_eq!(list_ranges(0), Some(vec![share]));
+        assert_eq!(list_ranges(1), Some(vec![share, predicted_share]));
+        assert_eq!(list_ranges(STEP_COUNT - 1), Some(vec![with_margins, predicted_share]));
+        assert_eq!(list_ranges(STEP_COUNT), None);
+        target.is_share_predicted = true;
+        assert_eq!(target.list_projected_ranges(0, Vec::new), None, "undivided scans may read any stored user");
     }
 }

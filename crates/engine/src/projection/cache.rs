@@ -360,6 +360,16 @@ impl ProjectionCache {
         byte_count
     }
 
+    /// Drops the parts of `dataset_id` in the cells that intersect none of `ranges`.
+    pub fn retain_ranges(&self, dataset_id: u64, ranges: &[HashRange]) {
+        let projections = self.list_projections().into_iter().filter(|(subject, ..)| subject.dataset_id == dataset_id);
+        for cell in projections.flat_map(|(_, projection, _)| projection.list_cells()) {
+            if ranges.iter().all(|range| range.intersect(cell.hash_range).is_none()) {
+                let _dropped_parts = std::mem::take(&mut *cell.parts.lock());
+            }
+        }
+    }
+
     /// Drops the least recently used eighth of the parts. Returns whether there was any.
     pub fn evict_parts(&self) -> bool {
         let byte_count = self.trim(usize::MAX);

@@ -410,6 +410,24 @@ fn a_speculative_build_displaces_only_less_likely_users() -> Result<()> {
 }
 
 #[test]
+fn only_the_cells_outside_the_retained_ranges_are_freed() -> Result<()> {
+    let engine = create_engine(0).with_forced_projections(100, usize::MAX).with_scan_build_budget(0);
+    let (mut dataset, schema) = create_projected_dataset(engine)?;
+    let expected_result = dataset.scan_stores(&schema, REACH)?;
+    let (initial, halves) = (dataset.engine.get_projection_statistics(), Vec::from_iter(HashRange::FULL.split(2)));
+    let dataset_id = dataset.engine.list_projections()[0].dataset_id;
+    dataset.engine.retain_projections(!dataset_id, &[]);
+    assert_eq!(dataset.engine.get_projection_statistics(), initial, "another dataset keeps its projections");
+    dataset.engine.retain_projections(dataset_id, &halves[..1]);
+    dataset.build_projections(halves[0], BuildPriority::Needed)?;
+    let retained = dataset.engine.get_projection_statistics();
+    assert_eq!(retained.built_row_count, initial.built_row_count);
+    assert!(retained.byte_count < initial.byte_count * 2 / 3, "{retained:?} of {initial:?}");
+    assert_eq!(dataset.scan_stores(&schema, REACH)?, expected_result);
+    Ok(())
+}
+
+#[test]
 fn a_user_who_is_too_large_for_a_build_leaves_only_their_cell_to_the_runs() -> Result<()> {
     let (mut dataset, schema) = create_loaded_dataset(Engine::new(0))?;
     let mut events = generate_events(&mut create_random(1), 5000..35_000, 0..DAY_COUNT);
