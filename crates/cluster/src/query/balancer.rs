@@ -14,7 +14,7 @@ use userseq_catalog::{CatalogState, Placement, Position, REPLICA_COUNT};
 use userseq_model::HashRange;
 use userseq_runtime::NodeId;
 
-use super::plan::{Rank, Share, assign_whole_partitions, divide_ranges};
+use super::plan::{Rank, Share, assign_whole_partitions, divide_all_users};
 use super::speeds::{SpeedSample, SpeedTable};
 
 /// The shortest time after which changed speeds lead to new shares.
@@ -112,15 +112,15 @@ impl Balancer {
         let voter_ids = state.voters.list_node_ids();
         let relief = VOTER_RELIEF_FRACTION * state.members.len() as f64 / voter_ids.len() as f64;
         let voter_factor = MIN_VOTER_SPEED_FACTOR.max(1.0 - relief);
-        let get_speed =
-            |node_id| speeds.get_speed(node_id) * if voter_ids.contains(&node_id) { voter_factor } else { 1.0 };
+        let get_nominal_speed = |node_id| if voter_ids.contains(&node_id) { voter_factor } else { 1.0 };
+        let get_speed = |node_id| speeds.get_speed(node_id) * get_nominal_speed(node_id);
         let idle_ids = choose_idle_nodes(&state.placement, &cold_ids);
         let get_rank = |node_id| match get_rank(state, node_id) {
             Rank::Healthy if idle_ids.contains(&node_id) => Rank::Degraded,
             rank => rank,
         };
         let assignment =
-            Assignment::new(state, divide_ranges(&state.placement, &[HashRange::FULL], get_rank, get_speed));
+            Assignment::new(state, divide_all_users(&state.placement, get_rank, get_nominal_speed, get_speed));
         let (speed_version, creation_time) = (speeds.version, Instant::now());
         Arc::clone(&divided.insert(DividedAssignment { assignment, speed_version, cold_ids, creation_time }).assignment)
     }

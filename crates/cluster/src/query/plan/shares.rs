@@ -18,10 +18,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const HEAVY_USER_NARROWING: u128 = 3;
 /// The weight of the preference costs in the first and the last sweep, as a fraction of the mean scan time. A high weight
 /// empties the dispreferred parts quickly, and a low one lets the scan times differ little.
-const PREFERENCE_WEIGHTS: (f64, f64) = (0.5, 0.01);
+const PREFERENCE_WEIGHTS: (f64, f64) = (0.5, 0.02);
 /// Each step moves this many times the work that would level its segment (successive over-relaxation). Plain steps need
 /// ten times as many sweeps.
 const RELAXATION_FACTOR: f64 = 1.8;
+/// Moving a mean share away from the nominal shares costs this fraction of the mean scan time, and the cost of a move is
+/// quadratic. So a change of speeds moves a little to many neighbours, and not whole partitions along a chain of nodes.
+const MOVEMENT_WEIGHT: f64 = 0.05;
 const SWEEP_COUNT: i32 = 60;
 /// The shares of a segment are multiples of one in this many of its hashes.
 const SEGMENT_STEP_COUNT: u128 = 96;
@@ -77,6 +80,8 @@ struct Replica {
     preference_cost: f64,
     /// The fraction of the segment that the node scans.
     fraction: f64,
+    /// That fraction while all nodes are healthy and have their nominal speeds.
+    nominal_fraction: f64,
 }
 
 /// Sorts `ranges` and joins the adjacent ones. Overlapping ranges stay separate, so they remain detectable.
@@ -115,13 +120,43 @@ pub fn divide_ranges(
     get_rank: impl Fn(NodeId) -> Rank,
     get_speed: impl Fn(NodeId) -> f64,
 ) -> Result<Vec<Share>, HashRange> {
-    let segments = list_segments(placement, ranges, get_rank)?;
-    let (heavy_segments, mut segments): (Vec<_>, Vec<_>) =
-        segments.into_iter().partition(|segment| segment.has_heavy_user);
-    level_segments(&mut segments, get_speed);
+    let (heavy_segments, mut segments) = separate_heavy_segments(list_segments(placement, ranges, get_rank)?);
+    level_segments(&mut segments, get_speed, 0.0);
+    Ok(create_shares(&heavy_segments, &segments))
+}
+
+/// Like [`divide_ranges`] for all users, but stays near the shares that healthy nodes have at `get_nominal_speed`, which
+/// they keep cached.
+pub fn divide_all_users(
+    placement: &Placement,
+    get_rank: impl Fn(NodeId) -> Rank,
+    get_nominal_speed: impl Fn(NodeId) -> f64,
+    get_speed: impl Fn(NodeId) -> f64,
+) -> Result<Vec<Share>, HashRange> {
+    let (_, mut nominal_segments) =
+        separate_heavy_segments(list_segments(placement, &[HashRange::FULL], |_| Rank::Healthy)?);
+    level_segments(&mut nominal_segments, get_nominal_speed, 0.0);
+    let (heavy_segments, mut segments) =
+        separate_heavy_segments(list_segments(placement, &[HashRange::FULL], get_rank)?);
+    for (segment, nominal_segment) in segments.iter_mut().zip(&nominal_segments) {
+        for replica in &mut segment.replicas {
+            let nominal_replica = nominal_segment.replicas.iter().find(|other| other.node_id == replica.node_id);
+            replica.nominal_fraction = nominal_replica.expect("ranks change no segment").fraction;
+        }
+    }
+    level_segments(&mut segments, get_speed, MOVEMENT_WEIGHT);
+    Ok(create_shares(&heavy_segments, &segments))
+}
+
+/// Returns the segments that have a heavy user, and the others.
+fn separate_heavy_segments(segments: Vec<Segment>) -> (Vec<Segment>, Vec<Segment>) {
+    segments.into_iter().partition(|segment| segment.has_heavy_user)
+}
+
+fn create_shares(heavy_segments: &[Segment], segments: &[Segment]) -> Vec<Share> {
     let mut shares = ShareList::default();
     heavy_segments.iter().for_each(|segment| shares.add_heavy_range(segment.replicas[0].node_id, segment.range));
-    for Segment { range, replicas, .. } in &segments {
+    for Segment { range, replicas, .. } in segments {
         let (mut start, mut fraction_sum) = (0, 0.0);
         for replica in replicas {
             fraction_sum += replica.fraction;
@@ -134,7 +169,7 @@ pub fn divide_ranges(
             start = end;
         }
     }
-    Ok(shares.into_shares())
+    shares.into_shares()
 }
 
 /// Gives each partition to one replica, for a dataset so small that a call costs more than a share of it. Equal
@@ -189,8 +224,12 @@ fn list_segments(
             let best_replicas = first.replicas.iter().zip(&ranks).filter(|(_, rank)| *rank == best_rank);
             let mut node_ids: Vec<NodeId> = best_replicas.map(|(node_id, _)| *node_id).collect();
             node_ids.sort_unstable();
-            let create_replica =
-                |node_id| Replica { node_id, preference_cost: get_preference_cost(first, node_id), fraction: 0.0 };
+            let create_replica = |node_id| Replica {
+                node_id,
+                preference_cost: get_preference_cost(first, node_id),
+                fraction: 0.0,
+                nominal_fraction: 0.0,
+            };
             let replicas = node_ids.into_iter().map(create_replica).collect();
             segments.push(Segment { range, replicas, has_heavy_user: is_heavy(first.range) });
         }
@@ -221,8 +260,9 @@ pub fn list_segment_ranges(placement: &Placement, share: &[HashRange]) -> Vec<Ha
     ranges.filter(|range| share.iter().any(|part| part.intersect(*range).is_some())).collect()
 }
 
-/// Sets the fractions, by levelling the scan times of each segment's replicas in turn.
-fn level_segments(segments: &mut [Segment], get_speed: impl Fn(NodeId) -> f64) {
+/// Sets the fractions, by levelling the scan times of each segment's replicas in turn. See [`MOVEMENT_WEIGHT`] for
+/// `movement_weight`.
+fn level_segments(segments: &mut [Segment], get_speed: impl Fn(NodeId) -> f64, movement_weight: f64) {
     let node_ids: BTreeSet<NodeId> =
         segments.iter().flat_map(|segment| &segment.replicas).map(|replica| replica.node_id).collect();
     let node_ids = Vec::from_iter(node_ids);
@@ -236,6 +276,7 @@ fn level_segments(segments: &mut [Segment], get_speed: impl Fn(NodeId) -> f64) {
     // In this unit, the mean scan time is 1.
     let work_per_hash =
         speeds.iter().sum::<f64>() / segments.iter().map(|segment| segment.range.width() as f64).sum::<f64>();
+    let movement_cost = movement_weight * speeds.len() as f64 / speeds.iter().sum::<f64>();
     let mut scan_times = vec![0.0; node_ids.len()];
     for (segment, indexes) in segments.iter_mut().zip(&node_indexes) {
         let speed_sum: f64 = indexes.iter().map(|&index| speeds[index]).sum();
@@ -254,7 +295,8 @@ fn level_segments(segments: &mut [Segment], get_speed: impl Fn(NodeId) -> f64) {
             levels.clear();
             for (replica, &index) in segment.replicas.iter().zip(indexes) {
                 let other_time = scan_times[index] - replica.fraction * work / speeds[index];
-                levels.push((other_time + weight * replica.preference_cost, speeds[index]));
+                let cost = weight * replica.preference_cost - movement_cost * replica.nominal_fraction * work;
+                levels.push((other_time + cost, speeds[index] / (1.0 + movement_cost * speeds[index])));
             }
             let final_level = find_final_level(&levels, work);
             let get_step = |replica: &Replica, (level, speed): &(f64, f64)| {
@@ -269,9 +311,9 @@ fn level_segments(segments: &mut [Segment], get_speed: impl Fn(NodeId) -> f64) {
             let factor = steps
                 .filter(|(_, step)| *step < 0.0)
                 .fold(RELAXATION_FACTOR, |factor, (fraction, step)| factor.min(fraction / -step));
-            for ((replica, &index), level @ (_, speed)) in segment.replicas.iter_mut().zip(indexes).zip(&levels) {
+            for ((replica, &index), level) in segment.replicas.iter_mut().zip(indexes).zip(&levels) {
                 let fraction = (replica.fraction + factor * get_step(replica, level)).max(0.0);
-                scan_times[index] += (fraction - replica.fraction) * work / speed;
+                scan_times[index] += (fraction - replica.fraction) * work / speeds[index];
                 replica.fraction = fraction;
             }
             normalize_fractions(&mut segment.replicas);

@@ -46,7 +46,7 @@ fn measure_movement(before: &[Share], after: &[Share]) -> f64 {
 /// Divides all users among the nodes. Node `i` has speed `get_speed(i)`, and is down if that is 0.
 fn divide_by_speed(placement: &Placement, get_speed: impl Fn(u64) -> f64) -> Vec<Share> {
     let get_rank = |node_id: NodeId| if get_speed(node_id.0) > 0.0 { Rank::Healthy } else { Rank::Down };
-    let shares = divide_ranges(placement, &[HashRange::FULL], get_rank, |node_id| get_speed(node_id.0)).unwrap();
+    let shares = divide_all_users(placement, get_rank, |_| 1.0, |node_id| get_speed(node_id.0)).unwrap();
     assert_valid(placement, &shares);
     shares
 }
@@ -92,7 +92,7 @@ fn each_node_scans_few_of_its_partitions_in_proportion_to_its_speed() {
         let ranges = shares.iter().flat_map(|share| &share.ranges);
         let store_count: usize = ranges.map(|range| placement.find_partitions(*range).len()).sum();
         assert!(measure_imbalance(&shares, get_speed) < 1.05, "{}", measure_imbalance(&shares, get_speed));
-        assert!(store_count <= 1300, "{store_count}");
+        assert!(store_count <= 1500, "{store_count}");
     }
 }
 
@@ -103,7 +103,18 @@ fn the_work_of_a_dead_node_spreads_widely_and_moves_few_cached_shares() {
     let placement = create_scattered(300);
     let [before, after] = [divide_by_speed(&placement, |_| 1.0), divide_by_speed(&placement, get_speed)];
     assert!(measure_imbalance(&after, get_speed) < 1.04, "{}", measure_imbalance(&after, get_speed));
-    assert!(measure_movement(&before, &after) < 12.0, "{}", measure_movement(&before, &after));
+    assert!(measure_movement(&before, &after) < 5.0, "{}", measure_movement(&before, &after));
+}
+
+#[test]
+fn small_changes_of_all_speeds_give_no_node_many_new_users() {
+    let placement = create_scattered(300);
+    let [before, after] = [1000, 2000].map(|seed: u64| {
+        divide_by_speed(&placement, |number| 0.9 + (xxh3_64(&(seed + number).to_le_bytes()) % 200) as f64 / 1000.0)
+    });
+    let movements = after.chunks(1).map(|share| measure_movement(&before, share));
+    let max_movement = movements.fold(0.0, f64::max);
+    assert!(max_movement < 0.25, "{max_movement}");
 }
 
 #[test]
