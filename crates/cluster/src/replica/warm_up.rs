@@ -44,6 +44,9 @@ const PASS_COUNT: usize = 24;
 const FREE_CACHE_DIVISOR: usize = 25;
 /// After the cache has had to shrink, it is not filled further for this long. Each peak of a merge would evict that again.
 const SHORTAGE_PERIOD: Duration = Duration::from_secs(40);
+/// The cache is under pressure for [`SHORTAGE_PERIOD`] once it has evicted one part in this many of its capacity, still in
+/// use, between two passes.
+const MAX_DISPLACED_DIVISOR: usize = 64;
 /// The first pass waits at most this long for the stores to apply the log and to merge the files of their deltas.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
 /// A store with more open layers has yet to repeat the merges that it had made in memory before the restart.
@@ -183,11 +186,18 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
     }
     used_columns.keys().for_each(|(dataset_id, _)| replicas.warm_up_requests.add_dataset(*dataset_id));
     let (mut shortages, mut full_pass_time) = (Vec::new(), None::<Instant>);
+    let (mut displaced_bytes, mut pressure_time) = (0, None::<Instant>);
     for pass_number in 1.. {
+        let statistics = cache.get_statistics();
+        if statistics.displaced_bytes - displaced_bytes > (statistics.capacity_bytes / MAX_DISPLACED_DIVISOR) as u64 {
+            pressure_time = Some(Instant::now());
+        }
+        displaced_bytes = statistics.displaced_bytes;
+        let has_pressure = pressure_time.is_some_and(|time| time.elapsed() < SHORTAGE_PERIOD);
         shortages.retain(|(time, _): &(Instant, usize)| time.elapsed() < SHORTAGE_PERIOD);
         shortages.push((Instant::now(), cache.take_shrunken_capacity()));
         let capacity_bytes =
-            shortages.iter().map(|(_, byte_count)| *byte_count).fold(cache.get_statistics().capacity_bytes, usize::min);
+            shortages.iter().map(|(_, byte_count)| *byte_count).fold(statistics.capacity_bytes, usize::min);
         let (owner, targets) = (replicas.clone(), list_targets(&replicas));
         if !targets.is_empty() {
             let full_pass_interval = MAX_PASS_INTERVAL.div_f64(environment.get_transfer_share());
@@ -196,7 +206,7 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
             let max_cache_bytes = capacity_bytes - capacity_bytes / FREE_CACHE_DIVISOR;
             let run_pass = move || {
                 update_used_columns(&owner.context, &targets, &mut used_columns);
-                let pass = Pass { number: pass_number, is_full, max_cache_bytes };
+                let pass = Pass { number: pass_number, is_full, has_pressure, max_cache_bytes };
                 // A scan or the scrub that meets the same damage has it repaired.
                 if let Err(error) = pass.run(&owner, &targets, &used_columns) {
                     tracing::warn!(%error, "a warm-up could not read a replica");
@@ -270,6 +280,8 @@ struct Pass {
     /// Whether it goes beyond the shares. Such passes get rarer as the scans leave less of the cores, because they follow
     /// every move of a share and every new run.
     is_full: bool,
+    /// Whether scans have lately evicted columns that they use. Only the shares then have projections.
+    has_pressure: bool,
     max_cache_bytes: usize,
 }
 
@@ -283,20 +295,27 @@ impl Pass {
                 projection_builder.build_projections(context, (target.dataset_id, &target.stores), &ranges, priority);
             }
         };
-        build_projections(0, BuildPriority::Needed);
-        projection_builder.store_definitions(context);
-        let step_count = self.cache_columns(targets, used_columns)?;
-        if self.is_full || step_count == 0 {
-            let predicted_share = LazyCell::new(|| predict_share(&context.catalog.get_state(), context.node_id()));
+        let predicted_share = LazyCell::new(|| predict_share(&context.catalog.get_state(), context.node_id()));
+        let retain_projections = |step_count| {
             for target in targets {
                 if let Some(ranges) = target.list_projected_ranges(step_count, || Vec::clone(&predicted_share)) {
                     projection_builder.retain_projections(target.dataset_id, &ranges);
                 }
             }
+        };
+        if self.has_pressure {
+            retain_projections(0);
+        }
+        build_projections(0, BuildPriority::Needed);
+        projection_builder.store_definitions(context);
+        let step_count = self.cache_columns(targets, used_columns)?;
+        if !self.has_pressure && (self.is_full || step_count == 0) {
+            retain_projections(step_count);
         }
         if self.is_full {
             tracing::debug!(step_count, self.max_cache_bytes, "warmed up the cache");
             (1..step_count.min(PROJECTED_STEP_COUNT))
+                .filter(|_| !self.has_pressure)
                 .for_each(|index| build_projections(index, BuildPriority::Speculative(index)));
             // If most of the shares is read from disk, other users are no more costly to scan than those.
             let stores = targets.iter().flat_map(|target| &target.stores);
