@@ -15,6 +15,13 @@ use super::protocol::ScanRecord;
 const MIN_MEDIAN_SECONDS: f64 = 0.008;
 /// An estimate reflects about this much of the median node's recent scan time. Takeovers absorb faster changes.
 const AVERAGING_SECONDS: f64 = 2.5;
+/// Shares follow the mean of the estimates over this much scan time, since moving a tenth of a share costs its new node
+/// about half a second of builds and reads, and background jobs slow a node for only a few seconds.
+const TREND_SECONDS: f64 = 30.0;
+/// That mean stays within this factor of the estimate, so that a large change moves shares at once.
+const MAX_TREND_FACTOR: f64 = 1.5;
+/// While a node has few samples, the mean covers this fraction of them.
+const TREND_SAMPLE_FRACTION: f64 = 0.25;
 /// A new estimate starts at the median, with the weight of this much scan time.
 const PRIOR_SECONDS: f64 = 0.2;
 /// One query has at most the weight of this much scan time.
@@ -22,7 +29,7 @@ const MAX_QUERY_SECONDS: f64 = 0.25;
 /// A sample counts as if it were within this factor of the estimate, so that one stall moves little. A node
 /// that was bypassed counts as this much slower.
 const MAX_SAMPLE_FACTOR: f64 = 3.0;
-/// Shares follow an estimate only once it has changed by this factor, so that noise does not move cached data.
+/// Shares follow a mean only once it has changed by this factor, so that noise does not move cached data.
 const HYSTERESIS_FACTOR: f64 = 1.06;
 const SPEED_LIMITS: (f64, f64) = (0.1, 10.0);
 
@@ -63,6 +70,7 @@ pub(super) struct SpeedTable {
 #[derive(Default)]
 struct Estimate {
     log_speed: f64,
+    mean_log_speed: f64,
     published_log_speed: f64,
     sampled_seconds: f64,
 }
@@ -83,8 +91,11 @@ impl SpeedTable {
             // Slow samples are averaged as times, since a mean of logarithms would hide rare stalls.
             estimate.log_speed += if step < 0.0 { -(rate * (-step).exp_m1()).ln_1p() } else { rate * step };
             estimate.log_speed = estimate.log_speed.clamp(SPEED_LIMITS.0.ln(), SPEED_LIMITS.1.ln());
-            if (estimate.log_speed - estimate.published_log_speed).abs() > HYSTERESIS_FACTOR.ln() {
-                estimate.published_log_speed = estimate.log_speed;
+            let mean_rate = weight / (TREND_SAMPLE_FRACTION * estimate.sampled_seconds).clamp(weight, TREND_SECONDS);
+            let lag = (1.0 - mean_rate) * (estimate.mean_log_speed - estimate.log_speed);
+            estimate.mean_log_speed = estimate.log_speed + lag.clamp(-MAX_TREND_FACTOR.ln(), MAX_TREND_FACTOR.ln());
+            if (estimate.mean_log_speed - estimate.published_log_speed).abs() > HYSTERESIS_FACTOR.ln() {
+                estimate.published_log_speed = estimate.mean_log_speed;
                 self.version += 1;
             }
         }
@@ -139,12 +150,26 @@ mod tests {
     }
 
     #[test]
+    fn a_short_slowdown_moves_shares_little_unless_it_is_large() {
+        let measure_speed = |slowdown: f64, sample_count: usize| {
+            let mut table = SpeedTable::default();
+            (0..1200).for_each(|_| table.add_sample(&create_sample([0.1; 3]).unwrap()));
+            (0..sample_count).for_each(|_| table.add_sample(&create_sample([0.1, 0.1, 0.1 * slowdown]).unwrap()));
+            table.get_speed(NodeId(2))
+        };
+        assert_eq!(measure_speed(1.5, 50), 1.0);
+        assert!(measure_speed(1.5, 1200) < 0.72 && measure_speed(3.0, 50) < 0.6);
+    }
+
+    #[test]
     fn a_node_that_is_bypassed_gets_less_until_it_answers_again() {
         let mut table = SpeedTable::default();
         (0..50).for_each(|_| table.add_sample(&create_sample([0.1; 3]).unwrap()));
         (0..40).for_each(|_| table.add_sample(&create_bypassing_sample(&[0.1; 2], &[NodeId(2)]).unwrap()));
-        assert!(table.get_speed(NodeId(2)) < 0.11 && table.get_speed(NodeId(1)) == 1.0);
+        assert!(table.get_speed(NodeId(2)) < 0.16 && table.get_speed(NodeId(1)) == 1.0);
         (0..110).for_each(|_| table.add_sample(&create_sample([0.1; 3]).unwrap()));
+        assert!(table.get_speed(NodeId(2)) > 0.6);
+        (0..200).for_each(|_| table.add_sample(&create_sample([0.1; 3]).unwrap()));
         assert!(table.get_speed(NodeId(2)) > 0.9);
     }
 
