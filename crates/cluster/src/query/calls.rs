@@ -29,6 +29,9 @@ const HEAVY_USER_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const DIVIDED_HEDGE_DELAY: Duration = Duration::from_millis(600);
 /// A delegation of divided scans waits this much longer. It is nearly always late because of one of its scans.
 const DIVIDED_DELEGATION_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// A divided scan waits up to this much longer, as the scans of this node fill its cores. It is then nearly always late
+/// because of its queue, and a hedge of users that are not cached costs several times as much as the scan.
+const BUSY_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 impl Tree {
     /// Returns the first result for the ranges of `call`: from its own node, or from the other replicas once that node
@@ -75,9 +78,10 @@ impl Tree {
             Ok(aggregate)
         };
         let hedge = async {
+            let busy_delay = BUSY_HEDGE_DELAY.mul_f64(1.0 - self.context.environment().get_transfer_share());
             let extra_delay = HEAVY_USER_HEDGE_DELAY * call.has_heavy_user().into()
                 + DELEGATION_HEDGE_DELAY * call.is_delegation.into()
-                + DIVIDED_HEDGE_DELAY * round.is_divided.into()
+                + (DIVIDED_HEDGE_DELAY + busy_delay) * round.is_divided.into()
                 + DIVIDED_DELEGATION_HEDGE_DELAY * (round.is_divided && call.is_delegation).into();
             let median_duration = *siblings.median_time.wait().await - siblings.start;
             tokio::time::sleep_until(
