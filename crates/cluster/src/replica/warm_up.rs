@@ -31,6 +31,8 @@ const STEP_COUNT: usize = MARGIN_STEPS.len() + 2;
 /// Projections are built for the share and its first margin. Those of other users are freed unless the cache holds the
 /// columns of all: they would take the memory of the share's columns, and each merge would build them again.
 const PROJECTED_STEP_COUNT: usize = 2;
+/// A store counts as part of the share if that has one in this many of its users.
+const MIN_SCANNED_DIVISOR: u128 = 4;
 /// A share that does not fit counts as mostly on disk if the node stores this many times its cache.
 const MAX_STORED_FACTOR: u64 = 6;
 /// So does it if the node stores less than this, which it reads again in a few milliseconds.
@@ -85,9 +87,11 @@ impl WarmUpRequests {
         }
     }
 
-    /// Returns whether this node's latest share of a dataset intersects `range`, or `None` if it has scanned none lately.
+    /// Returns whether this node's latest share of a dataset has much of `range`, or `None` if it has scanned none lately.
     pub fn is_in_share(&self, dataset_id: DatasetId, range: HashRange) -> Option<bool> {
-        Some(self.get_share(dataset_id)?.iter().any(|part| part.intersect(range).is_some()))
+        let width: u128 =
+            intersect_ranges(&[range], &self.get_share(dataset_id)?).iter().map(|part| part.width()).sum();
+        Some(width * MIN_SCANNED_DIVISOR >= range.width())
     }
 
     /// Returns this node's latest share of a dataset, if it has scanned one lately.
