@@ -29,7 +29,7 @@ pub(crate) use id::IdPool;
 pub use id::StoredId;
 pub use id_columns::StoredIds;
 pub(crate) use id_columns::{IdColumns, IdsDescriptor};
-pub(crate) use id_pages::{IdEncoding, IdPage};
+pub(crate) use id_pages::{EventIds, IdEncoding, IdPage};
 pub(crate) use layout::{Layout, LayoutDescriptor};
 pub(crate) use pages::Pages;
 pub use property::PropertyView;

@@ -1,10 +1,12 @@
 //! The per-row columns and the dictionaries that slices and the sections of runs have in common.
 
+use std::ops::Range;
+
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Property, PropertyType};
 
-use super::{ColumnDescriptor, Container, IdPage, Pages, PropertyDescriptor, Texts, TextsDescriptor};
+use super::{ColumnDescriptor, Container, EventIds, IdPage, Pages, PropertyDescriptor, Texts, TextsDescriptor};
 use crate::{Result, StorageError, StoredId};
 
 /// The strings that the codes of one container refer to.
@@ -95,10 +97,16 @@ impl RowColumns {
     /// Returns the event id of `row`.
     #[inline]
     pub fn read_event_id<'a>(&'a self, container: &'a Container, row: usize) -> Result<StoredId<'a>> {
+        self.read_id_page(container, row).map(|(rows, ids)| ids.get(row - rows.start))
+    }
+
+    /// Returns the rows and the event ids of the page that has `row`.
+    #[inline]
+    pub fn read_id_page<'a>(&'a self, container: &'a Container, row: usize) -> Result<(Range<usize>, EventIds<'a>)> {
         let (page, rows) = self.event_ids.find(row).ok_or_else(|| {
             StorageError::corrupt(&container.name, format!("row {row} is past the end of its section"))
         })?;
-        Ok(self.event_ids.read_page(page, container)?.get(row - rows.start))
+        Ok((rows, self.event_ids.read_page(page, container)?))
     }
 
     /// Returns whether the row count is within the format's limit, every row has an event id and every property is in

@@ -5,13 +5,16 @@
 mod key_collisions;
 mod order;
 
+use std::cell::RefCell;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use userseq_model::{DeclaredKey, GeneratedId, Id, IdentityPrecision, PrecisionMap, StoredDecimal};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 pub(crate) use self::order::OrderKey;
 pub use self::order::compare_ties;
-use crate::format::{ColumnDescriptor, Container, Dictionaries, PropertyDescriptor, RowColumns};
+use crate::format::{ColumnDescriptor, Container, Dictionaries, EventIds, PropertyDescriptor, RowColumns};
 use crate::migration::occurrences;
 use crate::{IdBuffer, PackedColumn, Result, Section, StoredId, StoredText, StoredValue, TextBuffer};
 
@@ -173,6 +176,8 @@ pub(crate) struct IdentityReader<'a> {
     pub rows: RowReader<'a>,
     /// Empty if no key is declared, or if it is null in every row.
     key_columns: Vec<&'a PropertyDescriptor>,
+    /// The page of the event id that was read last, after its rows. Opening a page costs more than reading an id.
+    last_page: RefCell<Option<(Range<usize>, EventIds<'a>)>>,
 }
 
 impl<'a> IdentityReader<'a> {
@@ -183,7 +188,8 @@ impl<'a> IdentityReader<'a> {
     pub fn from_rows(rows: RowReader<'a>, key: &DeclaredKey) -> Self {
         let get_name = |column: &PropertyDescriptor| &rows.dictionaries.properties[column.index].property.name;
         let find_column = |name| rows.columns.properties.iter().find(|column| get_name(column) == name);
-        Self { rows, key_columns: key.get_names().iter().map(find_column).collect::<Option<_>>().unwrap_or_default() }
+        let key_columns = key.get_names().iter().map(find_column).collect::<Option<_>>().unwrap_or_default();
+        Self { rows, key_columns, last_page: RefCell::default() }
     }
 
     /// Returns the identity of `row`.
@@ -191,8 +197,18 @@ impl<'a> IdentityReader<'a> {
     pub fn read(&self, row: usize) -> Result<RowIdentity> {
         match self.read_key(row)? {
             Some(key) => Ok(RowIdentity::Key(key)),
-            None => self.convert_id(row, self.rows.columns.read_event_id(self.rows.container, row)?),
+            None => self.convert_id(row, self.read_event_id(row)?),
         }
+    }
+
+    #[inline]
+    fn read_event_id(&self, row: usize) -> Result<StoredId<'a>> {
+        let mut last_page = self.last_page.borrow_mut();
+        if last_page.as_ref().is_none_or(|(rows, _)| !rows.contains(&row)) {
+            *last_page = Some(self.rows.columns.read_id_page(self.rows.container, row)?);
+        }
+        let (rows, ids) = last_page.as_ref().expect("the page was just read");
+        Ok(ids.get(row - rows.start))
     }
 
     /// Returns whether the key of `row` is not null.
