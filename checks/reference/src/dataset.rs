@@ -132,8 +132,10 @@ impl<'a> Dataset<'a> {
         derived_fields: &'q DerivedFields<'q>,
     ) -> impl Iterator<Item = Vec<EventRef<'q>>> {
         self.users.iter().map(move |versions| {
+            let mut events = Vec::with_capacity(versions.len());
             let versions = versions.iter().filter(|version| version.is_visible(snapshot));
-            versions.map(|version| version.get_event().with_derived_fields(derived_fields)).collect()
+            events.extend(versions.map(|version| version.get_event().with_derived_fields(derived_fields)));
+            events
         })
     }
 }

@@ -18,17 +18,23 @@ pub struct CommittedRow<'a> {
 /// A copy of an event and the snapshots that hold it.
 pub struct Version<'a> {
     row: EventRef<'a>,
-    kept_values: BTreeMap<String, Value>,
-    /// The `event_id` of that event, which applies if the row has none.
-    kept_id: Option<OwnedId>,
+    /// Boxed, since few versions have it and a bot has ten million.
+    kept: Option<Box<KeptFields>>,
     pub committed_at: u64,
     /// The commit that replaced or deleted it.
     pub removed_at: Option<u64>,
 }
 
+/// What a row keeps of the event that it replaces.
+struct KeptFields {
+    values: BTreeMap<String, Value>,
+    /// It applies if the row has none.
+    event_id: Option<OwnedId>,
+}
+
 impl<'a> Version<'a> {
     pub fn get_event(&self) -> EventRef<'_> {
-        self.row.with_kept_values(&self.kept_values, self.kept_id.as_ref())
+        self.kept.as_ref().map_or(self.row, |kept| self.row.with_kept_values(&kept.values, kept.event_id.as_ref()))
     }
 
     pub fn get_event_type(&self) -> &'a str {
@@ -125,13 +131,7 @@ impl<'a> Ties<'a> {
             (0..self.versions.len()).for_each(|index| self.index_version(index, key));
         }
         for &CommittedRow { event, commit } in rows {
-            let mut version = Version {
-                row: event,
-                kept_values: BTreeMap::new(),
-                kept_id: None,
-                committed_at: commit.sequence,
-                removed_at: None,
-            };
+            let mut version = Version { row: event, kept: None, committed_at: commit.sequence, removed_at: None };
             let copies =
                 get_identity(&version, key).and_then(|identity| self.indexes.get(&identity)).into_iter().flatten();
             let copies = Vec::from_iter(copies.copied().filter(|&index| self.versions[index].removed_at.is_none()));
@@ -143,9 +143,10 @@ impl<'a> Ties<'a> {
             }
             for index in copies {
                 self.versions[index].removed_at = Some(commit.sequence);
-                version.kept_values = self.versions[index].get_event().to_event().properties;
-                version.kept_values.retain(|name, _| !event.has_column(name) && !key.contains(name));
-                version.kept_id = self.versions[index].get_event().event_id().map(OwnedId::from);
+                let mut values = self.versions[index].get_event().to_event().properties;
+                values.retain(|name, _| !event.has_column(name) && !key.contains(name));
+                let event_id = self.versions[index].get_event().event_id().map(OwnedId::from);
+                version.kept = Some(Box::new(KeptFields { values, event_id }));
             }
             self.versions.push(version);
             self.index_version(self.versions.len() - 1, key);
