@@ -28,6 +28,9 @@ use crate::replica::Replicas;
 
 /// A snapshot is published once a majority has applied it, so the remaining replica is often slightly behind.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
+/// A scan waits up to this much longer, as the scans of this node fill its cores. A load or an expiry then takes seconds to
+/// apply, and the other replicas would have to read the share from disk.
+const BUSY_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The output of a scan is kept for a later round for one to two such periods.
 const OUTPUT_IDLE_PERIOD: Duration = Duration::from_secs(10);
@@ -255,9 +258,10 @@ impl Scanner {
         sequence: Sequence,
         ranges: &[HashRange],
     ) -> Result<Vec<(Snapshot, HashRange)>, Failure> {
-        let mut sources = Vec::new();
+        let (mut sources, load) = (Vec::new(), 1.0 - self.context.environment().get_transfer_share());
+        let timeout = CATCH_UP_TIMEOUT + BUSY_CATCH_UP_TIMEOUT.mul_f64(load);
         for &range in ranges {
-            let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, CATCH_UP_TIMEOUT);
+            let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, timeout);
             sources.extend(snapshots.await.map_err(Failure::from_unavailable_node)?);
         }
         if let Some(property) = sources.iter().find_map(|(snapshot, _)| snapshot.find_widened_property(schema)) {
