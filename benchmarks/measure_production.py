@@ -33,6 +33,9 @@ PARTIAL_CHECK_NAME = "partial-check"
 NODE_COUNTERS = {
     "sent_messages": ("userseq_rpc_sent_messages", ""),
     "sent_bytes": ("userseq_rpc_sent_bytes", ""),
+    "run_read_bytes": ("userseq_run_read_bytes", ""),
+    "displaced_bytes": ("userseq_cache_displaced_bytes", ""),
+    "projected_rows": ("userseq_projection_built_rows", ""),
     "refusals": ("userseq_http_requests_total", 'status="429"'),
 }
 # A node that is declared down makes its partitions under-replicated.

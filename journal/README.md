@@ -97,6 +97,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Generating billions of events without state](generator.md)
 - [Rehearsing a production day](production-day.md)
 - [What a busy node spends beside its scans](night-and-overload.md)
+- [Shares that stay in memory](stable-shares.md)
 - [The baseline commit](baseline.md)
 - [Checking a benchmark's answers](benchmark-checks.md)
 - [Comparing with ClickHouse on other shapes](shape-comparison.md), and [its measurements](shape-measurements.md)
