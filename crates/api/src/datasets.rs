@@ -6,7 +6,9 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::ParseSettings;
 use userseq_model::query::Scope;
-use userseq_model::{DeclaredKey, Error, IdentityDeclaration, Property, PropertyType, Query, Schema, Timestamp};
+use userseq_model::{
+    DeclaredKey, Error, IdentityDeclaration, Property, PropertyType, Query, Rename, Schema, Timestamp,
+};
 use utoipa::ToSchema;
 
 use super::TableDefinition;
@@ -75,9 +77,12 @@ impl DatasetDefinition {
 pub struct Dataset {
     /// The name in URLs.
     pub name: String,
-    /// The type of each property, in the order of declaration.
+    /// The type of each property by its current name, in the order of declaration.
     #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
     pub properties: IndexMap<String, PropertyType>,
+    /// The later names of properties, oldest first. `parsing` and `identity` have the stored names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub renames: Vec<Rename>,
     /// The event types that come first among events with one timestamp.
     pub event_order: Vec<String>,
     /// How input is parsed. Absent until a write has needed a setting or an alias.
@@ -105,7 +110,8 @@ impl Dataset {
     pub fn from_schema(name: &str, schema: &Schema) -> Self {
         Self {
             name: name.to_owned(),
-            properties: index_properties(schema),
+            properties: index_properties(&schema.apply_renames()),
+            renames: schema.renames.clone(),
             event_order: schema.event_order.clone(),
             parsing: *schema.parsing.clone(),
             time_to_live_seconds: None,
@@ -124,18 +130,35 @@ impl Dataset {
 
     /// Returns the dataset's schema.
     pub fn to_schema(&self) -> Schema {
-        let properties =
-            self.properties.iter().map(|(name, &property_type)| Property { name: name.clone(), property_type });
-        Schema {
-            properties: properties.collect(),
+        let schema = Schema {
+            properties: Vec::new(),
             event_order: self.event_order.clone(),
             parsing: self.parsing.clone().into(),
-        }
+            renames: self.renames.clone(),
+        };
+        let properties = self
+            .properties
+            .iter()
+            .map(|(name, &property_type)| Property { name: schema.get_stored_name(name).to_owned(), property_type });
+        Schema { properties: properties.collect(), ..schema }
     }
 }
 
 fn index_properties(schema: &Schema) -> IndexMap<String, PropertyType> {
     schema.properties.iter().map(|property| (property.name.clone(), property.property_type)).collect()
+}
+
+/// Renames a property.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RenameRequest {
+    /// Its current name.
+    pub from: String,
+    /// Its new name, which no other property may have had.
+    pub to: String,
+    /// Renames it although SQL views may use the current name, and then fail until they are replaced.
+    #[serde(default)]
+    pub ignore_views: bool,
 }
 
 /// The datasets that the caller may read.

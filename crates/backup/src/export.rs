@@ -41,7 +41,8 @@ pub async fn export_snapshot(
         };
         filter.generated_ids = Some(history.loaded.has_generated_ids() || history.live.has_generated_ids());
     }
-    let plan = SnapshotPlan::create(client, dataset, PlanScope::Export(filter), options, pin_duration).await?;
+    let mut plan = SnapshotPlan::create(client, dataset, PlanScope::Export(filter), options, pin_duration).await?;
+    plan.rename_count = plan.dataset.renames.len();
     let SnapshotPlan { snapshot, part_count, .. } = plan;
     let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };
     let stem = format!("{dataset}-snapshot-{snapshot}{filter_suffix}");

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use userseq_client::wire::{
-    CommitOptions, DatasetDefinition, ExportFilter, Load, LoadCommit, LoadRequest, OffsetsBySource, Report,
-    ReportDefinition, TableList, TableSummary, redact_user_id,
+    CommitOptions, Dataset, DatasetDefinition, ExportFilter, Load, LoadCommit, LoadRequest, OffsetsBySource,
+    RenameRequest, Report, ReportDefinition, TableList, TableSummary, redact_user_id,
 };
 use userseq_client::{Client, ClientError};
 use userseq_formats::Format;
 use userseq_loader::Loader;
-use userseq_model::{ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESTORE_KEY_PREFIX, Schema, Table};
+use userseq_model::{ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESTORE_KEY_PREFIX, Rename, Schema, Table};
 
 use crate::chain::EarlierBackups;
 use crate::restore_parts::PartReader;
@@ -65,14 +65,16 @@ pub async fn restore_backup(
         let event_order = Some(schema.event_order.clone());
         let identity = (&manifest.plan.dataset.identity).into();
         let definition = DatasetDefinition { event_order, identity, ..DatasetDefinition::from_schema(&schema) };
-        let key = client.put_dataset(dataset, &definition).await?.identity.key;
-        if key != manifest.plan.dataset.identity.key {
+        let target = client.put_dataset(dataset, &definition).await?;
+        let key = &target.identity.key;
+        if *key != manifest.plan.dataset.identity.key {
             return Err(BackupError::Refused(format!(
                 "dataset {dataset:?} has the key {:?}, which may merge events of the backup; restore into a new dataset, \
                  and then declare the key",
                 key.get_names()
             )));
         }
+        restore_renames(client, target, &schema).await?;
         // Before the events, so that a consumer that starts meanwhile does not read the topic from its beginning.
         if let Some(offsets) = &manifest.plan.offsets {
             restore_offsets(client, dataset, offsets).await?;
@@ -129,6 +131,22 @@ pub async fn restore_backup(
     Ok(client.commit_load(dataset, load.load_id, options).await?)
 }
 
+/// Repeats the renames of `schema` that `target` lacks. The views of the backup have the last names.
+async fn restore_renames(client: &Client, mut target: Dataset, schema: &Schema) -> Result<()> {
+    let Some(renames) = schema.renames.strip_prefix(&target.renames[..]) else {
+        return Err(BackupError::Refused(format!(
+            "dataset {:?} has renames that the backup lacks; drop the dataset, or restore into a new one",
+            target.name
+        )));
+    };
+    for Rename { stored_name, name } in renames {
+        let from = target.to_schema().get_current_name(stored_name).to_owned();
+        let request = RenameRequest { from, to: name.clone(), ignore_views: true };
+        target = client.rename_property(&target.name, &request).await?;
+    }
+    Ok(())
+}
+
 /// Begins the load of `table` of the backup, or returns the one that an earlier run began.
 async fn begin_table_load(client: &Client, dataset: &str, manifest: &Manifest, table: &TableSummary) -> Result<Load> {
     let request = LoadRequest { table: Some(table.to_definition()), ..LoadRequest::default() };
@@ -172,7 +190,10 @@ fn iter_restored_tables(manifest: &Manifest) -> impl Iterator<Item = &TableSumma
 fn create_schema(manifest: &Manifest) -> Schema {
     let mut schema = manifest.plan.dataset.to_schema();
     for table in iter_restored_tables(manifest).filter(|table| !table.is_shadowable) {
-        schema.properties.retain(|property| Table::strip_prefix(&table.name, &property.name).is_none());
+        let is_allowed = |name: &str| Table::strip_prefix(&table.name, name).is_none();
+        schema.properties.retain(|property| is_allowed(&property.name));
+        schema.renames.retain(|rename| is_allowed(&rename.name) && is_allowed(&rename.stored_name));
+        schema.parsing.aliases.retain(|_, property| is_allowed(property));
     }
     schema
 }

@@ -75,6 +75,9 @@ pub struct SnapshotPlan {
     /// The events and the columns. A backup has all of them.
     #[serde(skip, default = "ExportFilter::with_generated_ids")]
     pub(crate) filter: ExportFilter,
+    /// The renames that the files follow. A backup has the stored names, which never change.
+    #[serde(skip)]
+    pub(crate) rename_count: usize,
 }
 
 /// A table and its division into parts.
@@ -163,6 +166,7 @@ impl SnapshotPlan {
             write_history,
             previous: None,
             filter,
+            rename_count: 0,
         })
     }
 }
@@ -186,12 +190,15 @@ impl Downloader<'_> {
 
     /// Returns the row count and the content of `part`, or of its `tiles`.
     pub async fn download_part(&self, part: u32, tiles: Option<&TileSelection>) -> Result<(u64, Bytes)> {
-        let (SnapshotPlan { dataset, snapshot, filter, .. }, part_count) = (self.plan, self.count_parts());
+        let (SnapshotPlan { dataset, snapshot, filter, rename_count, .. }, part_count) =
+            (self.plan, self.count_parts());
         let content = match self.table {
             Some(TablePlan { table, .. }) => {
                 self.client.export_table_part((&dataset.name, &table.name), *snapshot, part, part_count).await?
             }
-            None => self.client.export_part(dataset, (filter, tiles), *snapshot, part, part_count).await?,
+            None => {
+                self.client.export_part((dataset, *rename_count), (filter, tiles), *snapshot, part, part_count).await?
+            }
         };
         let metadata = read_parquet_metadata(&format!("part {part}"), &content)?;
         Ok((metadata.file_metadata().num_rows().unsigned_abs(), content))

@@ -15,7 +15,7 @@ use crate::connection::{Connection, Json, Route};
 use crate::wire::{
     ClusterStatus, Commit, CommitOptions, DataAbandonment, Dataset, DatasetDefinition, DatasetList, Empty,
     FinishedPart, IDEMPOTENCY_KEY_HEADER, InitRequest, InitResponse, Load, LoadCommit, LoadRequest, NodeRemoval,
-    Partition, PartitionList, QueryList, RunningQuery, SliceAddress, SnapshotStatus, StagedSlice,
+    Partition, PartitionList, QueryList, RenameRequest, RunningQuery, SliceAddress, SnapshotStatus, StagedSlice,
 };
 
 type Result<T> = std::result::Result<T, ClientError>;
@@ -135,6 +135,11 @@ impl Client {
     /// Creates a dataset or adds properties to it.
     pub async fn put_dataset(&self, dataset: &str, definition: &DatasetDefinition) -> Result<Dataset> {
         self.fetch_once((Method::PUT, &["datasets", dataset]), |request| request.json(definition)).await
+    }
+
+    /// Renames a property of `dataset`.
+    pub async fn rename_property(&self, dataset: &str, rename: &RenameRequest) -> Result<Dataset> {
+        self.fetch((Method::POST, &["datasets", dataset, "renames"]), |request| request.json(rename)).await
     }
 
     /// Like [`Self::put_dataset`], without the properties that the dataset has in another spelling.

@@ -65,10 +65,11 @@ impl Client {
 
     /// Downloads one of `part_count` disjoint sets of users of a pinned snapshot as a Parquet file. Consecutive parts
     /// go to different URLs, and a download that fails midway is repeated. The file omits the properties that were
-    /// added after `dataset` was read, and the events outside `tiles`, if those are given.
+    /// added after `dataset` was read, and the events outside `tiles`, if those are given. Its columns have
+    /// the names of the first `rename_count` renames.
     pub async fn export_part(
         &self,
-        dataset: &Dataset,
+        (dataset, rename_count): (&Dataset, usize),
         (filter, tiles): (&ExportFilter, Option<&TileSelection>),
         snapshot: u64,
         part: u32,
@@ -79,6 +80,7 @@ impl Client {
             ("part", part.into()),
             ("part_count", part_count.into()),
             ("property_count", dataset.properties.len() as u64),
+            ("rename_count", rename_count as u64),
         ];
         let connection = self.connection.prefer_url(part as usize);
         let method = if tiles.is_some() { Method::POST } else { Method::GET };

@@ -164,7 +164,11 @@ impl ReadOptions {
 
     /// Reads the rows as those of a table with the key column `key`, in a dataset of `schema`.
     pub fn adapt_to_table(self, key: &str, schema: &Schema) -> Self {
-        let (table_key_type, table_defaults) = (find_table_key_type(schema, key), *schema.parsing.clone());
+        let (table_key_type, mut table_defaults) = (find_table_key_type(schema, key), *schema.parsing.clone());
+        let (ParseSettings { float_labels, date_labels, .. }, stored_name) =
+            (&mut table_defaults, schema.get_stored_name(key));
+        float_labels.extend(float_labels.get(stored_name).map(|setting| (key.to_owned(), *setting)));
+        date_labels.extend(date_labels.get(stored_name).map(|setting| (key.to_owned(), *setting)));
         Self { table_key: Some(key.to_owned()), table_key_type, table_defaults, ..self }
     }
 

@@ -13,7 +13,7 @@ use crate::reader::Layout;
 
 /// Returns the [`ReadOptions::table_key_type`](crate::ReadOptions::table_key_type) of `key` in a dataset of `schema`.
 pub fn find_table_key_type(schema: &Schema, key: &str) -> Option<PropertyType> {
-    schema.find_property(key).map(|(_, property_type)| property_type)
+    schema.resolve_property(key).map(|(_, property_type)| property_type)
 }
 
 /// Returns the [marker columns](KeyReading::MARKER_COLUMNS) of the table whose load has `input`. Events with the cells of

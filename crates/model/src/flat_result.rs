@@ -61,13 +61,19 @@ impl FlatLayout {
         let (prefix, named_columns) = match &query.analysis {
             _ if query.sample.is_some() => ("", Vec::new()),
             Analysis::Timeline(_) => {
-                ("property_", Vec::from_iter(schema.properties.iter().map(|it| (&it.name, it.property_type))))
+                let columns = schema.properties.iter().map(|it| (schema.get_current_name(&it.name), it.property_type));
+                ("property_", Vec::from_iter(columns))
             }
-            _ => ("group_", Vec::from_iter(group_names.iter().zip(query.breakdown.iter().map(|it| it.property_type)))),
+            _ => (
+                "group_",
+                Vec::from_iter(
+                    group_names.iter().map(String::as_str).zip(query.breakdown.iter().map(|it| it.property_type)),
+                ),
+            ),
         };
         let mut used_names = BTreeSet::from_iter(own_columns.iter().map(|(name, _)| (*name).to_owned()));
         let mut columns = Vec::from_iter(named_columns.iter().map(|&(name, property_type)| {
-            let mut name = name.clone();
+            let mut name = name.to_owned();
             while !used_names.insert(name.clone()) {
                 name.insert_str(0, prefix);
             }
@@ -78,7 +84,7 @@ impl FlatLayout {
         );
         Self {
             columns,
-            properties: named_columns.into_iter().map(|(name, _)| name.clone()).collect(),
+            properties: named_columns.into_iter().map(|(name, _)| name.to_owned()).collect(),
             attribution: match &query.analysis {
                 Analysis::Attribution(attribution) => {
                     Some((attribution.models.clone(), attribution.interval.is_some()))

@@ -27,6 +27,7 @@ mod period;
 mod precision;
 mod principal;
 pub mod query;
+mod renames;
 mod result;
 mod row_filter;
 mod row_hashes;
@@ -74,6 +75,7 @@ pub use period::Period;
 pub use precision::{PrecisionMap, RoundedRanges};
 pub use principal::{Principal, Role};
 pub use query::Query;
+pub use renames::Rename;
 pub use result::{
     AttributionRow, CountRow, Credit, DurationBucket, FlowLink, FlowNode, FlowNodeKind, Flows, FrequencyRow, FunnelRow,
     PathRow, QueryResponse, QueryResult, QueryStats, RetentionRow, TimeToConvert, TimelineRow, UserRow,

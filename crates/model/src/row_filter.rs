@@ -92,7 +92,7 @@ impl RowFilter {
 
     fn resolve_terms(&self, schema: &Schema) -> Result<Vec<(Field, Vec<Value>)>> {
         let resolve_term = |(name, texts): (&String, &BTreeSet<String>)| {
-            let field = match schema.find_property(name) {
+            let field = match schema.resolve_property(name) {
                 Some((index, property_type)) => {
                     Field { name: name.clone(), property_index: Some(index), property_type }
                 }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, ErrorCode, ParseSettings, Result, is_same_name};
+use crate::{Error, ErrorCode, ParseSettings, Rename, Result, is_same_name};
 
 /// The order of events that share a timestamp, unless the dataset declares its own.
 pub const DEFAULT_EVENT_ORDER: [&str; 4] = ["impression", "click", "page_view", "purchase"];
@@ -75,19 +75,22 @@ pub struct Property {
 /// The schema of a dataset. Properties are only appended or widened, so the index of a property never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Schema {
-    /// The properties, in the order of their declaration.
+    /// The properties under their stored names, in the order of their declaration.
     pub properties: Vec<Property>,
     /// The event types that come first among events with one timestamp. Other types follow bytewise.
     pub event_order: Vec<String>,
     /// How input is parsed. No stored event depends on it.
     #[serde(default)]
     pub parsing: Box<ParseSettings>,
+    /// The later names of properties, oldest first.
+    #[serde(default)]
+    pub renames: Vec<Rename>,
 }
 
 impl Default for Schema {
     fn default() -> Self {
         let event_order = DEFAULT_EVENT_ORDER.map(String::from).to_vec();
-        Self { properties: Vec::new(), event_order, parsing: Box::default() }
+        Self { properties: Vec::new(), event_order, parsing: Box::default(), renames: Vec::new() }
     }
 }
 
@@ -101,7 +104,7 @@ impl Schema {
         Ok(schema)
     }
 
-    /// Returns the index and type of the property `name`.
+    /// Returns the index and type of the property with the stored name `name`.
     pub fn find_property(&self, name: &str) -> Option<(usize, PropertyType)> {
         let index = self.properties.iter().position(|property| property.name == name)?;
         Some((index, self.properties[index].property_type))
@@ -121,7 +124,13 @@ impl Schema {
     /// Like [`Self::find_property`], with an error that lists the known properties.
     pub fn require_property(&self, name: &str) -> Result<(usize, PropertyType)> {
         self.find_property(name).ok_or_else(|| {
-            let names: Vec<&str> = self.properties.iter().map(|property| property.name.as_str()).collect();
+            let stored_name = self.get_stored_name(name);
+            if stored_name != name {
+                return Error::invalid_request(format!(
+                    "property {name:?} is stored as {stored_name:?}; use that name here"
+                ));
+            }
+            let names = Vec::from_iter(self.properties.iter().map(|property| self.get_current_name(&property.name)));
             Error::invalid_request(format!("unknown property {name:?}; the dataset has {names:?}"))
         })
     }
@@ -149,6 +158,7 @@ impl Schema {
                 format!("property {name:?} exceeds the limit of {MAX_PROPERTY_COUNT} properties per dataset"),
             )),
             None => {
+                self.check_name_owner(name, name)?;
                 self.properties.push(Property { name: name.to_owned(), property_type });
                 Ok(self.properties.len() - 1)
             }
@@ -181,6 +191,7 @@ impl Schema {
         if let Some(column) = aliases.keys().find(|column| column.is_empty() || is_reserved(column)) {
             return Err(Error::invalid_request(format!("column {column:?} cannot be an alias")));
         }
+        aliases.iter().try_for_each(|(column, property)| self.check_name_owner(column, property))?;
         let new_count = aliases.keys().filter(|column| !self.parsing.aliases.contains_key(*column)).count();
         if self.parsing.aliases.len() + new_count > MAX_ALIAS_COUNT
             || aliases.keys().any(|it| it.len() > MAX_ALIAS_BYTES)

@@ -109,6 +109,12 @@ class Client:
         self._request("PUT", _get_path(dataset, "identity"), encode_json(_build_identity(key, append)).encode())
         return self.get_dataset(dataset)
 
+    def rename_property(self, dataset: str, name: str, new_name: str, *, ignore_views: bool = False) -> Dataset:
+        """Rename a property. Writes, native queries and tokens may still use its earlier names, and SQL may not."""
+        body = encode_json({"from": name, "to": new_name, "ignore_views": ignore_views}).encode()
+        self._request("POST", _get_path(dataset, "renames"), body)
+        return self.get_dataset(dataset)
+
     def update_parse_settings(self, dataset: str, changes: Mapping[str, Any], *, allow_reread: bool = False) -> Dataset:
         """Merge `changes` into `Dataset.parse_settings`; `None` removes a setting. Stored events do not change."""
         path = _get_path(dataset, "parsing") + _format_query_string({"allow_reread": allow_reread})

@@ -150,6 +150,7 @@ define_commands![
     ChangeDashboard,
     ChangeSchedule,
     FinishRun,
+    RenameProperty,
     // Only the Raft logs of earlier releases have these.
     CommitSegmentsV2,
     CommitLoadV2,

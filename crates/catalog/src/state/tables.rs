@@ -190,7 +190,8 @@ impl CatalogState {
 
 /// Fails if a property of `schema` has the prefix of the table `name`.
 pub fn check_table_prefix(name: &str, schema: &Schema) -> Result<(), Error> {
-    let mut properties = schema.properties.iter().map(|property| &property.name);
+    let properties = schema.properties.iter().map(|property| &property.name);
+    let mut properties = properties.chain(schema.renames.iter().map(|rename| &rename.name));
     properties.find(|property| Table::strip_prefix(name, property).is_some()).map_or(Ok(()), |property| {
         let message = format!("table {name:?} and property {property:?} clash: a query could mean either");
         Err(Error::invalid_request(message))
@@ -273,7 +274,10 @@ impl BeginTableLoad {
             }
         }
         if self.key != USER_KEY && self.key != "event_type" && !self.is_standalone {
-            owner.schema.require_property(&self.key).map_err(|error| error.with_context("key"))?;
+            owner
+                .schema
+                .require_property(owner.schema.get_stored_name(&self.key))
+                .map_err(|error| error.with_context("key"))?;
         }
         if self.key == USER_KEY && self.columns.iter().any(|column| column.name == MEMBERSHIP_COLUMN) {
             return Err(Error::invalid_request(format!(

@@ -200,7 +200,9 @@ impl Coordinator {
             create_table_name_filter(query_json),
         );
         let hides_property = |table: &Arc<Table>| {
-            dataset.schema.properties.iter().any(|property| Table::strip_prefix(&table.name, &property.name).is_some())
+            let names = dataset.schema.properties.iter().map(|property| &property.name);
+            let mut names = names.chain(dataset.schema.renames.iter().map(|rename| &rename.name));
+            names.any(|name| Table::strip_prefix(&table.name, name).is_some())
         };
         let has_same_tables =
             request.tables().iter().all(|table| tables.contains(table)) && !tables.iter().any(hides_property);

@@ -159,7 +159,7 @@ fn build_result(timeline: &Timeline, schema: &Schema, page: Page) -> QueryResult
     let Page { total_events, events } = page;
     let name_value = |(index, value): &(usize, Vec<u8>)| {
         let property = &schema.properties[*index];
-        (property.name.clone(), decode_value(value, property.property_type))
+        (schema.get_current_name(&property.name).to_owned(), decode_value(value, property.property_type))
     };
     let truncated = timeline.offset + (events.len() as u64) < total_events;
     let rows = events.into_iter().map(|event| TimelineRow {

@@ -114,7 +114,7 @@ impl Fields<'_> {
         // snapshot that has the table, the name means the column.
         let table = scope.tables.iter().find_map(|table| Some((table, Table::strip_prefix(&table.name, property)?)));
         let is_reserved = table.is_some_and(|(table, _)| !table.is_shadowable);
-        if let Some((index, property_type)) = scope.schema.find_property(property).filter(|_| !is_reserved) {
+        if let Some((index, property_type)) = scope.schema.resolve_property(property).filter(|_| !is_reserved) {
             return Ok(Field { name: property.to_owned(), property_index: Some(index), property_type });
         }
         if let Some(field) = self.find_derived_field(property) {

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
-use userseq_api::{Dataset, DatasetDefinition, DatasetList, Empty};
+use userseq_api::{Dataset, DatasetDefinition, DatasetList, Empty, RenameRequest};
 use userseq_model::DatasetStatus;
 use utoipa::IntoParams;
 
@@ -56,6 +56,21 @@ pub(super) async fn put_dataset(
     JsonBody(definition): JsonBody<DatasetDefinition>,
 ) -> ApiResult<Json<Dataset>> {
     Ok(Json(api.writes.put_dataset(&access.principal, &access.name, definition, add_columns, key).await?))
+}
+
+/// Renames a property. Writes, native queries and tokens may still use its earlier names, and SQL may not.
+#[utoipa::path(
+    post,
+    path = "/v1/datasets/{dataset}/renames",
+    request_body = RenameRequest,
+    responses((status = OK, body = Dataset))
+)]
+pub(super) async fn rename_property(
+    State(api): ApiState,
+    access: DatasetAccess,
+    JsonBody(request): JsonBody<RenameRequest>,
+) -> ApiResult<Json<Dataset>> {
+    Ok(Json(api.writes.rename_property(&access.principal, &access.name, request).await?))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use userseq_api::{SNAPSHOT_HEADER, WARNING_HEADER};
 use userseq_cluster::Export;
 use userseq_formats::{EventWriter, Format, RowWriter};
-use userseq_model::{Error, ErrorCode, EventBatch, Result, Sequence, catch_panic};
+use userseq_model::{Error, ErrorCode, EventBatch, Result, Schema, Sequence, catch_panic};
 use userseq_runtime::{Environment, JobPriority};
 use userseq_service::{AdmittedExport, ExportPermit};
 
@@ -56,28 +56,32 @@ impl Write for PendingOutput {
 }
 
 pub(super) enum FileWriter {
-    Events(EventWriter<PendingOutput>),
+    /// The writer has the current names of the schema.
+    Events(EventWriter<PendingOutput>, Schema),
     Table(RowWriter<PendingOutput>),
 }
 
 impl FileWriter {
     fn limit_row_group_bytes(&mut self, byte_count: usize) {
         match self {
-            Self::Events(writer) => writer.limit_row_group_bytes(byte_count),
+            Self::Events(writer, _) => writer.limit_row_group_bytes(byte_count),
             Self::Table(writer) => writer.limit_row_group_bytes(byte_count),
         }
     }
 
     /// Writes `batch` or, without one, completes the file and returns no writer.
     fn write_batch(mut self, batch: Option<EventBatch>) -> userseq_formats::Result<Option<Self>> {
-        let Some(batch) = batch else {
+        let Some(mut batch) = batch else {
             return match self {
-                Self::Events(writer) => writer.finish().map(|_| None),
+                Self::Events(writer, _) => writer.finish().map(|_| None),
                 Self::Table(writer) => writer.finish().map(|_| None),
             };
         };
         match &mut self {
-            Self::Events(writer) => writer.write(&batch)?,
+            Self::Events(writer, schema) => {
+                batch.properties.iter_mut().for_each(|(name, _)| *name = schema.get_current_name(name).to_owned());
+                writer.write(&batch)?;
+            }
             Self::Table(writer) => writer.write_table_rows(&batch)?,
         }
         Ok(Some(self))

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use userseq_api::{Pin, PinRenewal, PinRequest, TileList, TileSelection, parse_range};
 use userseq_cluster::ExportContent;
 use userseq_formats::{EventWriter, WriteOptions};
-use userseq_model::{Error, Sequence};
+use userseq_model::{DeclaredKey, Error, IdentityDeclaration, Sequence};
 use userseq_service::{AdmittedExport, ExportPart, ExportRequest};
 use utoipa::IntoParams;
 
@@ -34,6 +34,8 @@ pub(super) struct ExportParameters {
     part_count: Option<u32>,
     /// Keeps only the first properties, so that all parts have the same columns although properties are added meanwhile.
     property_count: Option<usize>,
+    /// Applies only the first of the dataset's `renames`, likewise. With 0, the columns have their stored names.
+    rename_count: Option<usize>,
     /// Only the events from this RFC 3339 time, or date in UTC, on.
     from: Option<String>,
     /// Only the events before this time.
@@ -114,6 +116,7 @@ async fn export_content(
         part,
         part_count,
         property_count,
+        rename_count,
         from,
         to,
         events,
@@ -124,14 +127,16 @@ async fn export_content(
     let range = (from.is_some() || to.is_some()).then(|| parse_range(from.as_deref(), to.as_deref())).transpose()?;
     let part = ExportPart { snapshot: snapshot.map(Sequence), index: part, count: part_count };
     let columns = columns.map(|names| names.split(',').filter(|name| !name.is_empty()).map(str::to_owned).collect());
-    let request = ExportRequest { part, property_count, range, matcher_json: events, columns, content };
+    let request = ExportRequest { part, property_count, rename_count, range, matcher_json: events, columns, content };
     let (export, schema) = api.queries.export_events(&access.principal, &access.name, &request).await?;
     let output = PendingOutput::default();
     let (dataset, options) =
         (api.node.get_dataset(&access.name).await?, WriteOptions { occurrence_column: generated_ids });
-    let writer =
-        EventWriter::with_identity(output.clone(), format, &schema, &dataset.identity, options).map_err(Error::from)?;
-    Ok(stream_export(api, export, format, FileWriter::Events(writer), output))
+    let key = DeclaredKey::new(dataset.identity.key.get_names().iter().map(|name| schema.get_current_name(name)));
+    let identity = IdentityDeclaration { key, ..dataset.identity };
+    let writer = EventWriter::with_identity(output.clone(), format, &schema.apply_renames(), &identity, options)
+        .map_err(Error::from)?;
+    Ok(stream_export(api, export, format, FileWriter::Events(writer, schema), output))
 }
 
 #[derive(Deserialize)]

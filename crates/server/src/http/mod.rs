@@ -146,6 +146,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(datasets::list_datasets))
         .routes(routes!(datasets::get_dataset))
         .routes(routes!(datasets::put_dataset))
+        .routes(routes!(datasets::rename_property))
         .routes(routes!(datasets::get_dataset_status))
         .routes(routes!(datasets::compact_dataset))
         .routes(routes!(parse_settings::get_parse_settings))

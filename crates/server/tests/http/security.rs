@@ -155,6 +155,7 @@ async fn each_route_requires_its_role_and_dataset() {
         (Role::Read, Method::GET, "/v1/datasets/ads/status", ""),
         (Role::Write, Method::GET, "/v1/datasets/ads/status?all_events=true", ""),
         (Role::Admin, Method::POST, "/v1/datasets/ads/compact", ""),
+        (Role::Admin, Method::POST, "/v1/datasets/ads/renames", r#"{"from": "absent", "to": "other"}"#),
         (Role::Read, Method::GET, "/metrics", ""),
         (Role::Read, Method::GET, "/v1/cluster", ""),
         (Role::Read, Method::GET, "/v1/cluster/partitions", ""),

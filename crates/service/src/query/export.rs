@@ -31,6 +31,8 @@ pub struct ExportRequest {
     pub part: ExportPart,
     /// Keeps only the first properties, so that all parts have the same columns although properties are added meanwhile.
     pub property_count: Option<usize>,
+    /// Keeps only the first renames, likewise. With 0, the columns have their stored names.
+    pub rename_count: Option<usize>,
     /// The timestamps of the events.
     pub range: Option<Range<Timestamp>>,
     /// A matcher that the events pass.
@@ -58,7 +60,7 @@ impl QueryService {
         request: &ExportRequest,
     ) -> Result<(AdmittedExport, Schema)> {
         authorize_filtered_access(&self.node, principal, name).await?;
-        let ExportRequest { part, property_count, range, matcher_json, columns, content } = request;
+        let ExportRequest { part, property_count, rename_count, range, matcher_json, columns, content } = request;
         let start = |dataset: Arc<Dataset>| async move {
             let selection =
                 (range.is_some() || matcher_json.is_some() || !principal.row_filter.is_empty()).then(|| {
@@ -73,11 +75,13 @@ impl QueryService {
             if let Some(columns) = columns {
                 schema = select_columns(&schema, columns).map_err(|error| error.with_context("columns"))?;
             }
+            schema.renames.truncate(rename_count.unwrap_or(usize::MAX));
             Ok((admitted, schema))
         };
         let mut dataset = self.node.get_dataset(name).await?;
-        if *property_count > Some(dataset.schema.properties.len()) {
-            // The other parts have properties that this node has yet to learn of.
+        if *property_count > Some(dataset.schema.properties.len()) || *rename_count > Some(dataset.schema.renames.len())
+        {
+            // The other parts have properties or names that this node has yet to learn of.
             dataset = self.node.refresh_dataset(name).await?;
         }
         self.node.retry_if_schema_changed(dataset, start).await
@@ -134,6 +138,7 @@ impl QueryService {
 fn select_columns(schema: &Schema, columns: &[String]) -> Result<Schema> {
     let mut selected = Schema { properties: Vec::new(), ..schema.clone() };
     for name in columns.iter().filter(|name| !RESERVED_COLUMNS.contains(&name.as_str())) {
+        let name = schema.get_stored_name(name);
         selected.add_property(name, schema.require_property(name)?.1)?;
     }
     Ok(selected)

@@ -24,9 +24,14 @@ impl WriteService {
     ) -> Result<userseq_api::Dataset> {
         authorize_dataset(principal, Role::Write, name)?;
         let identity = definition.identity.clone();
-        let (catalog, definition) = (self.node.catalog(), convert_definition(name, definition));
+        let (catalog, mut definition) = (self.node.catalog(), convert_definition(name, definition));
         let key = key.bind(&(&definition.definition, &definition.settings));
         catalog.check_ready()?;
+        if let Some(dataset) = catalog.get_state().datasets.get(name) {
+            for Property { name, .. } in &mut definition.definition.properties {
+                *name = dataset.schema.get_stored_name(name).to_owned();
+            }
+        }
         loop {
             let command = match matches_spellings {
                 true => {

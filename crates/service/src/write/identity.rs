@@ -11,6 +11,7 @@ impl WriteService {
     /// Declares how the dataset `name` identifies its rows without an `event_id`.
     pub async fn declare_identity(&self, principal: &Principal, name: &str, change: IdentityChange) -> Result<Dataset> {
         authorize_dataset(principal, Role::Write, name)?;
+        let change = self.resolve_key(name, change).await?;
         Ok(describe_dataset(
             &self.node,
             principal,
@@ -28,7 +29,9 @@ impl WriteService {
     ) -> Result<()> {
         match self.node.get_dataset(name).await?.is_provisional {
             true => self.declare_identity(principal, name, change).await.map(drop),
-            false => self.extend_load(load_id, &[], &ParseSettings::default(), &change).await,
+            false => {
+                self.extend_load(load_id, &[], &ParseSettings::default(), &self.resolve_key(name, change).await?).await
+            }
         }
     }
 

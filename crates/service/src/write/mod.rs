@@ -10,6 +10,7 @@ mod loads;
 mod new_columns;
 mod parse_settings;
 mod parser;
+mod renames;
 mod slices;
 mod tables;
 

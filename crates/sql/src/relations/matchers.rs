@@ -1,7 +1,7 @@
 //! Spells the parts of a native query in SQL.
 
-use userseq_model::Value;
 use userseq_model::query::{Condition, Matcher, Predicate};
+use userseq_model::{Schema, Value};
 
 pub(super) fn quote_name(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
@@ -16,18 +16,20 @@ pub(super) fn join_texts(texts: impl IntoIterator<Item = String>, separator: &st
 }
 
 /// Returns a condition that is true for exactly the events that `matcher` selects.
-pub(super) fn format_matcher(matcher: &Matcher) -> String {
+pub(super) fn format_matcher(matcher: &Matcher, schema: &Schema) -> String {
     let types =
         matcher.event_types.iter().map(|names| format_list("event_type", names.iter().map(|name| quote_text(name))));
-    let alternatives = join_texts(matcher.alternatives.iter().map(format_matcher), " OR ");
-    let conditions = types.chain(matcher.conditions.iter().map(format_condition)).chain([alternatives]);
+    let alternatives = join_texts(matcher.alternatives.iter().map(|matcher| format_matcher(matcher, schema)), " OR ");
+    let conditions = types
+        .chain(matcher.conditions.iter().map(|condition| format_condition(condition, schema)))
+        .chain([alternatives]);
     let conditions =
         conditions.filter(|condition| !condition.is_empty()).map(|condition| format!(" AND ({condition})"));
     format!("(true{})", String::from_iter(conditions))
 }
 
-fn format_condition(Condition { field, predicate }: &Condition) -> String {
-    let column = quote_name(&field.name);
+fn format_condition(Condition { field, predicate }: &Condition, schema: &Schema) -> String {
+    let column = quote_name(schema.get_current_name(&field.name));
     match predicate {
         Predicate::In(values) => format_list(&column, values.iter().map(format_value)),
         Predicate::NotIn(values) => format!("({}) IS NOT TRUE", format_list(&column, values.iter().map(format_value))),

@@ -113,7 +113,10 @@ impl StoredRelation {
 
 fn list_properties(schema: &Schema) -> impl Iterator<Item = (Column, Field)> {
     schema.properties.iter().enumerate().map(|(index, Property { name, property_type, .. })| {
-        (Column::Property(index, *property_type), Field::new(name, convert_type(*property_type), true))
+        (
+            Column::Property(index, *property_type),
+            Field::new(schema.get_current_name(name), convert_type(*property_type), true),
+        )
     })
 }
 

@@ -58,9 +58,9 @@ impl TableFunctionImpl for TouchesFunction {
 /// The stored columns get the prefixes `event_`, `conversion_` and `touch_`, so no other name has one.
 fn format_view((dataset_name, schema): (&str, &Schema), query: &Query, attribution: &Attribution) -> Result<String> {
     let Attribution { touches, half_life, .. } = attribution;
-    let properties = schema.properties.iter().map(|property| property.name.as_str());
+    let properties = schema.properties.iter().map(|property| schema.get_current_name(&property.name));
     let columns = Vec::from_iter(["timestamp", "event_type", "event_id"].into_iter().chain(properties));
-    let rename = |prefix: &str, name: &str| quote_name(&format!("{prefix}_{name}"));
+    let rename = |prefix: &str, name: &str| quote_name(&format!("{prefix}_{}", schema.get_current_name(name)));
     let list_columns = |format: &dyn Fn(&str) -> String| join_texts(columns.iter().map(|name| format(name)), ", ");
     let [conversion_columns, touch_columns] = ["conversion", "touch"]
         .map(|prefix| list_columns(&|name| format!("{} AS {}", rename("event", name), rename(prefix, name))));
@@ -70,9 +70,10 @@ fn format_view((dataset_name, schema): (&str, &Schema), query: &Query, attributi
     let list_touches = |format: &dyn Fn(usize, &Touch) -> String, separator| {
         join_texts(touches.iter().enumerate().map(|(index, touch)| format(index, touch)), separator)
     };
-    let is_conversion = format_matcher(&attribution.conversion);
-    let is_touch = list_touches(&|_, touch| format_matcher(&touch.matcher), " OR ");
-    let kinds = list_touches(&|index, touch| format!("{} AS is_kind_{index}", format_matcher(&touch.matcher)), ", ");
+    let is_conversion = format_matcher(&attribution.conversion, schema);
+    let is_touch = list_touches(&|_, touch| format_matcher(&touch.matcher, schema), " OR ");
+    let kinds =
+        list_touches(&|index, touch| format!("{} AS is_kind_{index}", format_matcher(&touch.matcher, schema)), ", ");
     let kind_names = |separator| list_touches(&|index, _| format!("is_kind_{index}"), separator);
     let (kind_list, has_kind) = (kind_names(", "), kind_names(" OR "));
     let priorities = list_touches(
@@ -138,8 +139,10 @@ fn format_event_order(schema: &Schema) -> String {
     let types = join_texts(schema.event_order.iter().map(|name| quote_text(name)), ", ");
     let properties = schema.properties.iter().filter(|property| property.property_type != PropertyType::Unknown);
     let mut names = Vec::from_iter(properties.map(|property| &property.name));
+    // Ties are in the order of the stored names.
     names.sort();
-    let columns = String::from_iter(names.into_iter().map(|name| format!(", {}", quote_name(name))));
+    let columns =
+        String::from_iter(names.into_iter().map(|name| format!(", {}", quote_name(schema.get_current_name(name)))));
     format!("timestamp, array_position(ARRAY[{types}]::text[], event_type), event_type, tie_key(event_id{columns})")
 }
 

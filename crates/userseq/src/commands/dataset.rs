@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
-use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
+use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty, RenameRequest};
 use userseq_model::{DatasetStatus, MICROS_PER_SECOND, PropertyType, format_duration};
 
 use super::deletion::{DropArguments, TimeToLiveArguments};
@@ -30,6 +30,18 @@ pub enum DatasetCommand {
         event_order: Option<Vec<String>>,
         #[command(flatten)]
         declaration: DeclarationArguments,
+    },
+    /// Rename a property. Writes, native queries and tokens may still use its earlier names
+    RenameProperty {
+        /// The name of the dataset
+        dataset: String,
+        /// The current name of the property
+        from: String,
+        /// Its new name, which no other property may have had
+        to: String,
+        /// Rename it although SQL views may use the current name, and then fail until they are replaced
+        #[arg(long)]
+        ignore_views: bool,
     },
     /// Show or change how a dataset's input is parsed, and its column aliases
     Parsing(ParsingArguments),
@@ -75,11 +87,11 @@ impl DatasetCommand {
                     identity: declaration.to_change(),
                     ..Default::default()
                 };
-                let dataset = arguments.create_writer()?.put_dataset(&dataset, &definition).await?;
-                match arguments.format {
-                    OutputFormat::Json => print_json(&dataset),
-                    OutputFormat::Table => print_text(build_property_table(&[dataset])),
-                }
+                print_dataset(arguments.create_writer()?.put_dataset(&dataset, &definition).await?, arguments.format)
+            }
+            Self::RenameProperty { dataset, from, to, ignore_views } => {
+                let request = RenameRequest { from, to, ignore_views };
+                print_dataset(arguments.create_writer()?.rename_property(&dataset, &request).await?, arguments.format)
             }
             Self::TimeToLive(command) => command.run(arguments).await,
             Self::Parsing(command) => command.run(arguments).await,
@@ -101,6 +113,13 @@ impl DatasetCommand {
                 print_outcome(arguments.format, &Empty {}, "Compacted the dataset.")
             }
         }
+    }
+}
+
+fn print_dataset(dataset: Dataset, format: OutputFormat) -> Result<()> {
+    match format {
+        OutputFormat::Json => print_json(&dataset),
+        OutputFormat::Table => print_text(build_property_table(&[dataset])),
     }
 }
 
@@ -137,8 +156,13 @@ fn build_property_table(datasets: &[Dataset]) -> Table {
         if dataset.properties.is_empty() {
             table.add_row([name.clone()]);
         }
+        let schema = dataset.to_schema();
         for (property, property_type) in &dataset.properties {
-            table.add_row([std::mem::take(&mut name), escape_text(property), property_type.to_string()]);
+            let label = match schema.get_stored_name(property) {
+                stored_name if stored_name == property => escape_text(property),
+                stored_name => escape_text(&format!("{property} (stored as {stored_name})")),
+            };
+            table.add_row([std::mem::take(&mut name), label, property_type.to_string()]);
         }
     }
     table
