@@ -22,6 +22,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 
 - [Reading event files](input-parsing.md)
 - [Stored parse settings and aliases](parse-settings.md)
+- [Renaming, dropping and retyping a property](schema-changes.md)
 - [The loader's pipeline](load-pipeline.md)
 - [Staging a load in few files](load-staging.md)
 - [The CPU of loads, merges and live batches](load-speed.md)

@@ -105,3 +105,10 @@ A quarter of the Parquet time went to interning strings that hardly repeat, most
 stops that if half of its first 1,024 values are distinct, which alone gave 2.00 against 2.87. Reserving the text buffers gave
 the rest. The text readers gained an eight-byte search for delimiters and a shortcut in the survey, measured only together
 with the new checks of each value. Their differences are within the noise: an earlier series had NDJSON at 1.19 and 1.08.
+
+## Maps in Parquet and Arrow
+
+A file's schema does not list the keys of a map, and in Google Analytics one key is an `int_value` in one row and a `double_value` in the next.
+Expanding the keys into Arrow columns would need a pass before the header is known, which a stream cannot give, a common type for each key, and memory
+for rows times keys. So an input with a map is read by row, with a header that grows, through the code that reads NDJSON. A test compares the two formats.
+Its speed was not measured. Dropping the map with `--rename` restores the conversion by column.
