@@ -47,3 +47,22 @@ split and retained snapshot to agree on that moment. Instead, an old row's sourc
 occurrence, so ids are equal exactly if the old identities were. Nothing is rewritten, and no crash can interrupt it.
 
 The first version hashed integers as millionths in exports, but not in probes. Loading each sample's export back found it.
+
+## The main job, with ids and with a key
+
+Three local nodes, each with two threads and 1.5 GB, ran these steps once with ids and once with `--declared-key`:
+
+```sh
+userseq bench evening --events 30e6
+userseq bench mix --rate 5 --feed-rate 3750 --duration 30s
+userseq bench nightly --rate 5 --feed-rate 3750 --duration 45s --expire
+userseq bench mix --rate 5 --feed-rate 3750 --duration 20s
+```
+
+| | Queries | Errors | Answers and snapshots' event counts that were compared with the reference | Differences |
+|---|---|---|---|---|
+| Ids | 525 | 0 | 64 and 106 | 0 |
+| Key | 644 | 0 | 64 and 134 | 0 |
+
+The nightly file had a million events. `campaign` and the key were [renamed](schema-changes.md) as the third step began. The base swaps are spread over hours, and had not all ended.
+The machine's load average was up to 120, so the times say nothing: the history's commit took 64 and 120 s.

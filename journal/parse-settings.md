@@ -67,5 +67,26 @@ With the hashing of files, these are the CPU seconds of client and node together
 | Wide, without `event_id` | 9.71, 10.37, 10.57 | 8.92, 8.41, 9.45 | 0.86 |
 
 Five more pairs of narrow runs took 4 to 12 s; the median ratio within a pair was 1.04 with ids and 1.02 without.
-So narrow files still miss the speed of 0.3.0. The hash is not among the client's top 24 symbols. Validating UTF-8 row by row takes 4% of its time, and
-interning strings 8%; neither has been tried yet.
+So narrow files still missed the speed of 0.3.0. The hash was not among the client's top 24 symbols. Validating UTF-8 row by row took 4% of its time, and
+interning strings 8%.
+
+Three more changes closed the gap. These are the client's instructions, by callgrind, for 600,000 narrow events from 0.3.0, in millions:
+
+| Build | With `event_id` | Without |
+|---|---|---|
+| 0.3.0 | 5,746 | 5,361 |
+| Before | 5,587 | 5,191 |
+| UTF-8 is validated once per chunk, and `2026-11-13T09:30:00.25Z` is parsed by position; not measured apart | 5,192 | 4,801 |
+| Also, ids of plain digits are parsed eight at a time, and skip the checks for floats and null words | 4,746 | 4,512 |
+
+Instructions alone would have misled: the slower build already had fewer than 0.3.0. These are the CPU seconds of client and node, from five alternating
+rounds of `benchmarks/compare_csv_loads.py` on 8 cores of a quiet machine:
+
+| Files from 0.3.0 | 0.3.0 | With all three | ratio of medians |
+|---|---|---|---|
+| Narrow | 9.76, 8.74, 9.40, 10.26, 10.24 | 8.48, 8.21, 8.92, 8.55, 7.81 | 0.87 |
+| Narrow, without `event_id` | 8.41, 8.46, 8.09, 8.14, 8.22 | 7.59, 7.42, 6.92, 7.03, 6.97 | 0.85 |
+| Wide | 10.69, 10.83, 9.84, 11.49, 10.89 | 9.97, 9.26, 10.24, 9.75, 9.50 | 0.90 |
+| Wide, without `event_id` | 9.89, 9.91, 9.39, 9.42, 10.12 | 8.61, 8.15, 8.67, 8.56, 8.38 | 0.87 |
+
+Splitting rows, which a new dataset does twice, takes 19% of the client's time, and interning 9%. Neither was changed.
