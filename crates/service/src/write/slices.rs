@@ -28,6 +28,7 @@ impl WriteService {
         body: Upload,
     ) -> Result<ReadReport<StagedSlice>> {
         let key = self.authorize_load(principal, name, load_id).await?.identity.key.clone();
+        self.check_reader_space(principal, name).await?;
         let format = (body.content_type != SLICE_CONTENT_TYPE).then(|| body.parse_format()).transpose()?;
         let (bytes, _reservation) = self.slice_uploads.read_body(body).await?;
         let Some(format) = format else {

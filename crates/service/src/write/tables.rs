@@ -16,6 +16,9 @@ use super::{RequestKey, WriteService};
 use crate::query::run_audited_query;
 use crate::{Upload, authorize_dataset, authorize_filtered_access};
 
+/// Readers add no rows while a disk has less free space than this, or than a quarter of the data on it.
+const MIN_FREE_BYTES_FOR_READERS: u64 = 1 << 30;
+
 /// A request to create or replace a table or an audience.
 pub struct TableRequest {
     /// The name of the table.
@@ -64,6 +67,21 @@ impl WriteService {
         authorize_filtered_access(&self.node, principal, dataset).await?;
         if owner.is_some() {
             authorize_dataset(principal, Role::Write, dataset).map_err(|error| error.with_context("owner"))?;
+        }
+        Ok(())
+    }
+
+    /// Fails with `overloaded` if `principal` is no writer, and the rest of this node's disk is reserved for writers. The
+    /// rows of a table spread over all nodes, so this one stands for them.
+    pub(super) async fn check_reader_space(&self, principal: &Principal, dataset: &str) -> Result<()> {
+        if is_writer(principal, dataset) {
+            return Ok(());
+        }
+        let progress = self.node.read_progress().await?;
+        let stored_bytes: u64 = progress.ranges.iter().map(|range| range.byte_count).sum();
+        if progress.available_bytes < MIN_FREE_BYTES_FOR_READERS.max(stored_bytes / 4) {
+            let message = "the remaining disk space is reserved for tokens with the role write";
+            return Err(Error::new(ErrorCode::Overloaded, message));
         }
         Ok(())
     }
@@ -137,6 +155,7 @@ impl WriteService {
         };
         let key = if is_standalone { ROW_KEY.to_owned() } else { key };
         let (schema, body) = self.environment.run_blocking(self.reserve_parser(parse).await).await?;
+        self.check_reader_space(principal, dataset).await?;
         let claim = self.create_claim(principal, owner.id, &name, owner_name)?;
         let table = userseq_cluster::TableDefinition { name, key, columns: schema.properties, claim };
         let options = create_commit_options(request_key, is_create_only);
@@ -224,6 +243,7 @@ impl WriteService {
         query_json: &str,
         options: CommitOptions,
     ) -> Result<LoadReceipt> {
+        self.check_reader_space(principal, dataset).await?;
         let execution = self.node.save_audience(principal, dataset, table, query_json, options);
         run_audited_query(&self.environment, &self.node, (principal, dataset, None), query_json, execution).await
     }
