@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from support.harness import Cluster, wait_until
-from support.kafka_broker import KafkaBroker, consume_until_end, count_events
+from support.kafka_broker import KafkaBroker, build_consume_command, count_events
 from support.secured_cluster import SecuredCluster
 
 PATH = "/v1/datasets/ads"
@@ -115,13 +115,21 @@ def test_repeated_writes_without_ids_add_nothing_under_either_name(cluster):
     assert "repeats column" in cluster.request("POST", f"{PATH}/events", both, CSV_HEADERS)[1]["error"]["message"]
 
 
-def test_consumer_takes_either_name(cluster):
-    load_and_rename(cluster, "--append")
+def test_running_consumer_learns_the_new_name(cluster):
+    cluster.run_checked_command("load", "ads", cluster.write_file("events.csv", EVENTS), "--append")
     event = {"user_id": "cho", "timestamp": "2026-11-01", "event_type": "click", "cost": 1}
-    with KafkaBroker({"events": 1}) as broker:
-        broker.append_messages("events", 0, [event | {name: "winter"} for name in ["campaign", "promotion"]])
-        consume_until_end(cluster, broker.address).check_returncode()
-    assert sum_costs(cluster, "promotion") == COSTS | {"winter": 2}
+    with KafkaBroker({"events": 1, "invalid": 1}) as broker:
+        consumer = cluster.spawn_process(
+            build_consume_command(cluster, broker.address, "--dead-letter-topic", "invalid")
+        )
+        broker.append_messages("events", 0, [event | {"campaign": "winter"}])
+        wait_until(lambda: count_events(cluster) == 5, 120, "the first message")
+        rename_property(cluster, "campaign", "promotion")
+        broker.append_messages("events", 0, [event | {name: "winter"} for name in ["promotion", "campaign"]])
+        wait_until(lambda: count_events(cluster) == 7 or broker.list_messages("invalid"), 120, "the later messages")
+        consumer.terminate()
+        consumer.wait()
+    assert sum_costs(cluster, "promotion") == COSTS | {"winter": 3}
 
 
 @pytest.mark.parametrize("declaration", ["before", "after", "with_load"])
