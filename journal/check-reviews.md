@@ -225,3 +225,18 @@ accepts a refused variance only where the reference refuses it too.
 
 It also compared about 58,000 answers of local clusters with the reference of 0.4.0, between loads, late events, erasures, restarts, repairs and restores,
 and found no wrong one. The first runs with time windows proved nothing, because a store seals none below 524,288 rows; a build with 400 replaced them.
+
+## The last changes for 0.5.0
+
+These are the commits from 8022675 to bfc7bcd. No fault test lost an assertion, and none has another seed, timeout or workload.
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| The data plane's tests pass an owner and a table's definition. | Yes. | Only the calls changed. |
+| Tables and audiences need the role `read` instead of `write`. | Yes. | That is the feature. `owner` still needs `write`, which has new rows, and `owners.rs` tests the owners. |
+| The mock S3 server honours `If-None-Match`. | Stricter. | |
+| The reference boxes the values that a row keeps. | Yes. | It computes the same. |
+| Shares of unequal speeds may span 1,500 stores instead of 1,300 (e3ab6e5). | No; accepted. | It is a bound on cost, in no fault test. The same commit lowers the bound on moved users from 12 to 5. |
+| A new loop may load each column seven times instead of five before it is cached (92dddd6). | No; accepted. | It is a bound on cost too, and the loop must still be cached by the same round. |
+| The checker finishes its live batches before an upgrade, and declares `append` before it sends more. | No; the old one could not pass. | The reviewer's own change. It follows `docs/upgrading.md`. Loads, deletions and queries still cross the restart. |
+| The checker takes the slices of a part for one file. | Yes. | The reviewer's own change. The expected value was wrong, and is still exact. |

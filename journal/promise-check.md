@@ -3,7 +3,8 @@
 ## Problem
 
 The simulation leaves out sockets, TLS, the file system and real concurrency, and it was written with knowledge of the
-protocol. The promise check uses only the public interface on real processes. `checks/README.md` lists each promise and its check.
+protocol. The promise check uses only the public interface on real processes. `checks/README.md` says how to run it, and
+[the last section](#the-check-of-050) lists each promise with its latest check.
 
 ## Design
 
@@ -106,7 +107,7 @@ leader was killed or paused.
 ## Procedures, and the code of 0.2.0
 
 Erasure, backup, restarts and growth each had a test of their own, but none ran under the recorded workload. As procedures they do,
-so every answer meanwhile is checked too. `checks/README.md` has the figures of the final runs.
+so every answer meanwhile is checked too.
 
 **One violation, not fixed.** At 74fbfae, with a load average above 200, `pause-zone` lasted 33 s. The healthy nodes answered
 throughout, with a median of 20 ms. When the zone woke, the 300 or so queries that had waited in its sockets entered the admission
@@ -173,3 +174,111 @@ tests catch "restart record accepts any lineage".
 | `grow-and-shrink` | 23,938 | 22,464 | none |
 
 At 05a903c the largest conformance scenarios pass, and 1,733 answers have the same bits at every SIMD level.
+
+## The check of 0.5.0
+
+A model that wrote none of the product ran it, on a shared 32-core machine at load averages of 50 to 270. *First* is a release build of 8022675.
+*Last* is one of bfc7bcd, which adds owned tables, dashboards, schedules, renames, and changes to the cache, the projections and the shares.
+
+**No run found a wrong answer of the engine, a lost or doubled event, or a row that a filter should have hidden.** One SQL name silently changed its meaning.
+
+The checker has no SQL, row filter or incremental backup, and its reference shares the query parser with the engine. So this check added the
+[feature-pair check](../checks/regressions/README.md#the-feature-pair-check), whose answers come from DuckDB. When its model was made to miss one replacement and one
+erasure, every kind of query that was drawn reported that.
+
+### The promises
+
+| promise | source | checked by |
+|---|---|---|
+| An acknowledged event counts exactly once, through crashes, swaps, moves and retries. | brief, [guarantees](../docs/guarantees.md) | Checker, history check, pairs: every answer and export |
+| An answer is exactly one snapshot, and no node goes back to an older one. | the same | The same. Pairs has funnels, retention, paths, four attribution models, counts, timelines and SQL. |
+| Writes are visible within five minutes, or the watermark shows the lag. | the same | Every native and SQL watermark against the acknowledgements; `stall-feed`, `overload-feed` |
+| No answer is partial. | the same | `kill-partition` and `pause-partition`; in pairs also for SQL |
+| Loads and queries continue with one replica of each partition lost. | the same | The checker's survivable faults. Pairs counts failures on unaffected nodes, and had none. |
+| An empty, old or damaged disk is repaired, and the cluster grows and shrinks online. | [failures](../docs/failures.md), [operations](../docs/operations.md) | The checker's faults and procedures; pairs on 3 to 15 nodes |
+| A deletion, a replacement or a correction is one commit. Erased users leave tables, audiences and the disks. | [deletion](../docs/deletion.md), [corrections](../docs/corrections.md) | Pairs; `purge`; a search of all files for erased ids after schedules had run |
+| A file or batch without ids adds nothing when it is repeated, also after a restore. A key applies to stored events. | [identity](../docs/identity.md) | Pairs: a quarter of the rows have no id, and a quarter only a key |
+| A restore gives exactly its snapshot, also from an incremental backup. | [backup](../docs/backup.md) | `back-up`; pairs restores during faults, and then reads and writes the copy |
+| Data and backups of earlier releases give the same answers. | [upgrading](../docs/upgrading.md) | Pairs from 0.2.0, 0.3.0 and 0.4.0; the checker from the last two |
+| A filtered token reads only its events. Each endpoint needs its role. | [security](../docs/security.md) | Over half of the answers of pairs have one of three filters; `check-access`; probes of sessions, loads and saved objects |
+| Projections, time windows and the placement change no answer. | [balancing](../docs/balancing.md), [capacity](../docs/capacity.md) | Pairs with `--window-rows`, also with a cache of 25 MB. Metrics and file counts showed that projections and windows were in use. |
+| After `abandon-data`, every answer warns. | [failures](../docs/failures.md) | A probe of SQL, views, table functions, filtered tokens and an incremental restore |
+| A schedule has one effect for each due time, and restores no erased user. | [reports](../docs/reports.md) | A probe on seven nodes with eight kinds of fault, erasures and backups |
+| A rename changes no answer, filter or identity. | [loading](../docs/loading.md) | Pairs on a dataset whose eight properties had all been renamed; a probe |
+
+The probes were scripts for one use, and are not in the repository.
+
+### Runs
+
+| `userseq-checker` | build | commits | answers | violations |
+|---|---|--:|--:|---|
+| All 23 faults, `--secure --window-rows 50` | first | 13,015 | 11,048 | 1,546 refusals; it stopped at the twelfth fault. See below. |
+| All faults, `--secure` | first | 15,002 | 13,500 | none |
+| All faults, `--window-rows 50` | first | 14,011 | 12,331 | none |
+| `kill-leader` and `old-zone-disks` of 140 s | first | 12,106 | 10,422 | none |
+| `check-access`, `purge`, `back-up`, `restart-zones`, with windows | first | 8,122 | 7,197 | none |
+| `damage-open-files` | first | 631 | 659 | none |
+| `overload-feed` | first | 1,620 | 1,566 | none |
+| `grow-and-shrink` | first | 17,226 | 16,351 | none |
+| Upgrade from 0.4.0, then four faults | first | 5,677 | 5,027 | none, once the checker was corrected |
+| The same from 0.3.0 | first | 5,721 | 5,020 | the same |
+| `soak` of 600 s | first | 24,246 | 21,569 | 10 from a mistake of the checker, and growth of memory |
+| The same seed, with the corrected checker | first | 24,209 | 21,542 | none |
+| `soak` of 900 s, with an allocator that retains nothing | first | 36,348 | 32,302 | none |
+| All faults, `--secure` | last | 13,827 | 12,395 | none |
+| `check-access`, `purge`, `back-up`, `restart-zones`, `damage-open-files` | last | 10,691 | 9,869 | none |
+| `overload-feed` | last | 1,829 | 1,759 | none |
+| `grow-and-shrink` | last | 13,857 | 13,340 | none |
+| Upgrade from 0.4.0, then four faults | last | 5,606 | 4,941 | none |
+
+On the last build, writes resumed at most 1.6 s after the leader was killed, restarted or paused.
+
+| pairs | build | nodes | faults | writes | restores | answers | wrong |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 400,000 events | first | 3 | 18 | 151 | 5 | 2,214 | 0 |
+| 100,000 events | first | 9 | 14 | 158 | 3 | 2,596 | 0 |
+| From 0.2.0 | first | 9 | 9 | 679 | 7 | 2,507 | 0 |
+| From 0.3.0 | first | 9 | 9 | 396 | 6 | 2,652 | 0 |
+| From 0.4.0 | first | 9 | 9 | 412 | 6 | 2,474 | 0 |
+| 20 million events; 36 queries, six times each | first | 1 | 3 | 15 | 0 | 216 | 0 |
+| From 0.4.0 | last | 9 | 19 | 646 | 11 | 5,561 | 0 |
+| 600,000 events, `--memory-limit 160MB` | last | 3 | 21 | 400 | 8 | 2,296 | 0 |
+| 1.5 million events, 200 MB; mostly reach and funnels | last | 3 | 15 | 289 | 0 | 1,556 | 0 |
+| Every property renamed | last | 7 | 10 | 277 | 7 | 3,230 | 0 |
+| 27 million events in windows of the default lengths; 16 queries, six times each | last | 1 | 2 | 11 | 0 | 96 | 0 |
+
+Three runs on builds between the two had 4,506 answers, and no wrong one. The probe of schedules ran on the last build: 66 files, one for each due time,
+and 614 counts of an audience were right.
+
+The history check ran on the first build with nine nodes and windows: 13 faults, among them cut zones and a power loss, 9,128 commits, 4,577 answers and no violation.
+
+### Bugs found
+
+| bug | how it showed | fix |
+|---|---|---|
+| A table or audience in any dataset silently took the name of a SQL view. | `SELECT count(*) FROM buyers` gave 1, and 2 after `audience save other buyers`. | 0c10b24: the view stays, and the answer warns. |
+| A restore with the role `write` failed for good beyond 100 dashboards. | It made the restorer their owner, whose quota then applied. | f786033 |
+| `purge-status --wait` succeeded and printed `"is_complete": false`. | A schedule had replaced an audience after the erasure. While a node deletes such a table, a complete purge is pending again for a moment. | 8eecc08 prints the status that ended the wait. The moment remains. |
+
+### Failures that were not wrong answers
+
+- **Refusals with windows of 50 rows.** At a load average of 190 the cluster got about one core. A node had up to 2,400 files, and a query's CPU time rose from 3 to 40 ms, so
+  30 queries a second overloaded it. The first 20 violations were 429s, and the report lists wrong answers before those. The same seed passed without TLS at a load average of 70 to 150.
+- **Memory in the soak** was 281, 329, 411 and 444 MB by quarter at a load average of 110 to 145: 1.35 times the second quarter, where 1.3 is allowed. At 60 it was 347, 335, 355 and 381.
+  Without retention it was 177, 257, 296 and 309. That fits the known issue about saturated cores, but all three still rose at the end, so a slow leak is not ruled out.
+- **The soak's ten differences** began with a load of one part, whose first slice had one row and lacked a column. The cluster cleared that value, since
+  [the slices of a part are one file](../docs/corrections.md). The checker had taken each slice for a file.
+- **The checker could not pass an upgrade** since rows are identified by their source. Its recovery waited for a load that is refused until `append` is declared, batches in flight got the
+  documented 409, and the client sent parameters that earlier releases refuse. A first correction let batches go on before the declaration, and four rows then
+  [repeated stored ones](../docs/identity.md) and added nothing; three of them were traced. The checker cannot drive 0.1.0 at all.
+- **Three statements got 413** under 160 MB. Each called `attributed_touches` on data with a bot, which is a known issue.
+
+### Not checked
+
+- The brief's scale and its ten seconds, bots of ten million events, and the floors of speed. Times on this machine say little.
+- Windows of the default lengths on several nodes. The stores of the run with 20 million events were too small for them, and the clusters used `--window-rows`.
+- An upgrade from 0.1.0 under load, which has only stored samples; `--random-faults`; and the soak on the last build.
+- Full disks, failed syncs, wrong clocks, overrides of the quorum and Kafka, which the simulation and the regression tests have. None was combined with the new features here.
+- Network partitions beside SQL, row filters or schedules. Only the history check cut links.
+- Ties in time and concurrent writers beside SQL and row filters. The checker has both, for native queries.
+- The PostgreSQL protocol under faults, since pairs sends SQL over HTTP. Maps in Parquet, the faster CSV parser, the workbench, the Python client and fair scheduling.
