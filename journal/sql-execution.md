@@ -42,6 +42,23 @@ A native analysis takes 2 to 3 ms longer through SQL. The native queries of `ben
 The executable grew from 121 to 313 MB with its symbols, and an optimized build on 32 cores from 190 to 490 s. An idle node took 76 MB, so it
 now unmaps its relocations. That saves 14 MB in a development build; the optimized one is not measured again. A development build leaves DataFusion unoptimized.
 
+## After a profile
+
+`measure_sql.py --events 10e6 --threads 4` on a shared machine, in three alternating runs of 80226752 and bfc7bcd2. All rows equalled DuckDB's.
+
+| CPU seconds | before | after | DuckDB | change |
+|---|---|---|---|---|
+| Clicks by campaign | 0.68–0.85 | 0.56–0.59 | 0.57–0.71 | The strings of a batch are decoded in the order of their dictionary, so each page is opened once. |
+| Reach by channel | 0.79–0.89 | 0.69–0.89 | 0.68–0.82 | The same, with few strings: no clear gain. |
+| Frequency | 0.36–0.42 | 0.38–0.44 | 0.43–0.51 | |
+| Sessions | 1.7–4.1 | 3.2–4.5 | 7.9–11.2 | Neither change concerns it. The spread, and the higher median afterwards, are unexplained. |
+| Purchases after a click | 1.66–2.00 | 0.20–0.30 | 0.51–0.70 | A constant interval is added to a UTC time as an integer. Arrow went through the calendar. |
+| Overlap of channels | 1.20–1.80 | 1.13–1.73 | 0.71–0.96 | |
+
+In all that is 1.4, 1.8 and 2.1 times less than DuckDB, and the target is 2. No statement now takes twice DuckDB's time. ClickHouse was not run. We had blamed the
+join for the purchases, and about 70% of them was date arithmetic. Over half of the sessions is DataFusion's evaluation of `lag` one value at a time. Its vectorised
+window operator was not tried, since it buffers all rows of a bot.
+
 ## What was wrong
 
 A later [comparison with PostgreSQL](sql-against-postgresql.md) found more.
