@@ -35,13 +35,23 @@ def name_kind(query: Record) -> str:
     return " ".join([query["type"], *details])
 
 
+def round_float(text: str) -> float:
+    """Round `text` to 6 significant digits: the last digits of time decay differ between releases."""
+    return float(f"{float(text):.6g}")
+
+
+def combine_digests(measurements: list[Measurement]) -> str:
+    return hashlib.sha256("".join(item.rows_digest for item in measurements).encode()).hexdigest()[:8]
+
+
 def measure_query(cluster: Cluster, query: Record) -> Measurement:
     body = json.dumps(query | {"cache": False, "timeout": "600s"}).encode()
     with cluster.open_connection() as connection:
         connection.connect()
         start_seconds = cluster.read_cpu_seconds()
-        response = json.loads(cluster.send_request(connection, f"/v1/datasets/{DATASET}/query", body))
+        response_body = cluster.send_request(connection, f"/v1/datasets/{DATASET}/query", body)
         seconds = cluster.read_cpu_seconds() - start_seconds
+    response = json.loads(response_body, parse_float=round_float)
     digest = hashlib.sha256(json.dumps(response["rows"]).encode()).hexdigest()
     return Measurement(NANOSECONDS_PER_SECOND * seconds / response["stats"]["event_count"], digest)
 
@@ -70,12 +80,12 @@ def print_costs(queries: list[Record], states: list[list[Measurement]], warm_up_
     timed_indexes = list(range(warm_up_count, len(queries)))
     for index in timed_indexes:
         indexes_by_kind[name_kind(queries[index])].append(index)
-    print(f"{'ns per event':28}{'queries':>8}{'evening':>10}{'max':>8}{'compacted':>10}{'max':>8}")
+    print(f"{'ns per event':28}{'queries':>8}{'evening':>10}{'max':>8}{'compacted':>10}{'max':>8}  answers")
     totals = [("warm-up", list(range(warm_up_count))), ("all", timed_indexes)]
     for kind, indexes in [*sorted(indexes_by_kind.items()), *totals]:
         costs = [[state[index].nanoseconds_per_event for index in indexes] for state in states]
         columns = "".join(f"{statistics.mean(values):10.3f}{max(values):8.2f}" for values in costs if values)
-        print(f"{kind:28}{len(indexes):8}{columns}")
+        print(f"{kind:28}{len(indexes):8}{columns}  {combine_digests([states[0][index] for index in indexes])}")
     for index in sorted(timed_indexes, key=lambda index: -states[0][index].nanoseconds_per_event)[:PRINTED_QUERY_COUNT]:
         print(f"{states[0][index].nanoseconds_per_event:.1f} ns: {json.dumps(queries[index])}", file=sys.stderr)
 
@@ -103,9 +113,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         states = measure_states(arguments, data_options, queries, Path(directory))
     print_costs(queries, states, arguments.warm_up)
-    evening_digests, compacted_digests = ([item.rows_digest for item in state] for state in states)
-    print(f"digest of all answers: {hashlib.sha256(''.join(evening_digests).encode()).hexdigest()[:16]}")
-    if evening_digests != compacted_digests:
+    if combine_digests(states[0]) != combine_digests(states[1]):
         sys.exit("some answers changed with the compaction")
 
 
