@@ -31,6 +31,8 @@ class Measurement:
 
 
 def name_kind(query: Record) -> str:
+    if '"op": "eq", "property": "advertiser"' in json.dumps(query, sort_keys=True):
+        return "one advertiser"
     details = ["held"] if "hold_constant" in query else query.get("models", [])[:1]
     return " ".join([query["type"], *details])
 

@@ -4,12 +4,14 @@ Each scenario starts a new cluster, deletes its data afterwards and leaves `evid
 """
 
 import argparse
+import json
 import math
 import os
 import shutil
 import statistics
+import threading
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from local_cluster import DATASET, Cluster, Record, create_parser, run_cluster, sample_in_background, wait_until
@@ -21,6 +23,7 @@ SECONDS_PER_DAY = 86_400
 NODE_COUNT = 3
 # The disk counts as freed once the files exceed the size of the events in a base by less than this factor.
 FREED_SIZE_RATIO = 1.05
+KILL_DELAY_SECONDS = 5
 
 
 @dataclass
@@ -98,6 +101,17 @@ class IngestTest:
             delay_seconds = self.wait_until_freed()
         self.print_sizes(f"{delay_seconds:.0f} s after the swap, whose peak was {max(disk_sizes) / 1e9:.2f} GB")
 
+    def kill_leader(self) -> None:
+        """Kill the catalog's leader during a feed of 100 batches a second, whose longest gap is then the outage."""
+        self.load_history(live_rate=100e3)
+        with self.cluster.open_connection() as connection:
+            members = json.loads(self.cluster.send_request(connection, "/v1/cluster"))["nodes"]
+        address = next(member["address"] for member in members if member["leader"])
+        leader = next(node for node in self.cluster.nodes if address.endswith(f":{node.port}"))
+        survivors = replace(self.cluster, nodes=[node for node in self.cluster.nodes if node is not leader])
+        threading.Timer(KILL_DELAY_SECONDS, leader.process.kill).start()
+        replace(self, cluster=survivors).run_bench("leader killed", "mix", f"--duration={3 * KILL_DELAY_SECONDS}s")
+
     def print_sizes(self, title: str) -> None:
         event_count, delta_count = (self.cluster.read_gauge(name) for name in ("stored_events", "delta_events"))
         print(
@@ -111,6 +125,7 @@ SCENARIOS: dict[str, Callable[[IngestTest], None]] = {
     "sustain": IngestTest.sustain_ingest,
     "formats": IngestTest.ingest_formats,
     "day": IngestTest.replay_day,
+    "failover": IngestTest.kill_leader,
 }
 
 
