@@ -106,8 +106,8 @@ class IngestTest:
         self.load_history(live_rate=100e3)
         with self.cluster.open_connection() as connection:
             members = json.loads(self.cluster.send_request(connection, "/v1/cluster"))["nodes"]
-        address = next(member["address"] for member in members if member["leader"])
-        leader = next(node for node in self.cluster.nodes if address.endswith(f":{node.port}"))
+        url = next(member["url"] for member in members if member["leader"])
+        leader = next(node for node in self.cluster.nodes if f":{node.port}" in url)
         survivors = replace(self.cluster, nodes=[node for node in self.cluster.nodes if node is not leader])
         threading.Timer(KILL_DELAY_SECONDS, leader.process.kill).start()
         replace(self, cluster=survivors).run_bench("leader killed", "mix", f"--duration={3 * KILL_DELAY_SECONDS}s")

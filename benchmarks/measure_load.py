@@ -12,14 +12,14 @@ from local_cluster import DATASET, Cluster, create_parser, run_cluster, sample_i
 
 
 def load_files(cluster: Cluster, events_directory: Path) -> None:
-    """Load the Parquet files of `events_directory`, and print what that cost."""
+    """Load the files of `events_directory`, and print what that cost."""
     start_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     start_cpu, start_time = cluster.read_cpu_seconds(), time.perf_counter()
     with (
         sample_in_background(cluster.count_file_bytes, 0.5) as disk_sizes,
         sample_in_background(lambda: cluster.nodes[0].read_process_bytes("status", "RssAnon"), 0.1) as heap_sizes,
     ):
-        commit = cluster.run_command("load", DATASET, *sorted(events_directory.glob("*.parquet")))
+        commit = cluster.run_command("load", DATASET, events_directory)
     wall_seconds, node_seconds = time.perf_counter() - start_time, cluster.read_cpu_seconds() - start_cpu
     usage, event_count = resource.getrusage(resource.RUSAGE_CHILDREN), commit["event_count"]
     loader_seconds = usage.ru_utime + usage.ru_stime - start_usage.ru_utime - start_usage.ru_stime
@@ -35,7 +35,7 @@ def load_files(cluster: Cluster, events_directory: Path) -> None:
 
 def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
-    parser.add_argument("events", type=Path, help="a directory of Parquet files")
+    parser.add_argument("events", type=Path, help="a directory of files")
     parser.add_argument("directory", type=Path, help="a new directory for the cluster")
     parser.add_argument("--replicas", type=int, choices=(1, 3), default=1)
     return parser.parse_args()
