@@ -103,7 +103,7 @@ class IngestTest:
 
     def kill_leader(self) -> None:
         """Kill the catalog's leader during a feed of 100 batches a second, whose longest gap is then the outage."""
-        self.load_history(live_rate=100e3)
+        self.cluster.run_command("bench", "load", f"--dataset={DATASET}", "--events=10e6", "--live-rate=100e3")
         with self.cluster.open_connection() as connection:
             members = json.loads(self.cluster.send_request(connection, "/v1/cluster"))["nodes"]
         url = next(member["url"] for member in members if member["leader"])
