@@ -45,7 +45,7 @@ group and thread, once that thread has read as many touches as there are groups.
 ## The final comparison
 
 The pairs on the busy machine showed the whole mix 1.7 times cheaper than in 0.4.0 on narrow data, 4.4 to 4.7 times on wide and 8 to 9 times on tiny.
-**Those gains did not hold.** [Three alternating runs](../docs/performance.md#the-evening) on a machine without other work gave 1.3, 2.5 and 5.0. There each build
+**Those gains did not hold.** Three alternating runs on a machine without other work gave 1.3, 2.5 and 5.0. There each build
 loaded its own data, with another seed, and used 8 cores in place of one, and the commit was a later one. Which of these explains the gap was not examined.
 Medians in ns per event, 0.4.0 and then commit d52c6a42:
 

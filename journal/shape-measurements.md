@@ -1,6 +1,6 @@
 # Measurements on other shapes and options
 
-[Performance](../docs/performance.md) measures ten queries on one dataset. This page compares **release 0.2.0** with ClickHouse on 26 queries
+[Performance](../docs/performance.md) measures eighteen queries on one dataset. This page compares **release 0.2.0** with ClickHouse on 26 queries
 and nine shapes of data; only [the counts](#counts-in-030) have been repeated since. All 234 pairs of answers are equal, and userseq takes 15 times less CPU time at the median. It
 is at least 1.3 times cheaper in every pair but one: a count by a million distinct pages cost the same in both engines.
 [The random mix](#the-random-mix) gives the cost of queries with any options in 0.3.0.
