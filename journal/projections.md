@@ -177,6 +177,25 @@ These attempts failed:
 - **A shorter loop for overlaps** still takes a sixth of reach. It was kept.
 - **Searching for the groups of a sparse bitmap** gained 10% for one advertiser, and lost as much on wide logs, where a word has up to 64 groups.
 
+## Selective queries built projections that they did not need
+
+The comparison with ClickHouse fell from 21 to between 7.3 and 16.6 times. It runs each query six times in a row and reads the CPU time of the whole process. Waiting for
+the node to idle after each execution showed that the background builds fall in executions two to five, so the median often includes one. For funnels and reach over all users
+that is a real cost, paid once. A query about one advertiser also caused builds, since only a built part could show that the indexes are faster.
+
+Now the largest run's index is asked first, and a query that it restricts to under 2% of the entries makes no request. That threshold is an estimate, and was not tuned.
+One run of each build on a loaded machine, with equal answers in the last two rows:
+
+| case | before | after |
+|---|--:|--:|
+| Funnel of one advertiser, 15 million events of small users: CPU ms of later executions; of its build | 7 to 9; 171 | 7 to 9; none |
+| Its count by creative | 9 to 17; 995 | 12 to 16; none |
+| Queries about one advertiser, 33 million events, 667 per user, limit of 800 MB: ns; bytes read per event | 1.50; 1.24 | 1.01; 0.62 |
+| The same with 8 GB | 0.39; 0 | 0.41; 0 |
+
+Under production's memory such queries are bound by cache misses: a section with one candidate user is read as whole columns. They stay far from the 0.1 ns that 30 a second
+need, and only the smaller advertisers reach 0.23 with everything cached. Reading only the candidates' pages was not built. The comparison with ClickHouse was not repeated.
+
 ## What is left
 
 Funnels with other options gained little: the random mix on small users is about as slow as before, in per-user overhead and hashed groups. User filters, periods, sums and conditions on numbers still scan the runs.

@@ -21,6 +21,8 @@ use crate::scan::{IdLayout, Plan, SharedIdTables};
 const MAX_PASS_COUNT: usize = 20;
 /// Visiting a user costs about as much as counting this many of their rows in a projection.
 const ROWS_PER_VISIT: usize = 128;
+/// A query that the indexes of the runs restrict to a smaller share of the entries neither uses nor requests a projection.
+const MIN_ENTRY_SHARE: f64 = 0.02;
 /// With a shorter window, too many chains need the exact time of their start.
 const MIN_WINDOW: i64 = 600 * MICROS_PER_SECOND;
 /// A row of a later step takes ten times the memory of a start, so those steps may have only this fraction of the rows.
@@ -61,6 +63,11 @@ impl ProjectedCount {
             )
         });
         let Some(inputs) = inputs.flatten() else { return Ok(None) };
+        if inputs.cache.forced_cell_rows.is_none()
+            && scan.get_tasks().run_charged(|| plan.estimate_entry_share(0, scan.control))?? < MIN_ENTRY_SHARE
+        {
+            return Ok(None);
+        }
         Ok(scan.get_tasks().run_charged(|| Self::bind_query(scan, &inputs, counted))??)
     }
 

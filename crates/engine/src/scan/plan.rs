@@ -14,6 +14,7 @@ use super::numbers::NumberCoding;
 use super::occupied_times::find_occupied_times;
 use crate::calendar::Calendar;
 use crate::dictionary::{CodeMap, DictionaryCache, SharedDictionary};
+use crate::{ScanControl, ScanError};
 
 /// What an analysis reads.
 #[derive(Default)]
@@ -222,6 +223,13 @@ impl Plan {
             type_codes.map(|(code, _)| run.view.run().count_type_rows(code)).sum::<usize>()
         };
         self.runs.iter().map(count_run_rows).sum()
+    }
+
+    /// Estimates, from the largest run, the share of the entries that the indexes leave to the selection `selection_index`.
+    pub fn estimate_entry_share(&self, selection_index: usize, control: &ScanControl) -> Result<f64, ScanError> {
+        let runs = self.runs.iter().map(|run| run.view.run()).enumerate();
+        let Some((run_index, run)) = runs.max_by_key(|(_, run)| run.event_count()) else { return Ok(1.0) };
+        self.selections[selection_index].matcher.estimate_entry_share(&run.open_reader(), run_index, control)
     }
 
     /// Returns whether the scan covers the whole hash space.

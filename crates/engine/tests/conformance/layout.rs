@@ -41,6 +41,11 @@ impl Layout {
         Self::new(create_random(0), false, StoreOptions::default(), 1)
     }
 
+    /// Like [`Self::create_plain`], with an index on every property.
+    pub fn create_indexed() -> Result<Self> {
+        Self::new(create_random(0), false, StoreOptions { indexes_all_properties: true, ..StoreOptions::default() }, 1)
+    }
+
     /// A few stores with blocks of at least `min_block_rows`, so small that users span several.
     pub fn create_random(seed: u64, min_block_rows: usize) -> Result<Self> {
         let mut random = create_random(seed);

@@ -390,6 +390,26 @@ fn a_large_attribute_is_used_if_the_key_determines_it_and_many_rows_pass() -> Re
 }
 
 #[test]
+fn a_query_that_an_index_restricts_to_few_users_requests_no_projection() -> Result<()> {
+    let schema = Schema::with_properties(PROPERTIES)?;
+    let mut dataset =
+        ProjectedDataset { layout: Layout::create_indexed()?, ..ProjectedDataset::new(0, create_engine(0))? };
+    let mut events = generate_events(&mut create_random(1), 0..20_000, 0..DAY_COUNT);
+    for (event, index) in events.iter_mut().zip(0..) {
+        let values = [("campaign", index % 2000), ("account", index % 10_000)];
+        event.properties = values.map(|(name, value)| (name.to_owned(), Value::String(value.to_string()))).into();
+    }
+    dataset.commit(&schema, CommitKind::Bulk, &events)?;
+    for (operator, expected_count) in [("eq", 0), ("starts_with", 1)] {
+        let events = json!({"where": [{"property": "account", "op": operator, "value": "7"}]});
+        let json = json!({"type": "count", "events": events, "breakdown": ["campaign"]}).to_string();
+        (0..12).try_for_each(|_| dataset.scan_stores(&schema, &json).map(drop))?;
+        assert_eq!(dataset.engine.list_projections().len(), expected_count, "{json}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_speculative_build_displaces_only_less_likely_users() -> Result<()> {
     let create_dataset = |capacity_bytes| -> Result<_> {
         let (mut dataset, schema) = create_loaded_dataset(

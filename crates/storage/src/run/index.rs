@@ -52,6 +52,14 @@ impl IndexDescriptor {
     }
 }
 
+/// The parts of an index that some values have.
+struct Postings<'a> {
+    index: &'a IndexDescriptor,
+    lists: Vec<Range<usize>>,
+    count: usize,
+    is_exact: bool,
+}
+
 impl RunReader {
     /// Reads the index and the dictionary of a property into the cache. It skips UUIDs, which are mostly unique, so
     /// that queries only search them.
@@ -65,16 +73,13 @@ impl RunReader {
         self.footer.indexes.iter().find(|index| index.property_index == property_index)
     }
 
-    /// Returns a superset of the entries that have a row, hidden or not, whose value of a property is in `ranges`.
-    ///
-    /// The values are the codes of a string, or integers; `property_type` says which. Returns nothing if the property
-    /// has no index, if the ranges include the code of null, or if most entries would be returned.
-    pub fn find_candidates(
+    /// Returns the postings of `ranges`, under the conditions of [`Self::find_candidates`].
+    fn find_postings(
         &self,
         property_index: usize,
         property_type: PropertyType,
         ranges: &[RangeInclusive<i64>],
-    ) -> Result<Option<Candidates>> {
+    ) -> Result<Option<Postings<'_>>> {
         let is_applicable = self.footer.dictionaries.get_stored_type(property_index) == property_type
             && (property_type != PropertyType::String || !ranges.iter().any(|range| range.contains(&0)));
         let Some(index) = self.find_index(property_index).filter(|_| is_applicable) else { return Ok(None) };
@@ -95,7 +100,37 @@ impl RunReader {
             }
             lists.push(list);
         }
-        let mut entry_numbers = Vec::with_capacity(posting_count);
+        Ok(Some(Postings { index, lists, count: posting_count, is_exact }))
+    }
+
+    /// Returns a bound on the share of the run's entries that [`Self::find_candidates`] returns, without listing them.
+    pub fn estimate_candidate_share(
+        &self,
+        property_index: usize,
+        property_type: PropertyType,
+        ranges: &[RangeInclusive<i64>],
+    ) -> Result<Option<f64>> {
+        let postings = self.find_postings(property_index, property_type, ranges)?;
+        Ok(postings.map(|postings| postings.count as f64 / self.entry_count.max(1) as f64))
+    }
+
+    /// Returns a superset of the entries that have a row, hidden or not, whose value of a property is in `ranges`.
+    ///
+    /// The values are the codes of a string, or integers; `property_type` says which. Returns nothing if the property
+    /// has no index, if the ranges include the code of null, or if most entries would be returned.
+    pub fn find_candidates(
+        &self,
+        property_index: usize,
+        property_type: PropertyType,
+        ranges: &[RangeInclusive<i64>],
+    ) -> Result<Option<Candidates>> {
+        let Some(Postings { index, lists, count, is_exact }) =
+            self.find_postings(property_index, property_type, ranges)?
+        else {
+            return Ok(None);
+        };
+        let entry_count = self.entry_count.max(1) as u64;
+        let mut entry_numbers = Vec::with_capacity(count);
         for (page, _, indexes) in lists.into_iter().flat_map(|list| index.postings.iter_range(list)) {
             let postings = page.read(&self.container)?.iter_from(indexes.start).take(indexes.len());
             entry_numbers.extend(postings.map(|posting| (posting % entry_count) as u32));

@@ -1,5 +1,6 @@
 //! Binds the conditions of a matcher to a section: as a test of its rows, and as a set of its entries.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use once_cell::sync::OnceCell;
@@ -116,6 +117,20 @@ impl MatcherPlan {
         Ok((entries, (has_exact_index && self.alternatives.is_empty()) || test.accepts_all(), test))
     }
 
+    /// Returns a bound on the share of the entries of the run `run_index` that its indexes leave to be read.
+    pub fn estimate_entry_share(
+        &self,
+        reader: &RunReader,
+        run_index: usize,
+        control: &ScanControl,
+    ) -> Result<f64, ScanError> {
+        self.conditions.iter().try_fold(1.0, |min_share: f64, condition| {
+            let Some(ranges) = condition.find_indexed_ranges(reader, run_index, control)? else { return Ok(min_share) };
+            let share = reader.estimate_candidate_share(condition.property_index, condition.get_type(), ranges)?;
+            Ok(min_share.min(share.unwrap_or(1.0)))
+        })
+    }
+
     /// Returns a test that is exact for the rows of `entries`.
     pub fn bind_rows<'a>(&'a self, input: SectionInput<'a>, entries: &EntryMask) -> Result<RowTest<'a>, ScanError> {
         let tests = self.conditions.iter().map(|condition| condition.bind_rows(input, entries));
@@ -155,8 +170,30 @@ impl ConditionPlan {
 
     /// The property must be text.
     fn get_codes(&self, input: SectionInput) -> Result<&AcceptedCodes, ScanError> {
-        self.runs[input.run_index].codes.get_or_try_init(|| {
-            AcceptedCodes::new(&self.condition.predicate, &input.reader.dictionary(self.property_index)?, input.control)
+        self.get_run_codes(input.reader, input.run_index, input.control)
+    }
+
+    fn get_run_codes(
+        &self,
+        reader: &RunReader,
+        run_index: usize,
+        control: &ScanControl,
+    ) -> Result<&AcceptedCodes, ScanError> {
+        self.runs[run_index].codes.get_or_try_init(|| {
+            AcceptedCodes::new(&self.condition.predicate, &reader.dictionary(self.property_index)?, control)
+        })
+    }
+
+    /// Returns the accepted codes or integers of a run, if an index can look them up.
+    fn find_indexed_ranges(
+        &self,
+        reader: &RunReader,
+        run_index: usize,
+        control: &ScanControl,
+    ) -> Result<Option<&[RangeInclusive<i64>]>, ScanError> {
+        Ok(match &self.numbers {
+            Some(numbers) => numbers.get_ranges().filter(|_| self.get_type() == PropertyType::Integer),
+            None => self.get_run_codes(reader, run_index, control)?.get_ranges(),
         })
     }
 
@@ -167,10 +204,7 @@ impl ConditionPlan {
 
     /// Returns a superset of the run's entries that have a match, if an index is worth using.
     fn find_candidates(&self, input: SectionInput) -> Result<Option<&Candidates>, ScanError> {
-        let ranges = match &self.numbers {
-            Some(numbers) => numbers.get_ranges().filter(|_| self.get_type() == PropertyType::Integer),
-            None => self.get_codes(input)?.get_ranges(),
-        };
+        let ranges = self.find_indexed_ranges(input.reader, input.run_index, input.control)?;
         let is_large = input.section.row_count() * MIN_INDEXED_SHARE_DIVISOR >= input.block_row_count;
         let Some(ranges) = ranges.filter(|_| is_large) else { return Ok(None) };
         let candidates = self.runs[input.run_index].candidates.get_or_try_init(|| {
