@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | of a file | its bytes and directory values | the position |
 //! | of a slice | its bytes, part and index | the position |
-//! | of a live batch | its rows in any format and order, and the client's key | the rank among ties |
+//! | of a live batch | its rows in any format and order, and the client's key | the rank among ties, by the hash of the values |
 //! | of a stream, or with `_occurrence` | the row's own values | the index among identical rows |
 
 use std::io;
@@ -77,18 +77,34 @@ pub fn assign_batch_ids(batches: &mut [EventBatch], key: Option<&str>) {
     if !batches.iter().any(|batch| batch.event_ids.has_missing()) {
         return;
     }
-    let fingerprint = batches.iter().flat_map(hash_rows).fold(0, u128::wrapping_add);
+    let row_hashes = Vec::from_iter(batches.iter().map(hash_rows));
+    let fingerprint = row_hashes.iter().flatten().copied().fold(0, u128::wrapping_add);
     let source = SourceId::from_parts(&[b"batch", &fingerprint.to_le_bytes()]);
     let source = key.filter(|key| !key.starts_with(RETRY_KEY_PREFIX)).map_or(source, |key| source.with_batch_key(key));
-    let mut tie_counts = foldhash::HashMap::<_, u64>::default();
-    tie_counts.reserve(batches.iter().map(EventBatch::len).sum());
-    for EventBatch { user_ids, timestamps, event_types, event_ids, .. } in batches {
-        let (user_ids, event_types) = (&*user_ids, &*event_types);
-        event_ids.assign_missing(|row| {
-            let tie_count = tie_counts.entry((user_ids.get(row), timestamps[row], event_types.get(row))).or_default();
-            GeneratedId { source, number: std::mem::replace(tie_count, *tie_count + 1) }
-        });
+    let ranks = rank_ties(batches, &row_hashes);
+    for (batch, ranks) in batches.iter_mut().zip(ranks) {
+        batch.event_ids.assign_missing(|row| GeneratedId { source, number: ranks[row] });
     }
+}
+
+/// Numbers the rows without an id among those of their user, timestamp and type. The order is that of `row_hashes`, and not of
+/// the input: only some ties of a batch may be stored, so a repeated batch must give each id to the same values.
+fn rank_ties(batches: &[EventBatch], row_hashes: &[Vec<u128>]) -> Vec<Vec<u64>> {
+    let row_count = batches.iter().map(EventBatch::len).sum();
+    let (mut group_indexes, mut rows) = (foldhash::HashMap::default(), Vec::with_capacity(row_count));
+    group_indexes.reserve(row_count);
+    for (batch_index, batch) in batches.iter().enumerate() {
+        for row in (0..batch.len()).filter(|row| batch.event_ids.get(*row) == Id::MISSING) {
+            let position = (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row));
+            rows.push((*group_indexes.entry(position).or_insert(rows.len()), batch_index, row));
+        }
+    }
+    rows.sort_by_key(|&(group_index, batch_index, row)| (group_index, row_hashes[batch_index][row]));
+    let mut ranks = Vec::from_iter(batches.iter().map(|batch| vec![0; batch.len()]));
+    for ties in rows.chunk_by(|left, right| left.0 == right.0) {
+        ties.iter().zip(0..).for_each(|(&(_, batch_index, row), rank)| ranks[batch_index][row] = rank);
+    }
+    ranks
 }
 
 /// Generates ids that do not depend on how a stream is cut into batches. Both functions get the hash of each row without
@@ -124,6 +140,22 @@ mod tests {
 
     use super::*;
     use crate::{Format, ReadOptions, read_body};
+
+    #[test]
+    fn ties_of_a_batch_get_the_same_ids_in_any_order() {
+        let schema = Schema::with_properties([("page", PropertyType::String)]).unwrap();
+        let list_numbers = |pages: [&'static str; 4]| {
+            let rows = String::from_iter(pages.map(|page| format!("ana,2026-11-01,view,{page}\n")));
+            let csv = format!("user_id,timestamp,event_type,page\n{rows}");
+            let mut body = read_body(csv.into(), Format::Csv, &schema).unwrap();
+            body.assign_live_ids(None);
+            let ids = body.batches[0].event_ids.generated_ids.iter();
+            std::collections::BTreeMap::from_iter(ids.map(|id| id.number).zip(pages))
+        };
+        let pages_by_number = list_numbers(["a", "b", "a", "c"]);
+        assert_eq!(Vec::from_iter(pages_by_number.keys().copied()), [0, 1, 2, 3]);
+        assert_eq!(pages_by_number, list_numbers(["c", "a", "a", "b"]));
+    }
 
     /// If one of these changed, the same file or batch would be another event after an upgrade.
     #[test]
