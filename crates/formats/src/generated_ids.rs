@@ -149,8 +149,11 @@ mod tests {
             let csv = format!("user_id,timestamp,event_type,page\n{rows}");
             let mut body = read_body(csv.into(), Format::Csv, &schema).unwrap();
             body.assign_live_ids(None);
-            let ids = body.batches[0].event_ids.generated_ids.iter();
-            std::collections::BTreeMap::from_iter(ids.map(|id| id.number).zip(pages))
+            let get_number = |row| match body.batches[0].event_ids.get(row) {
+                Id::Generated(id) => id.number,
+                id => panic!("expected a generated id, found {id:?}"),
+            };
+            std::collections::BTreeMap::from_iter((0..pages.len()).map(get_number).zip(pages))
         };
         let pages_by_number = list_numbers(["a", "b", "a", "c"]);
         assert_eq!(Vec::from_iter(pages_by_number.keys().copied()), [0, 1, 2, 3]);
