@@ -71,6 +71,13 @@ Its effect on running nodes was not measured alone. In a prototype, moving from 
 - **That the expiry's reads evict the share.** They already bypass the cache.
 - **That pauses of 0.5 s in place of 0.1 s would hold a load to its tenth of a core.** It still had 14 to 17%, and jobs may hold a lock, so that was dropped.
 
+## What the rehearsal still missed
+
+- **A night at 10/s.** With no column displaced, the cores were 94% busy. For 30 s after the commit, costlier scans and the merges with their projections do not fit together.
+- **A loss at 8/s.** Its 35 failures came as the repair ended. It was not profiled. Each changed partition changes the nominal shares too, and a new replica gets its share
+  at once, with nothing cached. Warming it first, as after a restart, is the next thing to try.
+- **The tail near saturation.** With a median of 2 s, some queries took 15 to 17 s. In the evening at 12/s the costly shapes had the longest tails, probably because cheap queries pass them.
+
 ## The reference and bots
 
 The check of a bot with 10 million events and ten answers peaked at 3.55 GB, and at 3.10 GB with the rarely used fields of a version boxed. The rest is mostly
