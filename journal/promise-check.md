@@ -282,3 +282,18 @@ The history check ran on the first build with nine nodes and windows: 13 faults,
 - Network partitions beside SQL, row filters or schedules. Only the history check cut links.
 - Ties in time and concurrent writers beside SQL and row filters. The checker has both, for native queries.
 - The PostgreSQL protocol under faults, since pairs sends SQL over HTTP. Maps in Parquet, the faster CSV parser, the workbench, the Python client and fair scheduling.
+
+### The slow tests and the simulation
+
+These ran beside the check, by an author of the code, on a loaded machine.
+
+- **Simulation.** Seeds 0 to 999 at f6ed938a, and 1,000 to 2,499 at bfc7bcd2: none failed. The long sweep of 20,000 did not fit.
+- **The 51 tests that run earlier releases** gave their expected outcomes.
+- **The slow seeds of the property test found a doubled event** (seed 7, nothing declared), which no shorter run had. A live batch numbered its ties in the order
+  of its rows. That seemed harmless, since another order only permutes the ids. But if one tie is dropped as a repeat of a file's event, its id is free, and the
+  same batch in another order gives it to other values. Ties are now numbered by their values (8adcee3d), and all 50 slow cases pass.
+- **A rolling restart did not catch up within 120 s.** In a second run, for diagnosis, the first node took 111 s, and 0.4.0 beside it 20 s. The node applied about 410,000 events/s
+  against a feed of 300,000. Its profile is led by reading pages of event ids for the test's many ties, at the replication threads' lower priority. Not fixed.
+- **The slow query of the snapshot test** takes 18 s, and the test needs 75 s. It was not replaced.
+- **Three slow cases were stopped unfinished:** the reloads of a bot with `one_timestamp` and `one_event_id`, and the hung follower with `one_sync`.
+  The ignored Rust tests and the SIMD levels did not run.
