@@ -16,7 +16,9 @@ use crate::{CatalogError, Position, VoterId, Voters, migration};
 pub(crate) const DIRECTORY: &str = "catalog";
 const PATH: &str = "catalog/identity";
 /// Earlier releases refuse this version, and so never open a data directory that this release may have changed.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
+/// That of release 0.5.0, which has the same payload.
+const FIRST_TAGGED_VERSION: u8 = 3;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -112,7 +114,11 @@ fn read_or_create(disk: &dyn Disk, node_id: NodeId) -> Result<Identity, CatalogE
             if bytes.first() >= Some(&VERSION) {
                 return Encoding::Tagged.decode(VERSION, &bytes).map_err(create_error);
             }
-            let identity: Identity = migration::decode_identity(&bytes).map_err(create_error)?;
+            let identity: Identity = match bytes.first() {
+                Some(&FIRST_TAGGED_VERSION) => Encoding::Tagged.decode(FIRST_TAGGED_VERSION, &bytes),
+                _ => migration::decode_identity(&bytes),
+            }
+            .map_err(create_error)?;
             disk.write_atomic(PATH, &identity.encode())?;
             Ok(identity)
         }
@@ -145,9 +151,11 @@ mod tests {
         let disk = MemoryDisk::new();
         let identity = read_or_create(&disk, NodeId(1)).unwrap();
         let fields = (NodeId(1), None::<ClusterId>, None::<usize>, Voters::default(), None::<VoterRole>);
-        for (bytes, address) in
-            [(frame::encode(&fields), None), (frame::encode_with_version(2, &(&fields, "n0:1")), Some("n0:1"))]
-        {
+        for (bytes, address) in [
+            (frame::encode(&fields), None),
+            (frame::encode_with_version(2, &(&fields, "n0:1")), Some("n0:1")),
+            (Encoding::Tagged.encode(FIRST_TAGGED_VERSION, &identity), None),
+        ] {
             disk.write_atomic(PATH, &bytes).unwrap();
             let expected = Identity { address: address.map(String::from), ..identity.clone() };
             assert_eq!(read_or_create(&disk, NodeId(2)).unwrap(), expected);

@@ -20,7 +20,7 @@ use crate::frame::{self, Encoding, FrameError};
 use crate::{ClusterId, Environment, NodeId, Peer, Traffic, Transport};
 
 /// The version of all messages. A release that changes any of them raises it, and nodes refuse every other version.
-pub const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 6;
 
 /// A timer that fires later than this shows that the node is short of CPU.
 const MIN_TIMER_LATENESS: Duration = Duration::from_millis(10);

@@ -191,4 +191,6 @@ define_tests! {
     release_0_3: "0.3.0",
     release_0_4: "0.4.0",
     release_0_4_on_three_nodes: "0.4.0-cluster",
+    release_0_5: "0.5.0",
+    release_0_5_on_three_nodes: "0.5.0-cluster",
 }
