@@ -26,4 +26,6 @@ pub struct PinRenewal {
 pub struct Pin {
     /// The snapshot that it keeps.
     pub snapshot: u64,
+    /// Whether the dataset has a key that was declared before that snapshot.
+    pub has_key: bool,
 }

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use userseq_model::TileChecksums;
 
-use crate::manifest::{read_document, write_document};
+use crate::location::FileSizes;
+use crate::manifest::{compute_sha256, read_document, write_document};
 use crate::{BackupError, Location, Manifest, PartFile, Result, SnapshotOptions, SnapshotPlan};
 
 /// A chain keeps the parts of its full backup, so it ends once they have this many times the requested events.
@@ -39,6 +40,9 @@ pub(crate) struct IndexedFile {
     /// The earlier backup that has the file, or none for the backup of the index.
     pub backup: Option<String>,
     pub file: PartFile,
+    /// The size of the file. Indexes before version 5 have none.
+    #[serde(default)]
+    pub byte_count: Option<u64>,
     pub tiles: TileChecksums,
 }
 
@@ -84,8 +88,8 @@ pub(crate) fn find_obstacle(
     }
 }
 
-/// Earlier backups, each with the names of its files.
-pub(crate) struct EarlierBackups(BTreeMap<String, (Location, BTreeSet<String>)>);
+/// Earlier backups, each with its files.
+pub(crate) struct EarlierBackups(BTreeMap<String, (Location, FileSizes)>);
 
 impl EarlierBackups {
     /// Lists the backups `names` beside `location`. One that is missing has no files.
@@ -93,21 +97,31 @@ impl EarlierBackups {
         let mut backups = BTreeMap::new();
         for name in names {
             let sibling = location.open_sibling(name)?;
-            let file_names = BTreeSet::from_iter(sibling.list_files().await?);
-            backups.insert(name.clone(), (sibling, file_names));
+            let file_sizes = sibling.list_files().await?;
+            backups.insert(name.clone(), (sibling, file_sizes));
         }
         Ok(Self(backups))
     }
 
     /// Returns the name of a backup that has no files.
     pub fn find_missing_backup(&self) -> Option<&String> {
-        self.0.iter().find(|(_, (_, file_names))| file_names.is_empty()).map(|(name, _)| name)
+        self.0.iter().find(|(_, (_, file_sizes))| file_sizes.is_empty()).map(|(name, _)| name)
     }
 
-    /// Returns the location of `file`, if the backup `name` still has it.
-    pub fn find_file(&self, name: &str, file: &PartFile) -> Option<&Location> {
-        let (location, file_names) = self.0.get(name)?;
-        file_names.contains(&file.format_name()).then_some(location)
+    /// Returns the location and the size of `file`, if the backup `name` still has it.
+    pub fn find_file(&self, name: &str, file: &PartFile) -> Option<(&Location, u64)> {
+        let (location, file_sizes) = self.0.get(name)?;
+        Some((location, *file_sizes.get(&file.format_name())?))
+    }
+
+    /// Returns the size of `file`, if the backup `name` still has all of it. Only without `byte_count` is the file read.
+    pub async fn verify_file(&self, name: &str, file: &PartFile, byte_count: Option<u64>) -> Result<Option<u64>> {
+        let Some((location, size)) = self.find_file(name, file) else { return Ok(None) };
+        let is_whole = match byte_count {
+            Some(byte_count) => size == byte_count,
+            None => size > 0 && compute_sha256(&location.read_file(&file.format_name()).await?) == file.sha256,
+        };
+        Ok(is_whole.then_some(size))
     }
 
     /// Removes from `tiles`, those of `part` in a new snapshot, the ones that `previous` has unchanged. Returns their files.
@@ -118,12 +132,13 @@ impl EarlierBackups {
         tiles: &mut TileChecksums,
     ) -> Result<Vec<IndexedFile>> {
         let mut files = PartIndex::read(&self.0[&previous.name].0, previous.pin_id, part).await?.files;
-        files.retain_mut(|IndexedFile { backup, file, tiles: saved_tiles }| {
-            let is_present = self.find_file(backup.get_or_insert_with(|| previous.name.clone()), file).is_some();
-            saved_tiles.0.retain(|tile, sums| is_present && tiles.0.get(tile) == Some(sums));
+        for IndexedFile { backup, file, byte_count, tiles: saved_tiles } in &mut files {
+            *byte_count =
+                self.verify_file(backup.get_or_insert_with(|| previous.name.clone()), file, *byte_count).await?;
+            saved_tiles.0.retain(|tile, sums| byte_count.is_some() && tiles.0.get(tile) == Some(sums));
             tiles.0.retain(|tile, _| !saved_tiles.0.contains_key(tile));
-            !saved_tiles.0.is_empty()
-        });
+        }
+        files.retain(|file| !file.tiles.0.is_empty());
         Ok(files)
     }
 }

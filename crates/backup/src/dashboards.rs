@@ -6,8 +6,8 @@ use userseq_client::wire::{Dashboard, DashboardDefinition};
 use crate::{Manifest, Result};
 
 /// Stores the dashboards of the backup, and returns a warning for each whose name another one of `dataset` has.
-pub async fn restore_dashboards(client: &Client, dataset: &str, manifest: &Manifest) -> Result<Vec<String>> {
-    let (stored_dashboards, mut warnings) = (client.list_dashboards(dataset).await?, Vec::new());
+pub(crate) async fn restore_dashboards(client: &Client, dataset: &str, manifest: &Manifest) -> Result<Vec<String>> {
+    let (stored_dashboards, mut warnings) = (client.list_dashboards(dataset, true).await?, Vec::new());
     for Dashboard { name, owner, reports } in &manifest.plan.dashboards {
         if let Some(stored_dashboard) = stored_dashboards.iter().find(|dashboard| dashboard.name == *name) {
             if stored_dashboard.reports != *reports {

@@ -25,7 +25,7 @@ pub async fn export_snapshot(
     report_progress: ReportProgress<'_>,
 ) -> Result<(SnapshotPlan, BTreeMap<String, u64>)> {
     // Credentials that only write cannot list the location.
-    let names = location.list_files().await.unwrap_or_default();
+    let names = Vec::from_iter(location.list_files().await.unwrap_or_default().into_keys());
     let (pin_duration, concurrency) = (EXPORT_PIN_DURATION, options.concurrency);
     let filter_suffix = if filter == ExportFilter::default() {
         String::new()
@@ -47,7 +47,7 @@ pub async fn export_snapshot(
     let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };
     let stem = format!("{dataset}-snapshot-{snapshot}{filter_suffix}");
     if let Some(name) = find_unfinished_export(&names, dataset, (&stem, part_count)) {
-        downloader.release_pin().await;
+        plan.release_pin(client).await;
         return Err(BackupError::Refused(format!(
             "it holds only some parts of another export, such as {name:?}, whose events would be in two files; \
              remove them, or choose another location"
@@ -60,7 +60,7 @@ pub async fn export_snapshot(
         location.write_file(&name, content).await.map(|()| (event_count, (name, byte_count)))
     };
     let parts = downloader.save_parts(save_part).await?;
-    downloader.release_pin().await;
+    plan.release_pin(client).await;
     downloader.check_event_count(parts.iter().map(|(event_count, _)| event_count).sum())?;
     Ok((plan, parts.into_iter().map(|(_, file)| file).collect()))
 }

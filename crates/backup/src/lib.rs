@@ -6,6 +6,7 @@
 
 mod chain;
 mod dashboards;
+mod definition;
 mod error;
 mod export;
 mod location;
@@ -17,15 +18,13 @@ mod snapshot;
 mod views;
 
 pub use chain::PreviousBackup;
-pub use dashboards::restore_dashboards;
 pub use error::{BackupError, Result};
 pub use export::export_snapshot;
 pub use location::Location;
 pub use manifest::{Manifest, PartFile};
-pub use restore::restore_backup;
+pub use restore::{RestoreOptions, RestoreOutcome, restore_backup};
 pub use save::save_backup;
 pub use snapshot::{SnapshotOptions, SnapshotPlan, TablePlan, count_events};
-pub use views::restore_views;
 
 /// Receives the numbers of finished parts and of all parts.
 pub type ReportProgress<'a> = &'a (dyn Fn(u64, u64) + Sync);

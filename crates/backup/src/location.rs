@@ -1,6 +1,9 @@
 //! A directory, or a prefix in an S3 bucket.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::io::{ErrorKind, Write};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +18,8 @@ use crate::{BackupError, Result};
 /// Starts the name of a local file while it is written. Readers of a directory skip names that start with a dot.
 const STAGING_PREFIX: &str = ".unfinished-";
 
+pub(crate) type FileSizes = BTreeMap<String, u64>;
+
 /// Where the files of one backup or export are. A file appears whole and durable, or not at all.
 pub struct Location {
     name: String,
@@ -25,7 +30,7 @@ pub struct Location {
 }
 
 enum Store {
-    Directory(PrefixStore<LocalFileSystem>),
+    Directory(PrefixStore<LocalFileSystem>, PathBuf),
     S3 { bucket: Box<Bucket>, prefix: Path },
 }
 
@@ -44,7 +49,7 @@ impl Location {
                 let path = resolve_directory(name.as_ref()).map_err(|error| refuse(&error))?;
                 let prefix = Path::from_absolute_path(&path).map_err(|error| refuse(&error))?;
                 let directory = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
-                (path.display().to_string(), Store::Directory(directory))
+                (path.display().to_string(), Store::Directory(directory, path))
             }
         };
         let parent = absolute_name.rsplit_once('/').filter(|(_, own_name)| !own_name.is_empty());
@@ -70,30 +75,29 @@ impl Location {
         }
     }
 
-    /// Returns the names of the files and the directories.
-    pub(crate) async fn list_files(&self) -> Result<Vec<String>> {
+    /// Returns the size of each file by its name, and 0 for each directory.
+    pub(crate) async fn list_files(&self) -> Result<FileSizes> {
         let pages = match &self.store {
-            Store::Directory(directory) => vec![directory.list_with_delimiter(None).await?],
+            Store::Directory(directory, _) => vec![directory.list_with_delimiter(None).await?],
             Store::S3 { bucket, prefix } => bucket.list_directory(prefix).await?,
         };
-        let paths = pages
-            .iter()
-            .flat_map(|page| page.objects.iter().map(|object| &object.location).chain(&page.common_prefixes));
+        let files = pages.iter().flat_map(|page| &page.objects).map(|object| (&object.location, object.size));
+        let directories = pages.iter().flat_map(|page| &page.common_prefixes).map(|path| (path, 0));
+        let entries = files.chain(directories).filter_map(|(path, size)| Some((path.filename()?.to_owned(), size)));
         // The root of a new ext4 file system has this directory.
-        let names = paths.filter_map(Path::filename).filter(|name| *name != "lost+found");
-        Ok(names.filter(|name| !name.starts_with(STAGING_PREFIX)).map(str::to_owned).collect())
+        Ok(entries.filter(|(name, _)| name != "lost+found" && !name.starts_with(STAGING_PREFIX)).collect())
     }
 
     pub(crate) async fn read_file(&self, name: &str) -> Result<Bytes> {
         Ok(match &self.store {
-            Store::Directory(directory) => directory.get(&name.into()).await?.bytes().await?,
+            Store::Directory(directory, _) => directory.get(&name.into()).await?.bytes().await?,
             Store::S3 { bucket, prefix } => bucket.read_object(&prefix.clone().join(name), None, None).await?.0,
         })
     }
 
     pub(crate) async fn write_file(&self, name: &str, content: Bytes) -> Result<()> {
         match &self.store {
-            Store::Directory(directory) => {
+            Store::Directory(directory, _) => {
                 // The library's own temporary file, which a killed process leaves behind, is named after its destination.
                 let staging_path = Path::from(format!("{STAGING_PREFIX}{name}.tmp"));
                 directory.put(&staging_path, content.into()).await?;
@@ -103,9 +107,31 @@ impl Location {
         }
     }
 
+    /// Like [`Self::write_file`], but does nothing if the file exists. Of concurrent calls, one has an effect.
+    pub(crate) async fn create_file(&self, name: &str, content: Bytes) -> Result<()> {
+        match &self.store {
+            // A rename that does not replace needs hard links, which some mounted file systems lack.
+            Store::Directory(_, path) => {
+                match std::fs::create_dir_all(path).and_then(|()| std::fs::File::create_new(path.join(name))) {
+                    Ok(mut file) => {
+                        file.write_all(&content).map_err(|error| self.describe_error(&error))?;
+                        self.write_file(name, content).await
+                    }
+                    Err(error) if error.kind() == ErrorKind::AlreadyExists && path.is_dir() => Ok(()),
+                    Err(error) => Err(self.describe_error(&error)),
+                }
+            }
+            Store::S3 { bucket, prefix } => Ok(bucket.create_object(&prefix.clone().join(name), content).await?),
+        }
+    }
+
+    fn describe_error(&self, error: &std::io::Error) -> BackupError {
+        BackupError::Refused(format!("cannot write to {self}: {error}"))
+    }
+
     pub(crate) async fn remove_file(&self, name: &str) -> Result<()> {
         match &self.store {
-            Store::Directory(directory) => Ok(directory.delete(&name.into()).await?),
+            Store::Directory(directory, _) => Ok(directory.delete(&name.into()).await?),
             Store::S3 { bucket, prefix } => Ok(bucket.delete_object(&prefix.clone().join(name)).await?),
         }
     }

@@ -1,10 +1,11 @@
 //! The JSON files of a backup, and the names of its parts.
 //!
-//! A JSON file is `{"version": 4, "sha256": ..., "content": ...}`. The checksum covers the text of `content`.
+//! A JSON file is `{"version": 5, "sha256": ..., "content": ...}`. The checksum covers the text of `content`.
 
 use std::collections::BTreeSet;
 
 use aws_lc_rs::digest::{SHA256, digest};
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -15,8 +16,8 @@ use crate::{BackupError, Location, Result, SnapshotPlan};
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 /// Written first, and removed if possible once the manifest exists.
 pub(crate) const PLAN_NAME: &str = "in-progress.json";
-/// Each earlier version is a subset. Their readers would take an incremental backup for a whole one.
-const VERSION: u32 = 4;
+/// Each earlier version is a subset. Their readers would ignore the fields that they lack.
+const VERSION: u32 = 5;
 
 /// A complete backup.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,8 +39,8 @@ impl Manifest {
     /// Reads and verifies the manifest of the backup in `location`.
     pub async fn read(location: &Location) -> Result<Self> {
         let names = location.list_files().await?;
-        if !names.iter().any(|name| name == MANIFEST_NAME) {
-            let is_unfinished = names.iter().any(|name| name == PLAN_NAME);
+        if !names.contains_key(MANIFEST_NAME) {
+            let is_unfinished = names.contains_key(PLAN_NAME);
             let problem = if is_unfinished { "holds an unfinished backup" } else { "holds no backup" };
             return Err(BackupError::Refused(format!("{location} {problem}: {MANIFEST_NAME} is missing")));
         }
@@ -98,10 +99,14 @@ pub(crate) fn verify_sha256(name: &str, bytes: &[u8], expected: &str) -> Result<
     }
 }
 
-pub(crate) async fn write_document(location: &Location, name: &str, content: &impl Serialize) -> Result<()> {
+pub(crate) fn encode_document(content: &impl Serialize) -> Bytes {
     let content = serde_json::value::to_raw_value(content).expect("the content has only string keys");
     let document = Document { version: VERSION, sha256: compute_sha256(content.get().as_bytes()), content };
-    location.write_file(name, serde_json::to_vec(&document).expect("the content is valid JSON").into()).await
+    serde_json::to_vec(&document).expect("the content is valid JSON").into()
+}
+
+pub(crate) async fn write_document(location: &Location, name: &str, content: &impl Serialize) -> Result<()> {
+    location.write_file(name, encode_document(content)).await
 }
 
 pub(crate) async fn read_document<T: DeserializeOwned>(location: &Location, name: &str) -> Result<T> {

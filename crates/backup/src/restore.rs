@@ -4,31 +4,56 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use userseq_client::wire::{
-    CommitOptions, Dataset, DatasetDefinition, ExportFilter, Load, LoadCommit, LoadRequest, OffsetsBySource,
-    RenameRequest, Report, ReportDefinition, TableList, TableSummary, redact_user_id,
+    CommitOptions, ExportFilter, Load, LoadCommit, LoadRequest, OffsetsBySource, Report, ReportDefinition, TableList,
+    TableSummary, redact_user_id,
 };
 use userseq_client::{Client, ClientError};
 use userseq_formats::Format;
 use userseq_loader::Loader;
-use userseq_model::{ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESTORE_KEY_PREFIX, Rename, Schema, Table};
+use userseq_model::{
+    ConflictPolicy, DeclaredKey, ErrorCode, OffsetRange, OffsetUpdate, RESTORE_KEY_PREFIX, Schema, Table,
+};
 
 use crate::chain::EarlierBackups;
+use crate::dashboards::restore_dashboards;
+use crate::definition::restore_definition;
 use crate::restore_parts::PartReader;
 use crate::snapshot::count_events;
+use crate::views::restore_views;
 use crate::{BackupError, Location, Manifest, ReportProgress, Result};
 
-/// Loads the tables, the reports and then the events of the backup into `dataset`, which must be missing or empty,
-/// reading `concurrency` files at a time.
+/// How a backup is restored.
+#[derive(Clone, Copy, Debug)]
+pub struct RestoreOptions {
+    /// The number of files that are read at a time.
+    pub concurrency: usize,
+    /// Whether the restore fails if the dataset would count two events of the backup as one.
+    pub on_conflict: ConflictPolicy,
+    /// Whether the dataset lacks the key of the backup.
+    pub omits_key: bool,
+}
+
+/// The result of a restore.
+#[derive(Debug)]
+pub struct RestoreOutcome {
+    /// The commit of the events.
+    pub commit: LoadCommit,
+    /// Whether an earlier call has made that commit.
+    pub is_repeat: bool,
+}
+
+/// Loads the backup into `dataset`, which must be missing or empty. `warn` receives what cannot be restored.
 ///
-/// Repeating the call skips the parts that are staged, or returns the first commit. The time to live is not restored,
-/// nor is a table that had lost rows, which queries would otherwise take for complete.
+/// The commit of the events is the last step, so repeating the call either skips the parts that are staged or changes
+/// nothing. The time to live is not restored, nor is a table that had lost rows, which queries would otherwise take for
+/// complete.
 pub async fn restore_backup(
     client: &Client,
     dataset: &str,
     (location, manifest): (&Location, &Manifest),
-    concurrency: usize,
-    report_progress: ReportProgress<'_>,
-) -> Result<LoadCommit> {
+    options @ RestoreOptions { concurrency, on_conflict, .. }: RestoreOptions,
+    (report_progress, warn): (ReportProgress<'_>, fn(&str)),
+) -> Result<RestoreOutcome> {
     let schema = create_schema(manifest);
     let earlier_backups = EarlierBackups::open(location, &manifest.required_backups).await?;
     if let Some(name) = earlier_backups.find_missing_backup() {
@@ -56,25 +81,17 @@ pub async fn restore_backup(
             )));
         }
         if let Some(TableList { tables, .. }) = &tables {
-            stored_reports = client.list_reports(dataset).await?;
+            stored_reports = client.list_reports(dataset, true).await?;
             check_no_other_content(dataset, manifest, tables, &stored_reports)?;
             for table in tables {
                 check_table_is_restored(client, dataset, manifest, table, find_table_sequence(&table.name)).await?;
             }
         }
-        let event_order = Some(schema.event_order.clone());
-        let identity = (&manifest.plan.dataset.identity).into();
-        let definition = DatasetDefinition { event_order, identity, ..DatasetDefinition::from_schema(&schema) };
-        let target = client.put_dataset(dataset, &definition).await?;
-        let key = &target.identity.key;
-        if *key != manifest.plan.dataset.identity.key {
-            return Err(BackupError::Refused(format!(
-                "dataset {dataset:?} has the key {:?}, which may merge events of the backup; restore into a new dataset, \
-                 and then declare the key",
-                key.get_names()
-            )));
+        let mut identity = manifest.plan.dataset.identity.clone();
+        if options.omits_key {
+            identity.key = DeclaredKey::default();
         }
-        restore_renames(client, target, &schema).await?;
+        restore_definition(client, dataset, &schema, &identity).await?;
         // Before the events, so that a consumer that starts meanwhile does not read the topic from its beginning.
         if let Some(offsets) = &manifest.plan.offsets {
             restore_offsets(client, dataset, offsets).await?;
@@ -83,7 +100,7 @@ pub async fn restore_backup(
     let load = client.begin_load(dataset, Some(&format!("{RESTORE_KEY_PREFIX}{}", manifest.plan.pin_id))).await?;
     let loader = Loader { client, dataset, load_id: load.load_id };
     match load.committed {
-        Some(commit) if has_events || commit.event_count == 0 => return Ok(commit),
+        Some(commit) if has_events || commit.event_count == 0 => return Ok(RestoreOutcome { commit, is_repeat: true }),
         Some(LoadCommit { sequence, .. }) => {
             return Err(BackupError::Refused(format!(
                 "dataset {dataset:?} has no events, but commit {sequence} restored this backup into it; \
@@ -121,30 +138,16 @@ pub async fn restore_backup(
             outcome => outcome?,
         }
     }
+    restore_dashboards(client, dataset, manifest).await?.iter().for_each(|warning| warn(warning));
+    restore_views(client, dataset, manifest).await?.iter().for_each(|warning| warn(warning));
     reader.restore_parts(&loader, &load, None).await?;
     let options = CommitOptions {
         complete_until: manifest.plan.complete_until,
-        on_conflict: ConflictPolicy::KeepFirst,
+        on_conflict,
         is_incomplete: manifest.plan.dataset.warning.is_some(),
         allows_reread: false,
     };
-    Ok(client.commit_load(dataset, load.load_id, options).await?)
-}
-
-/// Repeats the renames of `schema` that `target` lacks. The views of the backup have the last names.
-async fn restore_renames(client: &Client, mut target: Dataset, schema: &Schema) -> Result<()> {
-    let Some(renames) = schema.renames.strip_prefix(&target.renames[..]) else {
-        return Err(BackupError::Refused(format!(
-            "dataset {:?} has renames that the backup lacks; drop the dataset, or restore into a new one",
-            target.name
-        )));
-    };
-    for Rename { stored_name, name } in renames {
-        let from = target.to_schema().get_current_name(stored_name).to_owned();
-        let request = RenameRequest { from, to: name.clone(), ignore_views: true };
-        target = client.rename_property(&target.name, &request).await?;
-    }
-    Ok(())
+    Ok(RestoreOutcome { commit: client.commit_load(dataset, load.load_id, options).await?, is_repeat: false })
 }
 
 /// Begins the load of `table` of the backup, or returns the one that an earlier run began.

@@ -59,10 +59,10 @@ impl PartReader<'_> {
     }
 
     async fn list_sources(&self, part: u32) -> Result<Vec<Source<'_>>> {
-        let find_source = |IndexedFile { backup, file, tiles }| {
+        let find_source = |IndexedFile { backup, file, tiles, .. }| {
             let Some(backup) = backup else { return Ok((self.location, file, None)) };
             match self.earlier_backups.find_file(&backup, &file) {
-                Some(location) => Ok((location, file, Some(tiles))),
+                Some((location, _)) => Ok((location, file, Some(tiles))),
                 None => Err(BackupError::Refused(format!("the backup {backup:?} lacks {}", file.format_name()))),
             }
         };

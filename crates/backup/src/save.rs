@@ -9,7 +9,8 @@ use userseq_loader::LoadError;
 use userseq_model::ErrorCode;
 
 use crate::chain::{EarlierBackups, IndexedFile, PartIndex, find_obstacle};
-use crate::manifest::{MANIFEST_NAME, PLAN_NAME, compute_sha256, read_document, write_document};
+use crate::location::FileSizes;
+use crate::manifest::{MANIFEST_NAME, PLAN_NAME, compute_sha256, encode_document, read_document, write_document};
 use crate::snapshot::{Downloader, PlanScope};
 use crate::{
     BackupError, Location, Manifest, PartFile, PreviousBackup, ReportProgress, Result, SnapshotOptions, SnapshotPlan,
@@ -31,7 +32,7 @@ pub async fn save_backup(
     options: SnapshotOptions,
     (report_progress, warn): (ReportProgress<'_>, fn(&str)),
 ) -> Result<Manifest> {
-    let names = BTreeSet::from_iter(location.list_files().await?);
+    let names = location.list_files().await?;
     let plan = if names.is_empty() {
         create_plan(client, dataset, (location, previous), options, warn).await?
     } else {
@@ -41,7 +42,7 @@ pub async fn save_backup(
     let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };
     let earlier_names =
         plan.previous.iter().flat_map(|previous| previous.required_backups.iter().chain([&previous.name]));
-    let saved_files = names.iter().filter_map(|name| PartFile::parse_name(name));
+    let saved_files = names.keys().filter_map(|name| PartFile::parse_name(name));
     let writer = BackupWriter {
         location,
         saved_files: saved_files.map(|file| ((file.table.clone(), file.part), file)).collect(),
@@ -63,7 +64,7 @@ pub async fn save_backup(
     }
     writer.save_events(&downloader, &mut manifest).await.map_err(|error| describe_error(error, false))?;
     write_document(location, MANIFEST_NAME, &manifest).await?;
-    downloader.release_pin().await;
+    plan.release_pin(client).await;
     // The credentials may not allow deletion, and the manifest alone makes the backup complete.
     let _ = location.remove_file(PLAN_NAME).await;
     Ok(manifest)
@@ -77,7 +78,7 @@ fn is_permanent(error: &ClientError, is_table: bool) -> bool {
 struct BackupWriter<'a> {
     location: &'a Location,
     /// Those of the files that it had at the start.
-    names: BTreeSet<String>,
+    names: FileSizes,
     /// The Parquet files among them, by table and part.
     saved_files: BTreeMap<(Option<String>, u32), PartFile>,
     earlier_backups: EarlierBackups,
@@ -85,7 +86,8 @@ struct BackupWriter<'a> {
 
 impl BackupWriter<'_> {
     async fn save_table(&self, downloader: &Downloader<'_>) -> Result<Vec<PartFile>> {
-        let mut files = downloader.save_parts(async |part| self.save_file(downloader, part, None).await).await?;
+        let save_part = async |part| Ok(self.save_file(downloader, part, None).await?.0);
+        let mut files = downloader.save_parts(save_part).await?;
         downloader.check_event_count(files.iter().map(|file| file.event_count).sum())?;
         files.sort();
         Ok(files)
@@ -95,14 +97,27 @@ impl BackupWriter<'_> {
     async fn save_events(&self, downloader: &Downloader<'_>, manifest: &mut Manifest) -> Result<()> {
         let save_part = async |part| {
             let files = self.save_event_part(downloader, part).await?.files.into_iter();
-            Ok(Vec::from_iter(files.map(|indexed| (indexed.file, indexed.backup, indexed.tiles.count_events()))))
+            Ok(Vec::from_iter(files.map(|it| (it.file, it.backup, it.byte_count, it.tiles.count_events()))))
         };
         let mut files = downloader.save_parts(save_part).await?.concat();
         downloader.check_event_count(files.iter().map(|(.., event_count)| event_count).sum())?;
         files.sort();
-        for (file, backup, _) in files {
-            manifest.files.extend(backup.is_none().then_some(file));
-            manifest.required_backups.extend(backup);
+        manifest.required_backups = files.iter().filter_map(|(_, backup, ..)| backup.clone()).collect();
+        // An earlier backup may have been deleted since an index was written.
+        let earlier_backups = EarlierBackups::open(self.location, &manifest.required_backups).await?;
+        for (file, backup, byte_count, _) in files {
+            match backup {
+                None => manifest.files.push(file),
+                Some(name) if earlier_backups.verify_file(&name, &file, byte_count).await?.is_none() => {
+                    return Err(BackupError::Refused(format!(
+                        "the backup in {} cannot be finished; start another in an empty location: the backup {name:?} \
+                         no longer has {}",
+                        self.location,
+                        file.format_name()
+                    )));
+                }
+                Some(_) => {}
+            }
         }
         Ok(())
     }
@@ -110,7 +125,7 @@ impl BackupWriter<'_> {
     /// Writes the changed tiles of `part`, and then its index.
     async fn save_event_part(&self, downloader: &Downloader<'_>, part: u32) -> Result<PartIndex> {
         let SnapshotPlan { dataset, snapshot, part_count, pin_id, previous, .. } = downloader.plan;
-        if self.names.contains(&PartIndex::format_name(part)) {
+        if self.names.contains_key(&PartIndex::format_name(part)) {
             return PartIndex::read(self.location, *pin_id, part).await;
         }
         let all_tiles = downloader.client.list_tiles(&dataset.name, *snapshot, part, *part_count).await?.tiles;
@@ -123,36 +138,37 @@ impl BackupWriter<'_> {
         }
         if previous.is_none() || !tiles.0.is_empty() {
             let selection = (!files.is_empty()).then(|| TileSelection { tiles: tiles.0.keys().copied().collect() });
-            let file = self.save_file(downloader, part, selection.as_ref()).await?;
+            let (file, byte_count) = self.save_file(downloader, part, selection.as_ref()).await?;
             if file.event_count != tiles.count_events() {
                 let reason = format!("it has {} events, expected {}", file.event_count, tiles.count_events());
                 return Err(BackupError::corrupt(&file.format_name(), reason));
             }
-            files.push(IndexedFile { backup: None, file, tiles });
+            files.push(IndexedFile { backup: None, file, byte_count: Some(byte_count), tiles });
         }
         let index = PartIndex { pin_id: *pin_id, part, files };
         index.write(self.location).await.map(|()| index)
     }
 
+    /// Returns the file and its size.
     async fn save_file(
         &self,
         downloader: &Downloader<'_>,
         part: u32,
         tiles: Option<&TileSelection>,
-    ) -> Result<PartFile> {
+    ) -> Result<(PartFile, u64)> {
         let table = downloader.table.map(|plan| plan.table.name.clone());
         if let Some(file) = self.saved_files.get(&(table.clone(), part)) {
-            return Ok(file.clone());
+            return Ok((file.clone(), self.names[&file.format_name()]));
         }
         let (event_count, content) = downloader.download_part(part, tiles).await?;
         let hashing = tokio::task::spawn_blocking(|| (compute_sha256(&content), content));
         let (sha256, content) = hashing.await.map_err(LoadError::from)?;
-        let file = PartFile { table, part, event_count, sha256 };
-        self.location.write_file(&file.format_name(), content).await.map(|()| file)
+        let (file, byte_count) = (PartFile { table, part, event_count, sha256 }, content.len() as u64);
+        self.location.write_file(&file.format_name(), content).await.map(|()| (file, byte_count))
     }
 }
 
-/// Pins a snapshot, and writes its plan to the empty `location`.
+/// Pins a snapshot, and writes its plan to the empty `location`. Fails if another backup has written one first.
 async fn create_plan(
     client: &Client,
     dataset: &str,
@@ -165,6 +181,9 @@ async fn create_plan(
         None => None,
     };
     let mut plan = SnapshotPlan::create(client, dataset, PlanScope::Backup, options, BACKUP_PIN_DURATION).await?;
+    if !plan.has_key && !std::mem::take(&mut plan.dataset.identity.key).is_empty() {
+        warn(&format!("the backup lacks the dataset's key, which was declared after snapshot {}", plan.snapshot));
+    }
     if let Some((name, manifest)) = previous {
         if let Some(obstacle) = find_obstacle(&plan, &manifest, options) {
             warn(&format!("this is a full backup, since the backup {name:?} cannot be continued: {obstacle}"));
@@ -174,21 +193,29 @@ async fn create_plan(
             plan.part_count = part_count;
         }
     }
-    write_document(location, PLAN_NAME, &plan).await.map(|()| plan)
+    location.create_file(PLAN_NAME, encode_document(&plan)).await?;
+    // The other backup may also have finished meanwhile, and removed its plan.
+    let stored_plan = read_plan(dataset, location, &location.list_files().await?, options).await;
+    if stored_plan.as_ref().is_ok_and(|stored_plan| stored_plan.pin_id == plan.pin_id) {
+        return Ok(plan);
+    }
+    plan.release_pin(client).await;
+    stored_plan?;
+    Err(BackupError::Refused(format!("another backup has begun in {location}; choose an empty location")))
 }
 
 /// Reads the plan of the unfinished backup in `location`, whose files are `names`.
 async fn read_plan(
     dataset: &str,
     location: &Location,
-    names: &BTreeSet<String>,
+    names: &FileSizes,
     options: SnapshotOptions,
 ) -> Result<SnapshotPlan> {
     let refuse = |problem: &str| Err(BackupError::Refused(format!("{location} {problem}; choose an empty location")));
-    if names.contains(MANIFEST_NAME) {
+    if names.contains_key(MANIFEST_NAME) {
         return refuse("already holds a complete backup");
     }
-    if let Some(name) = names.first().filter(|_| !names.contains(PLAN_NAME)) {
+    if let Some(name) = names.keys().next().filter(|_| !names.contains_key(PLAN_NAME)) {
         return refuse(&format!("holds other files, such as {name:?}"));
     }
     let plan: SnapshotPlan = read_document(location, PLAN_NAME).await?;

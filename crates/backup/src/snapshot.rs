@@ -9,7 +9,7 @@ use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use userseq_client::Client;
 use userseq_client::wire::{
-    Dashboard, Dataset, ExportFilter, OffsetsBySource, Report, TableSummary, TileSelection, View,
+    Dashboard, Dataset, ExportFilter, OffsetsBySource, Pin, Report, TableSummary, TileSelection, View,
 };
 use userseq_model::query::QueryType;
 use userseq_model::{QueryResponse, QueryResult, Timestamp, WriteHistory};
@@ -78,6 +78,9 @@ pub struct SnapshotPlan {
     /// The renames that the files follow. A backup has the stored names, which never change.
     #[serde(skip)]
     pub(crate) rename_count: usize,
+    /// See [`Pin::has_key`].
+    #[serde(skip)]
+    pub(crate) has_key: bool,
 }
 
 /// A table and its division into parts.
@@ -123,14 +126,14 @@ impl SnapshotPlan {
         pin_duration: Duration,
     ) -> Result<Self> {
         let pin_id = rand::random::<u64>() >> (u64::BITS - f64::MANTISSA_DIGITS);
-        let snapshot = client.create_pin(dataset, pin_id, options.snapshot, pin_duration).await?.snapshot;
+        let Pin { snapshot, has_key } = client.create_pin(dataset, pin_id, options.snapshot, pin_duration).await?;
         let offsets = match scope {
             PlanScope::Export(_) => None,
             PlanScope::Backup => Some(client.list_offsets(dataset, Some(snapshot)).await?),
         };
         let (views, dashboards) = match scope {
             PlanScope::Export(_) => Default::default(),
-            PlanScope::Backup => (client.list_views(dataset).await?, client.list_dashboards(dataset).await?),
+            PlanScope::Backup => (client.list_views(dataset).await?, client.list_dashboards(dataset, true).await?),
         };
         // The tables are listed before the count, during which the snapshot may expire.
         let (filter, tables, reports, write_history) = match scope {
@@ -140,7 +143,7 @@ impl SnapshotPlan {
                 (
                     ExportFilter::with_generated_ids(),
                     tables,
-                    client.list_reports(dataset).await?,
+                    client.list_reports(dataset, true).await?,
                     client.get_write_history(dataset).await?,
                 )
             }
@@ -167,7 +170,13 @@ impl SnapshotPlan {
             previous: None,
             filter,
             rename_count: 0,
+            has_key,
         })
+    }
+
+    pub(crate) async fn release_pin(&self, client: &Client) {
+        // After a failure the pin expires by itself.
+        let _ = client.renew_pin(&self.dataset.name, self.pin_id, Duration::ZERO).await;
     }
 }
 
@@ -231,11 +240,6 @@ impl Downloader<'_> {
             return Err(BackupError::corrupt(&format!("the copy of snapshot {snapshot}"), reason));
         }
         Ok(())
-    }
-
-    pub async fn release_pin(&self) {
-        // After a failure the pin expires by itself.
-        let _ = self.client.renew_pin(&self.plan.dataset.name, self.plan.pin_id, Duration::ZERO).await;
     }
 
     async fn keep_pinned(&self) -> Result<Infallible> {

@@ -6,7 +6,7 @@ use userseq_model::ErrorCode;
 use crate::{Manifest, Result};
 
 /// Stores the views of the backup, and returns a warning for each that cannot be restored into `dataset`.
-pub async fn restore_views(client: &Client, dataset: &str, manifest: &Manifest) -> Result<Vec<String>> {
+pub(crate) async fn restore_views(client: &Client, dataset: &str, manifest: &Manifest) -> Result<Vec<String>> {
     let (saved_name, mut warnings) = (&manifest.plan.dataset.name, Vec::new());
     for view in &manifest.plan.views {
         let reason = match dataset == saved_name {

@@ -2,16 +2,20 @@
 
 use std::convert::identity;
 
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 
 use crate::reports::add_arguments;
 use crate::wire::{Dashboard, DashboardContent, DashboardDefinition, DashboardList, Empty};
 use crate::{Client, ClientError};
 
 impl Client {
-    /// Returns the dashboards of a dataset, by name.
-    pub async fn list_dashboards(&self, dataset: &str) -> Result<Vec<Dashboard>, ClientError> {
-        Ok(self.fetch::<DashboardList>((Method::GET, &["datasets", dataset, "dashboards"]), identity).await?.dashboards)
+    /// Returns the dashboards of a dataset, by name. Unless `requires_quorum`, they may lack acknowledged changes.
+    pub async fn list_dashboards(&self, dataset: &str, requires_quorum: bool) -> Result<Vec<Dashboard>, ClientError> {
+        let customize = |request: RequestBuilder| request.query(&[("require_quorum", requires_quorum)]);
+        Ok(self
+            .fetch::<DashboardList>((Method::GET, &["datasets", dataset, "dashboards"]), customize)
+            .await?
+            .dashboards)
     }
 
     /// Returns the reports of a dashboard, with `arguments` in their queries.

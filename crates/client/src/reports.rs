@@ -20,9 +20,10 @@ impl Client {
         self.start_download((Method::POST, &["datasets", dataset, "query"]), customize).await
     }
 
-    /// Returns the reports of a dataset, by name.
-    pub async fn list_reports(&self, dataset: &str) -> Result<Vec<Report>, ClientError> {
-        Ok(self.fetch::<ReportList>((Method::GET, &["datasets", dataset, "reports"]), identity).await?.reports)
+    /// Returns the reports of a dataset, by name. Unless `requires_quorum`, they may lack acknowledged changes.
+    pub async fn list_reports(&self, dataset: &str, requires_quorum: bool) -> Result<Vec<Report>, ClientError> {
+        let customize = |request: RequestBuilder| request.query(&[("require_quorum", requires_quorum)]);
+        Ok(self.fetch::<ReportList>((Method::GET, &["datasets", dataset, "reports"]), customize).await?.reports)
     }
 
     /// Returns a report, with `arguments` in its query.

@@ -125,7 +125,9 @@ impl Loader<'_> {
 
     /// Adds a staged part to the load.
     pub async fn finish_part(&self, part: u32, StagedPart { totals, history }: &StagedPart) -> Result<(), ClientError> {
-        self.client.record_part_history(self.dataset, self.load_id, (part, totals.attempt), history).await?;
+        for piece in history.clone().split() {
+            self.client.record_part_history(self.dataset, self.load_id, (part, totals.attempt), &piece).await?;
+        }
         self.client.finish_load_part(self.dataset, self.load_id, part, *totals).await
     }
 

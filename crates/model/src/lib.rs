@@ -35,6 +35,7 @@ mod schema;
 mod selection;
 mod sequence;
 mod sparse_column;
+mod split_map;
 mod standalone;
 mod table;
 mod tiles;
@@ -86,6 +87,7 @@ pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType
 pub use selection::{EventSelection, build_range, describe_range, format_bounds};
 pub use sequence::{AtomicSequence, Sequence};
 pub use sparse_column::SparseColumn;
+pub use split_map::split_map;
 pub use standalone::{ROW_KEY, is_standalone_metadata, prepare_standalone_rows};
 pub use table::{
     MAX_LOOKUP_KEY_COUNT, MEMBERSHIP_COLUMN, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table, TableVersion,

@@ -151,6 +151,8 @@ pub fn is_transient(error: &object_store::Error) -> bool {
     let is_transient_response = |error: &RetryError| match error.status().map(|status| status.as_u16()) {
         // How S3 reports a stalled upload.
         Some(400) => error.body().is_some_and(|body| body.contains("<Code>RequestTimeout</Code>")),
+        // Another conditional write of the object was in progress, and this one has stored nothing.
+        Some(409) => error.body().is_some_and(|body| body.contains("<Code>ConditionalRequestConflict</Code>")),
         status => matches!(status, Some(408 | 429 | 500 | 502..600)),
     };
     std::iter::successors(error.source(), |&cause| cause.source()).any(|cause| {

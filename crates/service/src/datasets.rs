@@ -14,6 +14,15 @@ pub async fn read_dataset(node: &Node, name: &str) -> Result<Arc<userseq_catalog
     }
 }
 
+/// Like [`read_dataset`], but fails without a quorum if `requires_quorum`.
+pub async fn read_dataset_with_quorum(
+    node: &Node,
+    name: &str,
+    requires_quorum: bool,
+) -> Result<Arc<userseq_catalog::Dataset>> {
+    if requires_quorum { node.refresh_dataset(name).await } else { read_dataset(node, name).await }
+}
+
 /// Returns what `principal` sees of `dataset`.
 pub fn describe_dataset(node: &Node, principal: &Principal, dataset: &userseq_catalog::Dataset) -> Dataset {
     let time_to_live_seconds = dataset.expiry.time_to_live.map(|duration| duration.as_secs());

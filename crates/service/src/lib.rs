@@ -18,7 +18,7 @@ mod write;
 use std::sync::Arc;
 
 pub use access::{Authenticator, TokenVerifier, authorize_dataset, authorize_filtered_access};
-pub use datasets::{describe_dataset, read_dataset};
+pub use datasets::{describe_dataset, read_dataset, read_dataset_with_quorum};
 pub use query::{AdmittedExport, ExportPart, ExportPermit, ExportRequest, QueryService, SnapshotReader};
 pub use revocations::Revocations;
 pub use upload::Upload;

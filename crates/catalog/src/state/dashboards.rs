@@ -51,6 +51,9 @@ pub struct ChangeDashboard {
     pub replaced_version: Option<u64>,
     /// What it becomes. `None` deletes it.
     pub dashboard: Option<Arc<Dashboard>>,
+    /// Whether it comes from a backup, in which changes of the owner may have given one more than its quota.
+    #[serde(default)]
+    pub is_restored: bool,
 }
 
 impl Proposal for ChangeDashboard {
@@ -83,9 +86,8 @@ impl Proposal for ChangeDashboard {
         let own_dashboards = dashboards.iter().filter(|(other_name, other)| {
             other.owner == dashboard.owner && Namespace::split_name(other_name).1 == namespace
         });
-        if is_new
-            && (own_dashboards.count() > MAX_DASHBOARDS_PER_OWNER || dashboards.len() > MAX_DASHBOARDS_PER_DATASET)
-        {
+        let exceeds_quota = !self.is_restored && own_dashboards.count() > MAX_DASHBOARDS_PER_OWNER;
+        if is_new && (exceeds_quota || dashboards.len() > MAX_DASHBOARDS_PER_DATASET) {
             let message = format!(
                 "a dataset may have {MAX_DASHBOARDS_PER_OWNER} dashboards of each owner, and {MAX_DASHBOARDS_PER_DATASET} in all"
             );

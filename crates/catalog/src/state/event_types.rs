@@ -58,6 +58,13 @@ impl From<ExcessEventTypes> for Rejection {
     }
 }
 
+impl super::Load {
+    /// Returns whether an uncommitted load has the events of a backup, as [`DisableEventTypeLimit`] records.
+    pub fn is_restore(&self) -> bool {
+        self.event_types.max_count == NO_LIMIT
+    }
+}
+
 impl CatalogState {
     fn count_event_types(&self, dataset_id: DatasetId) -> usize {
         self.dataset_records.get(&dataset_id).map_or(0, |records| records.event_type_hashes.len())
@@ -141,7 +148,7 @@ impl AddEventTypes {
         max_count: usize,
     ) -> Result<Option<Self>, ExcessEventTypes> {
         let load = part_attempt.and_then(|key| state.loads.get(&key.load_id));
-        let is_restore = load.is_some_and(|load| load.event_types.max_count == NO_LIMIT);
+        let is_restore = load.is_some_and(|load| load.is_restore());
         let hashes =
             names.map(hash_event_type).filter(|hash| !is_restore || hash.is_multiple_of(RESTORE_SAMPLE_INTERVAL));
         let name_hashes = state.select_unrecorded_types(dataset_id, hashes);

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A content replaces one with another owner only if its load is a takeover. The commit checks that, so of two loads
 //!   that create one name at the same time, the second fails.
-//! - Quotas count names, and do not apply to a load that replaces a table.
+//! - Quotas count names, and do not apply to a load that replaces or restores a table.
 
 use std::collections::BTreeSet;
 
@@ -30,6 +30,9 @@ pub struct TableClaim {
     /// The run of a schedule that the commit finishes, if any.
     #[serde(default)]
     pub run: Option<Box<ScheduledRun>>,
+    /// Whether the content comes from a backup, in which takeovers may have given its owner more than the quota.
+    #[serde(default)]
+    pub is_restored: bool,
 }
 
 impl TableClaim {
@@ -61,7 +64,7 @@ impl TableClaim {
         let max_table_count = if is_reader { MAX_TABLES_PER_READER } else { MAX_TABLES_PER_WRITER };
         let names = own_tables.iter().filter(|table| state.is_table_counted(table)).map(|table| table.name.as_str());
         let table_count = BTreeSet::from_iter(names.chain([name])).len();
-        if previous.is_none() && table_count > max_table_count {
+        if previous.is_none() && !self.is_restored && table_count > max_table_count {
             let message =
                 format!("{owner} has the limit of {max_table_count} tables and audiences in the dataset; drop one");
             return Err(Error::new(ErrorCode::TooLarge, message));

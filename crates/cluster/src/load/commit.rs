@@ -126,9 +126,14 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
     }
     match state.find_stored_table(load.dataset_id) {
         Some(table) => check_table_rows(table, counts.sum_types(), options.on_conflict)?,
+        None if load.is_restore() => check_restored_rows(counts.sum_types(), options.on_conflict)?,
         None => counts.check_policy(options.on_conflict)?,
     }
-    check_overlaps(&*state.get_load_dataset(load)?, &summaries)?;
+    // The rows of a backup were all events of one dataset, so only those that another writer has added can be repeats.
+    let dataset = state.get_load_dataset(load)?;
+    if !load.is_restore() || state.get_write_history(dataset.id) != Arc::default() {
+        check_overlaps(&dataset, &summaries)?;
+    }
     let key_checked_sequence = match &load.declared_key {
         Some(key) if *key != state.get_dataset_by_id(load.dataset_id)?.identity.key => {
             check_key(context, state.get_dataset_by_id(load.dataset_id)?, key).await?
@@ -191,6 +196,22 @@ fn check_overlaps(dataset: &Dataset, summaries: &[&PreparationSummary]) -> Resul
         overlaps.example.map_or(String::new(), |example| format!(", such as {example}"))
     );
     Err(create_ambiguity_error(&dataset.name, problem))
+}
+
+/// Unlike the rows of a file, no two of a backup may become one event.
+fn check_restored_rows(counts: TypeCounts, on_conflict: ConflictPolicy) -> Result<()> {
+    let merged_count = counts.duplicate_count + counts.conflict_count;
+    if merged_count == 0 || on_conflict == ConflictPolicy::KeepFirst {
+        return Ok(());
+    }
+    let message = format!(
+        "{merged_count} of the backup's {} events would be dropped, because another has the same identity{}. If the \
+         dataset has a key, drop the dataset and restore it with --without-key; or accept the loss with --on-conflict \
+         keep-first",
+        counts.row_count,
+        counts.conflict.map_or(String::new(), |conflict| format!("; for example, {conflict}"))
+    );
+    Err(Error::new(ErrorCode::Conflict, message))
 }
 
 /// Unlike events, no two rows of a table may conflict.

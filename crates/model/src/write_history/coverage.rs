@@ -129,6 +129,11 @@ impl Coverage {
         entry.0.iter_mut().zip(&other.0).for_each(|(times, other_times)| times.merge(other_times));
     }
 
+    /// Returns pieces of at most `max_type_count` event types, whose merge is `self`.
+    pub(super) fn split(self, max_type_count: usize) -> impl Iterator<Item = Self> {
+        crate::split_map(self.0, max_type_count).map(Self)
+    }
+
     /// Returns whether it has all rows of `other`.
     pub fn covers(&self, other: &Self) -> bool {
         other.0.iter().all(|(type_hash, other)| {

@@ -4,6 +4,7 @@
 
 mod coverage;
 mod intervals;
+mod split;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

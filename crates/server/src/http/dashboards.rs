@@ -9,11 +9,12 @@ use serde::Deserialize;
 use userseq_api::{DashboardContent, DashboardDefinition, DashboardList, Empty, check_argument_names};
 use userseq_catalog::{CatalogState, ChangeDashboard, Dashboard, DatasetId, IdempotencyKey, Report, RequestedChange};
 use userseq_model::{Error, ErrorCode, Namespace, Result, Role};
-use userseq_service::read_dataset;
+use userseq_service::{read_dataset, read_dataset_with_quorum};
 
 use super::access::DatasetAccess;
+use super::datasets::QuorumParameter;
 use super::error::ApiResult;
-use super::extract::{ArgumentsAnd, CreateOnly, JsonBody, NoParameters, Path, RequestKey};
+use super::extract::{ArgumentsAnd, CreateOnly, JsonBody, NoParameters, Path, QueryString, RequestKey};
 use super::reports::describe_bound_report;
 use super::{Api, ApiState};
 
@@ -57,9 +58,14 @@ async fn open_dashboard(
 }
 
 /// Returns the dashboards of a dataset.
-#[utoipa::path(get, path = "/v1/datasets/{dataset}/dashboards", responses((status = OK, body = DashboardList)))]
-pub(super) async fn list_dashboards(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<DashboardList>> {
-    let dataset_id = read_dataset(&api.node, access.authorize_filtered_access(&api).await?).await?.id;
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/dashboards", params(QuorumParameter), responses((status = OK, body = DashboardList)))]
+pub(super) async fn list_dashboards(
+    State(api): ApiState,
+    access: DatasetAccess,
+    QueryString(QuorumParameter { require_quorum }): QueryString<QuorumParameter>,
+) -> ApiResult<Json<DashboardList>> {
+    let name = access.authorize_filtered_access(&api).await?;
+    let dataset_id = read_dataset_with_quorum(&api.node, name, require_quorum).await?.id;
     let (state, namespace) = (api.node.catalog().get_state(), access.principal.get_namespace());
     let dashboards = state.iter_dashboards(dataset_id);
     let dashboards = dashboards
@@ -112,7 +118,8 @@ pub(super) async fn put_dashboard(
     let stored_name = access.principal.authorize_name(&name)?;
     let (dataset_id, previous) = open_dashboard(&api, &access, key, &stored_name).await?;
     // A restore keeps the owners, whose dashboards together may exceed the quota of one.
-    if !(is_unchecked && previous.is_err() && access.authorize(Role::Write).is_ok()) {
+    let is_restored = is_unchecked && previous.is_err() && access.authorize(Role::Write).is_ok();
+    if !is_restored {
         owner.iter().try_for_each(|owner| access.authorize_owner("dashboard", &name, owner))?;
     }
     let state = api.node.catalog().get_state();
@@ -128,8 +135,13 @@ pub(super) async fn put_dashboard(
         version: api.environment.generate_random(),
     });
     let replaced_version = previous.map(|dashboard| dashboard.version);
-    let command =
-        ChangeDashboard { dataset_id, name: stored_name, replaced_version, dashboard: Some(dashboard.clone()) };
+    let command = ChangeDashboard {
+        dataset_id,
+        name: stored_name,
+        replaced_version,
+        dashboard: Some(dashboard.clone()),
+        is_restored,
+    };
     api.node.apply_once(key, Ok(RequestedChange::ChangeDashboard(command))).await.map_err(|error| {
         match error.code {
             ErrorCode::Conflict if is_create_only => {
@@ -161,6 +173,7 @@ pub(super) async fn delete_dashboard(
         name,
         replaced_version: Some(dashboard.version),
         dashboard: None,
+        is_restored: false,
     });
     api.node.apply_once(key, command.map(RequestedChange::ChangeDashboard)).await?;
     Ok(Json(Empty {}))

@@ -23,9 +23,9 @@ pub(super) async fn list_datasets(State(api): ApiState, Extension(principal): Ca
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct QuorumParameter {
-    /// Fails with `no_quorum` instead of returning a schema that may lack acknowledged changes.
+    /// Fails with `no_quorum` instead of giving a reply that may lack acknowledged changes.
     #[serde(default)]
-    require_quorum: bool,
+    pub require_quorum: bool,
 }
 
 /// Returns a dataset.

@@ -144,6 +144,12 @@ pub(super) struct PinPath {
     pin_id: u64,
 }
 
+async fn describe_pin(api: &Api, dataset: &str, sequence: Sequence) -> ApiResult<Json<Pin>> {
+    let dataset = api.node.get_dataset(dataset).await?;
+    let has_key = !dataset.identity.key.is_empty() && dataset.key_sequence <= sequence;
+    Ok(Json(Pin { snapshot: sequence.0, has_key }))
+}
+
 /// Keeps a snapshot readable by exports of its parts. The client chooses a random `pin_id`.
 ///
 /// Requests may arrive late, so a pin keeps its first snapshot, and a request that names another is a `conflict`.
@@ -161,7 +167,7 @@ pub(super) async fn create_pin(
 ) -> ApiResult<Json<Pin>> {
     let (snapshot, duration) = (snapshot.map(Sequence), Duration::from_secs(seconds));
     let sequence = api.queries.create_pin(&access.principal, &access.name, pin_id, snapshot, duration).await?;
-    Ok(Json(Pin { snapshot: sequence.0 }))
+    describe_pin(&api, &access.name, sequence).await
 }
 
 /// Renews or releases a pin.
@@ -180,5 +186,5 @@ pub(super) async fn renew_pin(
     JsonBody(PinRenewal { seconds }): JsonBody<PinRenewal>,
 ) -> ApiResult<Json<Pin>> {
     let sequence = api.queries.renew_pin(&access.principal, &access.name, pin_id, Duration::from_secs(seconds)).await?;
-    Ok(Json(Pin { snapshot: sequence.0 }))
+    describe_pin(&api, &access.name, sequence).await
 }

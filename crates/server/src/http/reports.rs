@@ -19,12 +19,13 @@ use userseq_api::{Empty, ReportDefinition, ReportList, bind_arguments, check_par
 use userseq_catalog::{CatalogState, ChangeReport, DatasetId, IdempotencyKey, Report, ReportLink, RequestedChange};
 use userseq_model::query::QueryType;
 use userseq_model::{Error, ErrorCode, Result, format_timestamp};
-use userseq_service::{authorize_filtered_access, describe_dataset, read_dataset};
+use userseq_service::{authorize_filtered_access, describe_dataset, read_dataset, read_dataset_with_quorum};
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
+use super::datasets::QuorumParameter;
 use super::error::ApiResult;
-use super::extract::{ArgumentsAnd, CreateOnly, JsonBody, NoParameters, Path, RequestKey};
+use super::extract::{ArgumentsAnd, CreateOnly, JsonBody, NoParameters, Path, QueryString, RequestKey};
 use super::queries::{FormatParameter, answer_query, parse_result_format};
 use super::{Api, ApiState};
 use crate::security::{Principal, Role};
@@ -153,9 +154,14 @@ pub(super) fn check_query_kind(query_json: &str) -> Result<()> {
 }
 
 /// Returns the reports of a dataset.
-#[utoipa::path(get, path = "/v1/datasets/{dataset}/reports", responses((status = OK, body = ReportList)))]
-pub(super) async fn list_reports(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<ReportList>> {
-    let dataset_id = read_dataset(&api.node, access.authorize_filtered_access(&api).await?).await?.id;
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/reports", params(QuorumParameter), responses((status = OK, body = ReportList)))]
+pub(super) async fn list_reports(
+    State(api): ApiState,
+    access: DatasetAccess,
+    QueryString(QuorumParameter { require_quorum }): QueryString<QuorumParameter>,
+) -> ApiResult<Json<ReportList>> {
+    let name = access.authorize_filtered_access(&api).await?;
+    let dataset_id = read_dataset_with_quorum(&api.node, name, require_quorum).await?.id;
     let (state, namespace) = (api.node.catalog().get_state(), access.principal.get_namespace());
     let reports = state.iter_reports(&namespace, dataset_id).map(|(name, report)| describe_report(&api, name, report));
     Ok(Json(ReportList { reports: reports.collect() }))

@@ -14,7 +14,7 @@ async fn send_with_key(cluster: &TestCluster, key: &str, (method, path, body): &
 async fn describe_state(cluster: &TestCluster, link: &Value) -> Value {
     let dataset = cluster.client.get_dataset(DATASET).await.unwrap();
     let tables = cluster.client.list_tables(DATASET, None).await.unwrap().tables;
-    let reports = cluster.client.list_reports(DATASET).await.unwrap();
+    let reports = cluster.client.list_reports(DATASET, true).await.unwrap();
     let link_status = cluster.send(Method::GET, link.as_str().unwrap_or("/health"), "").await.status;
     json!([dataset.time_to_live_seconds, tables, reports, link_status])
 }

@@ -20,7 +20,7 @@ use self::export_budget::ExportBudget;
 pub use self::export_budget::ExportPermit;
 use self::running::RunningQueries;
 pub use self::snapshot::SnapshotReader;
-use crate::{authorize_dataset, authorize_filtered_access, describe_dataset, read_dataset};
+use crate::{authorize_dataset, authorize_filtered_access, describe_dataset, read_dataset_with_quorum};
 
 /// Answers the reads that one node receives.
 pub struct QueryService {
@@ -56,11 +56,7 @@ impl QueryService {
     /// Returns a dataset. Without a quorum, it fails if `requires_quorum`, and may otherwise lack acknowledged changes.
     pub async fn get_dataset(&self, principal: &Principal, name: &str, requires_quorum: bool) -> Result<Dataset> {
         authorize_filtered_access(&self.node, principal, name).await?;
-        let dataset = if requires_quorum {
-            self.node.refresh_dataset(name).await?
-        } else {
-            read_dataset(&self.node, name).await?
-        };
+        let dataset = read_dataset_with_quorum(&self.node, name, requires_quorum).await?;
         Ok(describe_dataset(&self.node, principal, &dataset))
     }
 }

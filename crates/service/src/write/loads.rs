@@ -11,7 +11,9 @@ use userseq_catalog::{
 use userseq_cluster::{CommitOptions, LoadHandle, LoadReceipt};
 use userseq_formats::limits::MAX_COLUMN_COUNT;
 use userseq_formats::name_header_properties;
-use userseq_model::{Error, ErrorCode, LoadReport, Namespace, Principal, Result, Role, Table, describe_range};
+use userseq_model::{
+    Error, ErrorCode, LoadReport, Namespace, Principal, RESTORE_KEY_PREFIX, Result, Role, Table, describe_range,
+};
 
 use super::WriteService;
 use super::definitions::convert_definition;
@@ -113,6 +115,7 @@ impl WriteService {
         let (name, dataset_id) = (principal.authorize_name(&name)?, self.node.refresh_dataset(dataset).await?.id);
         let mut claim = self.create_claim(principal, dataset_id, &name, definition.owner)?;
         claim.is_shadowable |= is_shadowable;
+        claim.is_restored = claim.is_takeover && idempotency_key.is_some_and(|key| key.starts_with(RESTORE_KEY_PREFIX));
         // A reader must not take the key of a writer's load.
         let qualified_key =
             idempotency_key.filter(|_| !is_writer(principal, dataset)).map(|key| qualify_key(principal, key));

@@ -102,7 +102,7 @@ impl WriteService {
         let is_shadowable = !is_writer || !namespace.is_root();
         if let Some(owner) = owner {
             let owner_name = Some(owner).filter(|name| !name.is_empty());
-            return Ok(TableClaim { owner_name, is_shadowable, is_takeover: true, run: None });
+            return Ok(TableClaim { owner_name, is_shadowable, is_takeover: true, ..TableClaim::default() });
         }
         if is_shadowable && previous.is_none() {
             check_table_prefix(local_name, &dataset.schema)?;

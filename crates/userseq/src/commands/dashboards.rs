@@ -61,7 +61,7 @@ impl DashboardCommand {
                 print_outcome(arguments.format, &dashboard, "Saved the dashboard.")
             }
             Self::List { dataset } => {
-                let dashboards = arguments.create_reader()?.list_dashboards(&dataset).await?;
+                let dashboards = arguments.create_reader()?.list_dashboards(&dataset, false).await?;
                 match arguments.format {
                     OutputFormat::Json => print_json(&DashboardList { dashboards }),
                     OutputFormat::Table => print_text(describe_dashboards(&dashboards)),

@@ -7,11 +7,11 @@ use clap::Args;
 use indicatif::ProgressBar;
 use serde_json::json;
 use userseq_backup::{
-    Location, Manifest, SnapshotOptions, export_snapshot, restore_backup, restore_dashboards, restore_views,
-    save_backup,
+    Location, Manifest, RestoreOptions, RestoreOutcome, SnapshotOptions, export_snapshot, restore_backup, save_backup,
 };
 use userseq_client::Client;
 use userseq_client::wire::ExportFilter;
+use userseq_model::ConflictPolicy;
 
 use crate::connection::{ClientArguments, wait_until_visible};
 use crate::output::print_json;
@@ -133,6 +133,12 @@ pub struct RestoreArguments {
     /// Also restore the time to live, which at once deletes the events that have reached it since the backup
     #[arg(long)]
     with_time_to_live: bool,
+    /// Do not declare the key of the backup, under which some of its events would be one
+    #[arg(long)]
+    without_key: bool,
+    /// What to do if two events of the backup would be one: commit nothing, or drop the second
+    #[arg(long, value_name = "fail|keep-first", default_value = "fail")]
+    on_conflict: ConflictPolicy,
     /// The number of files read at a time; each takes about 500 MB
     #[arg(long, value_name = "T", default_value = "4")]
     threads: NonZeroUsize,
@@ -148,18 +154,11 @@ impl RestoreArguments {
             "this restores any user who was erased after snapshot {snapshot} of the backup; repeat those erasures"
         ));
         let report_progress = create_reporter(start_bar("Restoring", 1));
-        let commit =
-            restore_backup(&client, &self.dataset, (&location, &manifest), concurrency, &report_progress).await?;
+        let options = RestoreOptions { concurrency, on_conflict: self.on_conflict, omits_key: self.without_key };
+        let RestoreOutcome { commit, is_repeat } =
+            restore_backup(&client, &self.dataset, (&location, &manifest), options, (&report_progress, print_warning))
+                .await?;
         drop(report_progress);
-        let warnings = restore_views(&client, &self.dataset, &manifest).await;
-        warnings
-            .context("the events are restored, but not the views; repeat the command")?
-            .iter()
-            .for_each(|it| print_warning(it));
-        let warnings = restore_dashboards(&client, &self.dataset, &manifest).await;
-        for warning in warnings.context("the events are restored, but not the dashboards; repeat the command")? {
-            print_warning(&warning);
-        }
         if manifest.plan.dataset.warning.is_some() {
             print_warning("the backup is incomplete: an operator had abandoned events of its dataset");
         }
@@ -167,13 +166,13 @@ impl RestoreArguments {
             print_warning(&format!("{warning}, so it is not restored; put it again"));
         }
         if let Some(duration) = manifest.plan.dataset.time_to_live_seconds.map(|seconds| format!("{seconds}s")) {
-            if self.with_time_to_live {
-                client
-                    .set_time_to_live(&self.dataset, Some(&duration))
-                    .await
-                    .context("the events are restored, but the time to live is not set")?;
-            } else {
-                eprintln!("warning: the backup's time to live of {duration} is not set; --with-time-to-live sets it");
+            let command = format!("`userseq dataset time-to-live {} {duration}`", self.dataset);
+            if self.with_time_to_live && !is_repeat {
+                let outcome = client.set_time_to_live(&self.dataset, Some(&duration)).await;
+                outcome
+                    .with_context(|| format!("the events are restored, but the time to live is not; run {command}"))?;
+            } else if client.get_dataset(&self.dataset).await?.time_to_live_seconds.is_none() {
+                print_warning(&format!("the backup's time to live of {duration} is not set; {command} sets it"));
             }
         }
         wait_until_visible(&client, commit.sequence).await;

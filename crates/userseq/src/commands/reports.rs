@@ -84,7 +84,7 @@ impl ReportCommand {
                 print_outcome(arguments.format, &report, "Saved the report.")
             }
             Self::List { dataset } => {
-                let reports = arguments.create_reader()?.list_reports(&dataset).await?;
+                let reports = arguments.create_reader()?.list_reports(&dataset, false).await?;
                 match arguments.format {
                     OutputFormat::Json => print_json(&ReportList { reports }),
                     OutputFormat::Table => print_text(describe_reports(&reports)),

@@ -65,6 +65,9 @@ fn backup_under_live_load_restores_into_a_cluster_of_another_size() {
     assert_eq!(run_queries(&target, "ads", &commit["sequence"]), expected_answers);
     assert_eq!(target.run_json("dataset list")["datasets"][0].get("time_to_live_seconds"), None);
     assert_eq!(target.run_json(&format!("{restore} --with-time-to-live")), commit);
+    assert_eq!(target.run_json("dataset list")["datasets"][0].get("time_to_live_seconds"), None);
+    target.run("dataset drop ads --yes");
+    target.run(&format!("{restore} --with-time-to-live"));
     assert_eq!(target.run_json("dataset list"), source.run_json("dataset list"));
 }
 

@@ -55,11 +55,17 @@ def create_rows(day: int, users: str, row_count: int, has_ids: bool = False) -> 
     return rows
 
 
-def write_inputs() -> None:
+def read_version(executable: str) -> str:
+    return subprocess.check_output([executable, "--version"], text=True).split()[1]
+
+
+def write_inputs(version: str) -> None:
     bot_rows = [f"bot,2026-11-01T09:{index % 60:02}:00Z,click,,campaign-{index % 7}," for index in range(3000)]
     # Release 0.2.0 rounds both revenues to 1.
     precise_rows = [f"precise,2026-11-01T08:00:00Z,purchase,,spring,1.000000{digit}" for digit in (1, 2)]
     plain_rows, id_rows = create_rows(1, "plain", 300), create_rows(1, "known", 100, has_ids=True)
+    # From 0.5.0 on, a load of these rows is refused, since the feed has rows of their day without ids.
+    late_corrections = [row.replace("fall", "summer") for row in id_rows[30:60]] * (version < "0.5")
     inputs = {
         "ids": id_rows,
         "plain": plain_rows + bot_rows + precise_rows,
@@ -67,7 +73,7 @@ def write_inputs() -> None:
         "correction": [row.replace("spring", "winter") for row in id_rows[:30]],
         "replaced-day": create_rows(3, "plain", 60),
         "replacing-day": create_rows(3, "other", 40),
-        "open-load": create_rows(4, "plain", 50) + [row.replace("fall", "summer") for row in id_rows[30:60]],
+        "open-load": create_rows(4, "plain", 50) + late_corrections,
         "feed-0": create_rows(7, "live", 60),
         "feed-1": create_rows(8, "live", 60) + create_rows(8, "known", 10, has_ids=True),
         # The releases drop these rows, since they compare values.
@@ -90,7 +96,7 @@ def wait_until(condition: Callable[[], object]) -> None:
 class Cluster:
     def __init__(self, executable: str, address: str) -> None:
         self.executable, self.url = executable, f"http://{address}"
-        self.has_tables = subprocess.check_output([executable, "--version"], text=True).split()[1] >= "0.3"
+        self.has_tables = read_version(executable) >= "0.3"
 
     def run_command(self, arguments: str) -> Any:
         options = ["--url", self.url, "--format", "json", "--retry-timeout", "60s"]
@@ -170,7 +176,7 @@ def main() -> None:
     executables = [os.path.abspath(path) for path in sys.argv[4:]]
     with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryDirectory() as archived_directory:
         os.chdir(directory)
-        write_inputs()
+        write_inputs(read_version(executables[-1]))
         with start_cluster(executables[0], node_count, first_port) as cluster:
             write_first_day(cluster)
         with start_cluster(executables[-1], node_count, first_port) as cluster:

@@ -1,0 +1,80 @@
+//! Restores the properties, parse settings, identity and renames of a dataset.
+
+use userseq_client::Client;
+use userseq_client::wire::{Dataset, DatasetDefinition, IdentityChange, RenameRequest};
+use userseq_model::{IdentityDeclaration, ParseSettings, Rename, Schema, split_map};
+
+use crate::{BackupError, Result};
+
+/// An alias takes up to 8 kB of JSON, and a request may have 1 MiB.
+const MAX_REQUEST_ENTRY_COUNT: usize = 128;
+
+/// Gives `dataset`, which is missing or has no events, `schema` and `identity`.
+pub(crate) async fn restore_definition(
+    client: &Client,
+    dataset: &str,
+    schema: &Schema,
+    identity: &IdentityDeclaration,
+) -> Result<()> {
+    let event_order = Some(schema.event_order.clone());
+    let target = client.put_dataset(dataset, &DatasetDefinition { event_order, ..Default::default() }).await?;
+    if let Some(seconds) = target.time_to_live_seconds {
+        return Err(BackupError::Refused(format!(
+            "dataset {dataset:?} has a time to live of {seconds}s, which may delete events of the backup; turn it off, \
+             or restore into a new dataset"
+        )));
+    }
+    if !target.identity.key.is_empty() && target.identity.key != identity.key {
+        return Err(BackupError::Refused(format!(
+            "dataset {dataset:?} has the key {:?}, which may merge events of the backup; restore into a new dataset, \
+             and then declare the key",
+            target.identity.key.get_names()
+        )));
+    }
+    for definition in split_definition(DatasetDefinition::from_schema(schema)) {
+        client.put_dataset(dataset, &definition).await?;
+    }
+    let identity = IdentityChange { append: Some(identity.append), ..identity.into() };
+    let target = client.put_dataset(dataset, &DatasetDefinition { identity, ..Default::default() }).await?;
+    let target = restore_renames(client, target, schema).await?;
+    // A rename adds an alias, which may have been removed since.
+    for Rename { name, .. } in &schema.renames {
+        if target.parsing.aliases.contains_key(name) && !schema.parsing.aliases.contains_key(name) {
+            client.patch_parse_settings(dataset, &serde_json::json!({"aliases": {name: null}}), true).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the properties and then the parse settings of `definition`, in pieces that each fit into a request.
+fn split_definition(DatasetDefinition { properties, mut parsing, .. }: DatasetDefinition) -> Vec<DatasetDefinition> {
+    let mut pieces = Vec::new();
+    macro_rules! split_fields {
+        ($($field:ident),*) => {$(
+            let maps = split_map(std::mem::take(&mut parsing.$field), MAX_REQUEST_ENTRY_COUNT);
+            pieces.extend(maps.map(|$field| ParseSettings { $field, ..ParseSettings::default() }));
+        )*};
+    }
+    split_fields!(float_labels, id_spelling, date_labels, zero_padding, aliases);
+    pieces.push(parsing);
+    split_map(properties, MAX_REQUEST_ENTRY_COUNT)
+        .map(|properties| DatasetDefinition { properties, ..Default::default() })
+        .chain(pieces.into_iter().map(|parsing| DatasetDefinition { parsing, ..Default::default() }))
+        .collect()
+}
+
+/// Repeats the renames of `schema` that `target` lacks. The views of the backup have the last names.
+async fn restore_renames(client: &Client, mut target: Dataset, schema: &Schema) -> Result<Dataset> {
+    let Some(renames) = schema.renames.strip_prefix(&target.renames[..]) else {
+        return Err(BackupError::Refused(format!(
+            "dataset {:?} has renames that the backup lacks; drop the dataset, or restore into a new one",
+            target.name
+        )));
+    };
+    for Rename { stored_name, name } in renames {
+        let from = target.to_schema().get_current_name(stored_name).to_owned();
+        let request = RenameRequest { from, to: name.clone(), ignore_views: true };
+        target = client.rename_property(&target.name, &request).await?;
+    }
+    Ok(target)
+}
