@@ -24,7 +24,7 @@ def add_key(backup_directory):
     """Give the backup a key that merges its events, as release 0.5.0 did with a key that was newer than the snapshot."""
     path = backup_directory / "manifest.json"
     content = json.loads(path.read_text())["content"]
-    content["plan"]["dataset"]["identity"] = {"key": ["auction_id"]}
+    content["plan"]["dataset"]["identity"] = {"key": ["auction_id"], "append": False}
     text = json.dumps(content)
     path.write_text(f'{{"version": 4, "sha256": "{hashlib.sha256(text.encode()).hexdigest()}", "content": {text}}}')
 
@@ -51,7 +51,7 @@ def test_restore_refuses_dataset_with_time_to_live(cluster):
 
 def test_restore_withdraws_append(cluster):
     load_events(cluster)
-    cluster.declare_append("copy")
+    cluster.run_checked_command("dataset", "put", "copy", "--append")
     cluster.run_checked_command("restore", "copy", create_backup(cluster))
     assert not cluster.request("GET", "/v1/datasets/copy")[1].get("identity", {}).get("append")
 

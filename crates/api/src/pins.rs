@@ -27,5 +27,6 @@ pub struct Pin {
     /// The snapshot that it keeps.
     pub snapshot: u64,
     /// Whether the dataset has a key that was declared before that snapshot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_key: bool,
 }
