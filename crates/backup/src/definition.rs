@@ -46,6 +46,19 @@ pub(crate) async fn restore_definition(
     Ok(())
 }
 
+/// Changes the stored name of a property that a new dataset cannot have, as the files of a backup do. Returns that change too.
+pub(crate) fn escape_reserved_name(mut schema: Schema) -> (Schema, Option<Rename>) {
+    let mut renames = std::mem::take(&mut schema.renames);
+    let escaping_rename = schema.find_escaping_rename();
+    if let Some(rename) = &escaping_rename {
+        schema = Schema { renames: vec![rename.clone()], ..schema }.apply_renames();
+        for later in renames.iter_mut().filter(|later| later.stored_name == rename.stored_name) {
+            later.stored_name = rename.name.clone();
+        }
+    }
+    (Schema { renames, ..schema }, escaping_rename)
+}
+
 /// Returns the properties and then the parse settings of `definition`, in pieces that each fit into a request.
 fn split_definition(DatasetDefinition { properties, mut parsing, .. }: DatasetDefinition) -> Vec<DatasetDefinition> {
     let mut pieces = Vec::new();

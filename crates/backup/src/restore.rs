@@ -11,12 +11,12 @@ use userseq_client::{Client, ClientError};
 use userseq_formats::Format;
 use userseq_loader::Loader;
 use userseq_model::{
-    ConflictPolicy, DeclaredKey, ErrorCode, OffsetRange, OffsetUpdate, RESTORE_KEY_PREFIX, Schema, Table,
+    ConflictPolicy, DeclaredKey, ErrorCode, OffsetRange, OffsetUpdate, RESTORE_KEY_PREFIX, Rename, Schema, Table,
 };
 
 use crate::chain::EarlierBackups;
 use crate::dashboards::restore_dashboards;
-use crate::definition::restore_definition;
+use crate::definition::{escape_reserved_name, restore_definition};
 use crate::restore_parts::PartReader;
 use crate::snapshot::count_events;
 use crate::views::restore_views;
@@ -54,13 +54,23 @@ pub async fn restore_backup(
     options @ RestoreOptions { concurrency, on_conflict, .. }: RestoreOptions,
     (report_progress, warn): (ReportProgress<'_>, fn(&str)),
 ) -> Result<RestoreOutcome> {
-    let schema = create_schema(manifest);
+    let (schema, escaping_rename) = escape_reserved_name(create_schema(manifest));
+    if let Some(Rename { stored_name, name }) = &escaping_rename {
+        warn(&format!("the property {stored_name:?} is restored as {name:?}, since its name is now reserved"));
+    }
     let earlier_backups = EarlierBackups::open(location, &manifest.required_backups).await?;
     if let Some(name) = earlier_backups.find_missing_backup() {
         return Err(BackupError::Refused(format!("the backup in {location} needs another, {name:?}, beside it")));
     }
-    let reader =
-        PartReader { location, manifest, earlier_backups, schema: schema.clone(), concurrency, report_progress };
+    let reader = PartReader {
+        location,
+        manifest,
+        earlier_backups,
+        schema: schema.clone(),
+        escaping_rename,
+        concurrency,
+        report_progress,
+    };
     let (has_events, complete_until, tables) = match client.list_tables(dataset, None).await {
         Err(error) if error.code() == Some(ErrorCode::NotFound) => (false, None, None),
         outcome => {

@@ -5,7 +5,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use userseq_client::wire::Load;
 use userseq_formats::{Format, Input, ReadOptions, select_rows};
 use userseq_loader::{LoadError, Loader, StagedPart, group_into_slices};
-use userseq_model::{EventBatch, RESERVED_COLUMNS, Schema, Table, Tile, TileChecksums, WriteHistory};
+use userseq_model::{EventBatch, RESERVED_COLUMNS, Rename, Schema, Table, Tile, TileChecksums, WriteHistory};
 
 use crate::chain::{EarlierBackups, IndexedFile, PartIndex};
 use crate::manifest::verify_sha256;
@@ -22,6 +22,8 @@ pub(crate) struct PartReader<'a> {
     pub earlier_backups: EarlierBackups,
     /// That of the events.
     pub schema: Schema,
+    /// See [`Schema::find_escaping_rename`]. `schema` has the new name.
+    pub escaping_rename: Option<Rename>,
     /// The number of parts that are read at a time.
     pub concurrency: usize,
     pub report_progress: ReportProgress<'a>,
@@ -87,7 +89,8 @@ impl PartReader<'_> {
         for source @ (_, file, tiles) in &sources {
             event_count += tiles.as_ref().map_or(file.event_count, TileChecksums::count_events);
             names.push(file.format_name());
-            readers.push(open_file(source.clone(), schema.clone(), table.map(|table| table.key.clone())).await?);
+            let (columns, table_key) = ((schema.clone(), self.escaping_rename.clone()), table.map(|it| it.key.clone()));
+            readers.push(open_file(source.clone(), columns, table_key).await?);
         }
         let groups = group_into_slices(readers.into_iter().flatten().map(|batch| batch.map_err(BackupError::from)));
         let StagedPart { totals, history: own_history } =
@@ -112,14 +115,21 @@ impl PartReader<'_> {
 /// Verifies a file, and returns its current rows, whose decoding blocks.
 async fn open_file(
     (location, file, tiles): Source<'_>,
-    schema: Schema,
+    (schema, escaping_rename): (Schema, Option<Rename>),
     table_key: Option<String>,
 ) -> Result<impl Iterator<Item = userseq_formats::Result<EventBatch>> + Send + use<>> {
     let name = file.format_name();
     let content = location.read_file(&name).await?;
     let open_batches = move || -> Result<_> {
         verify_sha256(&name, &content, &file.sha256)?;
-        let renames = if table_key.is_none() { list_renames(&name, &content, &schema)? } else { Vec::new() };
+        let mut renames = if table_key.is_none() { list_renames(&name, &content, &schema)? } else { Vec::new() };
+        // The files of an earlier release have the property under its stored name.
+        if let Some(Rename { stored_name, name }) =
+            escaping_rename.filter(|it| renames.iter().all(|(column, _)| *column != it.name))
+            && let Some((_, property)) = renames.iter_mut().find(|(column, _)| *column == stored_name)
+        {
+            *property = name;
+        }
         let options = ReadOptions { renames, table_key, ..ReadOptions::default() };
         // The rows of a backup before version 3 get their generated ids here.
         Ok(Input::from_bytes(&name, content, Some(Format::Parquet), &options)?.read_load_batches(&schema)?)

@@ -83,7 +83,9 @@ pub use result::{
 };
 pub use row_filter::RowFilter;
 pub use row_hashes::{fingerprint_rows, hash_row_values};
-pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType, RESERVED_COLUMNS, Schema};
+pub use schema::{
+    DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType, RESERVED_COLUMNS, Schema, check_unreserved_name,
+};
 pub use selection::{EventSelection, build_range, describe_range, format_bounds};
 pub use sequence::{AtomicSequence, Sequence};
 pub use sparse_column::SparseColumn;

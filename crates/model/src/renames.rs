@@ -84,6 +84,13 @@ impl Schema {
         })
     }
 
+    /// Returns the rename that keeps a property `_generated_id` of an earlier release apart from that column of a file.
+    pub fn find_escaping_rename(&self) -> Option<Rename> {
+        let stored_name = crate::GENERATED_ID_COLUMN.to_owned();
+        self.find_property(&stored_name).filter(|_| self.get_current_name(&stored_name) == stored_name)?;
+        Some(Rename { name: format!("{stored_name}_property"), stored_name })
+    }
+
     /// Returns the schema of a dataset whose properties have always had their current names.
     pub fn apply_renames(&self) -> Self {
         fn rename_keys<T>(schema: &Schema, settings: &mut BTreeMap<String, T>) {

@@ -9,7 +9,7 @@ use crate::{Error, ErrorCode, ParseSettings, Rename, Result, is_same_name};
 
 /// The order of events that share a timestamp, unless the dataset declares its own.
 pub const DEFAULT_EVENT_ORDER: [&str; 4] = ["impression", "click", "page_view", "purchase"];
-/// Column names that no property can have.
+/// Column names that no new property can have.
 pub const RESERVED_COLUMNS: [&str; 6] =
     ["user_id", "timestamp", "event_type", "event_id", "_occurrence", crate::GENERATED_ID_COLUMN];
 /// The most properties that a dataset can have.
@@ -17,6 +17,14 @@ pub const MAX_PROPERTY_COUNT: usize = 1_000;
 const MAX_PROPERTY_NAME_BYTES: usize = 256;
 const MAX_ALIAS_COUNT: usize = 2 * MAX_PROPERTY_COUNT;
 const MAX_ALIAS_BYTES: usize = 4 * MAX_PROPERTY_NAME_BYTES;
+
+/// Fails if `name` is one of [`RESERVED_COLUMNS`].
+pub fn check_unreserved_name(name: &str) -> Result<()> {
+    match RESERVED_COLUMNS.contains(&name) {
+        true => Err(Error::invalid_request(format!("property name {name:?} is reserved"))),
+        false => Ok(()),
+    }
+}
 
 /// The type of a property. Every property is nullable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -136,9 +144,11 @@ impl Schema {
     }
 
     /// Appends a property, or widens an existing one so that it holds `property_type`. Returns its index.
+    ///
+    /// It accepts `_generated_id`, which releases up to 0.4.0 stored. The catalog refuses a new property of that name.
     pub fn add_property(&mut self, name: &str, property_type: PropertyType) -> Result<usize> {
-        if RESERVED_COLUMNS.contains(&name) {
-            return Err(Error::invalid_request(format!("property name {name:?} is reserved")));
+        if name != crate::GENERATED_ID_COLUMN {
+            check_unreserved_name(name)?;
         }
         if name.is_empty() || name.len() > MAX_PROPERTY_NAME_BYTES {
             let message = format!("property name {name:?} must have 1 to {MAX_PROPERTY_NAME_BYTES} bytes");

@@ -221,6 +221,7 @@ impl PutDataset {
                 let message = format!("property {name:?} has type {existing_type} and cannot become {property_type}");
                 return Err(Error::invalid_request(message).into());
             }
+            state.check_property_name(&dataset.schema, name)?;
             dataset.schema.add_property(name, *property_type)?;
         }
         state.check_table_prefixes(&dataset, |_| false)?;

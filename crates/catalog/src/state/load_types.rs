@@ -147,6 +147,7 @@ impl CatalogState {
             if schema.find_property(name).is_some_and(|(_, found)| found.holds(*property_type)) {
                 continue;
             }
+            self.check_property_name(&schema, name)?;
             let index = schema.add_property(name, *property_type)?;
             check_open(load)?;
             let recorded = &mut self.get_load_mut(load.id)?.types.get_or_insert_default().properties;

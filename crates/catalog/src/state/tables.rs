@@ -284,6 +284,9 @@ impl BeginTableLoad {
                 "column name {MEMBERSHIP_COLUMN:?} is reserved in a user table"
             )));
         }
+        if !self.claim.as_ref().is_some_and(|claim| claim.is_restored) {
+            self.columns.iter().try_for_each(|column| state.check_property_name(&Schema::default(), &column.name))?;
+        }
         Schema::with_properties(self.columns.iter().map(|column| (column.name.as_str(), column.property_type)))
     }
 }

@@ -76,6 +76,7 @@ impl QueryService {
                 schema = select_columns(&schema, columns).map_err(|error| error.with_context("columns"))?;
             }
             schema.renames.truncate(rename_count.unwrap_or(usize::MAX));
+            schema.renames.extend(schema.find_escaping_rename());
             Ok((admitted, schema))
         };
         let mut dataset = self.node.get_dataset(name).await?;

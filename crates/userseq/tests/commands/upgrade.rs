@@ -150,3 +150,28 @@ fn the_columns_that_the_fourth_release_recorded_become_aliases() {
     let sum = |property| shell.query_rows("ads", json!({"type": "count", "sum": property}))[0]["sum"].take();
     assert_eq!(["revenue", "tax", "fee"].map(sum), [11.5, 22.5, 44.5]);
 }
+
+/// 1. A load of two events into `imported`, with the property `_generated_id`, and a table with such a column. The
+///    directory `backup` is this snapshot.
+/// 2. A load of one event worth 4 into `ads`. The catalog has no checkpoint.
+#[test]
+fn a_property_whose_name_became_reserved_is_kept() {
+    let mut shell = Shell::create_offline();
+    let _nodes = start_archive(&mut shell, "reserved-name-0.4.0");
+    let list_groups = |dataset: &str, property: &str| {
+        let rows =
+            shell.query_rows(dataset, json!({"type": "count", "breakdown": [property, "profiles._generated_id"]}));
+        Value::from_iter(rows.as_array().unwrap().iter().map(|row| row["group"].clone()))
+    };
+    shell.run("dataset compact imported");
+    assert_eq!(summarize_dataset(&shell, "ads", 3), json!([1, 1, 4]));
+    let expected_groups = json!([["first", "row"], ["second", null]]);
+    assert_eq!(list_groups("imported", "_generated_id"), expected_groups);
+    shell.run("backup imported new-backup");
+    for backup in ["backup", "new-backup"] {
+        shell.run(&format!("restore {backup} {backup}"));
+        assert_eq!(list_groups(backup, "_generated_id_property"), expected_groups);
+    }
+    let script = r#"curl --silent -X PUT $USERSEQ_URL/v1/datasets/ads -d '{"properties":{"_generated_id":"string"}}'"#;
+    assert!(wait_for_success(shell.spawn_script(script)).contains("is reserved"));
+}

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::RoundedRanges;
+use userseq_model::{Error, RoundedRanges, Schema, check_unreserved_name};
 
 use super::{CatalogState, DatasetId, Sequence};
 
@@ -63,6 +63,14 @@ impl LegacyState {
 }
 
 impl CatalogState {
+    /// Fails if `name` is reserved and `schema` lacks it, unless the command may be that of a release that reserved fewer names.
+    pub(super) fn check_property_name(&self, schema: &Schema, name: &str) -> Result<(), Error> {
+        match self.legacy.last_id.is_none() || schema.find_property(name).is_some() {
+            true => Ok(()),
+            false => check_unreserved_name(name),
+        }
+    }
+
     /// Records that no command of an earlier release follows. Only the first call has an effect.
     pub(super) fn end_migration(&mut self) {
         if self.legacy.last_id.is_some() {
