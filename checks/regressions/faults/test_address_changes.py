@@ -185,7 +185,8 @@ def try_scenario():
         cluster.initialize(NODE_COUNT)
         cluster.wait_until_healthy(indexes)
         cluster.create_dataset("ads")
-        voter_indexes = list_indexes(cluster, "voter", 0)
+        # In this order the voters that move keep their zones. One that changed its zone would displace another voter.
+        voter_indexes = sorted(list_indexes(cluster, "voter", 0), key=lambda index: (index - NODE_COUNT) % 3)
         (other_index,) = set(indexes) - set(voter_indexes)
         cluster.kill_nodes(*voter_indexes)
         for index in voter_indexes:
