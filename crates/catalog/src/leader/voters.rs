@@ -83,7 +83,11 @@ impl Leader<'_> {
         let logs = self.list_usable_logs(state);
         let current: BTreeSet<NodeId> = logs.keys().copied().collect();
         let voters = state.voters.list_node_ids();
-        let excluded_ids = self.target_probes.borrow().select_excluded_ids(state);
+        let target_probes = self.target_probes.borrow().clone();
+        // A dead voter's replacement must not wait for the unreachable successor of a draining one.
+        let has_dead_voter = voters.iter().any(|node_id| !state.is_up(*node_id));
+        let excluded_ids =
+            if has_dead_voter { target_probes.unreachable_ids } else { target_probes.select_excluded_ids(state) };
         let mut goal = choose_voters(state, &current, &excluded_ids, &self.context.config);
         if goal != voters
             && goal.len() >= REPLICA_COUNT

@@ -253,12 +253,14 @@ async fn removal_beside_unreachable_nodes_keeps_three_copies_and_voters() {
 #[tokio::test(start_paused = true)]
 async fn dead_node_is_replaced_during_a_removal_beside_unreachable_nodes() {
     // Node 2 is the only reachable one of its zone, so its removal waits.
-    for (leaving_index, expected_lifecycle) in [(3, Lifecycle::Removed), (2, Lifecycle::Draining)] {
+    // Either node 1 or node 4 votes.
+    let cases = [(3, 4, Lifecycle::Removed), (2, 4, Lifecycle::Draining), (2, 1, Lifecycle::Draining)];
+    for (leaving_index, dead_index, expected_lifecycle) in cases {
         let mut cluster = Cluster::start(5, 32).await;
         add_unreachable_nodes(&mut cluster, 3).await;
-        let (node_id, dead_id) = (cluster.get_id(leaving_index), cluster.get_id(4));
+        let (node_id, dead_id) = (cluster.get_id(leaving_index), cluster.get_id(dead_index));
         cluster.nodes[0].catalog.propose(DrainMember { node_id }).await.unwrap();
-        cluster.kill(4);
+        cluster.kill(dead_index);
         sleep(from_seconds(120)).await;
         let state = cluster.get_state();
         assert!(
