@@ -11,15 +11,20 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use userseq_runtime::{Peer, Request, frame};
+use userseq_runtime::{Peer, Request, RpcError, frame};
 
 use crate::context::Context;
+use crate::leader_status::{self, is_request_in_progress, wait_for_leader};
 use crate::raft::{NotLeader, Outcome};
 use crate::{
     CatalogError, CatalogState, Command, CommitKey, Position, Proposal, Sequence, Voters, commit_rounds, raft, tree,
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The retry delay grows to the age of the request divided by this.
+const BACKOFF_DIVISOR: u32 = 4;
+/// The proposal timeout is divided among this many attempts.
+const ATTEMPT_COUNT: u32 = 3;
 /// Ends a cycle among nodes whose views of the tree differ.
 const MAX_RELAY_COUNT: u8 = 6;
 /// While a voter does not answer, the others are asked whether they lead at intervals of this many heartbeats.
@@ -70,6 +75,7 @@ pub(crate) fn start(context: &Arc<Context>) {
         let voter = context.voter.get_running().map_err(|reason| NotLeader { leader: None, reason })?;
         voter.find_repeated_reply(key).await
     });
+    leader_status::register_services(context);
     context.environment().spawn(commit_rounds::run_rounds(context.clone()));
     context.serve(|context, Relay { request, relay_count }| async move {
         submit(&context, request, relay_count, Instant::now() + context.config.proposal_timeout).await.ok()
@@ -77,6 +83,7 @@ pub(crate) fn start(context: &Arc<Context>) {
     context.serve(|context, request: Submit| async move {
         raft::learn_voters(&context, &request.voters).await;
         let voter = context.voter.get_running().map_err(|reason| NotLeader { leader: None, reason })?;
+        let _guard = context.leader_statuses.track_request();
         match request.command {
             Some(command @ Command::CommitSegments(_)) => context.commit_rounds.write(&context, &voter, command).await,
             Some(command) => voter.write(command).await,
@@ -104,7 +111,11 @@ pub(crate) async fn read_linearizable(context: &Context) -> Result<Arc<CatalogSt
 }
 
 pub(crate) async fn find_repeated_reply(context: &Context, key: CommitKey) -> Result<Option<Sequence>, CatalogError> {
+    let leader = context.feed.get_state().leader;
     let call_voter = |peer: Peer| async move {
+        if leader.is_some_and(|leader| leader != peer.id) {
+            sleep(context.config.heartbeat_interval * LEADER_POLL_HEARTBEAT_COUNT).await;
+        }
         context.rpc.call(&peer, &FindRepeatedReply(key), context.config.proposal_timeout).await
     };
     let mut calls = FuturesUnordered::from_iter(
@@ -123,6 +134,7 @@ async fn wait_for_position(
     position: Position,
     deadline: Instant,
 ) -> Result<Arc<CatalogState>, CatalogError> {
+    let deadline = deadline.max(Instant::now() + context.config.proposal_timeout / ATTEMPT_COUNT);
     let state = timeout_at(deadline, context.feed.wait_until(|state| state.position >= position)).await;
     state.map_err(|_| CatalogError::NoQuorum("this node does not receive the leader's changes".to_owned()))
 }
@@ -162,7 +174,8 @@ async fn submit_to_parent(context: &Context, relay: Relay) -> Option<Outcome> {
     }
 }
 
-/// Tries the last known leader, the leader that a voter names, and the voters in turn, until `deadline`.
+/// Tries the last known leader, the leader that a voter names, and the voters in turn, until `deadline`. The time during
+/// which a leader works on the request does not count, up to the disk stall timeout.
 ///
 /// Thousands of relayed requests may be waiting, and their search for a leader would keep the voters too busy to elect
 /// one. With `is_relayed`, it therefore retries slowly and relies on the tree to announce a new leader.
@@ -170,9 +183,11 @@ async fn submit_to_voters(
     context: &Context,
     request: Submit,
     is_relayed: bool,
-    deadline: Instant,
+    mut deadline: Instant,
 ) -> Result<Outcome, CatalogError> {
-    let mut failures = BTreeMap::new();
+    let config = &context.config;
+    let max_deadline = deadline.max(Instant::now() + config.disk_stall_timeout);
+    let (mut failures, start_time) = (BTreeMap::new(), Instant::now());
     let mut candidates: Vec<Peer> = Vec::new();
     while Instant::now() < deadline {
         let leader = context.feed.get_state().leader;
@@ -184,19 +199,17 @@ async fn submit_to_voters(
             return Err(CatalogError::NoQuorum("this node has not joined a cluster".to_owned()));
         };
         let peer = context.addresses.resolve(&peer);
-        // A call to this node as the sole voter cannot be lost, and a retry would only queue behind it on a slow disk.
-        let is_sole_voter = context.get_known_voters().iter_peers().all(|voter| voter.id == context.node_id);
-        let attempt_count = if is_sole_voter { 1 } else { 3 };
-        let timeout = (context.config.proposal_timeout / attempt_count).min(deadline - Instant::now());
         let has_other_leader = |state: &CatalogState| state.leader != leader && state.leader != Some(peer.id);
+        let poll_interval = config.heartbeat_interval * LEADER_POLL_HEARTBEAT_COUNT;
         let response = tokio::select! {
             biased;
-            response = context.rpc.call(&peer, &request, timeout) => response,
+            response = context.rpc.call(&peer, &request, max_deadline - Instant::now()) => response,
+            error = wait_until_lost(context, &peer, &mut deadline, max_deadline) => Err(error),
             _ = context.feed.wait_until(has_other_leader) => {
                 candidates.clear();
                 continue;
             }
-            new_leader = find_other_leader(context, &peer), if !is_relayed => {
+            new_leader = wait_for_leader(context, Some(peer.id), poll_interval), if !is_relayed => {
                 context.addresses.record_outcome(&peer, false);
                 candidates.push(new_leader);
                 continue;
@@ -212,34 +225,33 @@ async fn submit_to_voters(
             Err(error) => error.to_string(),
         };
         failures.insert(peer, reason);
-        let delay = if is_relayed { context.config.failure_timeout / 2 } else { RETRY_DELAY };
+        let (age, max_delay) = (start_time.elapsed(), config.failure_timeout / 2);
+        let delay = if is_relayed { max_delay } else { (age / BACKOFF_DIVISOR).min(max_delay).max(RETRY_DELAY) };
+        // The polls, which all requests of this node share, keep the backoff from prolonging an ordinary failover.
+        let expects_election = !is_relayed && age < config.failure_timeout;
         tokio::select! {
             biased;
             () = sleep(context.environment().add_jitter(delay)) => {}
             _ = context.feed.wait_until(|state| state.leader != leader), if is_relayed => candidates.clear(),
+            new_leader = wait_for_leader(context, None, config.heartbeat_interval), if expects_election => {
+                candidates.push(new_leader);
+            }
         }
     }
     let failures: Vec<String> = failures.iter().map(|(peer, reason)| format!("{}: {reason}", peer.address)).collect();
     Err(CatalogError::NoQuorum(failures.join("; ")))
 }
 
-/// Returns once a voter other than `silent_peer` leads. The tree would tell this node too, but only after its own repair.
-async fn find_other_leader(context: &Context, silent_peer: &Peer) -> Peer {
-    let config = &context.config;
-    let wait_until_leading = |peer: Peer| async move {
-        loop {
-            sleep(config.heartbeat_interval * LEADER_POLL_HEARTBEAT_COUNT).await;
-            if let Ok(Ok(_)) = context.rpc.call(&peer, &Submit::new(context, None), config.failure_timeout).await {
-                return peer;
-            }
+/// Completes when a request that was just sent to `peer` is overdue and `peer` is not working on it. While it is, a retry
+/// would only queue behind the request, and `deadline` moves towards `max_deadline`.
+async fn wait_until_lost(context: &Context, peer: &Peer, deadline: &mut Instant, max_deadline: Instant) -> RpcError {
+    let (send_time, interval) = (Instant::now(), context.config.proposal_timeout / ATTEMPT_COUNT);
+    loop {
+        sleep(interval.min(*deadline - Instant::now())).await;
+        let progress = timeout(context.config.failure_timeout / 2, is_request_in_progress(context, peer, send_time));
+        if progress.await != Ok(true) || Instant::now() >= max_deadline {
+            return RpcError::Timeout(Duration::from_millis(send_time.elapsed().as_millis() as u64));
         }
-    };
-    let mut polls = FuturesUnordered::new();
-    for peer in context.get_known_voters().iter_peers().filter(|peer| peer.id != silent_peer.id) {
-        polls.push(wait_until_leading(context.addresses.resolve(peer)));
-    }
-    match polls.next().await {
-        Some(leader) => leader,
-        None => std::future::pending().await,
+        *deadline = (*deadline + interval).min(max_deadline);
     }
 }

@@ -45,7 +45,7 @@ pub(crate) async fn run_rounds(context: Arc<Context>) {
         let queue = std::mem::take(&mut *context.commit_rounds.queue.lock());
         let (commands, replies): (Vec<_>, Vec<_>) = queue.into_iter().filter(|(_, reply)| !reply.is_closed()).unzip();
         if let Some(voter) = context.voter.get_running().ok().filter(|_| !commands.is_empty()) {
-            context.environment().spawn(write_round(voter, commands, replies, context.config.proposal_timeout));
+            context.environment().spawn(write_round(voter, commands, replies, context.config.disk_stall_timeout));
         }
         sleep((INTERVAL_PER_MEMBER * context.feed.get_state().members.len() as u32).min(MAX_INTERVAL)).await;
     }

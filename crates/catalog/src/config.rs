@@ -49,6 +49,8 @@ pub struct CatalogConfig {
     pub load_timeout: Duration,
     /// How long a command is retried before it fails with `no_quorum`.
     pub proposal_timeout: Duration,
+    /// How long a write waits for nodes that answer, but whose disks have not synced it.
+    pub disk_stall_timeout: Duration,
     /// The state is saved and the Raft log truncated after this many entries, and up to half as many more.
     pub checkpoint_entry_count: u64,
 }
@@ -81,6 +83,7 @@ impl Default for CatalogConfig {
             snapshot_retention: Duration::from_secs(75),
             load_timeout: Duration::from_secs(3600),
             proposal_timeout: Duration::from_secs(10),
+            disk_stall_timeout: Duration::from_secs(60),
             checkpoint_entry_count: 20_000,
         }
     }

@@ -11,6 +11,7 @@ use userseq_runtime::{Environment, NodeId, Peer, Request, Rpc};
 use crate::commit_rounds::CommitRounds;
 use crate::feed::Feed;
 use crate::identity::IdentityFile;
+use crate::leader_status::LeaderStatuses;
 use crate::raft::VoterSlot;
 use crate::tree::Tree;
 use crate::{BootId, CatalogConfig, CatalogError, Voters};
@@ -59,6 +60,7 @@ pub(crate) struct Context {
     pub feed: Arc<Feed>,
     pub tree: Tree,
     pub commit_rounds: CommitRounds,
+    pub leader_statuses: LeaderStatuses,
     pub voter: VoterSlot,
     /// `Ok` once the node may answer; until then, the reason that it may not.
     pub readiness: watch::Sender<Result<(), String>>,

@@ -35,6 +35,7 @@ impl Catalog {
             feed: Arc::default(),
             tree: tree::Tree::default(),
             commit_rounds: Default::default(),
+            leader_statuses: Default::default(),
             voter: raft::VoterSlot::default(),
             readiness: watch::Sender::new(Err(join::describe_missing_cluster(&[]))),
             out_of_service_reason: OnceLock::new(),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use userseq_disk::Disk;
-use userseq_runtime::{ClusterId, Encoding, Environment, NodeId};
+use userseq_runtime::{ClusterId, Encoding, Environment, JobPriority, NodeId};
 
 use crate::{CatalogError, Position, VoterId, Voters, migration};
 
@@ -101,7 +101,7 @@ impl IdentityFile {
             durable.send_replace(identity);
             Ok(())
         };
-        self.environment.run_blocking(write).await
+        self.environment.run_blocking_at(JobPriority::Log, write).await
     }
 }
 

@@ -24,6 +24,7 @@ mod identity;
 mod invitation;
 mod join;
 mod leader;
+mod leader_status;
 mod original;
 mod progress;
 mod raft;

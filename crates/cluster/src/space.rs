@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use userseq_model::{Error, ErrorCode, Result};
+use userseq_runtime::JobPriority;
 use userseq_storage::{StoreStatistics, WithPath};
 
 use self::full_partitions::{MAX_REPORT_DELAY, Shortages};
@@ -56,7 +57,12 @@ impl Node {
 impl Context {
     /// Returns the free space of the disk.
     pub async fn read_available_bytes(self: &Arc<Self>) -> Result<u64> {
-        let byte_count = self.run_storage_job(|context| context.disk.available_bytes().with_path("")).await?;
+        self.read_available_bytes_at(JobPriority::Normal).await
+    }
+
+    async fn read_available_bytes_at(self: &Arc<Self>, priority: JobPriority) -> Result<u64> {
+        let byte_count =
+            self.run_storage_job_at(priority, |context| context.disk.available_bytes().with_path("")).await?;
         self.space.available.store(byte_count, Ordering::Relaxed);
         Ok(byte_count)
     }
@@ -67,7 +73,8 @@ impl Context {
 
     /// Fails with `overloaded` unless the disk has room for `byte_count` more bytes of segments or staged slices.
     pub async fn check_disk_space(self: &Arc<Self>, byte_count: u64) -> Result<()> {
-        self.require_free_bytes(self.read_available_bytes().await?, byte_count + 2 * self.get_flush_bytes())
+        let available_bytes = self.read_available_bytes_at(JobPriority::Log).await?;
+        self.require_free_bytes(available_bytes, byte_count + 2 * self.get_flush_bytes())
     }
 
     /// Returns the part of `available_bytes` that [`Self::check_disk_space`] allows to be used.

@@ -125,7 +125,7 @@ fn read_thread_cpu_time() -> Duration {
 /// Runs `job` on this thread, within the budget of `priority`.
 pub(crate) fn run_budgeted_job(priority: JobPriority, job: impl FnOnce()) {
     let (resource, may_pause) = match priority {
-        JobPriority::Normal | JobPriority::Unbudgeted => return job(),
+        JobPriority::Log | JobPriority::Normal | JobPriority::Scan | JobPriority::Unbudgeted => return job(),
         // Commits wait for the locks of these jobs.
         JobPriority::Feed => (Resource::FeedCpu, false),
         JobPriority::Replication => (Resource::ReplicationCpu, false),

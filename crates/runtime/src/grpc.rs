@@ -64,11 +64,37 @@ impl tonic::server::UnaryService<Bytes> for Dispatcher {
 
 /// The client side. Connections open on first use and reconnect by themselves.
 ///
-/// Services named `catalog.*` have a connection of their own, so that heartbeats never queue behind bulk data.
+/// Each [`ConnectionClass`] has its own connection to a peer, so that its calls never queue behind those of another.
 pub struct GrpcTransport {
-    data_channels: Mutex<Channels>,
-    catalog_channels: Mutex<Channels>,
+    /// By [`ConnectionClass`].
+    channels: [Mutex<Channels>; 4],
     tls: Option<ClientTlsConfig>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum ConnectionClass {
+    /// Raft, heartbeats and probes, whose rate does not depend on the load.
+    Control,
+    /// The commands and lookups that go to the catalog's leader.
+    Proposal,
+    /// The live batches and segments that an acknowledgement waits for.
+    Log,
+    /// Queries, loads, copies and reads of the log.
+    Data,
+}
+
+impl ConnectionClass {
+    fn from_service(service: &str) -> Self {
+        if service.starts_with("catalog.submit") || service == "catalog.find_repeated_reply" {
+            Self::Proposal
+        } else if service.starts_with("catalog.") {
+            Self::Control
+        } else if service.starts_with("log.append_batch") || service == "slices.write_file" {
+            Self::Log
+        } else {
+            Self::Data
+        }
+    }
 }
 
 /// The channels that were used in this period, and those that were last used in the previous one.
@@ -99,15 +125,13 @@ impl Channels {
 impl GrpcTransport {
     /// Creates a transport that uses TLS if `tls` is given, and plain HTTP/2 otherwise.
     pub fn new(tls: Option<ClientTlsConfig>) -> Self {
-        let [data_channels, catalog_channels] = [IDLE_PERIOD, CATALOG_IDLE_PERIOD].map(Channels::new).map(Mutex::new);
-        Self { data_channels, catalog_channels, tls }
+        let idle_periods = [CATALOG_IDLE_PERIOD, CATALOG_IDLE_PERIOD, IDLE_PERIOD, IDLE_PERIOD];
+        Self { channels: idle_periods.map(Channels::new).map(Mutex::new), tls }
     }
 
     fn get_channel(&self, address: &str, service: &str) -> Result<Channel, tonic::transport::Error> {
-        self.data_channels.lock().drop_idle_channels();
-        self.catalog_channels.lock().drop_idle_channels();
-        let mut channels =
-            if service.starts_with("catalog.") { &self.catalog_channels } else { &self.data_channels }.lock();
+        self.channels.iter().for_each(|channels| channels.lock().drop_idle_channels());
+        let mut channels = self.channels[ConnectionClass::from_service(service) as usize].lock();
         if let Some(channel) = channels.find_channel(address) {
             return Ok(channel);
         }

@@ -9,11 +9,15 @@ use tokio::runtime::{Builder, Runtime};
 use crate::budget::{BUDGET, count_cores, run_budgeted_job};
 
 const FEED_THREADS_PER_CORE: usize = 2;
+/// More than the jobs that can exist at a time: each caller limits its own.
+const MAX_WAITING_THREAD_COUNT: usize = 512;
 /// Scan threads have 5. Beside one, these get a third, a quarter and a tenth of a core until the budget pauses them.
 const FEED_NICENESS: i32 = 8;
 const LOW_NICENESS: i32 = 10;
 const BACKGROUND_NICENESS: i32 = 15;
 
+static LOG_POOL: LazyLock<Runtime> = LazyLock::new(|| create_pool("log", MAX_WAITING_THREAD_COUNT, 0));
+static SCAN_POOL: LazyLock<Runtime> = LazyLock::new(|| create_pool("query", MAX_WAITING_THREAD_COUNT, 0));
 static FEED_POOL: LazyLock<Runtime> =
     LazyLock::new(|| create_pool("feed", FEED_THREADS_PER_CORE * (count_cores() + 1), FEED_NICENESS));
 static REPLICATION_POOL: LazyLock<Runtime> =
@@ -30,8 +34,12 @@ fn create_pool(name: &str, thread_count: usize, niceness: i32) -> Runtime {
 /// How a blocking job competes with scans. The budget that follows their load is described in `docs/balancing.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobPriority {
-    /// Above scans: heartbeats, the syncs of the log, and the short steps of a query.
+    /// Above scans, and never queued behind other work: the syncs of segments and of Raft.
+    Log,
+    /// Above scans: the short steps of a request.
     Normal,
+    /// A job that hands its work to the scan threads and waits for them. It takes no thread from a short step.
+    Scan,
     /// Below scans, but never paused, for work that queries or the catalog depend on.
     Unbudgeted,
     /// The work that grows with the live feed. It has a budget of its own, so that neither an overload of the feed nor one
@@ -88,6 +96,8 @@ impl Host for SystemHost {
         let job = move || run_budgeted_job(priority, job);
         let niceness = match priority {
             JobPriority::Normal => return drop(tokio::task::spawn_blocking(job)),
+            JobPriority::Log => return drop(LOG_POOL.spawn_blocking(job)),
+            JobPriority::Scan => return drop(SCAN_POOL.spawn_blocking(job)),
             JobPriority::Feed => return drop(FEED_POOL.spawn_blocking(job)),
             JobPriority::Replication => return drop(REPLICATION_POOL.spawn_blocking(job)),
             JobPriority::Bulk => return drop(BULK_POOL.spawn_blocking(job)),

@@ -24,6 +24,7 @@ pub struct MemoryHost {
     start: Instant,
     clock_offset: AtomicI64,
     random: Mutex<ChaCha8Rng>,
+    log_job_delay: Mutex<Duration>,
     /// `Some` while paused: the tasks to wake on resumption.
     suspended_tasks: Arc<Mutex<Option<Vec<Waker>>>>,
 }
@@ -32,6 +33,11 @@ impl MemoryHost {
     /// Sets the error of the wall clock, in microseconds.
     pub fn set_clock_offset(&self, offset: i64) {
         self.clock_offset.store(offset, Ordering::Relaxed);
+    }
+
+    /// Delays each later job of [`JobPriority::Log`], as a slow disk would.
+    pub fn set_log_job_delay(&self, delay: Duration) {
+        *self.log_job_delay.lock() = delay;
     }
 
     /// Stops polling the host's tasks, as `SIGSTOP` would.
@@ -66,8 +72,15 @@ impl Host for MemoryHost {
         }));
     }
 
-    fn spawn_blocking(&self, _: JobPriority, job: Box<dyn FnOnce() + Send>) {
-        job();
+    fn spawn_blocking(&self, priority: JobPriority, job: Box<dyn FnOnce() + Send>) {
+        let delay = *self.log_job_delay.lock();
+        if priority != JobPriority::Log || delay.is_zero() {
+            return job();
+        }
+        self.spawn_task(Box::pin(async move {
+            tokio::time::sleep(delay).await;
+            job();
+        }));
     }
 }
 
@@ -81,6 +94,8 @@ struct Network {
     endpoints: BTreeMap<String, Rpc>,
     blocked_links: BTreeSet<(String, String)>,
     blocked_calls: BTreeSet<(String, String)>,
+    /// The time that each message to or from an address takes beyond the latency.
+    delays: BTreeMap<String, Duration>,
     received_counts: BTreeMap<String, u64>,
     /// The destinations of each address.
     peers: BTreeMap<String, BTreeSet<String>>,
@@ -95,6 +110,7 @@ impl MemoryNetwork {
             endpoints: BTreeMap::new(),
             blocked_links: BTreeSet::new(),
             blocked_calls: BTreeSet::new(),
+            delays: BTreeMap::new(),
             received_counts: BTreeMap::new(),
             peers: BTreeMap::new(),
         })))
@@ -107,6 +123,7 @@ impl MemoryNetwork {
             start: network.start,
             clock_offset: AtomicI64::new(0),
             random: Mutex::new(ChaCha8Rng::from_rng(&mut network.random)),
+            log_job_delay: Mutex::default(),
             suspended_tasks: Arc::default(),
         });
         let transport = MemoryTransport { network: self.clone(), source: address.to_owned() };
@@ -123,6 +140,11 @@ impl MemoryNetwork {
     /// Drops the requests from `source` to `destination`, as a firewall would. Calls in the other direction succeed.
     pub fn block_calls(&self, source: &str, destination: &str) {
         self.0.lock().blocked_calls.insert((source.to_owned(), destination.to_owned()));
+    }
+
+    /// Delays each later message to or from `address`, as an overloaded machine would.
+    pub fn set_delay(&self, address: &str, delay: Duration) {
+        self.0.lock().delays.insert(address.to_owned(), delay);
     }
 
     /// Unblocks every link.
@@ -144,7 +166,9 @@ impl MemoryNetwork {
     /// Completes when a message arrives, and never if the link is blocked.
     async fn transmit(&self, source: &str, destination: &str) {
         self.0.lock().peers.entry(source.to_owned()).or_default().insert(destination.to_owned());
-        tokio::time::sleep(ONE_WAY_LATENCY).await;
+        let delays =
+            [source, destination].map(|address| self.0.lock().delays.get(address).copied().unwrap_or_default());
+        tokio::time::sleep(ONE_WAY_LATENCY + delays[0].max(delays[1])).await;
         if self.0.lock().blocked_links.contains(&(source.to_owned(), destination.to_owned())) {
             return std::future::pending().await;
         }

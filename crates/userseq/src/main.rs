@@ -27,7 +27,7 @@ mod upload;
 
 use std::process::ExitCode;
 
-/// The limit of the blocking pool. It is above the sum of the limits of all long jobs, so a short one never waits long.
+/// The limit of the pool for the short steps of requests. The log, Raft and running scans have pools of their own.
 const BASE_BLOCKING_THREAD_COUNT: usize = 12;
 const BLOCKING_THREADS_PER_CORE: usize = 6;
 

@@ -1,7 +1,8 @@
 //! Declares a node down after its parent missed its heartbeats and direct probes failed.
 //!
 //! The leader probes a few suspects itself. It divides more among its children, which do the same. A node that
-//! fails alone may only be overloaded, so it gets a last, long probe. One that refuses connections fails that at once.
+//! fails may only be overloaded, as many are after an election, or the prober may be. So it gets a last, long probe,
+//! unless its whole zone is silent while another answers. One that refuses connections fails that at once.
 //!
 //! A node that answers also fails if no parent accepts its reports, since the cluster would wait for them forever. That
 //! counts only while the leader is known to be reachable, or an unreachable one would evict the healthy nodes.
@@ -13,8 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures::StreamExt;
-use futures::future::{join_all, select_all};
+use futures::future::{join, join_all, select_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use userseq_runtime::{NodeId, Peer, Request, Task};
@@ -22,7 +24,7 @@ use userseq_runtime::{NodeId, Peer, Request, Task};
 use super::Leader;
 use super::reachability::REPORT_TIMEOUT_FACTOR;
 use crate::context::Context;
-use crate::{BootId, Lifecycle, MarkDown, Member, invitation, tree};
+use crate::{BootId, CatalogState, Lifecycle, MarkDown, Member, invitation, tree};
 
 /// The attempts are sequential, so a pause of the leader itself can fail only one.
 const PROBE_COUNT: u32 = 2;
@@ -31,8 +33,10 @@ const MAX_CONCURRENT_PROBES: usize = 256;
 const MAX_OWN_SUSPECT_COUNT: usize = 16;
 /// The timeout of the last probe, in failure timeouts.
 const LAST_PROBE_TIMEOUT_FACTOR: u32 = 3;
-/// A last probe is skipped if more than one node, and one more for this many members, fail together, as a zone does.
-const MEMBERS_PER_LAST_PROBE: usize = 64;
+/// Zones are checked if more than one node, and one more for this many members, are suspected together.
+const MEMBERS_PER_ISOLATED_FAILURE: usize = 64;
+/// A zone is silent if this many of its nodes, the first by their random ids, fail their probes.
+const ZONE_SAMPLE_SIZE: usize = 5;
 const INVITATIONS_PER_ROUND: usize = 16;
 
 /// Each tells whether its node answered and is in service.
@@ -78,7 +82,14 @@ impl Leader<'_> {
         loop {
             let boots = tokio::select! {
                 biased;
-                boot = wait_for_failed_probe(&mut last_probes) => vec![boot],
+                boot = wait_for_failed_probe(&mut last_probes) => {
+                    // Nodes that fail together are declared down together.
+                    if !last_probes.is_empty() {
+                        sleep(self.context.config.heartbeat_interval).await;
+                    }
+                    let take_failed_boot = || wait_for_failed_probe(&mut last_probes).now_or_never();
+                    std::iter::once(boot).chain(std::iter::from_fn(take_failed_boot)).collect()
+                }
                 () = async { _ = receiver.wait_for(|suspects| !suspects.is_empty()).await } => {
                     self.probe_reported_suspects(&mut last_probes).await
                 }
@@ -91,16 +102,18 @@ impl Leader<'_> {
     async fn probe_reported_suspects(&self, last_probes: &mut LastProbes) -> Vec<(NodeId, BootId)> {
         let (state, sender) = (self.get_state(), &self.context.tree.reports.suspects);
         let suspects = sender.send_replace(BTreeSet::new()).into_iter().filter(|node_id| state.is_up(*node_id));
-        let suspects = suspects.map(|node_id| state.members[&node_id].peer.clone()).collect();
+        let suspects: Vec<Peer> = suspects.map(|node_id| state.members[&node_id].peer.clone()).collect();
         let check = CheckLiveness { is_leader_reachable: self.is_reachable.load(Ordering::Relaxed) };
-        let failed_ids = find_failed_nodes(self.context, suspects, check).await;
-        let is_isolated = failed_ids.len() <= 1 + state.members.len() / MEMBERS_PER_LAST_PROBE;
+        let silent_zones = self.find_silent_zones(&state, suspects.clone());
+        let (failed_ids, silent_zones) = join(find_failed_nodes(self.context, suspects, check), silent_zones).await;
         let mut boots = Vec::new();
         for member in failed_ids.iter().map(|node_id| &state.members[node_id]) {
             let boot = (member.peer.id, member.boot_id);
             // A voter must be replaced before the next one fails.
-            if !is_isolated || state.voters.contains(member.peer.id) {
+            if silent_zones.contains(&member.zone) || self.is_silent_voter(&state, member.peer.id) {
                 boots.push(boot);
+            } else if last_probes.len() >= MAX_CONCURRENT_PROBES {
+                // Its parent reports it again.
             } else if let Entry::Vacant(entry) = last_probes.entry(boot) {
                 let (context, peer) = (self.context.clone(), member.peer.clone());
                 let timeout = context.config.failure_timeout * LAST_PROBE_TIMEOUT_FACTOR;
@@ -110,6 +123,42 @@ impl Leader<'_> {
             }
         }
         boots
+    }
+
+    /// Returns the zones of `suspects` in which no sampled node answers this leader, while one of another zone does.
+    async fn find_silent_zones(&self, state: &CatalogState, suspects: Vec<Peer>) -> BTreeSet<String> {
+        if suspects.len() <= 1 + state.members.len() / MEMBERS_PER_ISOLATED_FAILURE {
+            return BTreeSet::new();
+        }
+        let suspected_zones: BTreeSet<&String> = suspects.iter().map(|peer| &state.members[&peer.id].zone).collect();
+        let members = state.members.values().filter(|member| member.is_up() && member.peer.id != self.context.node_id);
+        // The key `None` has the nodes of all other zones.
+        let mut samples: BTreeMap<Option<&String>, Vec<&Peer>> = BTreeMap::new();
+        for member in members {
+            let sample = samples.entry(suspected_zones.get(&member.zone).copied()).or_default();
+            sample.extend((sample.len() < ZONE_SAMPLE_SIZE).then_some(&member.peer));
+        }
+        let probe_zone = async |(zone, sample): (Option<&String>, Vec<&Peer>)| {
+            let check = &CheckLiveness { is_leader_reachable: false };
+            let probes = FuturesUnordered::new();
+            for peer in sample {
+                probes.push(probe_node(self.context, peer, *check));
+            }
+            (zone.cloned(), probes.any(std::future::ready).await)
+        };
+        let mut probes = Vec::new();
+        for sample in samples {
+            probes.push(probe_zone(sample));
+        }
+        let outcomes = join_all(probes).await;
+        let has_answer = outcomes.iter().any(|(_, has_answered)| *has_answered);
+        outcomes.into_iter().filter_map(|(zone, has_answered)| zone.filter(|_| has_answer && !has_answered)).collect()
+    }
+
+    /// Returns whether `node_id` is a voter that does not answer Raft's messages either.
+    fn is_silent_voter(&self, state: &CatalogState, node_id: NodeId) -> bool {
+        let mut voters = state.voters.nodes.iter().filter(|(_, voter)| voter.peer.id == node_id && !voter.is_learner);
+        voters.any(|(id, _)| self.voter.estimate_wall_time(*id, &self.context.config).is_none())
     }
 
     async fn declare_down(&self, mut boots: Vec<(NodeId, BootId)>) {

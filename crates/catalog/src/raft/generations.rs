@@ -18,7 +18,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use userseq_disk::Disk;
-use userseq_runtime::frame;
+use userseq_runtime::{JobPriority, frame};
 
 use super::machine::to_io_error;
 use super::read_file;
@@ -104,7 +104,7 @@ pub(super) async fn preallocate_files(context: &Context) {
             None => write_version(&*disk, path, 0, &Generations::new()),
         })
     };
-    if let Err(error) = context.environment().run_blocking(write).await {
+    if let Err(error) = context.environment().run_blocking_at(JobPriority::Log, write).await {
         tracing::warn!(%error, "the files {PATHS:?} cannot be preallocated");
     }
 }
@@ -141,7 +141,7 @@ pub(super) async fn save_generations(context: &Context, generations: &Generation
         write_version(&*disk, PATHS[version as usize % 2], version, &content)
             .map(|()| drop(durable.send_replace(content)))
     };
-    let result = context.environment().run_blocking(write).await;
+    let result = context.environment().run_blocking_at(JobPriority::Log, write).await;
     result.inspect_err(|error| context.take_out_of_service(&format!("catalog storage failed: {error}")))
 }
 

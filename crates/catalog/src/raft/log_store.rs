@@ -2,19 +2,23 @@
 //!
 //! Invariants: changes become durable in the order in which they were made. After a failed write nothing is written
 //! or confirmed again. The file is rewritten at the first write of a boot and at every purge, which bounds its size.
+//!
+//! Raft's core task sends and answers no heartbeat while it awaits a write, so it awaits only a new vote or a truncation.
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{EntryPayload, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 use userseq_disk::{Disk, DiskFile};
-use userseq_runtime::Environment;
+use userseq_runtime::{Environment, JobPriority};
 
 use super::log_file::{self, LogContent, Operation};
 use super::restart_record::{Lineage, LogPosition, RestartRecord};
@@ -39,6 +43,10 @@ struct State {
     voter_id: Option<VoterId>,
     /// The last membership that the log or its checkpoint had when it was opened, or that was appended since.
     membership: Option<(LogId, Membership)>,
+    /// The last entry that has left the file.
+    durably_purged: Option<LogId>,
+    is_saving_vote: bool,
+    vote_save_time: Option<Instant>,
 }
 
 impl State {
@@ -60,6 +68,7 @@ struct Work {
     callbacks: Vec<Callback>,
     /// That of the log after `operations`.
     position: LogPosition,
+    last_purged: Option<LogId>,
     is_sole_voter: bool,
     record: Option<(RestartRecord, Lineage)>,
 }
@@ -68,8 +77,8 @@ impl LogStore {
     pub async fn open(environment: &Environment, disk: Arc<dyn Disk>) -> io::Result<Self> {
         let job_disk = disk.clone();
         let content = environment.run_blocking(move || log_file::read(&*job_disk)).await?;
-        let store =
-            Self { state: Arc::new(Mutex::new(State { content, ..State::default() })), has_work: Arc::default() };
+        let state = State { durably_purged: content.last_purged, content, ..State::default() };
+        let store = Self { state: Arc::new(Mutex::new(state)), has_work: Arc::default() };
         environment.spawn(store.clone().run_writer(environment.clone(), disk));
         Ok(store)
     }
@@ -84,6 +93,17 @@ impl LogStore {
 
     pub fn get_last_purged(&self) -> Option<LogId> {
         self.state.lock().content.last_purged
+    }
+
+    /// Returns the last entry that has left the file.
+    pub fn get_durably_purged(&self) -> Option<LogId> {
+        self.state.lock().durably_purged
+    }
+
+    /// Returns whether Raft is saving a vote for another candidate or term, or has finished that within `duration`.
+    pub fn has_saved_vote_within(&self, duration: Duration) -> bool {
+        let state = self.state.lock();
+        state.is_saving_vote || state.vote_save_time.is_some_and(|time| time.elapsed() < duration)
     }
 
     pub fn get_position(&self) -> LogPosition {
@@ -152,7 +172,8 @@ impl LogStore {
         let mut open_files: io::Result<Option<OpenFiles>> = Ok(None);
         loop {
             self.has_work.notified().await;
-            let Work { operations, callbacks, position, is_sole_voter, record } = self.take_work(&mut open_files);
+            let Work { operations, callbacks, position, last_purged, is_sole_voter, record } =
+                self.take_work(&mut open_files);
             if callbacks.is_empty() {
                 continue;
             }
@@ -167,7 +188,10 @@ impl LogStore {
                 }
                 record.map_or(Ok(()), |(record, lineage)| record.write(lineage, position)).map(|()| Some(files))
             };
-            open_files = environment.run_blocking(write).await;
+            open_files = environment.run_blocking_at(JobPriority::Log, write).await;
+            if open_files.is_ok() {
+                self.state.lock().durably_purged = last_purged;
+            }
             for callback in callbacks {
                 callback(
                     open_files.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())),
@@ -187,7 +211,8 @@ impl LogStore {
             operations = state.content.to_operations();
         }
         let (callbacks, position) = (std::mem::take(&mut state.callbacks), state.content.get_position());
-        Work { operations, callbacks, position, is_sole_voter: state.is_sole_voter(), record: state.record.clone() }
+        let (last_purged, record) = (state.content.last_purged, state.record.clone());
+        Work { operations, callbacks, position, last_purged, is_sole_voter: state.is_sole_voter(), record }
     }
 }
 
@@ -224,7 +249,17 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.write(vec![Operation::SaveVote(*vote)]).await
+        // That the candidate of the saved vote has won need not be durable, since it changes no later vote. The entries of
+        // that leader are written after it, and report a failure.
+        if self.get_vote().is_some_and(|saved| saved.leader_id == vote.leader_id && !saved.committed) {
+            self.submit(vec![Operation::SaveVote(*vote)], Box::new(drop));
+            return Ok(());
+        }
+        self.state.lock().is_saving_vote = true;
+        let result = self.write(vec![Operation::SaveVote(*vote)]).await;
+        let mut state = self.state.lock();
+        (state.is_saving_vote, state.vote_save_time) = (false, Some(Instant::now()));
+        result
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
@@ -243,6 +278,8 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        self.write(vec![Operation::Purge(log_id)]).await
+        // The checkpoint is durable, so a crash only brings back redundant entries. The next append reports a failure.
+        self.submit(vec![Operation::Purge(log_id)], Box::new(drop));
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@
 //! empty log under a new one. Raft assumes that a log never goes back in time; `recovery` covers disks that do.
 
 mod checkpoint_file;
+mod elections;
 mod generations;
 mod keys;
 mod lifecycle;

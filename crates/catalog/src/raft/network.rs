@@ -1,4 +1,7 @@
 //! Raft's messages over [`userseq_runtime::Rpc`]. Every response also carries the responder's wall clock.
+//!
+//! A recipient that waits for its disk says so before the call times out, and the sender repeats the message. So a
+//! timeout means that the network or the process has failed, whatever a sync takes.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,7 +23,9 @@ use userseq_model::Timestamp;
 use userseq_runtime::{Peer, Request};
 
 use super::checkpoint_file::Content;
+use super::elections::Elections;
 use super::generations::{Generation, Generations, save_generations};
+use super::log_store::LogStore;
 use super::machine::Checkpoint;
 use super::{RaftNode, RunningVoter, Types, Vote, sole_voter};
 use crate::context::Context;
@@ -49,10 +54,14 @@ enum Refusal {
     Unavailable(String),
     #[error("another process has taken over the sender's voter id")]
     Superseded(Generations),
+    #[error("the voter has not synced the message yet")]
+    InProgress,
 }
 
 trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
     const SERVICE: &'static str;
+    /// Whether the recipient may answer with [`Refusal::InProgress`].
+    const IS_REPEATABLE: bool = true;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     fn deliver(self, voter: &RunningVoter) -> impl Future<Output = Result<Self::Reply, String>> + Send;
@@ -97,7 +106,20 @@ impl Message for AppendEntriesRequest<Types> {
     }
 }
 
+/// Shows that the recipient answers, without renewing the sender's lease there.
 #[derive(Serialize, Deserialize)]
+struct Ping;
+
+impl Message for Ping {
+    const SERVICE: &'static str = "catalog.ping";
+    type Reply = ();
+
+    async fn deliver(self, _: &RunningVoter) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 struct RequestVote {
     request: VoteRequest<Types>,
     is_pre_vote: bool,
@@ -109,12 +131,15 @@ impl Message for RequestVote {
 
     async fn deliver(self, voter: &RunningVoter) -> Result<Self::Reply, String> {
         voter.check_candidate(self.request.last_log_id)?;
-        let reply = if self.is_pre_vote {
-            voter.raft.pre_vote(self.request).await
-        } else {
-            voter.raft.vote(self.request).await
-        };
-        reply.map_err(|error| error.to_string())
+        if !self.is_pre_vote {
+            return voter.raft.vote(self.request).await.map_err(|error| error.to_string());
+        }
+        let reply = voter.raft.pre_vote(self.request).await.map_err(|error| error.to_string())?;
+        // A rejection still tells the sender of a higher term or a longer log.
+        if reply.vote_granted {
+            voter.elections.check_no_election()?;
+        }
+        Ok(reply)
     }
 }
 
@@ -127,6 +152,7 @@ struct InstallCheckpoint {
 impl Message for InstallCheckpoint {
     // Without the prefix `catalog.`, so that it does not share a connection with heartbeats.
     const SERVICE: &'static str = "install_checkpoint";
+    const IS_REPEATABLE: bool = false;
     type Reply = SnapshotResponse<Types>;
 
     async fn deliver(self, voter: &RunningVoter) -> Result<Self::Reply, String> {
@@ -155,6 +181,7 @@ impl Message for TransferLeaderRequest<Types> {
 
 pub(super) fn register_services(context: &Arc<Context>) {
     context.serve(receive::<AppendEntriesRequest<Types>>);
+    context.serve(receive::<Ping>);
     context.serve(receive::<RequestVote>);
     context.serve(receive::<InstallCheckpoint>);
     context.serve(receive::<TransferLeaderRequest<Types>>);
@@ -177,7 +204,13 @@ async fn receive<M: Message>(context: Arc<Context>, envelope: Envelope<M>) -> Re
     };
     check_sender()?;
     context.addresses.insert(envelope.sender_peer);
-    let reply = envelope.message.deliver(&voter).await.map_err(Refusal::Unavailable)?;
+    let reply = tokio::select! {
+        biased;
+        reply = envelope.message.deliver(&voter) => reply.map_err(Refusal::Unavailable)?,
+        () = tokio::time::sleep(context.config.failure_timeout / 2), if M::IS_REPEATABLE => {
+            return Err(Refusal::InProgress);
+        }
+    };
     // A later generation may have read this voter's status before the message took effect.
     check_sender()?;
     Ok(Response { reply, generation: voter.generation, wall_time: context.environment().get_wall_time() })
@@ -189,6 +222,8 @@ pub(super) struct Network {
     pub voter_id: VoterId,
     pub generation: Option<Generation>,
     pub observations: Observations,
+    pub log: LogStore,
+    pub elections: Arc<Elections>,
     pub timeout: Duration,
 }
 
@@ -207,7 +242,26 @@ pub(super) struct Connection {
 }
 
 impl Connection {
+    /// Sends `message` until the recipient has processed it, or this voter no longer has `vote`.
+    async fn send_until_synced<M: Message + Clone>(
+        &self,
+        message: M,
+        vote: Vote,
+    ) -> Result<M::Reply, Unreachable<Types>> {
+        let deadline = Instant::now() + self.network.context.config.disk_stall_timeout;
+        loop {
+            match self.try_send(message.clone(), self.network.timeout).await {
+                Err(Refusal::InProgress) if self.network.log.get_vote() == Some(vote) && Instant::now() < deadline => {}
+                result => return result.map_err(|refusal| Unreachable::new(&refusal)),
+            }
+        }
+    }
+
     async fn send<M: Message>(&self, message: M, timeout: Duration) -> Result<M::Reply, Unreachable<Types>> {
+        self.try_send(message, timeout).await.map_err(|refusal| Unreachable::new(&refusal))
+    }
+
+    async fn try_send<M: Message>(&self, message: M, timeout: Duration) -> Result<M::Reply, Refusal> {
         let context = &self.network.context;
         let envelope = Envelope {
             sender: self.network.voter_id,
@@ -221,10 +275,11 @@ impl Connection {
         let peer = context.addresses.resolve(&self.peer);
         let response = context.rpc.call(&peer, &envelope, timeout).await;
         context.addresses.record_outcome(&peer, response.is_ok());
+        self.network.elections.record_outcome(self.recipient, matches!(response, Ok(Ok(_) | Err(Refusal::InProgress))));
         let observe = |observation| self.network.observations.lock().insert(self.recipient, observation);
-        match response.map_err(|error| Unreachable::new(&error))? {
+        match response.map_err(|error| Refusal::Unavailable(error.to_string()))? {
             Ok(response) if context.voter.generations.is_superseded(self.recipient, response.generation) => {
-                Err(Unreachable::new(&io::Error::other("another process has taken over the responder's voter id")))
+                Err(Refusal::Unavailable("another process has taken over the responder's voter id".to_owned()))
             }
             Ok(Response { reply, wall_time, .. }) => {
                 observe(Observation::Clock { wall_time, received_at: Instant::now() });
@@ -234,9 +289,9 @@ impl Connection {
                 match &refusal {
                     Refusal::LogMissing => _ = observe(Observation::LogMissing),
                     Refusal::Superseded(generations) => _ = save_generations(context, generations).await,
-                    Refusal::Unavailable(_) => {}
+                    Refusal::Unavailable(_) | Refusal::InProgress => {}
                 }
-                Err(Unreachable::new(&refusal))
+                Err(refusal)
             }
         }
     }
@@ -250,7 +305,15 @@ impl RaftNetworkV2<Types> for Connection {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self.send(request, self.network.timeout).await?.map_err(Into::into))
+        // A leader that can send but not receive must fall silent, or its followers would never campaign.
+        if self.network.elections.is_cut_off() {
+            self.send(Ping, self.network.timeout).await?;
+            if self.network.elections.is_cut_off() {
+                return Err(Unreachable::new(&io::Error::other("most voters do not answer the leader")).into());
+            }
+        }
+        let vote = request.vote;
+        Ok(self.send_until_synced(request, vote).await?.map_err(Into::into))
     }
 
     async fn vote(
@@ -258,7 +321,8 @@ impl RaftNetworkV2<Types> for Connection {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.send(RequestVote { request, is_pre_vote: false }, self.network.timeout).await?)
+        let (vote, _token) = (request.vote, self.network.elections.track_vote_request());
+        Ok(self.send_until_synced(RequestVote { request, is_pre_vote: false }, vote).await?)
     }
 
     async fn pre_vote(
@@ -266,6 +330,7 @@ impl RaftNetworkV2<Types> for Connection {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.network.elections.check_no_election().map_err(|reason| Unreachable::new(&io::Error::other(reason)))?;
         Ok(self.send(RequestVote { request, is_pre_vote: true }, self.network.timeout).await?)
     }
 

@@ -11,7 +11,7 @@ use crate::context::Context;
 impl RunningVoter {
     /// Returns the index of the last entry that has left the log file. The checkpoint is at least as new.
     pub fn get_purged_index(&self) -> u64 {
-        self.raft.metrics().borrow_watched().purged.map_or(0, |log_id| log_id.index)
+        self.log.get_durably_purged().map_or(0, |log_id| log_id.index)
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use userseq_model::Timestamp;
 use userseq_runtime::{Environment, Peer};
 
+use super::elections::Elections;
 use super::generations::Generation;
 use super::log_store::LogStore;
 use super::machine::StateMachine;
@@ -19,6 +20,10 @@ use super::network::{Network, Observation, Observations};
 use super::{LogId, Outcome, Raft, runtime, to_position};
 use crate::context::Context;
 use crate::{CatalogConfig, Command, CommitKey, Position, Sequence, VoterId};
+
+/// The shortest election timeout and the leader's lease, in heartbeat intervals.
+const MIN_ELECTION_TIMEOUT_FACTOR: u32 = 3;
+const LEASE_FACTOR: u32 = 6;
 
 /// The node cannot serve a command or a read now.
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,6 +37,8 @@ pub(crate) struct RunningVoter {
     pub raft: Raft,
     pub(super) generation: Option<Generation>,
     pub(super) environment: Environment,
+    pub(super) log: LogStore,
+    pub(super) elections: Arc<Elections>,
     /// The oldest last entry that a candidate may have. It stands in for entries that this disk may have lost.
     min_candidate_log_id: Mutex<Option<LogId>>,
     observations: Observations,
@@ -48,15 +55,19 @@ impl RunningVoter {
         min_candidate_log_id: Option<LogId>,
     ) -> io::Result<Self> {
         let observations = Observations::default();
+        let elections =
+            Elections::new(id, log.clone(), context.config.heartbeat_interval * MIN_ELECTION_TIMEOUT_FACTOR);
         let network = Network {
             context: context.clone(),
             voter_id: id,
             generation,
             observations: observations.clone(),
+            log: log.clone(),
+            elections: elections.clone(),
             timeout: context.config.failure_timeout,
         };
         let config = Arc::new(create_raft_config(&context.config, id).validate().map_err(io::Error::other)?);
-        let raft = runtime::enter(environment, Raft::new(id.0, config, network, log, machine))
+        let raft = runtime::enter(environment, Raft::new(id.0, config, network, log.clone(), machine))
             .await
             .map_err(io::Error::other)?;
         let min_candidate_log_id = Mutex::new(min_candidate_log_id);
@@ -66,6 +77,8 @@ impl RunningVoter {
             raft,
             generation,
             environment,
+            log,
+            elections,
             min_candidate_log_id,
             observations,
             last_leader_contact: Mutex::default(),
@@ -107,6 +120,15 @@ impl RunningVoter {
             || metrics
                 .last_quorum_acked
                 .is_some_and(|acked| openraft::Instant::elapsed(&*acked) < config.failure_timeout)
+    }
+
+    /// Returns whether this voter leads and its lease is valid, so that it accepts commands.
+    pub fn has_quorum(&self, config: &CatalogConfig) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let lease = config.heartbeat_interval * LEASE_FACTOR;
+        let has_lease = metrics.last_quorum_acked.is_some_and(|acked| openraft::Instant::elapsed(&*acked) < lease);
+        metrics.state.is_leader() && (has_lease || metrics.membership_config.voter_ids().eq([self.id.0]))
     }
 
     /// Returns whether the node of `voter_id` answered that it does not hold that log.
@@ -160,11 +182,9 @@ fn create_raft_config(config: &CatalogConfig, id: VoterId) -> Config {
         heartbeat_interval,
         // An append that a follower has acknowledged stands in for a heartbeat.
         heartbeat_min_interval: Some(heartbeat_interval),
-        election_timeout_min: 3 * heartbeat_interval,
-        election_timeout_max: 6 * heartbeat_interval,
+        election_timeout_min: u64::from(MIN_ELECTION_TIMEOUT_FACTOR) * heartbeat_interval,
+        election_timeout_max: u64::from(LEASE_FACTOR) * heartbeat_interval,
         enable_pre_vote: Some(true),
-        // A leader that can send but not receive must fall silent, or its followers would never campaign.
-        quorum_loss_probe_interval: Some(20 * heartbeat_interval),
         // Safe only together with the rules in `recovery`.
         allow_log_reversion: Some(true),
         enable_elect: false,

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use userseq_runtime::{Encoding, NodeId, Request};
 
 use super::{avoid_parent, choose_parent, get_call_interval, get_topology};
@@ -27,6 +27,8 @@ const LINGER_PER_MEMBER: Duration = Duration::from_millis(1);
 const MAX_LINGER: Duration = Duration::from_millis(100);
 /// An unchanged report is repeated after this many failure timeouts.
 const REFRESH_FACTOR: u32 = 10;
+/// A heartbeat counts as delivered if it is accepted within this many failure timeouts.
+const LATE_DELIVERY_FACTOR: u32 = 3;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Report {
@@ -59,7 +61,7 @@ impl ReportTable {
     }
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Findings {
     reports: ReportTable,
     suspects: BTreeSet<NodeId>,
@@ -213,7 +215,7 @@ async fn send_heartbeats(context: Arc<Context>) {
     }
 }
 
-async fn send_findings(context: &Context, state: &CatalogState, findings: Findings) {
+async fn send_findings(context: &Arc<Context>, state: &CatalogState, findings: Findings) {
     let reports = &context.tree.reports;
     if state.leader == Some(context.node_id) {
         reports.record_delivery();
@@ -224,13 +226,22 @@ async fn send_findings(context: &Context, state: &CatalogState, findings: Findin
     let is_voter = state.voters.contains(context.node_id);
     let leader = state.leader.and_then(|leader| state.get_peer(leader)).map(|peer| peer.address.clone());
     let parent = if is_voter { leader } else { choose_parent(context, state, &BTreeSet::new()) };
-    let heartbeat = Heartbeat { sender: context.node_id, findings };
     if let Some(parent) = parent {
-        if context.rpc.call_address(&parent, &heartbeat, context.config.failure_timeout / 2).await.is_ok() {
-            return reports.record_delivery();
+        // The call outlives the wait, so that a node whose parents are only slow does not count as cut off.
+        let call = context.environment().spawn(send_heartbeat(context.clone(), parent.clone(), findings.clone()));
+        if timeout(context.config.failure_timeout / 2, call).await == Ok(Ok(true)) {
+            return;
         }
         avoid_parent(context, parent);
     }
     sleep(context.config.heartbeat_interval).await;
-    reports.enqueue(heartbeat.findings);
+    reports.enqueue(findings);
+}
+
+/// Returns whether `parent` has accepted `findings`.
+async fn send_heartbeat(context: Arc<Context>, parent: String, findings: Findings) -> bool {
+    let heartbeat = Heartbeat { sender: context.node_id, findings };
+    let timeout = context.config.failure_timeout * LATE_DELIVERY_FACTOR;
+    let response = context.rpc.call_address(&parent, &heartbeat, timeout).await;
+    response.inspect(|()| context.tree.reports.record_delivery()).is_ok()
 }

@@ -10,4 +10,5 @@ mod harness;
 mod joining;
 mod placement;
 mod recovery;
+mod slow_machines;
 mod voters;

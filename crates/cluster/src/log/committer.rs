@@ -8,6 +8,7 @@
 //! - A segment with a schema plan has a proposal of its own, which is repeated with another change if that was stale.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot};
@@ -37,19 +38,30 @@ pub(super) struct PendingSegment {
 }
 
 /// The sending side of the task that commits segments.
-pub(super) struct Committer(mpsc::UnboundedSender<PendingSegment>);
+pub(super) struct Committer {
+    sender: mpsc::UnboundedSender<PendingSegment>,
+    /// The segments that were pushed and are not answered yet.
+    pending_count: Arc<AtomicUsize>,
+}
 
 impl Committer {
     pub fn start(context: &Arc<Context>) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        context.environment().spawn(commit_segments(context.clone(), receiver));
-        Self(sender)
+        let pending_count = Arc::<AtomicUsize>::default();
+        context.environment().spawn(commit_segments(context.clone(), receiver, pending_count.clone()));
+        Self { sender, pending_count }
+    }
+
+    /// Returns whether every segment has been committed or has failed.
+    pub fn is_idle(&self) -> bool {
+        self.pending_count.load(Ordering::Relaxed) == 0
     }
 
     /// Queues a segment whose number is above all earlier ones.
     pub fn push(&self, segment: PendingSegment) {
+        self.pending_count.fetch_add(1, Ordering::Relaxed);
         // The receiver is gone only after shutdown, which also fails the batches.
-        let _ = self.0.send(segment);
+        let _ = self.sender.send(segment);
     }
 }
 
@@ -65,11 +77,14 @@ struct WrittenSegment {
 #[derive(Default)]
 struct Group {
     segments: Vec<WrittenSegment>,
+    /// Includes the segments whose write has failed.
+    added_count: usize,
 }
 
 impl Group {
     fn add(&mut self, pending: PendingSegment, outcome: Result<Result<NewSegment>, Cancelled>) {
         let PendingSegment { dataset_id, replies, permits, .. } = pending;
+        self.added_count += 1;
         match outcome.unwrap_or_else(|_| Err(ClusterError::Shutdown.into())) {
             Ok(segment) => self.segments.push(WrittenSegment { dataset_id, segment, replies, permits }),
             Err(error) => fail_batches(replies, &error),
@@ -147,7 +162,11 @@ async fn propose_with_schema(
     }
 }
 
-async fn commit_segments(context: Arc<Context>, mut queue: mpsc::UnboundedReceiver<PendingSegment>) {
+async fn commit_segments(
+    context: Arc<Context>,
+    mut queue: mpsc::UnboundedReceiver<PendingSegment>,
+    pending_count: Arc<AtomicUsize>,
+) {
     let mut next_segment = queue.recv().await;
     while let Some(mut first_segment) = next_segment {
         let (lease_id, mut group) = (first_segment.lease_id, Group::default());
@@ -162,10 +181,12 @@ async fn commit_segments(context: Arc<Context>, mut queue: mpsc::UnboundedReceiv
                 None => break Some(segment),
             }
         };
+        let added_count = group.added_count;
         match &schema_plan {
             Some(plan) => group.commit_with_schema(&context, lease_id, plan).await,
             None => group.commit(&context, lease_id).await,
         }
+        pending_count.fetch_sub(added_count, Ordering::Relaxed);
         next_segment = match unfinished_segment {
             Some(segment) => Some(segment),
             None => queue.recv().await,

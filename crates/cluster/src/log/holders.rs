@@ -5,15 +5,17 @@
 //! minimum, and never in only one zone of three.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::time::Instant;
 use userseq_catalog::{CatalogState, Member, REPLICA_COUNT};
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::NodeId;
 
+use super::hedging::wait_until_silent;
 use crate::context::Context;
 use crate::error::ClusterError;
 use crate::slices::{SliceFiles, WriteFile};
@@ -60,14 +62,13 @@ pub(super) async fn replicate_segment(
     let transfer_time = Duration::from_secs_f64(request.content.len() as f64 / MIN_BYTES_PER_SECOND);
     let (request, timeout) = (Arc::new(request), settings.rpc_timeout + transfer_time);
     let mut replication = Replication::new(context, &state);
-    let mut writes = FuturesUnordered::new();
+    let (mut writes, caller) = (FuturesUnordered::new(), Arc::new(()));
     while replication.holders.len() < REPLICA_COUNT {
         while let Some(node_id) = replication.take_next_node() {
-            let (files, request) = (files.clone(), request.clone());
+            let write = HolderWrite { node_id, request: request.clone(), timeout, caller: Arc::downgrade(&caller) };
+            let (task_context, files) = (context.clone(), files.clone());
             // A write outlives this call, so that a node that was only slow clears its suspicion.
-            writes.push(
-                context.environment().spawn(async move { (node_id, files.write_on(node_id, &request, timeout).await) }),
-            );
+            writes.push(context.environment().spawn(async move { (node_id, write.run(&task_context, &files).await) }));
         }
         if replication.awaited_nodes.is_empty() && replication.has_enough_copies() {
             break;
@@ -84,6 +85,38 @@ pub(super) async fn replicate_segment(
         }
     }
     replication.finish()
+}
+
+/// The write of a segment to one node.
+struct HolderWrite {
+    node_id: NodeId,
+    request: Arc<WriteFile>,
+    /// That of one attempt.
+    timeout: Duration,
+    /// Is gone once the segment has enough copies.
+    caller: Weak<()>,
+}
+
+impl HolderWrite {
+    /// Repeats an attempt that has timed out while the segment needs the copy and the node answers probes, because then
+    /// only its disk is slow. An attempt succeeds at once if an earlier one has synced the file meanwhile.
+    async fn run(self, context: &Context, files: &Arc<SliceFiles>) -> Result<()> {
+        let deadline = Instant::now() + context.config.catalog.disk_stall_timeout;
+        let mut start_time = Instant::now();
+        let mut result = files.write_on(self.node_id, &self.request, self.timeout).await;
+        while result.is_err()
+            && (start_time + self.timeout..deadline).contains(&Instant::now())
+            && self.caller.strong_count() > 0
+        {
+            start_time = Instant::now();
+            result = tokio::select! {
+                biased;
+                result = files.write_on(self.node_id, &self.request, self.timeout) => result,
+                error = wait_until_silent(context, self.node_id, context.settings().fallback_delay) => return Err(error),
+            };
+        }
+        result
+    }
 }
 
 /// The choice of holders for one new segment.

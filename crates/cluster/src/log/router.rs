@@ -207,7 +207,7 @@ impl Log {
     async fn forward(&self, node_id: NodeId, batch: &impl Request<Response = Result<Sequence>>) -> Result<Sequence> {
         tokio::select! {
             biased;
-            result = self.context.call(node_id, batch, self.context.config.catalog.proposal_timeout) => result,
+            result = self.context.call(node_id, batch, self.context.config.catalog.disk_stall_timeout) => result,
             error = wait_until_silent(&self.context, node_id, self.context.settings().fallback_delay) => Err(error),
         }
     }

@@ -140,7 +140,7 @@ impl Grouper {
             if let Ok(batch) = tokio::time::timeout(idle_timeout, self.queue.recv()).await {
                 return batch;
             }
-            let Some(lease_id) = self.lease_id else { continue };
+            let Some(lease_id) = self.lease_id.filter(|_| self.committer.is_idle()) else { continue };
             let last_number = self.context.catalog.get_state().leases.get(&lease_id).map(|lease| lease.last_number);
             if last_number.is_some_and(|number| number != self.next_number.checked_sub(1)) {
                 // After a failure the next timeout tries again.

@@ -1,5 +1,6 @@
 //! Limits the scans that run on this node at a time. A scan waits while too many precede it in the order of service, but
-//! not for long scans: while none starts, it runs, and the scan threads serve the short ones first.
+//! not for long scans: while none starts, the waiting ones start one at a time, and the scan threads serve the short ones
+//! first. Admission bounds their number.
 //!
 //! A node refuses only hedges: the query was [admitted](super::admission), and other nodes are already scanning for it.
 
@@ -23,6 +24,8 @@ pub(super) const MAX_RUNNING_SCANS: usize = 8;
 const BUSY_SCAN_COUNT: usize = 2;
 /// A scan stops waiting once no slot has been acquired for this long.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// During a stall, the next scan starts when the previous one has ended or has run for this long.
+const STALLED_START_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How a scan is treated on a busy node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +52,8 @@ struct State {
     accounts: BTreeMap<u64, Arc<ScanAccount>>,
     /// When a scan last started that did not have to wait for a stall.
     last_acquisition_time: Instant,
+    /// The scan that started last because of a stall, and when, unless it has ended.
+    stalled_start: Option<(u64, Instant)>,
 }
 
 struct Scan {
@@ -64,7 +69,12 @@ pub(super) struct Slot {
 
 impl ScanSlots {
     pub fn new() -> Arc<Self> {
-        let state = State { scans: BTreeMap::new(), accounts: BTreeMap::new(), last_acquisition_time: Instant::now() };
+        let state = State {
+            scans: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+            last_acquisition_time: Instant::now(),
+            stalled_start: None,
+        };
         Arc::new(Self { state: state.into(), releases: Notify::new() })
     }
 
@@ -112,10 +122,14 @@ impl State {
         let preceding =
             self.scans.iter().filter(|(id, scan)| scan.order.compare(order).then(scan_id.cmp(id).reverse()).is_lt());
         let deadline = self.last_acquisition_time + STALL_TIMEOUT;
+        let deadline = self.stalled_start.map_or(deadline, |(_, time)| deadline.max(time + STALLED_START_INTERVAL));
         if preceding.count() < MAX_RUNNING_SCANS {
             self.last_acquisition_time = Instant::now();
-        } else if priority == Priority::FirstRound && deadline > Instant::now() {
-            return Err(deadline);
+        } else if priority == Priority::FirstRound {
+            if deadline > Instant::now() {
+                return Err(deadline);
+            }
+            self.stalled_start = Some((scan_id, Instant::now()));
         }
         self.scans.entry(scan_id).and_modify(|scan| scan.is_running = true);
         Ok(())
@@ -124,7 +138,10 @@ impl State {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.slots.state.lock().scans.remove(&self.scan_id);
+        let mut state = self.slots.state.lock();
+        state.scans.remove(&self.scan_id);
+        state.stalled_start.take_if(|(scan_id, _)| *scan_id == self.scan_id);
+        drop(state);
         self.slots.releases.notify_waiters();
     }
 }
@@ -149,6 +166,14 @@ mod tests {
             assert!(tokio::time::timeout(10 * STALL_TIMEOUT, take_slot()).await.is_ok());
             assert_eq!(start.elapsed(), STALL_TIMEOUT);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_starts_one_scan_at_a_time() {
+        let (slots, start) = (ScanSlots::new(), Instant::now());
+        let take_slot = || slots.acquire_slot(Priority::FirstRound, create_order(0));
+        let _long_scans = try_join_all((0..MAX_RUNNING_SCANS + 5).map(|_| take_slot())).await.unwrap();
+        assert_eq!(start.elapsed(), STALL_TIMEOUT + 4 * STALLED_START_INTERVAL);
     }
 
     #[tokio::test(start_paused = true)]

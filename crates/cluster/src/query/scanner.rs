@@ -14,7 +14,7 @@ use userseq_engine::{
     Engine, MemoryPool, Partial, PoolUsage, ProgramRequest, ProjectionState, ScanControl, ScanError, ScanRequest,
 };
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Schema, Sequence};
-use userseq_runtime::Environment;
+use userseq_runtime::{Environment, JobPriority};
 use userseq_storage::Snapshot;
 
 use super::helping::{FinishedScan, Offer, ScanHistory};
@@ -302,7 +302,7 @@ impl Scanner {
             };
             outcome.map(|partial| (partial, control.cpu_seconds(), control.get_pool_usage()))
         };
-        let outcome = self.context.environment().run_blocking(job).await;
+        let outcome = self.context.environment().run_blocking_at(JobPriority::Scan, job).await;
         *sources = own_control.list_kept_inputs(sources).into();
         outcome
     }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use userseq_model::Result;
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::WithPath;
 
 pub(crate) use self::file::{FileKey, RangeSlice, decode_sections, encode_file};
@@ -80,7 +80,7 @@ pub(crate) struct SliceFiles {
     context: Arc<Context>,
     index: Mutex<Index>,
     /// Many writers may send a segment at once. Each would otherwise take a thread to wait for the same disk.
-    segment_slots: Semaphore,
+    segment_slots: Arc<Semaphore>,
 }
 
 impl SliceFiles {
@@ -90,7 +90,7 @@ impl SliceFiles {
         for (key, file) in context.run_storage_job(|context| open_files(&*context.disk)).await? {
             index.files.entry(key).or_default().push(file);
         }
-        let segment_slots = Semaphore::new(MIN_SEGMENT_SLOT_COUNT.max(context.config.thread_count));
+        let segment_slots = Arc::new(Semaphore::new(MIN_SEGMENT_SLOT_COUNT.max(context.config.thread_count)));
         let files = Arc::new(Self { context: context.clone(), index: Mutex::new(index), segment_slots });
         context.register(&files, |files, WriteFile { key, content }| async move { files.write(key, content).await });
         context.register(&files, |files, ReadFile { key }| async move { files.read_file(key).await });
@@ -126,15 +126,20 @@ impl SliceFiles {
         if self.contains(key) {
             return Ok(());
         }
-        let _permit = self.segment_slots.acquire().await;
+        let permit = self.segment_slots.clone().acquire_owned().await;
         self.context.check_disk_space(content.len() as u64).await?;
         let (files, nonce) = (self.clone(), self.context.environment().generate_random());
         let write_and_index = move |context: &Context| {
+            let _permit = permit;
+            // An earlier attempt may have finished while this one waited.
+            if files.contains(key) {
+                return Ok(());
+            }
             let file = StoredFile::write(&*context.disk, key, &content, nonce)?;
             files.index.lock().files.entry(key).or_default().push(file);
             Ok(())
         };
-        Ok(self.context.run_storage_job(write_and_index).await?)
+        Ok(self.context.run_storage_job_at(JobPriority::Log, write_and_index).await?)
     }
 
     /// Returns the verified content of a local file of `key`.

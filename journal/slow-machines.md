@@ -1,0 +1,39 @@
+# Slow is not dead
+
+Fixed timeouts made a slow disk look like a lost message. Syncs of 0.4 s prevented every election, and a stall of 5 s failed writes.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, and have no numbers.
+
+| option | why not |
+|---|---|
+| Longer fixed timeouts | Every failover pays for them, and some disk is always slower. |
+| Election timeouts that back off, or follow the measured sync | openraft fixes them at its start. A first stall also has no measurement. |
+| One long call, guarded by probes | A single lost request then blocks its stream for a minute, although the probes succeed. Only forwarded batches do this, since they block nothing else. |
+| **Keep the disk out of liveness, and let the recipient say that it is working** | Chosen. |
+
+## The design
+
+- Raft's core task no longer awaits a purge, or the record that the candidate of its vote has won. Neither needs to be durable. So a heartbeat takes no sync, and an election takes
+  three in turn: the candidate's vote, a voter's vote, and the first entry.
+- A voter that has not synced a message after a second answers `InProgress`, and the sender repeats it. Appends and votes are idempotent, so the repeat only waits for the same sync.
+- A voter neither sends nor grants a pre-vote while it saves a vote, for 450 ms afterwards, or while it awaits votes. This stretches the election timeout by exactly the time of the syncs.
+- A leader that can send but not receive must fall silent. openraft does that whenever the lease lapses, for 3 s, which made a pause of one second an election. Now the leader stops only while
+  the calls to a majority fail, and pings them meanwhile.
+- The leader tells a polling node the age of its oldest request. A request that is no older is in progress, and is neither repeated nor failed, for up to a minute.
+
+## Numbers
+
+In simulated time, from `voters.rs` and `slow_machines.rs` of the catalog's tests.
+
+| | before | after |
+|---|---|---|
+| A commit after the leader is killed, paused or cut off; 24 seeds | 1.28 to 2.44 s | 1.28 to 2.44 s |
+| The first commit of a new leader, all syncs 0.4 s | not measured; none in 3 minutes on real nodes | 2.8 to 3.3 s |
+| The same, 1.5 s | | 5.8 to 6.6 s |
+| The same, 4 s | | 13.4 to 13.6 s |
+
+## What remains
+
+A leader accepts commands only while a majority has answered a heartbeat that it sent within the last 0.9 s. Voters whose network or cores take longer than that all the time cannot commit.
