@@ -326,7 +326,8 @@ fn remove_saved_address(disk: &MemoryDisk) -> MemoryDisk {
         voter: Option<VoterRole>,
     }
     let disk = disk.fork();
-    let fields: Fields = frame::Encoding::Tagged.decode(3, &disk.read("catalog/identity").unwrap()).unwrap();
+    let bytes = disk.read("catalog/identity").unwrap();
+    let fields: Fields = frame::Encoding::Tagged.decode(bytes[0], &bytes).unwrap();
     disk.write_atomic("catalog/identity", &frame::encode(&fields)).unwrap();
     disk
 }
