@@ -20,7 +20,7 @@ pub async fn export_snapshot(
     client: &Client,
     dataset: &str,
     location: &Location,
-    mut filter: ExportFilter,
+    filter: ExportFilter,
     options: SnapshotOptions,
     report_progress: ReportProgress<'_>,
 ) -> Result<(SnapshotPlan, BTreeMap<String, u64>)> {
@@ -33,15 +33,13 @@ pub async fn export_snapshot(
         let sha256 = compute_sha256(&serde_json::to_vec(&filter).expect("a filter has only strings"));
         format!("-filter-{}", &sha256[..FILTER_DIGIT_COUNT])
     };
-    if filter.generated_ids.is_none() && filter.columns.is_none() {
-        let history = match client.get_write_history(dataset).await {
-            // A token with a row filter cannot read it.
-            Err(error) if error.code() == Some(userseq_model::ErrorCode::Forbidden) => Default::default(),
-            history => history?,
-        };
-        filter.generated_ids = Some(history.loaded.has_generated_ids() || history.live.has_generated_ids());
-    }
+    // A deletion removes times from the history, and a write adds them, so it is read on both sides of the snapshot.
+    let is_default = filter.generated_ids.is_none() && filter.columns.is_none();
+    let had_generated_ids = is_default && (options.snapshot.is_some() || has_generated_ids(client, dataset).await?);
     let mut plan = SnapshotPlan::create(client, dataset, PlanScope::Export(filter), options, pin_duration).await?;
+    if is_default {
+        plan.filter.generated_ids = Some(had_generated_ids || has_generated_ids(client, dataset).await?);
+    }
     plan.rename_count = plan.dataset.renames.len();
     let SnapshotPlan { snapshot, part_count, .. } = plan;
     let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };
@@ -63,6 +61,15 @@ pub async fn export_snapshot(
     plan.release_pin(client).await;
     downloader.check_event_count(parts.iter().map(|(event_count, _)| event_count).sum())?;
     Ok((plan, parts.into_iter().map(|(_, file)| file).collect()))
+}
+
+/// Returns whether the newest snapshot of `dataset` may have events with neither an `event_id` nor a key.
+async fn has_generated_ids(client: &Client, dataset: &str) -> Result<bool> {
+    match client.get_write_history(dataset).await {
+        // A token with a row filter cannot read it.
+        Err(error) if error.code() == Some(userseq_model::ErrorCode::Forbidden) => Ok(false),
+        history => Ok(history.map(|it| it.loaded.has_generated_ids() || it.live.has_generated_ids())?),
+    }
 }
 
 /// Returns one of `names` that belongs to an export of `dataset` that lacks parts, and that the export with the stem

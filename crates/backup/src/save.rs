@@ -38,6 +38,13 @@ pub async fn save_backup(
     } else {
         read_plan(dataset, location, &names, options).await?
     };
+    if let Some(PreviousBackup { name, .. }) = &plan.previous
+        && previous.map(|previous| location.find_sibling_name(previous)).transpose()? != Some(name)
+    {
+        return Err(BackupError::Refused(format!(
+            "{location} holds an unfinished backup that continues {name:?}; pass that as --previous, or choose an empty location"
+        )));
+    }
     let (pin_duration, concurrency) = (BACKUP_PIN_DURATION, options.concurrency);
     let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };
     let earlier_names =

@@ -1,5 +1,12 @@
 //! The `userseq` command: nodes, local clusters and every client operation.
 
+/// Replaces the standard macro in this crate. That one panics on a full disk or a closed pipe, which would end the process.
+macro_rules! eprintln {
+    ($($argument:tt)*) => {{
+        let _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($argument)*)));
+    }};
+}
+
 mod allocator;
 mod commands;
 mod config_file;

@@ -81,7 +81,7 @@ pub struct ExportArguments {
     #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
     columns: Option<Vec<String>>,
     /// Add the column _generated_id, by which a load recognises the events without an event_id [default: if there
-    /// are any, unless --columns is given]
+    /// are any or --snapshot is given, unless --columns is given]
     #[arg(long, value_name = "BOOLEAN", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     generated_ids: Option<bool>,
 }
