@@ -8,7 +8,7 @@ import { createButton, createCard, createEmptyState, createSelect } from "./cont
 import { RequestSlot, callApi, getToken, setToken } from "./lib/api.js";
 import { html, setChildren } from "./lib/dom.js";
 import { addTableColumns } from "./lib/properties.js";
-import { formatRoute, readRoute } from "./lib/route.js";
+import { acceptRouteOwner, checkRouteOwner, formatRoute, readRoute } from "./lib/route.js";
 import { createAnalysisPage } from "./pages/analysis.js";
 import { createClusterPage } from "./pages/cluster.js";
 import { createDashboardsPage } from "./pages/dashboards.js";
@@ -34,14 +34,9 @@ const PAGES = new Map([
   ["cluster", { title: "Cluster", section: "Browse", create: createClusterPage }],
 ]);
 
+const firstToken = getToken();
 /** Leaving a page aborts its requests. */
 const pageSlot = new RequestSlot();
-
-function signOut() {
-  setToken(null);
-  // A reload also drops the cached suggestions and drafts.
-  location.reload();
-}
 
 function createNavigation(currentPage, datasets, datasetName) {
   const createLink = ([page, { title }]) =>
@@ -63,7 +58,7 @@ function createNavigation(currentPage, datasets, datasetName) {
         openDataset,
       ),
     [...sections].map(([section, pages]) => [html.h2({}, section), pages.map(createLink)]),
-    getToken() && createButton("Sign out", signOut, { variant: "quiet" }),
+    getToken() && createButton("Sign out", () => setToken(null), { variant: "quiet" }),
   );
 }
 
@@ -99,6 +94,7 @@ async function listDatasets(isRequired, signal) {
 }
 
 async function openRoute() {
+  checkRouteOwner();
   const [signal, route] = [pageSlot.start(), readRoute()];
   const page = PAGES.has(route.page) ? route.page : DEFAULT_PAGE;
   const { title, create, needsDataset } = PAGES.get(page);
@@ -106,6 +102,7 @@ async function openRoute() {
   let [datasets, datasetName, content] = [[], route.parameters.dataset, null];
   try {
     datasets = await listDatasets(needsDataset, signal);
+    if (getToken()) acceptRouteOwner();
     datasetName ??= datasets[0]?.name;
     const dataset = datasets.map(addTableColumns).find(({ name }) => name === datasetName);
     content =
@@ -113,7 +110,7 @@ async function openRoute() {
         ? await create({ page, dataset, parameters: route.parameters, signal })
         : html.div({ class: "page-body" }, createCard({}, createEmptyState(...describeMissingDataset(datasetName))));
   } catch (error) {
-    if (error.code === "unauthorized") return setChildren(document.body, createSignInPage(error, openRoute));
+    if (error.code === "unauthorized") return setChildren(document.body, createSignInPage(error));
     const message = error.code ? error.message : `This link is incomplete or invalid: ${error.message}`;
     content = html.div({ class: "page-body" }, createErrorNotice({ code: error.code, message }, openRoute));
   }
@@ -125,4 +122,6 @@ async function openRoute() {
 }
 
 addEventListener("hashchange", openRoute);
+// A page from the back-forward cache may have the state of an earlier token.
+addEventListener("pageshow", ({ persisted }) => persisted && getToken() !== firstToken && location.reload());
 openRoute();

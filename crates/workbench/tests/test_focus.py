@@ -97,3 +97,18 @@ def test_retention_marks_the_return(
     workbench.open_query({**RETENTION, **options}, journey_dataset)
     number = workbench.page.locator(f"tbody td:nth-child({period + 3})").get_by_role("button")
     expect_marked_hour(workbench, number, expected_hour)
+
+
+def test_a_breakdown_of_conversions_has_its_column_and_its_control(workbench: Workbench, journey_dataset: str) -> None:
+    workbench.open_query({**ATTRIBUTION, "conversion_breakdown": ["hour"]}, journey_dataset)
+    records = workbench.download_records()
+    assert sorted((row["campaign"], row["conversion_hour"], row["conversions"]) for row in records) == [
+        ("early", "3", "1"),
+        ("it's", "26", "1"),
+    ]
+    expect(workbench.find_button("conversion_hour")).to_be_visible()
+    expect_marked_hour(workbench, workbench.page.locator("tbody tr", has_text="it's").get_by_role("button"), 25)
+    workbench.find_button("Close").click()
+    workbench.find_button("Remove hour").click()
+    expect(workbench.find_button("conversion_hour")).to_have_count(0)
+    assert "conversion_breakdown" not in workbench.read_query()

@@ -84,3 +84,30 @@ def test_a_link_is_revoked_only_after_a_confirmation(workbench: Workbench, datas
     button.click()
     expect(button).to_have_count(0)
     assert page.request.get(link).status == 401
+
+
+@pytest.mark.parametrize("action", ["rename", "save"])
+def test_a_link_does_not_serve_the_query_that_replaces_its_report(
+    workbench: Workbench, dataset: str, action: str
+) -> None:
+    page, name, other_query = workbench.page, f"linked-{action}", {"type": "count", "events": {}}
+    link = workbench.url + page.request.post(f"{put_report(workbench, dataset, name, COUNT)}/link").json()["path"]
+    if action == "rename":
+        put_report(workbench, dataset, "all", other_query)
+        workbench.open_page("saved", dataset)
+        workbench.find_button("Rename all").click()
+        workbench.save_as(name)
+        expect(page.get_by_role("alert")).to_contain_text("already exists")
+    else:
+        workbench.open_query(other_query, dataset)
+        workbench.find_button("Save").click()
+        page.get_by_label("Name", exact=True).fill(name)
+    page.once("dialog", lambda dialog: dialog.dismiss())
+    workbench.find_button("Replace").click()
+    expect(page.get_by_role("alert")).to_contain_text("Choose another name")
+    expect(page.get_by_role("alert")).not_to_contain_text("already exists")
+    assert page.request.get(link).ok and list_reports(workbench, dataset)[name] == COUNT
+    page.once("dialog", lambda dialog: dialog.accept())
+    workbench.find_button("Replace").click()
+    expect(page.locator("dialog")).to_have_count(0)
+    assert page.request.get(link).status == 401 and list_reports(workbench, dataset)[name] == other_query

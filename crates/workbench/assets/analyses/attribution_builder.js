@@ -2,7 +2,12 @@
 
 import { createCollapsibleSection, createRow, createSection } from "../controls/form.js";
 import { createMatcherField, createMatcherList } from "../controls/matcher.js";
-import { NUMERIC_TYPES, createBreakdownSection, createIntervalRow } from "../controls/sections.js";
+import {
+  NUMERIC_TYPES,
+  createBreakdownChips,
+  createBreakdownSection,
+  createIntervalRow,
+} from "../controls/sections.js";
 import { html } from "../lib/dom.js";
 import { formatIdentifier, toList } from "../lib/format.js";
 
@@ -68,6 +73,12 @@ export function createBuilder(form, query) {
     ),
     createModelSection(form, query),
     createBreakdownSection(form, query, createIntervalRow(form, query)),
+    query.conversion_breakdown != null &&
+      createSection(
+        "Breakdown of conversions",
+        "conversion_breakdown",
+        createBreakdownChips(form, query, "conversion_breakdown", "Add property of the conversion"),
+      ),
     createCollapsibleSection(
       "Touch rules",
       Boolean(query.match_property || query.reset_on_conversion),

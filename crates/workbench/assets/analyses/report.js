@@ -82,7 +82,12 @@ export class Report {
    */
   constructor({ dataset, query, resolvedQuery, response, view, onViewChange, onQueryChange, signal }) {
     Object.assign(this, { dataset, query, response, view, onViewChange, onQueryChange, signal });
-    this.breakdown = toList(query.breakdown);
+    /** The property of each value of a row's `group`, and the name of its column, as in a flat result. */
+    this.groupProperties = [...toList(query.breakdown), ...toList(query.conversion_breakdown)];
+    this.breakdown = [
+      ...toList(query.breakdown),
+      ...toList(query.conversion_breakdown).map((name) => `conversion_${name}`),
+    ];
     /** Further queries about this result use it, so that their range does not move with the clock. */
     this.resolvedQuery = resolvedQuery;
     const { from, to } = this.resolvedQuery;
@@ -240,7 +245,9 @@ export class Report {
   createGroupColumns() {
     return this.breakdown.map((name, index) => {
       const column = createTextColumn(name, (row) => row.group[index], formatValue);
-      const hasBuckets = this.query.computed?.some((entry) => entry.name === name && entry.buckets);
+      const hasBuckets = this.query.computed?.some(
+        (entry) => entry.name === this.groupProperties[index] && entry.buckets,
+      );
       return hasBuckets ? { ...column, getValue: (row) => parseLowerBound(row.group[index]) } : column;
     });
   }

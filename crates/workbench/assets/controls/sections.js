@@ -34,12 +34,13 @@ function createFirstTimeRow(form, query) {
   return hasOption && form.createCheckboxRow("First time ever", query, "first_time");
 }
 
-export function createBreakdownSection(form, query, ...rows) {
+/** The properties in the list `field` of `query`, each with a button that removes it, and a button that adds one. */
+export function createBreakdownChips(form, query, field, addLabel) {
   // A rename changes the list before the builder is rendered again.
-  const listProperties = () => toList(query.breakdown);
+  const listProperties = () => toList(query[field]);
   const setProperties = (names) => {
     if (names.length === 0) delete query.breakdown_step;
-    form.setList(query, "breakdown", names);
+    form.setList(query, field, names);
   };
   const createChip = (name, index) =>
     html.span(
@@ -54,14 +55,13 @@ export function createBreakdownSection(form, query, ...rows) {
       onPick: (name) => setProperties([...listProperties(), name]),
     });
   const addButton =
-    listProperties().length < MAX_BREAKDOWN_PROPERTIES &&
-    createButton("Add property", addProperty, { icon: "add", variant: "quiet" });
-  return createSection(
-    "Breakdown",
-    "breakdown",
-    html.div({ class: "chips" }, listProperties().map(createChip), addButton),
-    rows,
-  );
+    toList(query.breakdown).length + toList(query.conversion_breakdown).length < MAX_BREAKDOWN_PROPERTIES &&
+    createButton(addLabel, addProperty, { icon: "add", variant: "quiet" });
+  return html.div({ class: "chips" }, listProperties().map(createChip), addButton);
+}
+
+export function createBreakdownSection(form, query, ...rows) {
+  return createSection("Breakdown", "breakdown", createBreakdownChips(form, query, "breakdown", "Add property"), rows);
 }
 
 function createAudienceRow(form, filter) {

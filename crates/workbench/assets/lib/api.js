@@ -23,10 +23,11 @@ export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY);
 }
 
-/** Keeps `token` until the tab is closed; null removes it. */
+/** Keeps `token` until the tab is closed; null removes it. The reload drops all that the page has from the previous one. */
 export function setToken(token) {
-  if (token === null) sessionStorage.removeItem(TOKEN_KEY);
-  else sessionStorage.setItem(TOKEN_KEY, token);
+  if (token !== getToken()) sessionStorage.clear();
+  if (token !== null) sessionStorage.setItem(TOKEN_KEY, token);
+  location.reload();
 }
 
 /** The last PUT or DELETE, while no response has confirmed it. It may still arrive. */

@@ -4,7 +4,7 @@ export const USER_KEY = "user_id";
 /** The key of a standalone table, which only SQL reads. */
 export const ROW_KEY = "_row_number";
 /** The fields of a query that can name a property of the type `string`. */
-const TEXT_PROPERTY_FIELDS = ["property", "breakdown", "label", "match_property"];
+const TEXT_PROPERTY_FIELDS = ["property", "breakdown", "conversion_breakdown", "label", "match_property"];
 
 /** Returns `dataset` with the columns of its tables among its properties. A stored property hides a column of its name. */
 export function addTableColumns({ tables = [], ...dataset }) {

@@ -4,8 +4,8 @@ import { createErrorNotice } from "../controls/status.js";
 import { getToken, setToken } from "../lib/api.js";
 import { html } from "../lib/dom.js";
 
-/** `error` is the node's refusal. `onSignIn` follows the entry of a token. */
-export function createSignInPage(error, onSignIn) {
+/** `error` is the node's refusal. */
+export function createSignInPage(error) {
   const heading = [html.img({ src: "assets/icon.svg", alt: "", width: 36 }), html.h1({}, "Sign in to userseq")];
   if (location.protocol !== "https:") {
     // A token that is sent without TLS is disclosed, even though the node refuses it.
@@ -29,7 +29,6 @@ export function createSignInPage(error, onSignIn) {
   const onsubmit = (event) => {
     event.preventDefault();
     setToken(input.value.trim());
-    onSignIn();
   };
   const form = html.form(
     { class: "card prompt", onsubmit },

@@ -42,8 +42,10 @@ function listStartMatchers({ type, order, steps, start, anchor, conversion, even
 }
 
 /** Returns the conditions that `group` puts on the event that starts the analysis. */
-function listGroupConditions({ type, breakdown, breakdown_step }, group = []) {
-  return type === "attribution" || breakdown_step > 1 ? [] : listValueConditions(toList(breakdown), group);
+function listGroupConditions({ type, breakdown, breakdown_step, conversion_breakdown }, group = []) {
+  const properties = toList(breakdown);
+  if (type === "attribution") return listValueConditions(toList(conversion_breakdown), group.slice(properties.length));
+  return breakdown_step > 1 ? [] : listValueConditions(properties, group);
 }
 
 /** Returns the part of the range of `report` that is within `period`. */
@@ -110,10 +112,14 @@ async function findCreditedEvent(report, sample, listing) {
     models: [model === "shapley" ? "linear" : model],
   };
   const prefix = sample.rows ? "touch" : "conversion";
+  const touchProperties = toList(query.breakdown);
+  const columns = report.groupProperties.map(
+    (name, index) => `${index < touchProperties.length ? "touch" : "conversion"}_${name}`,
+  );
   const conditions = [
     "user_id = $1 AND credit > 0",
     `touch_timestamp IS ${sample.rows ? "NOT NULL" : "NULL"}`,
-    ...group.map((_, index) => `${quoteName(`touch_${report.breakdown[index]}`)} IS NOT DISTINCT FROM $${index + 2}`),
+    ...group.map((_, index) => `${quoteName(columns[index])} IS NOT DISTINCT FROM $${index + 2}`),
   ];
   const sql = `SELECT ${prefix}_timestamp, ${prefix}_event_type, ${prefix}_event_id
     FROM ${formatQueryFunction("attributed_touches", dataset, attribution)}
@@ -125,7 +131,7 @@ async function findCreditedEvent(report, sample, listing) {
   if (rows.length === 0) return undefined;
 
   const [from, event, eventId] = rows[0];
-  const events = { event, where: listValueConditions(report.breakdown, group) };
+  const events = { event, where: listValueConditions(touchProperties, group.slice(0, touchProperties.length)) };
   const { rows: laterRows } = await listing.fetchEvents({ events, from });
   const matches = laterRows.filter((row) => row.timestamp === laterRows[0].timestamp && row.event_id === eventId);
   const [row] = matches;

@@ -1,0 +1,9 @@
+# Renaming a report onto another gave that one's link other data
+
+Found by a model that used the workbench as a new user would. One advertiser's link then served the revenue of all. Saving under the other's name did the same.
+
+**Cause.** A replacement is an edit for the server, and an edit keeps the link.
+
+**Fix.** Before the workbench replaces a report with another query, it names the link, parameters and schedules that this affects, and revokes the link.
+
+**Test.** `test_a_link_does_not_serve_the_query_that_replaces_its_report` in `crates/workbench/tests/test_reports.py`.
