@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
-use userseq_model::{DecimalSeparator, ParseSettings, Property, PropertyType, Schema, is_same_name};
+use userseq_model::{DecimalSeparator, ParseSettings, Property, PropertyType, RESERVED_COLUMNS, Schema, is_same_name};
 
 use crate::arrow::{DATASET_SETTINGS_KEY, EVENT_ORDER_KEY, has_entries, infer_property_type};
 use crate::binding::{check_header, describe_repeated_column};
@@ -178,7 +178,12 @@ fn join_parts(mut parts: Vec<PartInference>, existing_schema: &Schema) -> Result
     if let Some(mut settings) = parts.into_iter().find_map(|part| part.settings)
         && *existing_schema == Schema::default()
     {
-        settings.aliases.retain(|_, property| schema.find_property(property).is_some());
+        // The export may have only some columns of its dataset.
+        let has_column = |name: &str| RESERVED_COLUMNS.contains(&name) || schema.find_property(name).is_some();
+        settings.aliases.retain(|_, property| has_column(property));
+        settings.float_labels.retain(|column, _| has_column(column));
+        settings.date_labels.retain(|column, _| has_column(column));
+        settings.zero_padding.retain(|column, _| has_column(column));
         settings.aliases.append(&mut schema.parsing.aliases);
         *schema.parsing = settings;
     }

@@ -14,6 +14,7 @@ use userseq_model::{ParseSettings, Schema, is_same_name};
 use crate::arrow::EntryColumns;
 use crate::directory::{parse_partition_values, resolve_path};
 use crate::load::Load;
+use crate::local_file::LocalFile;
 use crate::names::is_within;
 use crate::parallel::map_in_parallel;
 use crate::parse::Inference;
@@ -56,12 +57,12 @@ impl Input {
             _ => (path.display().to_string(), resolve_path(path), open_path(path)),
         };
         let source = source.map_err(|cause| Error::from_read(&name, cause))?;
-        Self::new(name, &absolute_path, source, find_format_by_extension(path), options)
+        Ok(Self::new(name, &absolute_path, source, find_format_by_extension(path), options))
     }
 
     /// Wraps `bytes`, which errors call `name`. Without a `format`, the content decides.
     pub fn from_bytes(name: &str, bytes: Bytes, format: Option<Format>, options: &ReadOptions) -> Result<Self> {
-        Self::new(name.to_owned(), name, Source::Memory(bytes), format, options)
+        Ok(Self::new(name.to_owned(), name, Source::Memory(bytes), format, options))
     }
 
     /// Wraps the content of a file whose `name` tells CSV from NDJSON, as in [`Self::open`].
@@ -69,12 +70,12 @@ impl Input {
         Self::from_bytes(name, bytes, find_format_by_extension(name.as_ref()), options)
     }
 
-    fn new(name: String, path: &str, source: Source, format: Option<Format>, options: &ReadOptions) -> Result<Self> {
-        let byte_count = source.get_byte_count().map_err(|cause| Error::from_read(&name, cause))?;
+    fn new(name: String, path: &str, source: Source, format: Option<Format>, options: &ReadOptions) -> Self {
+        let byte_count = source.get_byte_count();
         let partition_values = parse_partition_values(path, &options.null_text_partitions);
         let options = ReadOptions { partition_values, ..options.clone() };
         let descriptor = Descriptor { name, format, options, min_chunk_bytes: CHUNK_BYTES };
-        Ok(Self { descriptor, source, byte_count, survey: Arc::default(), load: None, inference: None, is_body: false })
+        Self { descriptor, source, byte_count, survey: Arc::default(), load: None, inference: None, is_body: false }
     }
 
     /// The name by which errors refer to the input.
@@ -190,7 +191,7 @@ impl Input {
 
 fn open_path(path: &Path) -> io::Result<Source> {
     let file = File::open(path)?;
-    if file.metadata()?.is_file() { Ok(Source::File(Arc::new(path.to_owned()))) } else { Source::spool(file) }
+    if file.metadata()?.is_file() { LocalFile::new(path.to_owned()).map(Source::File) } else { Source::spool(file) }
 }
 
 fn find_format_by_extension(path: &Path) -> Option<Format> {

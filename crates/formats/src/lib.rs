@@ -26,6 +26,7 @@ mod input;
 mod label_evidence;
 pub mod limits;
 mod load;
+mod local_file;
 mod names;
 mod naming;
 mod options;

@@ -1,14 +1,16 @@
 //! Where an input's bytes come from, and their decompression.
 
-use std::fs::File;
 use std::io::{self, Cursor, Read, Seek, SeekFrom};
-use std::path::Path;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use tempfile::NamedTempFile;
 
+use crate::local_file::LocalFile;
+
+const SEARCH_WINDOW_BYTES: usize = 1 << 20;
 /// Enough for the magic number of every format and compression.
 const MAGIC_LENGTH: u64 = 8;
 
@@ -17,8 +19,7 @@ pub(crate) type Reader = Box<dyn Read + Send>;
 /// Bytes that can be read more than once. A file is opened for each read, so a load may have any number of inputs.
 #[derive(Clone)]
 pub(crate) enum Source {
-    /// A path, which may own a temporary file.
-    File(Arc<dyn AsRef<Path> + Send + Sync>),
+    File(LocalFile),
     Memory(Bytes),
 }
 
@@ -27,33 +28,64 @@ impl Source {
     pub(crate) fn spool(mut reader: impl Read) -> io::Result<Self> {
         let mut file = NamedTempFile::new()?;
         io::copy(&mut reader, &mut file)?;
-        Ok(Self::File(Arc::new(file.into_temp_path())))
+        LocalFile::new(file.into_temp_path()).map(Self::File)
     }
 
     pub(crate) fn open(&self) -> io::Result<Reader> {
         Ok(match self {
-            Self::File(path) => Box::new(File::open(&**path)?),
+            Self::File(file) => Box::new(file.open_reader()?),
             Self::Memory(bytes) => Box::new(Cursor::new(bytes.clone())),
         })
     }
 
-    pub(crate) fn ends_with(&self, suffix: &[u8]) -> io::Result<bool> {
+    /// Fails if the bytes are no longer those of the first read.
+    pub(crate) fn check_version(&self) -> io::Result<()> {
+        match self {
+            Self::File(file) => file.open().map(drop),
+            Self::Memory(_) => Ok(()),
+        }
+    }
+
+    /// Returns the bytes of `range` that exist.
+    pub(crate) fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let end = range.end.min(self.get_byte_count());
+        let start = range.start.min(end);
         Ok(match self {
-            Self::File(path) => {
-                let (mut file, mut end) = (File::open(&**path)?, Vec::new());
-                file.seek(SeekFrom::Start(self.get_byte_count()?.saturating_sub(suffix.len() as u64)))?;
-                file.read_to_end(&mut end)?;
-                end == suffix
+            Self::File(file) => {
+                let (mut file, mut bytes) = (file.open()?, vec![0; (end - start) as usize]);
+                file.seek(SeekFrom::Start(start))?;
+                file.read_exact(&mut bytes).map(|()| bytes.into())?
             }
-            Self::Memory(bytes) => bytes.ends_with(suffix),
+            Self::Memory(bytes) => bytes.slice(start as usize..end as usize),
         })
     }
 
-    pub(crate) fn get_byte_count(&self) -> io::Result<u64> {
-        Ok(match self {
-            Self::File(path) => std::fs::metadata(&**path)?.len(),
+    pub(crate) fn read_suffix(&self, byte_count: usize) -> io::Result<Bytes> {
+        self.read_range(self.get_byte_count().saturating_sub(byte_count as u64)..u64::MAX)
+    }
+
+    pub(crate) fn ends_with(&self, suffix: &[u8]) -> io::Result<bool> {
+        Ok(self.read_suffix(suffix.len())? == suffix)
+    }
+
+    /// Fails if one file that ends with `magic` is followed by another in `range`. A reader would use only the last footer.
+    pub(crate) fn check_single_file(&self, range: Range<u64>, magic: &[u8]) -> io::Result<()> {
+        let boundary = magic.repeat(2);
+        for start in range.clone().step_by(SEARCH_WINDOW_BYTES) {
+            let window =
+                self.read_range(start..range.end.min(start + (SEARCH_WINDOW_BYTES + boundary.len()) as u64))?;
+            if memchr::memmem::find(&window, &boundary).is_some() {
+                return Err(io::Error::other("it is a concatenation of several files; pass each as its own input"));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_byte_count(&self) -> u64 {
+        match self {
+            Self::File(file) => file.get_byte_count(),
             Self::Memory(bytes) => bytes.len() as u64,
-        })
+        }
     }
 }
 
@@ -72,7 +104,7 @@ impl Content {
     /// from, unless that is a stream.
     pub(crate) fn into_source(self, source: Option<&Source>) -> io::Result<(Source, u64)> {
         match source {
-            Some(source) if !self.is_compressed => Ok((source.clone(), source.get_byte_count()?)),
+            Some(source) if !self.is_compressed => Ok((source.clone(), source.get_byte_count())),
             _ => Ok((Source::spool(self.reader)?, self.position.load(Ordering::Relaxed))),
         }
     }

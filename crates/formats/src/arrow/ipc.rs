@@ -1,7 +1,6 @@
-//! Reads the record batches of an Arrow IPC stream or file.
+//! Reads the record batches of an Arrow IPC stream or file. Streams of one schema may follow each other.
 
-use std::fs::File;
-use std::io::{self, Cursor, Read};
+use std::io::{self, BufRead, BufReader, Cursor, Read};
 
 use arrow_array::{RecordBatch, RecordBatchReader};
 use arrow_ipc::reader::{FileReader, StreamReader, read_footer_length};
@@ -15,6 +14,8 @@ use crate::{Error, Result};
 pub(crate) const FILE_MAGIC: &[u8] = b"ARROW1";
 /// The first bytes of every message.
 const CONTINUATION_MARKER: [u8; 4] = [0xff; 4];
+/// The length of the footer, and the magic number.
+const TRAILER_BYTES: usize = 4 + FILE_MAGIC.len();
 const TRUNCATION_MESSAGE: &str = "it is truncated, or its writer was not closed";
 
 type BatchReader = Box<dyn RecordBatchReader + Send>;
@@ -23,21 +24,28 @@ pub(crate) struct IpcReader {
     input: String,
     pub schema: SchemaRef,
     batches: BatchReader,
+    /// That of a file, whose reader does not check its version.
+    source: Option<Source>,
 }
 
 impl IpcReader {
     pub(crate) fn open_stream(input: &str, reader: Reader) -> Result<Self> {
-        Self::open(input, || Ok(Box::new(StreamReader::try_new_buffered(StrictReader(reader), None)?)))
+        Self::open(input, || {
+            Ok(Box::new(ConsecutiveStreams(StreamReader::try_new(StrictReader(BufReader::new(reader)), None)?)))
+        })
     }
 
     pub(crate) fn open_file(input: &str, source: &Source) -> Result<Self> {
         if !source.ends_with(FILE_MAGIC).map_err(|cause| Error::from_read(input, cause))? {
             return Err(describe_error(input, TRUNCATION_MESSAGE.to_owned()));
         }
-        Self::open(input, || match source {
-            Source::File(path) => Ok(Box::new(FileReader::try_new(File::open(&**path)?, None)?)),
+        check_single_file(source).map_err(|cause| Error::from_read(input, cause))?;
+        let mut reader = Self::open(input, || match source {
+            Source::File(file) => Ok(Box::new(FileReader::try_new(file.open()?, None)?)),
             Source::Memory(bytes) => Ok(Box::new(FileReader::try_new(Cursor::new(bytes.clone()), None)?)),
-        })
+        })?;
+        reader.source = Some(source.clone());
+        Ok(reader)
     }
 
     fn open(input: &str, open_reader: impl FnOnce() -> Result<BatchReader, ArrowError>) -> Result<Self> {
@@ -46,6 +54,7 @@ impl IpcReader {
                 input: input.to_owned(),
                 schema: flatten_schema(batches.schema()),
                 batches,
+                source: None,
             })
         };
         run_decoder(open).map_err(|cause| describe_error(input, cause))
@@ -57,7 +66,66 @@ impl Iterator for IpcReader {
 
     fn next(&mut self) -> Option<Self::Item> {
         let batch = run_decoder(|| self.batches.next().transpose().map(|batch| batch.map(flatten_batch)));
+        if !matches!(batch, Ok(Some(_)))
+            && let Some(Err(cause)) = self.source.take().map(|source| source.check_version())
+        {
+            return Some(Err(Error::from_read(&self.input, cause)));
+        }
         batch.map_err(|cause| describe_error(&self.input, cause)).transpose()
+    }
+}
+
+/// Fails if another file lies between the blocks and the footer. The decoder reports a malformed footer.
+fn check_single_file(source: &Source) -> io::Result<()> {
+    let trailer = source.read_suffix(TRAILER_BYTES)?;
+    let footer_length = trailer[..].try_into().ok().and_then(|trailer| read_footer_length(trailer).ok()).unwrap_or(0);
+    let footer = source.read_suffix(footer_length + TRAILER_BYTES)?;
+    let Ok(footer) = arrow_ipc::root_as_footer(&footer) else { return Ok(()) };
+    let blocks = footer.dictionaries().into_iter().chain(footer.recordBatches()).flatten();
+    let blocks_end = blocks.map(|block| (block.offset() as u64).saturating_add(block.bodyLength() as u64)).max();
+    source.check_single_file(blocks_end.unwrap_or(0)..source.get_byte_count(), FILE_MAGIC)
+}
+
+/// The batches of a stream, and of those that follow its end marker.
+struct ConsecutiveStreams(StreamReader<StrictReader>);
+
+impl ConsecutiveStreams {
+    fn read_batch(&mut self) -> Result<Option<RecordBatch>, ArrowError> {
+        loop {
+            if let Some(batch) = self.0.next() {
+                return batch.map(Some);
+            } else if self.0.get_mut().0.fill_buf()?.is_empty() {
+                return Ok(None);
+            }
+            let reader = std::mem::replace(self.0.get_mut(), StrictReader(BufReader::new(Box::new(io::empty()))));
+            let describe = |problem| ArrowError::IpcError(format!("the end of a stream is followed by {problem}"));
+            let stream =
+                StreamReader::try_new(reader, None).map_err(|cause| describe(format!("other data ({cause})")))?;
+            if !has_same_columns(&stream.schema(), &self.0.schema()) {
+                return Err(describe("a stream with another schema; pass each as its own input".to_owned()));
+            }
+            self.0 = stream;
+        }
+    }
+}
+
+/// The metadata of other programs may differ, since it changes no value.
+fn has_same_columns(left: &SchemaRef, right: &SchemaRef) -> bool {
+    let mut own_keys = left.metadata().keys().chain(right.metadata().keys()).filter(|key| key.starts_with("userseq."));
+    left.fields() == right.fields() && own_keys.all(|key| left.metadata().get(key) == right.metadata().get(key))
+}
+
+impl Iterator for ConsecutiveStreams {
+    type Item = Result<RecordBatch, ArrowError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read_batch().transpose()
+    }
+}
+
+impl RecordBatchReader for ConsecutiveStreams {
+    fn schema(&self) -> SchemaRef {
+        self.0.schema()
     }
 }
 
@@ -88,6 +156,11 @@ fn count_file_bytes(bytes: &[u8]) -> Option<u64> {
 
 fn take_message_byte_count(rest: &mut &[u8]) -> Option<u64> {
     let (length, bytes) = rest.strip_prefix(&CONTINUATION_MARKER).unwrap_or(rest).split_first_chunk()?;
+    if *length == [0; 4] {
+        // The end marker, which another stream may follow.
+        *rest = bytes;
+        return Some(0);
+    }
     let (metadata, bytes) = bytes.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     let message = arrow_ipc::root_as_message(metadata).ok()?;
     let body;
@@ -101,7 +174,7 @@ fn take_message_byte_count(rest: &mut &[u8]) -> Option<u64> {
 }
 
 /// Turns the end of the bytes into an error. Arrow would accept a stream that was cut between two batches.
-struct StrictReader(Reader);
+struct StrictReader(BufReader<Reader>);
 
 impl Read for StrictReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

@@ -1,6 +1,5 @@
 //! Reads the row groups of a Parquet file, keeping dictionary-encoded strings as dictionaries.
 
-use std::fs::File;
 use std::sync::Arc;
 
 use arrow_array::RecordBatch;
@@ -20,6 +19,10 @@ use crate::limits::MAX_BODY_BYTES;
 use crate::source::Source;
 use crate::{Error, Result};
 
+const MAGIC: &[u8] = b"PAR1";
+/// The key of the metadata that Spark writes.
+const SPARK_KEY: &str = "org.apache.spark.sql.parquet.row.metadata";
+
 /// A Parquet file whose footer has been read. Clones share it.
 #[derive(Clone)]
 pub(crate) struct ParquetFile {
@@ -29,15 +32,26 @@ pub(crate) struct ParquetFile {
 }
 
 impl ParquetFile {
-    pub(crate) fn open(input: &str, source: Source) -> Result<Self> {
+    /// `has_timezone` is whether local times will be read in a zone other than UTC.
+    pub(crate) fn open(input: &str, source: Source, has_timezone: bool) -> Result<Self> {
         let metadata = run_decoder(|| match &source {
-            Source::File(path) => File::open(&**path).map_err(Into::into).and_then(|file| read_footer(&file)),
-            Source::Memory(bytes) => read_footer(bytes),
+            Source::File(file) => read_footer(&file.open()?, has_timezone),
+            Source::Memory(bytes) => read_footer(bytes, has_timezone),
         });
-        let metadata = metadata.map_err(|cause| match source.ends_with(b"PAR1") {
+        let metadata = metadata.map_err(|cause| match source.ends_with(MAGIC) {
             Ok(true) => Error::from_input(input, format!("cannot read the Parquet footer: {cause}")),
-            _ => Error::from_input(input, format!("not a complete Parquet file; it may be truncated ({cause})")),
+            Ok(false) => {
+                Error::from_input(input, format!("not a complete Parquet file; it may be truncated ({cause})"))
+            }
+            Err(cause) => Error::from_read(input, cause),
         })?;
+        let chunks = metadata.metadata().row_groups().iter().flat_map(RowGroupMetaData::columns);
+        let get_end = |chunk: &ColumnChunkMetaData| {
+            let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+            start.unsigned_abs().saturating_add(chunk.compressed_size().unsigned_abs())
+        };
+        let remainder = chunks.map(get_end).max().unwrap_or(0)..source.get_byte_count();
+        source.check_single_file(remainder, MAGIC).map_err(|cause| Error::from_read(input, cause))?;
         Ok(Self { input: input.into(), source, metadata })
     }
 
@@ -78,18 +92,20 @@ impl ParquetFile {
         batch_row_count: usize,
     ) -> Box<dyn Iterator<Item = Result<RecordBatch>> + Send> {
         let reader = run_decoder(|| match &self.source {
-            Source::File(path) => {
-                File::open(&**path).map_err(Into::into).and_then(|file| self.build_reader(file, index, batch_row_count))
-            }
+            Source::File(file) => self.build_reader(file.open()?, index, batch_row_count),
             Source::Memory(bytes) => {
                 let group = &self.row_groups()[index];
                 check_pages(bytes, group, get_max_page_bytes(group))?;
                 self.build_reader(bytes.clone(), index, batch_row_count)
             }
         });
-        let input = self.input.clone();
-        let describe =
-            move |cause: String| Error::from_input(&input, format!("Parquet row group {index} is corrupt: {cause}"));
+        let (input, source) = (self.input.clone(), self.source.clone());
+        let check_version = move || source.check_version().map_err(|cause| Error::from_read(&input, cause));
+        let (input, check_first) = (self.input.clone(), check_version.clone());
+        let describe = move |cause: String| {
+            let message = format!("Parquet row group {index} is corrupt: {cause}");
+            check_first().err().unwrap_or_else(|| Error::from_input(&input, message))
+        };
         let mut reader = match reader {
             Ok(reader) => reader,
             Err(cause) => return Box::new(std::iter::once(Err(describe(cause)))),
@@ -101,7 +117,7 @@ impl ParquetFile {
                 Some(Ok(flatten_batch(batch)))
             }
             Some(Err(cause)) => Some(Err(describe(cause))),
-            None if unread_row_count == 0 => None,
+            None if unread_row_count == 0 => check_version().err().map(Err),
             _ => Some(Err(describe("its row count differs from the footer's".to_owned()))),
         }))
     }
@@ -128,27 +144,30 @@ fn count_footer_bytes(row_group: &RowGroupMetaData) -> u64 {
     row_group.columns().iter().map(|chunk| chunk.uncompressed_size().unsigned_abs()).fold(0, u64::saturating_add)
 }
 
-fn read_footer(reader: &impl ChunkReader) -> Result<ArrowReaderMetadata, ParquetError> {
+fn read_footer(reader: &impl ChunkReader, has_timezone: bool) -> Result<ArrowReaderMetadata, ParquetError> {
     let default = ArrowReaderMetadata::load(reader, ArrowReaderOptions::new())?;
-    let fields: Vec<Field> =
-        default.schema().fields().iter().map(|field| choose_type(field, field.name(), default.metadata())).collect();
+    // Spark's INT96 is an instant. Without a time zone a local time is the same, and a midnight keeps its spelling as a date.
+    let is_int96_utc = has_timezone && default.schema().metadata().contains_key(SPARK_KEY);
+    let choose = |field: &Arc<Field>| choose_type(field, field.name(), default.metadata(), is_int96_utc);
+    let fields: Vec<Field> = default.schema().fields().iter().map(choose).collect();
     let schema = Schema::new_with_metadata(fields, default.schema().metadata().clone());
     ArrowReaderMetadata::try_new(default.metadata().clone(), ArrowReaderOptions::new().with_schema(Arc::new(schema)))
 }
 
 /// Returns `field`, whose dotted name is `path`, with the type in which to read it.
-fn choose_type(field: &Field, path: &str, metadata: &ParquetMetaData) -> Field {
+fn choose_type(field: &Field, path: &str, metadata: &ParquetMetaData, is_int96_utc: bool) -> Field {
     let mut chunks = metadata.row_groups().iter().take(1).flat_map(RowGroupMetaData::columns);
     let chunk =
         chunks.find(|chunk| chunk.column_descr().name() == field.name() && chunk.column_path().string() == path);
     let data_type = match (field.data_type(), chunk) {
         (DataType::Struct(members), _) => {
-            let choose = |member: &Arc<Field>| choose_type(member, &format!("{path}.{}", member.name()), metadata);
+            let choose =
+                |member: &Arc<Field>| choose_type(member, &format!("{path}.{}", member.name()), metadata, is_int96_utc);
             DataType::Struct(members.iter().map(choose).collect())
         }
         // Nanoseconds would wrap around outside the years 1677 to 2262.
         (DataType::Timestamp(_, zone), Some(chunk)) if chunk.column_type() == parquet::basic::Type::INT96 => {
-            DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+            DataType::Timestamp(TimeUnit::Microsecond, zone.clone().or_else(|| is_int96_utc.then(|| "UTC".into())))
         }
         (DataType::Dictionary(_, value_type), Some(chunk)) if value_type.is_string() => choose_string_type(chunk),
         (data_type, Some(chunk)) if data_type.is_string() => choose_string_type(chunk),

@@ -17,7 +17,9 @@ pub use label::is_float_spelling;
 pub(crate) use label::{
     MAX_NUMBER_LENGTH, is_null_key, is_placeholder_id, is_text_id, may_be_number, starts_with_iso_date,
 };
-pub(crate) use number::{Number, NumberReadings, is_ip_address, parse_positive_integer, parse_short_integer};
+pub(crate) use number::{
+    Number, NumberReadings, is_ip_address, is_plain_number, parse_positive_integer, parse_short_integer,
+};
 pub(crate) use problem::Problem;
 pub(crate) use serial_date::{is_date_name, observe_serial_date};
 pub(crate) use timestamp::check_timestamp;

@@ -3,10 +3,12 @@
 //! A quote opens a field only at its start, after optional spaces; anywhere else it is an ordinary character.
 //! The other forms of [`Quoting`] replace doubled quotes, or quotes altogether, by backslash escapes.
 
+use std::cell::LazyCell;
+
 use memchr::{memchr, memchr_iter, memchr2};
 
 use super::chunk::{Chunk, count_lines, skip_line_end};
-use super::export_header::convert_quoted_fields;
+use super::export_header::convert_export_fields;
 use super::quoting::is_row_ambiguous;
 use super::row::{Field, FieldKind, Fields, Record, Row, build_row_problem, decode_row};
 use super::table_csv::{TableDialect, has_enclosed_table_row};
@@ -82,6 +84,7 @@ pub(super) fn visit_records(
     let (mut rest, mut line) = (&chunk.bytes[..], chunk.first_line);
     let mut splitter = RowSplitter::new(dialect);
     let is_fully_named = header.iter().all(|name| !name.is_empty());
+    let min_field_count = LazyCell::new(|| count_min_fields(&chunk.bytes, dialect, header.len()));
     // One long validation is several times faster than one for each row.
     let chunk_text = str::from_utf8(&chunk.bytes).ok();
     while !rest.is_empty() {
@@ -97,7 +100,11 @@ pub(super) fn visit_records(
             let row =
                 splitter.finish_row(bytes, chunk_text.map(|text| &text[start..start + bytes.len()])).and_then(|text| {
                     if dialect.is_export {
-                        convert_quoted_fields(&mut splitter.fields, text);
+                        convert_export_fields(
+                            &mut splitter.fields,
+                            text,
+                            dialect.table.map_or(Some(0), |table| table.id_index),
+                        );
                     } else if let Some(table) = dialect.table {
                         // Where rows end with CRLF, a lone LF ends none.
                         let is_crlf_row = rest[bytes.len()..].starts_with(b"\r\n");
@@ -112,8 +119,13 @@ pub(super) fn visit_records(
                         }
                         table.interpret_quotes(&mut splitter.fields, text);
                     }
-                    if !is_fully_named || splitter.fields.fields.len() != header.len() {
+                    let field_count = splitter.fields.fields.len();
+                    if !is_fully_named || field_count != header.len() {
                         splitter.keep_named_fields(header, text)?;
+                    }
+                    // Unless every row ends with a delimiter, an unquoted one may have moved an empty last field.
+                    if field_count > header.len() && field_count > *min_field_count {
+                        return Err(RowProblem::new(None, Some(text), Problem::UnnamedField(field_count)));
                     }
                     Ok(text)
                 });
@@ -123,6 +135,18 @@ pub(super) fn visit_records(
         rest = &rest[skip_line_end(rest, bytes.len())..];
     }
     Ok(())
+}
+
+/// Returns the lowest number of fields among the rows of `bytes` that have at least `column_count`.
+fn count_min_fields(mut bytes: &[u8], dialect: Dialect, column_count: usize) -> usize {
+    let (mut splitter, mut min_count) = (RowSplitter::new(dialect), usize::MAX);
+    while !bytes.is_empty() {
+        bytes = &bytes[skip_line_end(bytes, splitter.split_row(bytes).len())..];
+        if splitter.has_value() && splitter.fields.fields.len() >= column_count {
+            min_count = min_count.min(splitter.fields.fields.len());
+        }
+    }
+    min_count
 }
 
 /// Returns the fields of the first row of `line`, with their padding and whether each is quoted, or `None` if it is malformed.

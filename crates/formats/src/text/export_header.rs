@@ -1,10 +1,11 @@
 //! The mark of a CSV export: a header that is quoted as no other writer quotes it, and that any CSV parser reads as usual.
 //!
 //! Every name is quoted but one, although another name needs its quotes no more than that one. Below such a header a
-//! quoted field is a string, even if it is empty or numeric, and its formula is escaped.
+//! quoted field is a string, even if it is empty or numeric, and its formula is escaped. A number has a decimal point.
 
 use super::row::{Field, FieldKind, Fields};
 use crate::formula::unescape_formula;
+use crate::parse::is_plain_number;
 
 /// Which writers quote a name.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,13 +43,19 @@ pub(super) fn is_export_header(fields: &[(String, bool)], delimiter: u8) -> bool
         && find_index().is_some_and(|index| !fields[index].1)
 }
 
-/// Turns the quoted `fields` of `row_text`, which is a row of an export, into unescaped strings.
-pub(super) fn convert_quoted_fields(fields: &mut Fields, row_text: &str) {
+/// Turns the quoted `fields` of `row_text`, which is a row of an export, into unescaped strings, and its fractions into
+/// numbers, to which no decimal separator applies. The field at `id_index` keeps its spelling.
+pub(super) fn convert_export_fields(fields: &mut Fields, row_text: &str, id_index: Option<usize>) {
     for index in 0..fields.fields.len() {
         let field = &fields.fields[index];
         if field.kind == FieldKind::Quoted {
             let range = field.range.end - unescape_formula(fields.get_text(field, row_text)).len()..field.range.end;
             fields.fields[index] = Field { kind: FieldKind::String, range, ..*field };
+        } else if field.kind == FieldKind::Bare && Some(index) != id_index {
+            let text = fields.get_text(field, row_text);
+            if text.contains('.') && is_plain_number(text) {
+                fields.fields[index].kind = FieldKind::Number;
+            }
         }
     }
 }

@@ -57,7 +57,7 @@ fn has_event_columns(header: &[impl AsRef<str>]) -> bool {
 pub(crate) struct TableDialect {
     quote_style: QuoteStyle,
     /// The index of the key column, unless it is read as a property.
-    id_index: Option<usize>,
+    pub(super) id_index: Option<usize>,
     /// The index of the timestamp column, if the file also serves as events.
     timestamp_index: Option<usize>,
     /// Whether the file has the columns of events, whose text is unescaped only in an export.

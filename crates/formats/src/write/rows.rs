@@ -31,10 +31,14 @@ impl<W: Write + Send> RowWriter<W> {
         Self::with_row_kind(output, format, columns, RowKind::FlatResult)
     }
 
-    /// Like [`Self::new`], for a table whose key is the first of `columns`. Its CSV reads back with the same strings.
+    /// Like [`Self::new`], for a table whose key is the first of `columns`. Its CSV reads back with the same values.
     pub fn for_table(output: W, format: Format, columns: Vec<Property>) -> Result<Self> {
-        let has_string_column = columns.iter().skip(1).any(|column| column.property_type == PropertyType::String);
-        Self::with_row_kind(output, format, columns, RowKind::Table { has_string_column })
+        let is_ambiguous =
+            |column: &Property| matches!(column.property_type, PropertyType::String | PropertyType::Decimal);
+        // The key of a lookup table may be a decimal.
+        let has_export_header = columns.iter().skip(1).any(is_ambiguous)
+            || columns.first().is_some_and(|key| key.name != userseq_model::USER_KEY);
+        Self::with_row_kind(output, format, columns, RowKind::Table { has_export_header })
     }
 
     fn with_row_kind(output: W, format: Format, columns: Vec<Property>, row_kind: RowKind) -> Result<Self> {

@@ -31,9 +31,9 @@ pub(super) enum Field<'a> {
 pub(super) enum RowKind {
     Event,
     FlatResult,
-    /// The key is the first column, and `has_string_column` is about the others.
+    /// The key is the first column. `has_export_header` is false if no value can be misread without that.
     Table {
-        has_string_column: bool,
+        has_export_header: bool,
     },
 }
 
@@ -41,7 +41,7 @@ impl RowKind {
     /// Returns whether CSV has the header of an export and quotes all strings after the first column, which is how a
     /// reader tells `"1.10"` from a number and `""` from null.
     fn quotes_strings(self) -> bool {
-        matches!(self, Self::Event | Self::Table { has_string_column: true })
+        matches!(self, Self::Event | Self::Table { has_export_header: true })
     }
 }
 

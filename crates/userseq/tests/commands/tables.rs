@@ -170,7 +170,7 @@ fn a_table_is_part_of_the_snapshot_and_bad_ones_are_refused() {
 
     shell.run(put_table("campaign,agency\na,7\n"));
     assert_eq!(get_groups("agency", &Value::Null), json!([7]));
-    assert_eq!(shell.run("table export ads campaigns -"), "campaign,agency\na,7\n");
+    assert_eq!(shell.run("table export ads campaigns -"), "campaign,\"agency\"\na,7\n");
     shell.run("table drop ads campaigns --yes");
     assert_eq!(get_groups("advertiser", &first_snapshot), json!(["acme"]));
     let query = json!({"type": "count", "breakdown": ["campaigns.advertiser"], "snapshot": first_snapshot});
