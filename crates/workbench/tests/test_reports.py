@@ -106,8 +106,10 @@ def test_a_link_does_not_serve_the_query_that_replaces_its_report(
     workbench.find_button("Replace").click()
     expect(page.get_by_role("alert")).to_contain_text("Choose another name")
     expect(page.get_by_role("alert")).not_to_contain_text("already exists")
-    assert page.request.get(link).ok and list_reports(workbench, dataset)[name] == COUNT
+    assert page.request.get(link).ok
+    assert list_reports(workbench, dataset)[name] == COUNT
     page.once("dialog", lambda dialog: dialog.accept())
     workbench.find_button("Replace").click()
     expect(page.locator("dialog")).to_have_count(0)
-    assert page.request.get(link).status == 401 and list_reports(workbench, dataset)[name] == other_query
+    assert page.request.get(link).status == 401
+    assert list_reports(workbench, dataset)[name] == other_query
