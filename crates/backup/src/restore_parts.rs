@@ -101,13 +101,14 @@ impl PartReader<'_> {
         }
         // The first part records the dataset's history in place of its own, so that the rows of a feed do not count as loaded
         // ones. A backup of an earlier release has none.
-        let history = match &self.manifest.plan.write_history {
+        let mut history = match &self.manifest.plan.write_history {
             saved if *saved == WriteHistory::default() => {
                 WriteHistory { respelled_until: own_history.loaded.get_end(), ..WriteHistory::default() }
             }
             saved if table.is_none() && part == 0 => saved.clone(),
             _ => WriteHistory::default(),
         };
+        history.loaded_until = self.manifest.plan.write_history.infer_loaded_until(&own_history.loaded);
         Ok(loader.finish_part(part, &StagedPart { totals, history }).await?)
     }
 }

@@ -139,7 +139,7 @@ impl Client {
 
     /// Renames a property of `dataset`.
     pub async fn rename_property(&self, dataset: &str, rename: &RenameRequest) -> Result<Dataset> {
-        self.fetch((Method::POST, &["datasets", dataset, "renames"]), |request| request.json(rename)).await
+        self.fetch_once((Method::POST, &["datasets", dataset, "renames"]), |request| request.json(rename)).await
     }
 
     /// Like [`Self::put_dataset`], without the properties that the dataset has in another spelling.

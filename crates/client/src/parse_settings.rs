@@ -14,7 +14,7 @@ impl Client {
         patch: &serde_json::Value,
         allows_reread: bool,
     ) -> Result<ParseSettings, ClientError> {
-        self.fetch((Method::PATCH, &["datasets", dataset, "parsing"]), |request| {
+        self.fetch_once((Method::PATCH, &["datasets", dataset, "parsing"]), |request| {
             request.query(&[("allow_reread", allows_reread)]).json(patch)
         })
         .await

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use userseq_catalog::{
-    Catalog, CatalogState, CommitKey, Dataset, DrainMember, ExtendDataset, KEY_CONFLICT, Lifecycle, LoadStatus,
-    OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, Sequence,
+    Catalog, CatalogState, CommitKey, Dataset, DrainMember, ExtendDataset, KEY_CONFLICT, Lifecycle, LiveRows,
+    LoadStatus, OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, STALE_DEFINITION, Sequence,
 };
 use userseq_engine::ProjectionStatistics;
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Principal, Property, Result};
@@ -45,12 +45,14 @@ impl BatchKey {
 }
 
 /// The acknowledgement of a live batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CommitReceipt {
     /// The position of the commit in the commit order.
     pub sequence: Sequence,
     /// The number of rows received, duplicates included.
     pub event_count: u64,
+    /// See [`CatalogState::describe_feed_overlap`].
+    pub identity_warning: Option<String>,
 }
 
 /// A running node. Cheap to clone. It runs until its environment shuts down.
@@ -287,23 +289,24 @@ impl Node {
     ) -> Result<CommitReceipt> {
         offsets.as_ref().map(OffsetUpdate::validate).transpose()?;
         // The events were parsed for `dataset`, and no other of its name may take them.
-        self.catalog().get_state().get_dataset_by_id(dataset.id)?;
+        let state = self.catalog().get_state();
+        let known_sequence = state.get_dataset_by_id(dataset.id).map(|_| state.last_sequence)?;
+        drop(state);
         self.context.check_in_service()?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
         let key = key.map_or(CommitKey::None, |key| key.bind(&dataset));
-        let conflict = match self
-            .log
-            .append(
-                ticket,
-                &dataset,
-                AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets },
-                new_columns,
-            )
-            .await?
-        {
+        let rows = LiveRows::from_batches(&dataset, &batches, ticket.is_from_file)?;
+        let batch = AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets, rows: rows.clone() };
+        let conflict = match self.log.append(&dataset, batch, new_columns).await? {
             OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",
             KEY_CONFLICT => KEY_CONFLICT_MESSAGE,
-            sequence => return Ok(CommitReceipt { sequence, event_count }),
+            STALE_DEFINITION => "the key or the parse settings of the dataset have changed; send the batch again",
+            sequence => {
+                // The first copy of a repeated batch may have been replaced since.
+                let new_rows = (sequence > known_sequence).then_some(&rows);
+                let identity_warning = self.catalog().get_state().describe_feed_overlap(&dataset, new_rows);
+                return Ok(CommitReceipt { sequence, event_count, identity_warning });
+            }
         };
         Err(Error::new(ErrorCode::Conflict, conflict))
     }

@@ -49,10 +49,23 @@ impl Node {
         command: ExtendDataset,
     ) -> std::result::Result<Arc<Dataset>, CatalogError> {
         let name = command.definition.name.clone();
-        let Some(key) = key else { return self.catalog().propose(command).await };
-        let outcome =
-            self.catalog().propose(ApplyOnce { key, change: RequestedChange::ExtendDataset(command) }).await?;
-        let dataset = outcome.and_then(|_| self.catalog().get_state().get_dataset(&name).cloned());
+        match key {
+            None => self.catalog().propose(command).await,
+            key => self.change_dataset_once(&name, key, RequestedChange::ExtendDataset(command)).await,
+        }
+    }
+
+    /// Applies `change`, unless a request had `key` within the last hour. Returns the dataset `name`.
+    pub async fn change_dataset_once(
+        &self,
+        name: &str,
+        key: Option<IdempotencyKey>,
+        change: RequestedChange,
+    ) -> std::result::Result<Arc<Dataset>, CatalogError> {
+        // The proposal itself may be repeated.
+        let key = key.unwrap_or_else(|| self.context.generate_idempotency_key(DatasetId(0)));
+        let outcome = self.catalog().propose(ApplyOnce { key, change }).await?;
+        let dataset = outcome.and_then(|_| self.catalog().get_state().get_dataset(name).cloned());
         dataset.map_err(|error| CatalogError::Rejected(error.into()))
     }
 }

@@ -1,7 +1,8 @@
 //! Keeps a request from depending on a schema that is older than one which another node has acknowledged.
 //!
 //! Invariant: a refusal, and a reading of a body that another schema could change, rest on a schema that was current at
-//! some moment of the request. Any other request needs no call to the catalog.
+//! some moment of the request. Any other request needs no call to the catalog: the commit of a live batch checks its key and its
+//! parse settings.
 
 use std::sync::Arc;
 
@@ -11,8 +12,8 @@ use userseq_model::{Error, ErrorCode, Result};
 use crate::Node;
 
 impl Node {
-    /// Runs `operation` on `dataset`. Repeats it if it is refused, and the dataset of that name now has another schema
-    /// or id. A refused `operation` must have committed no events.
+    /// Runs `operation` on `dataset`. Repeats it if it is refused, and the dataset of that name now has another schema,
+    /// declaration or id. A refused `operation` must have committed no events.
     pub async fn retry_if_schema_changed<T, F>(
         &self,
         dataset: Arc<Dataset>,
@@ -46,10 +47,14 @@ impl Node {
     where
         F: Future<Output = Result<T>>,
     {
-        use ErrorCode::{Conflict, InvalidRequest, NotFound, TooLarge};
+        use ErrorCode::{AmbiguousIdentity, Conflict, InvalidRequest, NotFound, TooLarge};
         loop {
             let error = match operation(Arc::clone(&dataset)).await {
-                Err(error) if matches!(error.code, InvalidRequest | NotFound | Conflict | TooLarge) => error,
+                Err(error)
+                    if matches!(error.code, InvalidRequest | NotFound | Conflict | TooLarge | AmbiguousIdentity) =>
+                {
+                    error
+                }
                 outcome => return outcome,
             };
             let current = match part {
@@ -85,5 +90,5 @@ impl Node {
 }
 
 fn has_same_schema(left: &Dataset, right: &Dataset) -> bool {
-    left.id == right.id && left.schema == right.schema
+    left.id == right.id && left.schema == right.schema && left.identity == right.identity
 }

@@ -34,7 +34,7 @@ pub fn describe_dataset(node: &Node, principal: &Principal, dataset: &userseq_ca
         tables: tables.iter().map(|table| (&**table).into()).collect(),
         warning,
         identity: dataset.identity.clone(),
-        identity_warning: state.describe_feed_overlap(dataset).filter(|_| principal.row_filter.is_empty()),
+        identity_warning: state.describe_feed_overlap(dataset, None).filter(|_| principal.row_filter.is_empty()),
         ..Dataset::from_schema(&dataset.name, &dataset.schema)
     }
 }

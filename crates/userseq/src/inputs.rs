@@ -259,7 +259,7 @@ fn warn_of_similar_event_types(
     })
 }
 
-fn print_warning(note: &str) {
+pub fn print_warning(note: &str) {
     eprintln!("warning: {}", crate::render::escape_text(note));
 }
 

@@ -106,13 +106,14 @@ class Client:
 
         The properties in `key` take the place of `event_id`. With `append`, every row without an id or a key counts.
         """
-        self._request("PUT", _get_path(dataset, "identity"), encode_json(_build_identity(key, append)).encode())
+        body = encode_json(_build_identity(key, append)).encode()
+        self._request("PUT", _get_path(dataset, "identity"), body, headers=_build_key_header(None))
         return self.get_dataset(dataset)
 
     def rename_property(self, dataset: str, name: str, new_name: str, *, ignore_views: bool = False) -> Dataset:
         """Rename a property. Writes, native queries and tokens may still use its earlier names, and SQL may not."""
         body = encode_json({"from": name, "to": new_name, "ignore_views": ignore_views}).encode()
-        self._request("POST", _get_path(dataset, "renames"), body)
+        self._request("POST", _get_path(dataset, "renames"), body, headers=_build_key_header(None))
         return self.get_dataset(dataset)
 
     def update_parse_settings(self, dataset: str, changes: Mapping[str, Any], *, allow_reread: bool = False) -> Dataset:

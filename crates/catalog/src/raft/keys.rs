@@ -10,7 +10,8 @@ use std::time::Duration;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitKey, CommitSegments, IdempotencyKey, KEY_CONFLICT, Sequence};
+use crate::state::is_key_used;
+use crate::{CommitKey, CommitSegments, IdempotencyKey, Sequence};
 
 const RETENTION: Duration = Duration::from_secs(3600);
 const GENERATION_DURATION: Duration = Duration::from_secs(180);
@@ -48,7 +49,7 @@ impl KeyTable {
         let batches = command.segments.iter().flat_map(|segment| &segment.batches);
         for (batch, sequence) in batches.zip(reply.iter().flatten()) {
             if let (Some(key), None) = (batch.key.get_recorded_key(), batch.first_sequence)
-                && *sequence != KEY_CONFLICT
+                && is_key_used(*sequence)
             {
                 self.open.insert(key, *sequence);
                 if let CommitKey::BoundToBody { body_keys, .. } = batch.key {

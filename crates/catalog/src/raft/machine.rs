@@ -79,6 +79,7 @@ impl StateMachine {
                 }
                 if let Some(commit) = command.get_segment_commit_mut() {
                     keys.resolve(commit);
+                    commit.remove_known_rows(state);
                 }
                 Effect::Command(command)
             }

@@ -115,8 +115,13 @@ fn damage_that_spans_the_last_two_records_is_not_a_torn_write() {
 fn create_commit(numbers: std::ops::Range<u64>) -> CommitSegments {
     let create_batch =
         |number: u64| NewBatch::new(DatasetId(1), 1, Some(IdempotencyKey::new(DatasetId(1), &number.to_string())));
-    let segment =
-        NewSegment { number: 0, holders: Vec::new(), byte_count: 0, batches: numbers.map(create_batch).collect() };
+    let segment = NewSegment {
+        number: 0,
+        holders: Vec::new(),
+        byte_count: 0,
+        batches: numbers.map(create_batch).collect(),
+        rows: Vec::new(),
+    };
     CommitSegments { lease_id: LeaseId(1), segments: vec![segment] }
 }
 

@@ -145,7 +145,6 @@ define_commands![
     AbortIdleLoads,
     DeclareKey,
     DeclareAppend,
-    RecordLiveRows,
     RecordPartHistory,
     ChangeDashboard,
     ChangeSchedule,
@@ -161,4 +160,5 @@ define_commands![
     BeginRangeScan,
     RoundIdentities,
     FreezePrecision,
+    RecordLiveRows,
 ];

@@ -8,9 +8,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{DeclaredKey, Error, ErrorCode, IdentityRules, Timestamp};
+use userseq_model::{Coverage, DeclaredKey, Error, ErrorCode, IdentityRules, Timestamp};
 
-use super::{CatalogState, Dataset, DatasetId, Load, LoadId, LoadStatus, Proposal, Sequence};
+use super::{CatalogState, Dataset, DatasetId, Load, LoadId, LoadStatus, OverlapCheck, Proposal, Sequence};
 use crate::Rejection;
 
 /// The fields of [`IdentityRules`] for the commits after `sequence`.
@@ -89,16 +89,13 @@ impl CatalogState {
         Ok(())
     }
 
-    /// Makes the declarations of a load that is about to commit. Its key merges no events of `checked_sequence`.
-    pub(super) fn commit_load_declarations(
-        &mut self,
-        load_id: LoadId,
-        checked_sequence: Sequence,
-    ) -> Result<(), Rejection> {
+    /// Makes the declarations of a load that is about to commit.
+    pub(super) fn commit_load_declarations(&mut self, load_id: LoadId, check: &OverlapCheck) -> Result<(), Rejection> {
         let Load { dataset_id, declared_key: key, append, .. } = &**self.get_load(load_id)?;
         let (dataset_id, key, append) = (*dataset_id, key.clone(), *append);
         if let Some(key) = key {
-            DeclareKey { dataset_id, key, checked_sequence }.apply(self)?;
+            let keyless_rows = check.probe.as_ref().map(|probe| probe.keyless_rows.clone());
+            DeclareKey { dataset_id, key, checked_sequence: check.key_checked_sequence, keyless_rows }.apply(self)?;
         }
         append.map(|append| DeclareAppend { dataset_id, append }.apply(self)).transpose()?;
         let load = self.get_load_mut(load_id)?;
@@ -116,6 +113,9 @@ pub struct DeclareKey {
     pub key: DeclaredKey,
     /// A snapshot in which the key merges no events. The command is stale if a load has committed since.
     pub checked_sequence: Sequence,
+    /// The rows of that snapshot whose key is null. `None` only in a Raft log of release 0.5.0.
+    #[serde(default)]
+    pub keyless_rows: Option<Coverage>,
 }
 
 impl Proposal for DeclareKey {
@@ -142,7 +142,10 @@ impl Proposal for DeclareKey {
                 _ => {}
             }
         }
-        state.assume_ids(dataset.id);
+        match &self.keyless_rows {
+            Some(rows) => state.update_histories(dataset.id, |history| history.apply_key(rows)),
+            None => state.assume_ids(dataset.id),
+        }
         let changed = Arc::make_mut(&mut dataset);
         changed.identity.key = self.key.clone();
         if state.may_have_commits(changed) {

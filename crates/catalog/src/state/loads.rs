@@ -63,6 +63,10 @@ pub struct Load {
     /// Its rows, once it is committed.
     #[serde(default)]
     pub(super) coverage: Arc<Coverage>,
+    /// Once it is committed: the replicas had found no overlap with the commits up to this one. They hide the later live rows that
+    /// repeat one of its rows. Releases up to 0.5.0 recorded none, and hid no row.
+    #[serde(default)]
+    pub probed_sequence: Option<Sequence>,
     /// The key that its commit declares.
     #[serde(default)]
     pub declared_key: Option<DeclaredKey>,
@@ -223,6 +227,7 @@ impl Proposal for BeginLoad {
             inputs: None,
             part_histories: OrdMap::new(),
             coverage: Arc::default(),
+            probed_sequence: None,
             declared_key: None,
             append: None,
         });
@@ -354,8 +359,8 @@ impl Proposal for CommitLoad {
         }
         let dataset_id = state.get_load(load_id)?.dataset_id;
         state.commit_load_types(load_id)?;
-        state.commit_load_declarations(load_id, self.overlap_check.key_checked_sequence)?;
-        state.commit_load_history(load_id, self.overlap_check)?;
+        state.commit_load_declarations(load_id, &self.overlap_check)?;
+        state.commit_load_history(load_id, &self.overlap_check)?;
         state.confirm_dataset(dataset_id)?;
         state.freeze_identity_precision(dataset_id);
         state.commit_event_types(load_id)?;

@@ -13,8 +13,8 @@ use userseq_model::{OffsetUpdate, Timestamp};
 use userseq_runtime::NodeId;
 
 use super::{
-    BootId, CatalogState, CommitKey, DatasetId, Deletion, IdempotencyKey, Load, LoadId, Member, OFFSET_CONFLICT,
-    Proposal, Sequence, define_id,
+    BootId, CatalogState, CommitKey, DatasetId, Deletion, IdempotencyKey, LiveRows, Load, LoadId, Member,
+    OFFSET_CONFLICT, Proposal, Sequence, define_id, is_key_used,
 };
 use crate::Rejection;
 
@@ -65,7 +65,7 @@ pub struct BatchRecord {
     pub dataset_id: DatasetId,
     /// The number of its events.
     pub event_count: u64,
-    /// `None` if the batch is void because it repeats an idempotency key or its offsets conflict.
+    /// `None` if the batch is void because it repeats an idempotency key, its offsets conflict or it is refused.
     pub sequence: Option<Sequence>,
 }
 
@@ -205,6 +205,9 @@ pub struct NewSegment {
     pub byte_count: u64,
     /// Its batches.
     pub batches: Vec<NewBatch>,
+    /// The rows of its batches. Empty if they change nothing, and in a Raft log of a release up to 0.5.0.
+    #[serde(default)]
+    pub rows: Vec<LiveRows>,
 }
 
 /// A batch to commit.
@@ -217,12 +220,21 @@ pub struct NewBatch {
     pub(crate) first_sequence: Option<Sequence>,
     offsets: Option<OffsetUpdate>,
     latest_timestamp: Option<Timestamp>,
+    /// The index in [`NewSegment::rows`]. Batches may share an entry.
+    #[serde(default)]
+    rows_index: usize,
 }
 
 impl NewBatch {
     /// Describes a batch. It is voided if `key` was used within the last hour.
     pub fn new(dataset_id: DatasetId, event_count: u64, key: impl Into<CommitKey>) -> Self {
-        Self { dataset_id, event_count, key: key.into(), first_sequence: None, offsets: None, latest_timestamp: None }
+        let (first_sequence, offsets, latest_timestamp, rows_index) = Default::default();
+        Self { dataset_id, event_count, key: key.into(), first_sequence, offsets, latest_timestamp, rows_index }
+    }
+
+    /// Sets the index of the batch's entry in [`NewSegment::rows`].
+    pub fn with_rows_index(self, rows_index: usize) -> Self {
+        Self { rows_index, ..self }
     }
 
     /// Commits `offsets` with the batch, which is voided if they conflict with the stored ones.
@@ -238,7 +250,7 @@ impl NewBatch {
 
 impl Proposal for CommitSegments {
     /// The sequence to acknowledge, per segment and batch. For a repeated key it is the reply to the first use.
-    /// It may be [`OFFSET_CONFLICT`] or [`super::KEY_CONFLICT`].
+    /// It may be [`OFFSET_CONFLICT`], [`super::KEY_CONFLICT`], [`super::AMBIGUOUS_ROWS`] or [`super::STALE_DEFINITION`].
     type Reply = Vec<Vec<Sequence>>;
     const WAITS_FOR_LOCAL_STATE: bool = false;
 
@@ -263,6 +275,16 @@ impl Proposal for CommitSegments {
 }
 
 impl CommitSegments {
+    /// Removes the descriptions of rows that would change nothing in `state`, so that only the voters receive them.
+    pub(crate) fn remove_known_rows(&mut self, state: &CatalogState) {
+        for NewSegment { batches, rows, .. } in &mut self.segments {
+            let dataset_id = batches.first().map(|batch| batch.dataset_id);
+            if dataset_id.is_some_and(|dataset_id| rows.iter().all(|rows| state.has_live_rows(dataset_id, rows))) {
+                rows.clear();
+            }
+        }
+    }
+
     /// Turns an applied command into the form that other nodes need. It has the same effect, and no keys.
     pub(crate) fn remove_keys(&mut self, reply: &[Vec<Sequence>]) {
         let batches = self.segments.iter_mut().flat_map(|segment| &mut segment.batches);
@@ -270,8 +292,8 @@ impl CommitSegments {
         for (batch, sequence) in batches.zip(reply.iter().flatten()) {
             let key = std::mem::take(&mut batch.key);
             batch.first_sequence = batch.first_sequence.or_else(|| key.find_reply_in(&new_keys));
-            new_keys
-                .extend(key.get_recorded_key().filter(|_| batch.first_sequence.is_none()).map(|key| (key, *sequence)));
+            let is_first_use = batch.first_sequence.is_none() && is_key_used(*sequence);
+            new_keys.extend(key.get_recorded_key().filter(|_| is_first_use).map(|key| (key, *sequence)));
         }
     }
 }
@@ -284,17 +306,35 @@ impl NewSegment {
         state: &mut CatalogState,
     ) -> Result<Vec<Sequence>, Rejection> {
         state.check_holders(&self.holders)?;
-        let (mut batches, mut sequences) = (Vec::new(), Vec::new());
-        for &NewBatch { dataset_id, event_count, key, first_sequence, ref offsets, latest_timestamp } in &self.batches {
+        let (mut batches, mut sequences, mut recorded_indexes) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for (index, batch) in self.batches.iter().enumerate() {
+            let &NewBatch { dataset_id, event_count, key, ref offsets, latest_timestamp, rows_index, .. } = batch;
             // The command may hold batches of other datasets, whose clients must retry.
             state.confirm_dataset(dataset_id).map_err(|error| Rejection::Stale(error.message))?;
             state.freeze_identity_precision(dataset_id);
-            let first_sequence = first_sequence.or_else(|| key.find_reply_in(new_keys));
-            let is_new = first_sequence.is_none()
-                && offsets.as_ref().is_none_or(|update| state.advance_offsets(dataset_id, update));
+            let first_sequence = batch.first_sequence.or_else(|| key.find_reply_in(new_keys));
+            let rows = self.rows.get(rows_index).filter(|_| !recorded_indexes.contains(&rows_index));
+            let find_refusal = || state.find_batch_refusal(state.get_dataset_by_id(dataset_id).ok()?, rows?);
+            let void_reply = first_sequence.or_else(find_refusal);
+            let is_new =
+                void_reply.is_none() && offsets.as_ref().is_none_or(|update| state.advance_offsets(dataset_id, update));
+            if let Some(rows) = rows.filter(|_| is_new) {
+                if recorded_indexes.is_empty() {
+                    // The rules change at a gap, which cannot lie within the segment.
+                    let later_indexes = BTreeSet::from_iter(self.batches[index..].iter().map(|batch| batch.rows_index));
+                    for rows in later_indexes.into_iter().filter_map(|index| self.rows.get(index)) {
+                        if !rows.is_from_file {
+                            state.raise_loaded_until(dataset_id, &rows.coverage)?;
+                        }
+                    }
+                }
+                state.record_live_rows(dataset_id, rows);
+                recorded_indexes.insert(rows_index);
+            }
             state.record_latest_timestamp(dataset_id, latest_timestamp.filter(|_| is_new));
-            let sequence = if is_new { state.allocate_sequence() } else { first_sequence.unwrap_or(OFFSET_CONFLICT) };
-            new_keys.extend(key.get_recorded_key().filter(|_| first_sequence.is_none()).map(|key| (key, sequence)));
+            let sequence = if is_new { state.allocate_sequence() } else { void_reply.unwrap_or(OFFSET_CONFLICT) };
+            let is_first_use = first_sequence.is_none() && is_key_used(sequence);
+            new_keys.extend(key.get_recorded_key().filter(|_| is_first_use).map(|key| (key, sequence)));
             batches.push(BatchRecord { dataset_id, event_count, sequence: is_new.then_some(sequence) });
             sequences.push(sequence);
         }

@@ -22,6 +22,7 @@ mod event_types;
 mod groups;
 mod idempotency;
 mod invariants;
+mod live_rows;
 mod load_inputs;
 mod load_types;
 mod loads;
@@ -49,6 +50,8 @@ mod tables;
 pub(crate) mod tests;
 mod views;
 mod write_histories;
+#[cfg(test)]
+mod write_history_tests;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,6 +74,8 @@ pub use epochs::*;
 pub use event_types::*;
 pub use groups::*;
 pub use idempotency::*;
+pub(crate) use live_rows::is_key_used;
+pub use live_rows::{AMBIGUOUS_ROWS, LiveRows, STALE_DEFINITION};
 pub use load_inputs::{RecordFingerprint, RecordSlice, SliceRecord};
 pub use load_types::{CreateDataset, ExtendAttempt, ExtendLoad, create_schema_conflict};
 pub use loads::*;
@@ -94,7 +99,7 @@ pub use table_claims::TableClaim;
 pub use tables::*;
 pub use userseq_model::{Sequence, hash_event_type};
 pub use views::*;
-pub use write_histories::{OverlapCheck, RecordLiveRows, RecordPartHistory};
+pub use write_histories::{LoadProbe, OverlapCheck, RecordPartHistory};
 
 /// The position of an entry in the Raft log.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, Timestamp, describe_range};
+use userseq_model::{Error, ErrorCode, Timestamp, WriteHistory, describe_range};
 
 use super::{BeginLoad, CatalogState, DatasetId, Load, LoadId, LoadStatus, Proposal, Sequence};
 use crate::Rejection;
@@ -20,12 +20,35 @@ pub struct Replacement {
     pub range: Range<Timestamp>,
     /// The snapshot that has the deleted events.
     pub base_sequence: Sequence,
+    /// The commits since the base, whose rows the load keeps. Its own commit clears it.
+    #[serde(default)]
+    pub(super) later_writes: Arc<WriteHistory>,
 }
 
 impl CatalogState {
     /// Returns what the load `load_id` deletes, if anything.
     pub fn find_replacement(&self, load_id: LoadId) -> Option<&Replacement> {
         self.loads.get(&load_id)?.replacement.as_ref()
+    }
+
+    /// Returns the uncommitted loads of a dataset that replace a range.
+    pub(super) fn iter_open_replacements(&self, dataset_id: DatasetId) -> impl Iterator<Item = (LoadId, &Replacement)> {
+        let is_open =
+            move |load: &&Arc<Load>| load.dataset_id == dataset_id && !matches!(load.status, LoadStatus::Committed(_));
+        self.loads.values().filter(is_open).filter_map(|load| Some((load.id, load.replacement.as_ref()?)))
+    }
+
+    /// Calls `update` with the [`Replacement::later_writes`] of each of [`Self::iter_open_replacements`].
+    pub(super) fn update_open_replacements(&mut self, dataset_id: DatasetId, update: impl Fn(&mut WriteHistory)) {
+        for load_id in Vec::from_iter(self.iter_open_replacements(dataset_id).map(|(load_id, _)| load_id)) {
+            let replacement = &mut Arc::make_mut(&mut self.loads[&load_id]).replacement;
+            replacement.iter_mut().for_each(|replacement| update(Arc::make_mut(&mut replacement.later_writes)));
+        }
+    }
+
+    /// Records that the uncommitted replacements of a dataset keep the rows of `history`.
+    pub(super) fn extend_open_replacements(&mut self, dataset_id: DatasetId, history: &WriteHistory) {
+        self.update_open_replacements(dataset_id, |later_writes| later_writes.merge(history));
     }
 
     /// Returns the snapshots of a dataset that are the base of a load which some store may have yet to apply.
@@ -52,8 +75,8 @@ impl Proposal for BeginReplacement {
         let last_id = state.last_id;
         let load = self.load.apply(state)?;
         if load.id.0 > last_id {
-            let replacement =
-                Replacement { range: self.range.clone(), base_sequence: state.create_snapshot_boundary() };
+            let (range, base_sequence) = (self.range.clone(), state.create_snapshot_boundary());
+            let replacement = Replacement { range, base_sequence, later_writes: Arc::default() };
             state.get_load_mut(load.id)?.replacement = Some(replacement);
         } else if state.find_replacement(load.id).is_none_or(|replacement| replacement.range != self.range) {
             let (load_id, range) = (load.id, describe_range(&self.range));

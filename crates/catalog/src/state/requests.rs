@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, Namespace};
 
 use super::{
-    CatalogState, ChangeDashboard, ChangeReport, ChangeSchedule, CommitLoad, DatasetId, DropDataset, DropTable,
-    ExtendDataset, IdempotencyKey, Proposal, Sequence, SetTimeToLive, remove_where,
+    CatalogState, ChangeDashboard, ChangeParseSettings, ChangeReport, ChangeSchedule, CommitLoad, DatasetId,
+    DeclareAppend, DeclareKey, DropDataset, DropTable, ExtendDataset, IdempotencyKey, Proposal, RenameProperty,
+    Sequence, SetTimeToLive, remove_where,
 };
 use crate::Rejection;
 
@@ -66,6 +67,12 @@ pub enum RequestedChange {
     ChangeDashboard(ChangeDashboard),
     /// See [`ChangeSchedule`].
     ChangeSchedule(ChangeSchedule),
+    /// See [`DeclareKey`] and [`DeclareAppend`]. Both take effect, or neither.
+    DeclareIdentity(Option<DeclareKey>, Option<DeclareAppend>),
+    /// See [`RenameProperty`].
+    RenameProperty(RenameProperty),
+    /// See [`ChangeParseSettings`].
+    ChangeParseSettings(ChangeParseSettings),
 }
 
 impl RequestedChange {
@@ -84,6 +91,13 @@ impl RequestedChange {
                 state.apply(command)
             }
             Self::ExtendDataset(command) => state.apply(command).map(|_| state.last_sequence),
+            Self::DeclareIdentity(key, append) => {
+                key.as_ref().map(|command| state.apply(command)).transpose()?;
+                append.as_ref().map(|command| state.apply(command)).transpose()?;
+                Ok(state.last_sequence)
+            }
+            Self::RenameProperty(command) => state.apply(command).map(|_| state.last_sequence),
+            Self::ChangeParseSettings(command) => state.apply(command).map(|_| state.last_sequence),
         }
     }
 }

@@ -43,6 +43,7 @@ impl Fixture {
             NewBatch::new(self.dataset_id, 1, key.map(|key| IdempotencyKey::new(self.dataset_id, key)))
         };
         let segment = NewSegment {
+            rows: Vec::new(),
             number,
             holders: vec![NodeId(0), NodeId(1)],
             byte_count: 1,

@@ -1,9 +1,10 @@
-//! Refuses a load or a new feed that may count events twice, from the [`WriteHistory`] of its dataset.
+//! Keeps the [`WriteHistory`] of each dataset, and refuses a load that may count events twice.
 //!
 //! Invariants:
-//! - A live batch's rows are in the history before the batch is logged, and a load's rows enter it with the commit. Of
-//!   two such writes, the later one is therefore checked against the earlier one.
-//! - A load commits only if the replicas have compared it with every committed load whose rows may be among its own.
+//! - The command that commits rows checks them and records their hours. Of two writes, the later one is therefore checked against
+//!   the earlier one. Only hours that a commit leaves empty are removed.
+//! - A load commits only if the replicas have compared it with every committed load whose rows may be among its own. The live rows
+//!   that they have not compared it with count as if they followed it: see [`Load::probed_sequence`].
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -13,34 +14,32 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use userseq_model::query::UNBOUNDED_RANGE;
 use userseq_model::{
-    Coverage, DeletionFilter, Error, ErrorCode, EventBatch, MICROS_PER_DAY, Timestamp, WriteHistory,
-    create_ambiguity_error, describe_ambiguity, describe_range, format_timestamp,
+    Coverage, DeletionFilter, Error, ErrorCode, IdentityDeclaration, MICROS_PER_DAY, Timestamp, WriteHistory,
+    create_ambiguity_error, describe_range, format_timestamp,
 };
 
 use super::{
-    CatalogState, Completeness, Dataset, DatasetId, DatasetRecords, Load, LoadId, LoadStatus, PartAttempt, Proposal,
-    PublishedSnapshot, Sequence,
+    CatalogState, Completeness, Dataset, DatasetId, DatasetRecords, Deletion, DeletionKind, Load, LoadId, LoadStatus,
+    PartAttempt, Proposal, PublishedSnapshot, Replacement, Sequence,
 };
 use crate::Rejection;
 
 /// A feed's events may be this late, so a file within this distance of its times may have the same events.
-const MAX_LATENESS: i64 = 2 * MICROS_PER_DAY;
-/// A feed that has not extended its times for this long is no longer running.
-const FEED_IDLE_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
+pub(super) const MAX_LATENESS: i64 = 2 * MICROS_PER_DAY;
 
 /// The committed writes of a dataset.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct DatasetWrites {
-    history: Arc<WriteHistory>,
-    /// The catalog's clock when the live rows last grew.
-    feed_extended_at: Option<Duration>,
+    pub history: Arc<WriteHistory>,
+    /// The catalog's clock at the last commit of the feed, or up to an hour earlier.
+    pub feed_extended_at: Option<Duration>,
     /// Whether [`WriteHistory::respelled_until`] is the time of an upgrade, because no query has found that of the last event.
     #[serde(default)]
     has_upgrade_bound: bool,
 }
 
 /// What the committer of a load knows besides the catalog.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct OverlapCheck {
     /// The replicas have found no overlap with the commits up to this one.
     pub probed_sequence: Sequence,
@@ -50,14 +49,30 @@ pub struct OverlapCheck {
     pub allows_reread: bool,
     /// A snapshot in which the key that the load declares merges no events.
     pub key_checked_sequence: Sequence,
+    /// `None` only in a Raft log of a release up to 0.5.0.
+    #[serde(default)]
+    pub probe: Option<LoadProbe>,
+}
+
+/// The further facts of an [`OverlapCheck`].
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct LoadProbe {
+    /// The `append` under which the overlaps were accepted.
+    pub append: bool,
+    /// The rows whose key is null: the stored ones if the load declares the key, and its own if
+    /// [`CatalogState::needs_keyless_rows`].
+    pub keyless_rows: Coverage,
 }
 
 impl Load {
+    fn iter_part_histories(&self) -> impl Iterator<Item = &Arc<WriteHistory>> {
+        self.parts.iter().filter_map(|(number, part)| self.part_histories.get(&(*number, part.attempt)))
+    }
+
     /// Returns the history of the finished parts.
     fn merge_part_histories(&self) -> WriteHistory {
         let mut history = WriteHistory::default();
-        let parts = self.parts.iter().filter_map(|(number, part)| self.part_histories.get(&(*number, part.attempt)));
-        parts.for_each(|part_history| history.merge(part_history));
+        self.iter_part_histories().for_each(|part_history| history.merge(part_history));
         history
     }
 }
@@ -74,7 +89,7 @@ fn check_null_directories(readings: &BTreeSet<(String, bool)>) -> Result<(), Err
 }
 
 impl CatalogState {
-    fn find_writes(&self, dataset_id: DatasetId) -> Option<&DatasetWrites> {
+    pub(super) fn find_writes(&self, dataset_id: DatasetId) -> Option<&DatasetWrites> {
         self.dataset_records.get(&dataset_id).map(|records| &records.writes)
     }
 
@@ -83,68 +98,21 @@ impl CatalogState {
         self.find_writes(dataset_id).map(|writes| writes.history.clone()).unwrap_or_default()
     }
 
-    /// Returns whether [`RecordLiveRows`] with `coverage` would change nothing.
-    pub fn has_live_rows(&self, dataset_id: DatasetId, coverage: &Coverage) -> bool {
-        let history = self.get_write_history(dataset_id);
-        history.live.covers(coverage)
-            && self.get_dataset_by_id(dataset_id).is_ok_and(|dataset| {
-                dataset.identity.append || history.loaded.find_overlap_end(coverage) <= dataset.get_loaded_until()
-            })
-    }
-
-    fn has_running_feed(&self, writes: &DatasetWrites) -> bool {
-        writes.feed_extended_at.is_some_and(|time| self.clock <= time + FEED_IDLE_TIMEOUT)
-    }
-
-    /// Fails if the live `batches` would start a feed, and may all be rows that an earlier release spelled otherwise.
-    pub fn check_live_spellings(&self, dataset: &Dataset, batches: &[EventBatch]) -> Result<(), Error> {
-        let writes = self.find_writes(dataset.id).filter(|it| !dataset.identity.append && !self.has_running_feed(it));
-        let Some(end) = writes.and_then(|writes| writes.history.respelled_until) else { return Ok(()) };
-        let is_old = |batch: &EventBatch| batch.timestamps.iter().all(|&timestamp| timestamp < end);
-        if batches.iter().any(EventBatch::has_float_ids) && batches.iter().all(is_old) {
-            return Err(create_ambiguity_error(&dataset.name, describe_respelling(end)));
-        }
-        Ok(())
-    }
-
-    /// Fails if a live batch with `coverage` would start a feed that may repeat loaded rows. `type_names` serve the message.
-    pub fn check_live_rows<'a>(
-        &self,
-        dataset_id: DatasetId,
-        coverage: &Coverage,
-        type_names: impl IntoIterator<Item = &'a str>,
-    ) -> Result<(), Error> {
-        let dataset = self.get_dataset_by_id(dataset_id)?;
-        let Some(writes) = self.find_writes(dataset_id) else { return Ok(()) };
-        if dataset.identity.append || self.has_running_feed(writes) {
-            return Ok(());
-        }
-        let Some(rows) = writes.history.loaded.find_ambiguous_rows(coverage, MAX_LATENESS) else { return Ok(()) };
-        let problem = format!(
-            "this feed may repeat the {} that were loaded from files: its events are within 48 hours of them, and one \
-             side has rows without an event_id",
-            rows.describe(type_names)
-        );
-        Err(create_ambiguity_error(&dataset.name, problem))
-    }
-
-    /// Returns the warning of a dataset whose running feed has reached the times of loaded rows.
-    pub fn describe_feed_overlap(&self, dataset: &Dataset) -> Option<String> {
-        let history = &self.find_writes(dataset.id).filter(|_| !dataset.identity.append)?.history;
-        let problem = format!(
-            "some {} may count twice if their values differ: they came both from a feed and from files, and one side has rows \
-             without an event_id",
-            history.loaded.find_ambiguous_rows(&history.live, 0)?.describe([])
-        );
-        Some(describe_ambiguity(&dataset.name, problem))
+    /// Like [`Self::get_write_history`], with everything that a restored copy of `dataset` needs.
+    pub fn export_write_history(&self, dataset: &Dataset) -> WriteHistory {
+        let history = Arc::unwrap_or_clone(self.get_write_history(dataset.id));
+        let has_running_feed = Some(self.has_running_feed(dataset.id));
+        WriteHistory { loaded_until: dataset.get_loaded_until(), has_running_feed, ..history }
     }
 
     /// Fails if `load`, which has `load_history`, may repeat the rows of a feed or of a known file.
-    fn check_loaded_rows(&self, load: &Load, load_history: &WriteHistory, check: OverlapCheck) -> Result<(), Error> {
+    fn check_loaded_rows(&self, load: &Load, load_history: &WriteHistory, check: &OverlapCheck) -> Result<(), Error> {
         let dataset = self.get_dataset_by_id(load.dataset_id)?;
         let (mut history, replacement) = (self.get_write_history(dataset.id), self.find_replacement(load.id));
         if let Some(replacement) = replacement {
-            Arc::make_mut(&mut history).remove_range(&replacement.range, None);
+            let history = Arc::make_mut(&mut history);
+            history.remove_range(&replacement.range, None);
+            history.merge(&replacement.later_writes);
         }
         if let Some(digest) = history.find_changed_file(load_history).filter(|_| !check.allows_reread) {
             let message = format!(
@@ -174,29 +142,89 @@ impl CatalogState {
         Err(create_ambiguity_error(&dataset.name, problem))
     }
 
-    /// Checks a load that is about to commit, and adds it to the history of its dataset.
-    pub(super) fn commit_load_history(&mut self, load_id: LoadId, check: OverlapCheck) -> Result<(), Rejection> {
-        let load = self.get_load(load_id)?.clone();
-        let (dataset, mut history) = (self.get_dataset_by_id(load.dataset_id)?, load.merge_part_histories());
-        check_null_directories(&std::mem::take(&mut history.null_directories))?;
-        self.check_loaded_rows(&load, &history, check)?;
-        let is_unprobed = |other: &&Arc<Load>| {
-            other.dataset_id == dataset.id
-                && matches!(other.status, LoadStatus::Committed(sequence) if sequence > check.probed_sequence)
-                && other.coverage.find_ambiguous_rows(&history.loaded, 0).is_some()
-        };
-        if let Some(other) = self.loads.values().find(is_unprobed).filter(|_| !dataset.identity.append) {
-            return Err(Rejection::Stale(format!("load {load_id} has not been compared with load {}", other.id)));
+    /// Fails as stale if a commit since the probe of `load`, which has `coverage`, may have changed the outcome of that.
+    fn check_probe(&self, load: &Load, coverage: &Coverage, check: &OverlapCheck) -> Result<(), Rejection> {
+        let IdentityDeclaration { key, append } = &self.get_dataset_by_id(load.dataset_id)?.identity;
+        let create_rejection = |cause| Err(Rejection::Stale(format!("load {} was probed before {cause}", load.id)));
+        if check.probe.as_ref().is_some_and(|probe| probe.append != *append) {
+            return create_rejection("a change of append".to_owned());
         }
-        if let Some(range) = self.find_replacement(load_id).map(|replacement| replacement.range.clone()) {
-            self.remove_written_range(load.dataset_id, &range, None);
+        if *append && (key.is_empty() || check.probe.is_none()) {
+            return Ok(());
+        }
+        let may_overlap = |other: &Coverage| match check.probe {
+            Some(_) => other.find_overlap_end(coverage).is_some(),
+            None => other.find_ambiguous_rows(coverage, 0).is_some(),
+        };
+        let is_unprobed = |other: &&Arc<Load>| {
+            other.dataset_id == load.dataset_id
+                && matches!(other.status, LoadStatus::Committed(sequence) if sequence > check.probed_sequence)
+                && may_overlap(&other.coverage)
+        };
+        if let Some(other) = self.loads.values().find(is_unprobed) {
+            return create_rejection(format!("load {}", other.id));
+        }
+        // A row whose stored copy is deleted while other ties stay is a new overlap. An erasure or an expiry deletes all ties.
+        let may_delete_copy = |(_, deletion): &(&Sequence, &Deletion)| match deletion.kind {
+            DeletionKind::Selection(start, end) | DeletionKind::Replacement(start, end) => {
+                deletion.dataset_id == load.dataset_id && coverage.overlaps_range(&(start..end))
+            }
+            _ => false,
+        };
+        match self.deletions.range(check.probed_sequence.next()..).find(may_delete_copy) {
+            Some((sequence, _)) if check.probe.is_some() => create_rejection(format!("the deletion {sequence}")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the commit of the sealed `load` needs the [`LoadProbe::keyless_rows`] among its own rows.
+    pub fn needs_keyless_rows(&self, load: &Load) -> bool {
+        load.iter_part_histories().any(|history| history.precedes_key)
+            && self.get_load_dataset(load).is_ok_and(|dataset| !dataset.identity.key.is_empty())
+    }
+
+    /// Checks a load that is about to commit, and adds it to the history of its dataset.
+    pub(super) fn commit_load_history(&mut self, load_id: LoadId, check: &OverlapCheck) -> Result<(), Rejection> {
+        let load = self.get_load(load_id)?.clone();
+        let (dataset, mut history) = (self.get_dataset_by_id(load.dataset_id)?.clone(), load.merge_part_histories());
+        check_null_directories(&std::mem::take(&mut history.null_directories))?;
+        let needs_key = std::mem::take(&mut history.precedes_key) && !dataset.identity.key.is_empty();
+        if let Some(probe) = check.probe.as_ref().filter(|_| needs_key) {
+            history.apply_key(&probe.keyless_rows);
+        }
+        self.check_loaded_rows(&load, &history, check)?;
+        self.check_probe(&load, &history.loaded, check)?;
+        if check.probe.is_some() && load.count_events() == 0 && load.replacement.is_none() {
+            // The rows of `userseq ingest` follow as live batches, so the replicas have not compared them with other files.
+            self.check_first_batch(&dataset, ("file", &history.loaded), [])?;
+            self.raise_loaded_until(dataset.id, &history.loaded)?;
+        }
+        if let Some(Replacement { range, later_writes, .. }) = &load.replacement {
+            self.update_histories(dataset.id, |known_writes| {
+                known_writes.remove_range(range, None);
+                known_writes.merge(later_writes);
+            });
             // Rounding has extended the load's times beyond the range.
             history.loaded.remove_range(&(UNBOUNDED_RANGE.start..range.start), None);
             history.loaded.remove_range(&(range.end..UNBOUNDED_RANGE.end), None);
         }
-        self.extend_history(load.dataset_id, &history);
-        let load = Arc::make_mut(&mut self.loads[&load_id]);
+        if let Some(time) = history.loaded_until.take() {
+            self.update_identity_rules(dataset.id, Some(time))?;
+        }
+        let own_feed_time = self.dataset_records[&dataset.id].writes.feed_extended_at;
+        let has_running_feed = history.has_running_feed.take();
+        self.extend_history(dataset.id, &history);
+        if let Some(is_running) = has_running_feed {
+            self.dataset_records[&dataset.id].writes.feed_extended_at =
+                is_running.then_some(self.clock).or(own_feed_time);
+        }
+        if check.probe.is_some() {
+            self.extend_open_replacements(dataset.id, &history);
+        }
+        let load = self.get_load_mut(load_id)?;
         (load.part_histories, load.coverage) = (Default::default(), Arc::new(history.loaded));
+        load.probed_sequence = check.probe.is_some().then_some(check.probed_sequence);
+        load.replacement.iter_mut().for_each(|replacement| replacement.later_writes = Arc::default());
         Ok(())
     }
 
@@ -227,7 +255,7 @@ impl CatalogState {
         }
     }
 
-    fn extend_history(&mut self, dataset_id: DatasetId, history: &WriteHistory) {
+    pub(super) fn extend_history(&mut self, dataset_id: DatasetId, history: &WriteHistory) {
         if *history != WriteHistory::default() {
             let writes = &mut self.dataset_records[&dataset_id].writes;
             Arc::make_mut(&mut writes.history).merge(history);
@@ -256,13 +284,18 @@ impl CatalogState {
     }
 
     fn remove_written_range(&mut self, dataset_id: DatasetId, range: &Range<Timestamp>, type_names: Option<&[String]>) {
-        if let Some(DatasetRecords { writes, .. }) = self.dataset_records.get_mut(&dataset_id) {
-            Arc::make_mut(&mut writes.history).remove_range(range, type_names);
-        }
+        self.update_histories(dataset_id, |history| history.remove_range(range, type_names));
     }
 
-    /// Counts the rows that were written before a dataset had its key as rows with a key. The replicas still find a load's
-    /// overlap with those whose key is null.
+    /// Calls `update` with the history of a dataset, and with the [`Replacement::later_writes`] of its uncommitted loads.
+    pub(super) fn update_histories(&mut self, dataset_id: DatasetId, update: impl Fn(&mut WriteHistory)) {
+        if let Some(DatasetRecords { writes, .. }) = self.dataset_records.get_mut(&dataset_id) {
+            update(Arc::make_mut(&mut writes.history));
+        }
+        self.update_open_replacements(dataset_id, update);
+    }
+
+    /// Counts all rows that were written before a dataset had its key as rows with a key, as release 0.5.0 did.
     pub(super) fn assume_ids(&mut self, dataset_id: DatasetId) {
         if let Some(DatasetRecords { writes, .. }) = self.dataset_records.get_mut(&dataset_id) {
             Arc::make_mut(&mut writes.history).assume_ids();
@@ -274,43 +307,13 @@ impl CatalogState {
     }
 }
 
-/// Describes rows that have [float ids](EventBatch::has_float_ids) and lie before [`WriteHistory::respelled_until`].
-fn describe_respelling(end: Timestamp) -> String {
+/// Describes rows that have [float ids](userseq_model::EventBatch::has_float_ids) and lie before [`WriteHistory::respelled_until`].
+pub(super) fn describe_respelling(end: Timestamp) -> String {
     format!(
         "these rows may duplicate stored events: they have ids such as 101.0 and times before {}, and an earlier release may \
          have stored those ids in another spelling",
         format_timestamp(end)
     )
-}
-
-/// Adds the rows of a live batch to the history of its dataset, unless [`CatalogState::check_live_rows`] refuses them.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct RecordLiveRows {
-    /// The dataset.
-    pub dataset_id: DatasetId,
-    /// The rows.
-    pub coverage: Coverage,
-    /// Whether the dataset had its key when `coverage` was computed.
-    pub has_key: bool,
-}
-
-impl Proposal for RecordLiveRows {
-    type Reply = ();
-    const IS_RELAYED: bool = true;
-
-    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        let mut history = WriteHistory { live: self.coverage.clone(), ..WriteHistory::default() };
-        if !self.has_key && !state.get_dataset_by_id(self.dataset_id)?.identity.key.is_empty() {
-            history.assume_ids();
-        }
-        state.check_live_rows(self.dataset_id, &history.live, [])?;
-        state.extend_history(self.dataset_id, &history);
-        if !state.get_dataset_by_id(self.dataset_id)?.identity.append {
-            let overlap_end = state.get_write_history(self.dataset_id).loaded.find_overlap_end(&history.live);
-            state.update_identity_rules(self.dataset_id, overlap_end)?;
-        }
-        Ok(())
-    }
 }
 
 /// Adds to the history of an attempt, unless its part is finished.

@@ -176,7 +176,8 @@ impl Cluster {
         let holders =
             state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).map(|member| member.peer.id);
         let batches = vec![NewBatch::new(dataset.id, 10, Some(IdempotencyKey::hash_legacy(dataset.id, key)))];
-        let segment = NewSegment { number: 0, holders: holders.take(3).collect(), byte_count: 100, batches };
+        let segment =
+            NewSegment { number: 0, holders: holders.take(3).collect(), byte_count: 100, batches, rows: Vec::new() };
         Ok(catalog.propose(CommitSegments { lease_id, segments: vec![segment] }).await?[0][0].0)
     }
 }

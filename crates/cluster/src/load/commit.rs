@@ -9,11 +9,12 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use userseq_catalog::{
     AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitIncompleteLoad, CommitLoad, Dataset, InheritLoss, LoadId,
-    LoadStatus, OverlapCheck, Partition, RecordLoadReport, Rejection, RequestedChange, SealLoad, Sequence, StoredTable,
+    LoadProbe, LoadStatus, OverlapCheck, Partition, RecordLoadReport, Rejection, RequestedChange, SealLoad, Sequence,
+    StoredTable,
 };
 use userseq_model::{
-    ConflictPolicy, DuplicateCounts, Error, ErrorCode, LoadReport, MAX_LOOKUP_KEY_COUNT, Overlaps, Result, Timestamp,
-    TypeCounts, USER_KEY, create_ambiguity_error,
+    ConflictPolicy, Coverage, DuplicateCounts, Error, ErrorCode, LoadReport, MAX_LOOKUP_KEY_COUNT, Overlaps, Result,
+    Timestamp, TypeCounts, USER_KEY, create_ambiguity_error,
 };
 use userseq_runtime::NodeId;
 
@@ -131,21 +132,26 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
     }
     // The rows of a backup were all events of one dataset, so only those that another writer has added can be repeats.
     let dataset = state.get_load_dataset(load)?;
+    let mut probed_sequence = summaries.iter().map(|summary| summary.counted_sequence).min().unwrap_or_default();
     if !load.is_restore() || state.get_write_history(dataset.id) != Arc::default() {
         check_overlaps(&dataset, &summaries)?;
+    } else {
+        probed_sequence = probed_sequence.min(state.last_sequence);
     }
-    let key_checked_sequence = match &load.declared_key {
+    let (key_checked_sequence, mut keyless_rows) = match &load.declared_key {
         Some(key) if *key != state.get_dataset_by_id(load.dataset_id)?.identity.key => {
             check_key(context, state.get_dataset_by_id(load.dataset_id)?, key).await?
         }
-        _ => Sequence::ZERO,
+        _ => (Sequence::ZERO, Coverage::default()),
     };
+    summaries.iter().for_each(|summary| keyless_rows.merge(&summary.keyless_rows));
     let report = Arc::new(LoadReport::new(&counts, replaced_count));
     let overlap_check = OverlapCheck {
-        probed_sequence: summaries.iter().map(|summary| summary.counted_sequence).min().unwrap_or_default(),
-        adds_no_events: report.inserted_count == 0,
+        probed_sequence,
+        adds_no_events: report.inserted_count == 0 && row_count > 0,
         allows_reread: options.allows_reread,
         key_checked_sequence,
+        probe: Some(LoadProbe { append: dataset.identity.append, keyless_rows }),
     };
     context.catalog.propose(RecordLoadReport { load_id, report }).await?;
     let wall_time = context.read_commit_time().await;

@@ -10,8 +10,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use userseq_catalog::{CommitKey, Dataset, DatasetId, KEY_CONFLICT, OFFSET_CONFLICT, SchemaChange, Sequence};
-use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Result};
+use userseq_catalog::{
+    AMBIGUOUS_ROWS, CommitKey, Dataset, DatasetId, KEY_CONFLICT, LiveRows, OFFSET_CONFLICT, STALE_DEFINITION,
+    SchemaChange, Sequence,
+};
+use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Result, create_ambiguity_error};
 use userseq_runtime::{Encoding, NodeId, Request};
 
 use super::admission::{Admission, IngestTicket, Permit, list_event_types};
@@ -37,6 +40,7 @@ pub(crate) struct AppendBatch {
     pub inputs: Vec<EventBatch>,
     pub key: CommitKey,
     pub offsets: Option<OffsetUpdate>,
+    pub rows: LiveRows,
 }
 
 impl Request for AppendBatch {
@@ -104,25 +108,35 @@ impl Log {
     /// Commits `batch` and returns its sequence. After an error other than `overloaded` it may still commit.
     pub async fn append(
         &self,
-        ticket: IngestTicket,
         dataset: &Dataset,
-        batch: AppendBatch,
+        mut batch: AppendBatch,
         new_columns: Option<NewColumns>,
     ) -> Result<Sequence> {
         let permit = self.admission.admit(batch.count_events())?;
         let event_types = Vec::from_iter(batch.inputs.iter().flat_map(list_event_types));
         let removal = self.context.add_event_types(batch.dataset_id, None, &event_types).await?;
-        let mut schema_plan = plan_schema_change(&self.context, dataset, &batch.inputs, new_columns).await;
-        if schema_plan.is_ok() && !ticket.is_from_file {
-            schema_plan = self.context.record_live_rows(dataset, &batch, &event_types).await.and(schema_plan);
-        }
-        let outcome = match schema_plan {
+        let schema_plan = plan_schema_change(&self.context, dataset, &batch.inputs, new_columns).await;
+        // Only the commit decides, but unlike the catalog, this node can name the event type.
+        let expected_refusal =
+            self.context.catalog.get_state().check_live_rows(dataset, &batch.rows, event_types).err();
+        let rows = batch.rows.clone();
+        let mut outcome = match schema_plan {
             Ok(None) => self.route_batch(batch, permit).await,
-            Ok(Some(schema_plan)) => self.route_batch_with_schema(batch, schema_plan, permit).await,
+            Ok(Some(schema_plan)) => {
+                // The change of the schema has the settings.
+                batch.rows.settings = None;
+                self.route_batch_with_schema(batch, schema_plan, permit).await
+            }
             Err(error) => Err(error),
         };
+        if outcome == Ok(AMBIGUOUS_ROWS) {
+            outcome = Err(match expected_refusal {
+                Some(error) => error,
+                None => self.describe_refusal(dataset, &rows).await,
+            });
+        }
         let is_refused = match &outcome {
-            Ok(sequence) => [KEY_CONFLICT, OFFSET_CONFLICT].contains(sequence),
+            Ok(sequence) => [KEY_CONFLICT, OFFSET_CONFLICT, STALE_DEFINITION].contains(sequence),
             Err(error) => {
                 matches!(error.code, ErrorCode::Overloaded | ErrorCode::InvalidRequest | ErrorCode::AmbiguousIdentity)
             }
@@ -140,6 +154,14 @@ impl Log {
             }
             outcome => outcome,
         }
+    }
+
+    /// Returns the error for `rows` whose commit was refused, although the local state accepted them.
+    async fn describe_refusal(&self, dataset: &Dataset, rows: &LiveRows) -> Error {
+        let state = self.context.refresh_state().await.ok();
+        let error =
+            state.and_then(|state| state.check_live_rows(state.get_dataset_by_id(dataset.id).ok()?, rows, []).err());
+        error.unwrap_or_else(|| create_ambiguity_error(&dataset.name, "this feed may repeat stored events".to_owned()))
     }
 
     /// Prefers this node's writer, which alone can rebuild a stale change. A node that is not up, such as a removed one,

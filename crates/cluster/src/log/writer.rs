@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use userseq_catalog::{
-    CloseLease, CommitKey, DatasetId, LeaseId, NewBatch, NewSegment, OpenLease, SegmentId, Sequence,
+    CatalogState, CloseLease, CommitKey, DatasetId, LeaseId, LiveRows, NewBatch, NewSegment, OpenLease, SegmentId,
+    Sequence,
 };
 use userseq_model::{EventBatch, HashRange, OffsetUpdate, Result};
 use userseq_runtime::JobPriority;
@@ -36,6 +37,7 @@ struct QueuedBatch {
     event_count: usize,
     key: CommitKey,
     offsets: Option<OffsetUpdate>,
+    rows: LiveRows,
     schema_plan: Option<SchemaPlan>,
     reply: Reply,
     permit: Permit,
@@ -72,11 +74,20 @@ impl Writer {
         schema_plan: Option<SchemaPlan>,
         permit: Permit,
     ) -> Result<Sequence> {
-        let (event_count, AppendBatch { dataset_id, inputs, key, offsets }) = (batch.count_events(), batch);
+        let (event_count, AppendBatch { dataset_id, inputs, key, offsets, rows }) = (batch.count_events(), batch);
         let (reply, receiver) = oneshot::channel();
         // If the node has shut down, the batch and with it `reply` are dropped.
-        let _ =
-            self.queue.send(QueuedBatch { dataset_id, inputs, event_count, key, offsets, schema_plan, reply, permit });
+        let _ = self.queue.send(QueuedBatch {
+            dataset_id,
+            inputs,
+            event_count,
+            key,
+            offsets,
+            rows,
+            schema_plan,
+            reply,
+            permit,
+        });
         receiver.await.map_err(|_| ClusterError::Shutdown)?
     }
 }
@@ -171,9 +182,11 @@ impl Grouper {
         let schema_plan = group[0].schema_plan.take();
         let (mut inputs, mut batches, mut replies, mut permits) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let wall_time = self.context.read_commit_time().await;
+        let (state, mut rows) = (self.context.catalog.get_state(), SegmentRows::default());
         for batch in group {
             let latest_timestamp = EventBatch::find_latest_timestamp(&batch.inputs, wall_time);
-            let new_batch = NewBatch::new(batch.dataset_id, batch.event_count as u64, batch.key);
+            let new_batch = NewBatch::new(batch.dataset_id, batch.event_count as u64, batch.key)
+                .with_rows_index(rows.add_batch(&state, dataset_id, batch.rows));
             batches.push(new_batch.with_offsets(batch.offsets).with_latest_timestamp(latest_timestamp));
             inputs.push(batch.inputs);
             replies.push(batch.reply);
@@ -182,9 +195,30 @@ impl Grouper {
         let (context, files) = (self.context.clone(), self.files.clone());
         let write = self.context.environment().spawn(async move {
             let _slot = slot;
-            write_segment(&context, &files, id, inputs, batches).await
+            write_segment(&context, &files, id, inputs, batches, rows.entries).await
         });
         self.committer.push(PendingSegment { lease_id, dataset_id, schema_plan, write, replies, permits });
+    }
+}
+
+/// Builds [`NewSegment::rows`].
+#[derive(Default)]
+struct SegmentRows {
+    entries: Vec<LiveRows>,
+    shared_indexes: Vec<usize>,
+}
+
+impl SegmentRows {
+    /// Returns the index of an entry that has `rows`. Only rows that `state` already has share one, so a void batch adds no hour.
+    fn add_batch(&mut self, state: &CatalogState, dataset_id: DatasetId, rows: LiveRows) -> usize {
+        if state.has_live_rows(dataset_id, &rows) {
+            if let Some(&index) = self.shared_indexes.iter().find(|&&index| self.entries[index].try_merge(&rows)) {
+                return index;
+            }
+            self.shared_indexes.push(self.entries.len());
+        }
+        self.entries.push(rows);
+        self.entries.len() - 1
     }
 }
 
@@ -219,10 +253,11 @@ async fn write_segment(
     id: SegmentId,
     inputs: Vec<Vec<EventBatch>>,
     batches: Vec<NewBatch>,
+    rows: Vec<LiveRows>,
 ) -> Result<NewSegment> {
     let encode_segment = move || encode_slice(inputs).map(|slice| encode_file([&RangeSlice::from(slice)]));
     let content = context.environment().run_blocking_at(JobPriority::Feed, encode_segment).await?;
     let byte_count = content.len() as u64;
     let holders = replicate_segment(context, files, WriteFile { key: FileKey(id), content }).await?;
-    Ok(NewSegment { number: id.number, holders, byte_count, batches })
+    Ok(NewSegment { number: id.number, holders, byte_count, batches, rows })
 }

@@ -184,12 +184,16 @@ impl Follower {
         load_id: LoadId,
     ) -> Result<(), StorageError> {
         let epoch = state.epochs.get(&sequence).copied();
+        let probed_sequence = state.loads.get(&load_id).and_then(|load| load.probed_sequence);
         let Some(mut load) = self.wait_for_prepared_load(store, load_id).await else { return Ok(()) };
         // Only the current state has every property that the load was prepared with.
         let state = self.context.catalog.get_state();
         let apply = move |store: &OpenStore| {
             let Ok(dataset) = state.get_dataset_by_id(store.key().dataset_id) else { return Ok(()) };
             store.reorder_load_properties(&mut load, &dataset.schema)?;
+            if let Some(probed_sequence) = probed_sequence {
+                load.hide_repeats_after(probed_sequence, state.get_identity_rules(dataset, sequence));
+            }
             store.apply_unless_frozen(epoch, || store.apply_load(sequence, load))
         };
         store.run_job(&self.context, apply).await?;
@@ -206,7 +210,7 @@ impl Follower {
         dataset: Arc<Dataset>,
         store: &Arc<OpenStore>,
         sequence: Sequence,
-        Replacement { range, base_sequence }: Replacement,
+        Replacement { range, base_sequence, .. }: Replacement,
     ) -> Result<(), StorageError> {
         let epoch = state.epochs.get(&sequence).copied();
         let apply = move |store: &OpenStore| {

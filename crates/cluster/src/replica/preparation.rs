@@ -134,6 +134,7 @@ impl LoadPreparer {
             };
             let sequence = if let LoadStatus::Committed(sequence) = load.status { sequence } else { Sequence::MAX };
             let rules = self.context.catalog.get_state().get_identity_rules(&dataset, sequence);
+            let needs_keyless_rows = self.context.catalog.get_state().needs_keyless_rows(load);
             let job_count =
                 selection.estimate_bytes(store.hash_range()).div_ceil(self.context.config.get_load_job_bytes());
             let (staged, rows, replacement) = (self.staged.clone(), selection.clone(), replacement.clone());
@@ -151,8 +152,11 @@ impl LoadPreparer {
                     rows.verify_parts(store.hash_range());
                 }
                 let mut load = outcome?;
-                if let Some(Replacement { range, base_sequence }) = replacement {
+                if let Some(Replacement { range, base_sequence, .. }) = replacement {
                     store.add_replaced_range(&mut load, base_sequence, &range)?;
+                }
+                if needs_keyless_rows {
+                    load.find_keyless_rows()?;
                 }
                 store.estimate_combined_bytes(&mut load).map(|byte_count| (load, byte_count))
             });
@@ -207,6 +211,7 @@ impl LoadPreparer {
                 overlaps: store.count_overlaps(&mut load)?,
                 latest_timestamp: load.find_latest_timestamp(wall_time)?,
                 counts: Arc::new(load.get_counts().clone()),
+                keyless_rows: Arc::new(load.get_keyless_rows().clone()),
             };
             Ok(Preparation::Prepared { load: load.into(), written_bytes, summary })
         };
@@ -288,6 +293,7 @@ impl LoadPreparer {
         let outcomes = self.list_outcomes(request.load_id).into_iter();
         let trim_summary = |summary: PreparationSummary| PreparationSummary {
             counts: if request.needs_counts { summary.counts } else { Arc::default() },
+            keyless_rows: if request.needs_counts { summary.keyless_rows } else { Arc::default() },
             ..summary
         };
         Ok(outcomes.filter_map(|(range, outcome)| Some((range, outcome?.map(trim_summary)))).collect())

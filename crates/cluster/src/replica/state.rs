@@ -167,6 +167,8 @@ pub(crate) struct PreparationSummary {
     pub required_sequence: Sequence,
     /// Empty in a poll that does not ask for it.
     pub counts: Arc<DuplicateCounts>,
+    /// Like `counts`, and empty unless [`CatalogState::needs_keyless_rows`](userseq_catalog::CatalogState::needs_keyless_rows).
+    pub keyless_rows: Arc<userseq_model::Coverage>,
 }
 
 impl PreparationSummary {

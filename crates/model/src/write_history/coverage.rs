@@ -33,7 +33,7 @@ pub enum IdKind {
     EventId,
     /// The declared key.
     Key,
-    /// The row was written before the key was declared, and is assumed to have the key or an `event_id`.
+    /// The row was written before the key was declared, and has both that and an `event_id`. Release 0.5.0 assumed that of all.
     Assumed,
 }
 
@@ -53,6 +53,15 @@ struct TypeCoverage([TimeIntervals; IdKind::ALL.len()]);
 impl TypeCoverage {
     fn is_empty(&self) -> bool {
         self.0.iter().all(TimeIntervals::is_empty)
+    }
+
+    #[inline]
+    fn insert(&mut self, kind: IdKind, time: Timestamp) {
+        let intervals = &mut self.0[kind as usize];
+        if !intervals.contains(&(time..time + 1)) {
+            let start = time - time.rem_euclid(RESOLUTION);
+            intervals.insert(start..start + RESOLUTION);
+        }
     }
 
     /// Returns times less than `distance` from a row of `other`, unless the kinds of the two are `is_comparable`.
@@ -92,11 +101,7 @@ impl Coverage {
             let get_kind = batch.classify_ids(key);
             let mut types = vec![TypeCoverage::default(); batch.event_types.dictionary.len()];
             for (row, (&time, &code)) in batch.timestamps.iter().zip(&batch.event_types.codes).enumerate() {
-                let intervals = &mut types[code as usize - 1].0[get_kind(row) as usize];
-                if !intervals.contains(&(time..time + 1)) {
-                    let start = time - time.rem_euclid(RESOLUTION);
-                    intervals.insert(start..start + RESOLUTION);
-                }
+                types[code as usize - 1].insert(get_kind(row), time);
             }
             for (name, entry) in batch.event_types.dictionary.iter().zip(&types).filter(|(_, entry)| !entry.is_empty())
             {
@@ -104,6 +109,11 @@ impl Coverage {
             }
         }
         coverage
+    }
+
+    /// Adds one row.
+    pub fn insert_row(&mut self, type_hash: u64, kind: IdKind, time: Timestamp) {
+        self.get_type_mut(type_hash).insert(kind, time);
     }
 
     /// Returns whether it covers no row.
@@ -123,9 +133,13 @@ impl Coverage {
         other.0.iter().for_each(|(type_hash, entry)| self.merge_type(*type_hash, entry));
     }
 
-    fn merge_type(&mut self, type_hash: u64, other: &TypeCoverage) {
+    fn get_type_mut(&mut self, type_hash: u64) -> &mut TypeCoverage {
         let has_entry = self.0.len() < MAX_TYPE_COUNT || self.0.contains_key(&type_hash);
-        let entry = self.0.entry(if has_entry { type_hash } else { ANY_TYPE }).or_default();
+        self.0.entry(if has_entry { type_hash } else { ANY_TYPE }).or_default()
+    }
+
+    fn merge_type(&mut self, type_hash: u64, other: &TypeCoverage) {
+        let entry = self.get_type_mut(type_hash);
         entry.0.iter_mut().zip(&other.0).for_each(|(times, other_times)| times.merge(other_times));
     }
 
@@ -140,6 +154,24 @@ impl Coverage {
             let entry = self.0.get(type_hash).or_else(|| self.0.get(&ANY_TYPE));
             entry.is_some_and(|it| it.0.iter().zip(&other.0).all(|(times, other_times)| times.covers(other_times)))
         })
+    }
+
+    /// Returns the end of the hours that `other` has and it lacks, whatever the ids of their rows are.
+    pub(super) fn find_uncovered_end(&self, other: &Self) -> Option<Timestamp> {
+        let find_end = |(&type_hash, other): (&u64, &TypeCoverage)| {
+            let mut uncovered_times = other.0.clone();
+            for times in self.iter_entries_of(type_hash).flat_map(|entry| &entry.0) {
+                uncovered_times.iter_mut().for_each(|uncovered| *uncovered = uncovered.extract_difference(times));
+            }
+            uncovered_times.iter().filter_map(TimeIntervals::get_end).max()
+        };
+        other.0.iter().filter_map(find_end).max()
+    }
+
+    /// Returns whether a row may lie in `range`.
+    pub fn overlaps_range(&self, range: &Range<Timestamp>) -> bool {
+        let other = TimeIntervals::from(vec![(range.start, range.end)]);
+        self.0.values().flat_map(|entry| &entry.0).any(|times| times.find_nearby_interval(&other, 0).is_some())
     }
 
     /// Returns rows that are less than `distance` from a row of `other` of their type, and whose ids cannot be compared.
@@ -165,8 +197,7 @@ impl Coverage {
         is_comparable: fn(IdKind, IdKind) -> bool,
     ) -> Option<AmbiguousRows> {
         self.0.iter().find_map(|(&type_hash, entry)| {
-            let type_hashes = type_hash..=if type_hash == ANY_TYPE { u64::MAX } else { type_hash };
-            let mut others = other.0.range(type_hashes).map(|(_, other)| other).chain(other.0.get(&ANY_TYPE));
+            let mut others = other.iter_entries_of(type_hash);
             let range = others.find_map(|other| entry.find_ambiguous_interval(other, distance, is_comparable))?;
             Some(AmbiguousRows { type_hash, range })
         })
@@ -180,6 +211,26 @@ impl Coverage {
             }
             !entry.is_empty()
         });
+    }
+
+    /// Reclassifies the rows that were written before a key was declared. `keyless_rows` has those whose key is null.
+    pub(super) fn apply_key(&mut self, keyless_rows: &Self) {
+        for (&type_hash, entry) in &mut self.0 {
+            let mut keyless = TypeCoverage::default();
+            for other in keyless_rows.iter_entries_of(type_hash) {
+                keyless.0.iter_mut().zip(&other.0).for_each(|(times, other_times)| times.merge(other_times));
+            }
+            for (kind, keyed_kind) in [(IdKind::Generated, IdKind::Key), (IdKind::EventId, IdKind::Assumed)] {
+                let keyed_times = entry.0[kind as usize].extract_difference(&keyless.0[kind as usize]);
+                entry.0[keyed_kind as usize].merge(&keyed_times);
+            }
+        }
+    }
+
+    /// Returns the entries that may have rows of the entry `type_hash` of another coverage.
+    fn iter_entries_of(&self, type_hash: u64) -> impl Iterator<Item = &TypeCoverage> {
+        let type_hashes = type_hash..=if type_hash == ANY_TYPE { u64::MAX } else { type_hash };
+        self.0.range(type_hashes).map(|(_, entry)| entry).chain(self.0.get(&ANY_TYPE))
     }
 
     /// Counts every row as one with an id.
@@ -221,6 +272,13 @@ mod tests {
         ] {
             assert_eq!(stored.find_ambiguous_rows(&create_coverage(&[row]), RESOLUTION).is_some(), expected, "{row:?}");
         }
+    }
+
+    #[test]
+    fn a_key_applies_only_to_the_hours_in_which_no_row_lacks_it() {
+        let mut stored = create_coverage(&[("click", 0, None), ("click", 1, None), ("view", 1, None)]);
+        stored.apply_key(&create_coverage(&[("click", 0, None), ("view", 0, None)]));
+        assert_eq!(stored, create_coverage(&[("click", 0, None), ("click", 1, Some(1)), ("view", 1, Some(1))]));
     }
 
     #[test]

@@ -47,6 +47,17 @@ impl TimeIntervals {
         *self = Vec::from_iter(self.0.iter().flat_map(split)).into();
     }
 
+    /// Removes the times that `other` lacks, and returns them.
+    pub fn extract_difference(&mut self, other: &Self) -> Self {
+        let mut difference = self.clone();
+        other.0.iter().for_each(|interval| difference.remove(interval));
+        let intersect =
+            |left: &Range<Timestamp>, right: &Range<Timestamp>| (left.start.max(right.start), left.end.min(right.end));
+        let pairs = self.0.iter().flat_map(|left| other.0.iter().map(move |right| intersect(left, right)));
+        *self = Vec::from_iter(pairs).into();
+        difference
+    }
+
     #[inline]
     pub fn contains(&self, range: &Range<Timestamp>) -> bool {
         let index = self.0.partition_point(|interval| interval.end < range.end);

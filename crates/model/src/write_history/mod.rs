@@ -36,6 +36,15 @@ pub struct WriteHistory {
     /// Only in an uncommitted load: each name that has a directory `name=NULL` or Hive's marker, and whether `NULL` is text.
     #[serde(default)]
     pub null_directories: BTreeSet<(String, bool)>,
+    /// Only in an uncommitted load: whether some of `loaded` was computed while the dataset had no key.
+    #[serde(default)]
+    pub precedes_key: bool,
+    /// Only in a backup and its restore: see [`IdentityRules::loaded_until`](crate::IdentityRules::loaded_until).
+    #[serde(default)]
+    pub loaded_until: Option<Timestamp>,
+    /// Only in a backup and its restore: whether a feed is running. Without it, one is if `live` has a row.
+    #[serde(default)]
+    pub has_running_feed: Option<bool>,
 }
 
 /// Summarises the rows that were read from a file.
@@ -72,6 +81,9 @@ impl WriteHistory {
         self.files.extend(other.files.clone());
         self.null_directories.extend(other.null_directories.clone());
         self.respelled_until = self.respelled_until.max(other.respelled_until);
+        self.loaded_until = self.loaded_until.max(other.loaded_until);
+        self.precedes_key |= other.precedes_key;
+        self.has_running_feed = self.has_running_feed.max(other.has_running_feed);
         self.first_float_id_time = self.first_float_id_time.into_iter().chain(other.first_float_id_time).min();
         if self.files.len() > MAX_FILE_COUNT {
             let mut files = Vec::from_iter(std::mem::take(&mut self.files));
@@ -95,7 +107,21 @@ impl WriteHistory {
         other.files.iter().find_map(|(source, digest)| self.files.get(source).filter(|known| *known != digest))
     }
 
-    /// Counts every row as one with an id, because a key was declared.
+    /// Returns the `loaded_until` for a restored part that has the rows `restored`, if this is the history in its backup. The rows
+    /// that it lacks are from before an upgrade, or were deleted after the backup's snapshot, and may have come from a file.
+    pub fn infer_loaded_until(&self, restored: &Coverage) -> Option<Timestamp> {
+        let mut known_rows = self.loaded.clone();
+        known_rows.merge(&self.live);
+        self.loaded_until.max(known_rows.find_uncovered_end(restored))
+    }
+
+    /// Reclassifies the rows that were written before a key was declared. `keyless_rows` has those whose key is null.
+    pub fn apply_key(&mut self, keyless_rows: &Coverage) {
+        self.loaded.apply_key(keyless_rows);
+        self.live.apply_key(keyless_rows);
+    }
+
+    /// Counts every row as one with an id, as release 0.5.0 did when a key was declared.
     pub fn assume_ids(&mut self) {
         self.loaded.assume_ids();
         self.live.assume_ids();
@@ -106,6 +132,7 @@ impl WriteHistory {
 #[derive(Debug, Default)]
 pub struct PartHistory {
     loaded: Coverage,
+    precedes_key: bool,
     first_float_id_time: Option<Timestamp>,
     /// By [`EventBatch::source_position`], so that a second copy of a file changes nothing.
     digests: BTreeMap<(SourceId, u64), FileDigest>,
@@ -117,12 +144,14 @@ impl PartHistory {
         let digests = batches.iter().filter_map(|batch| Some((batch.source_position?, FileDigest::from_batch(batch)?)));
         let float_id_times = batches.iter().filter(|batch| batch.has_float_ids()).flat_map(|batch| &batch.timestamps);
         let first_float_id_time = float_id_times.min().copied();
-        Self { loaded: Coverage::from_batches(batches, key), first_float_id_time, digests: digests.collect() }
+        let (loaded, precedes_key) = (Coverage::from_batches(batches, key), key.is_empty());
+        Self { loaded, precedes_key, first_float_id_time, digests: digests.collect() }
     }
 
     /// Adds the slices of `other`.
     pub fn merge(&mut self, other: Self) {
         self.loaded.merge(&other.loaded);
+        self.precedes_key |= other.precedes_key;
         self.first_float_id_time = self.first_float_id_time.into_iter().chain(other.first_float_id_time).min();
         self.digests.extend(other.digests);
     }
@@ -135,6 +164,7 @@ impl PartHistory {
         }
         WriteHistory {
             loaded: self.loaded,
+            precedes_key: self.precedes_key,
             files,
             first_float_id_time: self.first_float_id_time,
             ..WriteHistory::default()

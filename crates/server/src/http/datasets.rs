@@ -62,15 +62,17 @@ pub(super) async fn put_dataset(
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/renames",
+    params(("Idempotency-Key" = Option<String>, Header)),
     request_body = RenameRequest,
     responses((status = OK, body = Dataset))
 )]
 pub(super) async fn rename_property(
     State(api): ApiState,
     access: DatasetAccess,
+    RequestKey(key): RequestKey,
     JsonBody(request): JsonBody<RenameRequest>,
 ) -> ApiResult<Json<Dataset>> {
-    Ok(Json(api.writes.rename_property(&access.principal, &access.name, request).await?))
+    Ok(Json(api.writes.rename_property(&access.principal, &access.name, request, key).await?))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -10,21 +10,23 @@ use userseq_model::WriteHistory;
 use super::ApiState;
 use super::access::DatasetAccess;
 use super::error::ApiResult;
-use super::extract::{JsonBody, Path};
+use super::extract::{JsonBody, Path, RequestKey};
 
 /// Declares a key, or `append`. A key is first checked against all stored events.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/identity",
+    params(("Idempotency-Key" = Option<String>, Header)),
     request_body = IdentityChange,
     responses((status = OK, body = Dataset))
 )]
 pub(super) async fn declare_identity(
     State(api): ApiState,
     access: DatasetAccess,
+    RequestKey(key): RequestKey,
     JsonBody(change): JsonBody<IdentityChange>,
 ) -> ApiResult<Json<Dataset>> {
-    Ok(Json(api.writes.declare_identity(&access.principal, &access.name, change).await?))
+    Ok(Json(api.writes.declare_identity(&access.principal, &access.name, change, key).await?))
 }
 
 /// Returns what a dataset remembers of its writes. It serves backups, and is no stable interface.

@@ -12,7 +12,7 @@ use utoipa::IntoParams;
 use super::ApiState;
 use super::access::DatasetAccess;
 use super::error::ApiResult;
-use super::extract::{JsonBody, Path, QueryString};
+use super::extract::{JsonBody, Path, QueryString, RequestKey};
 
 /// Returns the parse settings and column aliases of a dataset.
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/parsing", responses((status = OK, body = ParseSettings)))]
@@ -33,7 +33,7 @@ pub(super) struct PatchParameters {
 #[utoipa::path(
     patch,
     path = "/v1/datasets/{dataset}/parsing",
-    params(PatchParameters),
+    params(PatchParameters, ("Idempotency-Key" = Option<String>, Header)),
     request_body = ParseSettings,
     responses((status = OK, body = ParseSettings))
 )]
@@ -41,9 +41,10 @@ pub(super) async fn patch_parse_settings(
     State(api): ApiState,
     access: DatasetAccess,
     QueryString(PatchParameters { allow_reread }): QueryString<PatchParameters>,
+    RequestKey(key): RequestKey,
     JsonBody(patch): JsonBody<Map<String, Value>>,
 ) -> ApiResult<Json<ParseSettings>> {
-    Ok(Json(api.writes.patch_parse_settings(&access.principal, &access.name, &patch.into(), allow_reread).await?))
+    Ok(Json(api.writes.patch_parse_settings(&access.principal, &access.name, &patch.into(), allow_reread, key).await?))
 }
 
 #[derive(Deserialize)]

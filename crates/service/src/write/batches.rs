@@ -100,7 +100,7 @@ impl WriteService {
             .ingest_with_offsets(ticket, Arc::clone(&dataset), body.batches, key, offsets, new_columns)
             .await?;
         reply.outcome.sequence = receipt.sequence.0;
-        reply.outcome.identity_warning = self.node.catalog().get_state().describe_feed_overlap(&dataset);
+        reply.outcome.identity_warning = receipt.identity_warning;
         Ok(reply)
     }
 

@@ -20,12 +20,12 @@ impl WriteService {
         name: &str,
         definition: DatasetDefinition,
         matches_spellings: bool,
-        key: RequestKey,
+        request_key: RequestKey,
     ) -> Result<userseq_api::Dataset> {
         authorize_dataset(principal, Role::Write, name)?;
         let identity = definition.identity.clone();
         let (catalog, mut definition) = (self.node.catalog(), convert_definition(name, definition));
-        let key = key.bind(&(&definition.definition, &definition.settings));
+        let key = request_key.bind(&(&definition.definition, &definition.settings));
         catalog.check_ready()?;
         if let Some(dataset) = catalog.get_state().datasets.get(name) {
             for Property { name, .. } in &mut definition.definition.properties {
@@ -42,7 +42,9 @@ impl WriteService {
             match self.node.extend_dataset_once(key, command).await {
                 // The local state now has the properties that were added meanwhile.
                 Err(CatalogError::Rejected(Rejection::Stale(_))) if matches_spellings => {}
-                Ok(_) if !identity.is_empty() => return self.declare_identity(principal, name, identity).await,
+                Ok(_) if !identity.is_empty() => {
+                    return self.declare_identity(principal, name, identity, request_key).await;
+                }
                 outcome => return Ok(describe_dataset(&self.node, principal, &*outcome?)),
             }
         }

@@ -4,18 +4,26 @@ use userseq_api::{Dataset, IdentityChange};
 use userseq_catalog::{LoadId, PartAttempt, RecordPartHistory};
 use userseq_model::{ParseSettings, Principal, Result, Role, WriteHistory};
 
-use super::WriteService;
+use super::{RequestKey, WriteService};
 use crate::{authorize_dataset, describe_dataset};
 
 impl WriteService {
     /// Declares how the dataset `name` identifies its rows without an `event_id`.
-    pub async fn declare_identity(&self, principal: &Principal, name: &str, change: IdentityChange) -> Result<Dataset> {
+    pub async fn declare_identity(
+        &self,
+        principal: &Principal,
+        name: &str,
+        change: IdentityChange,
+        key: RequestKey,
+    ) -> Result<Dataset> {
         authorize_dataset(principal, Role::Write, name)?;
+        let key = key.bind(&(&change.key, change.append));
+        self.node.resolve_request_target(name, key).await?;
         let change = self.resolve_key(name, change).await?;
         Ok(describe_dataset(
             &self.node,
             principal,
-            &*self.node.declare_identity(name, change.key, change.append).await?,
+            &*self.node.declare_identity(name, change.key, change.append, key).await?,
         ))
     }
 
@@ -28,7 +36,7 @@ impl WriteService {
         change: IdentityChange,
     ) -> Result<()> {
         match self.node.get_dataset(name).await?.is_provisional {
-            true => self.declare_identity(principal, name, change).await.map(drop),
+            true => self.declare_identity(principal, name, change, RequestKey::default()).await.map(drop),
             false => {
                 self.extend_load(load_id, &[], &ParseSettings::default(), &self.resolve_key(name, change).await?).await
             }
@@ -39,7 +47,7 @@ impl WriteService {
     pub async fn get_write_history(&self, principal: &Principal, name: &str) -> Result<WriteHistory> {
         authorize_dataset(principal, Role::Read, name)?;
         let dataset = self.node.refresh_dataset(name).await?;
-        Ok(WriteHistory::clone(&self.node.catalog().get_state().get_write_history(dataset.id)))
+        Ok(self.node.catalog().get_state().export_write_history(&dataset))
     }
 
     /// Adds `history` to that of an attempt, before it finishes its part.

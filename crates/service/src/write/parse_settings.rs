@@ -1,10 +1,10 @@
 //! Changes the parse settings of a dataset, and records those that the parts of a load depend on.
 
 use serde_json::Value;
-use userseq_catalog::{CatalogError, ChangeParseSettings, ExtendAttempt, PartAttempt, Rejection};
+use userseq_catalog::{CatalogError, ChangeParseSettings, ExtendAttempt, PartAttempt, Rejection, RequestedChange};
 use userseq_model::{Error, ParseSettings, Principal, Result, Role};
 
-use super::WriteService;
+use super::{RequestKey, WriteService};
 use crate::authorize_dataset;
 
 impl WriteService {
@@ -15,16 +15,18 @@ impl WriteService {
         name: &str,
         patch: &Value,
         allows_reread: bool,
+        key: RequestKey,
     ) -> Result<ParseSettings> {
         authorize_dataset(principal, Role::Write, name)?;
+        let key = key.bind(&(patch.to_string(), allows_reread));
         loop {
-            let dataset = self.node.refresh_dataset(name).await?;
+            let dataset = self.node.resolve_request_target(name, key).await?;
             let previous = dataset.schema.parsing.clone();
             let mut json = serde_json::json!(previous);
             json_patch::merge(&mut json, patch);
             let settings = serde_json::from_value(json).map_err(|cause| Error::invalid_request(cause.to_string()))?;
             let command = ChangeParseSettings { dataset_id: dataset.id, previous, settings, allows_reread };
-            match self.node.catalog().propose(command).await {
+            match self.node.change_dataset_once(name, key, RequestedChange::ChangeParseSettings(command)).await {
                 Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
                 outcome => return Ok(ParseSettings::clone(&outcome?.schema.parsing)),
             }

@@ -52,7 +52,7 @@ pub(crate) fn count_overlaps(
 }
 
 /// Returns the rows of `target` that are ties of a visible row of `remaining_views`, and not known to be distinct from it.
-fn find_ambiguous_ties(target: &RunView, remaining_views: &[RunView], key: &DeclaredKey) -> Result<Mask> {
+pub(super) fn find_ambiguous_ties(target: &RunView, remaining_views: &[RunView], key: &DeclaredKey) -> Result<Mask> {
     let mut overlaps = Mask::default();
     for other in remaining_views {
         let mark_ties = |side: Side, other_side: Side, ties: &[[Range<usize>; 2]]| {

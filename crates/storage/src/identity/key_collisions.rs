@@ -1,6 +1,6 @@
 //! Finds the stored events that a key would merge if it were declared.
 
-use userseq_model::{DeclaredKey, HashRange, KeyCollision};
+use userseq_model::{Coverage, DeclaredKey, HashRange, IdKind, KeyCollision, hash_event_type};
 
 use super::{Fingerprint, IdentityReader, ValueHasher};
 use crate::{Result, Snapshot};
@@ -28,6 +28,24 @@ impl Snapshot {
             return Ok(collision);
         }
         Ok(None)
+    }
+
+    /// Returns the events of the users in `range` whose `key` is null.
+    pub fn find_keyless_rows(&self, range: HashRange, key: &DeclaredKey) -> Result<Coverage> {
+        let mut coverage = Coverage::default();
+        self.visit_entries(range, |section, _, rows| {
+            let (identities, timestamps) = (IdentityReader::new(section, key), section.timestamps()?);
+            let type_hash = hash_event_type(identities.rows.get_event_type(0));
+            for row in rows {
+                if !identities.has_key(row)? {
+                    let id = identities.rows.columns.read_event_id(identities.rows.container, row)?;
+                    let kind = if id.to_generated().is_some() { IdKind::Generated } else { IdKind::EventId };
+                    coverage.insert_row(type_hash, kind, timestamps.get(row));
+                }
+            }
+            Ok(())
+        })?;
+        Ok(coverage)
     }
 
     /// Calls `visit` with a hash of the whole identity of each visible row whose key is not null.

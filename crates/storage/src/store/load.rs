@@ -5,17 +5,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use userseq_model::query::Matcher;
-use userseq_model::{DeclaredKey, DuplicateCounts, HashRange, IdentityRules, Overlaps, Schema, Sequence, Timestamp};
+use userseq_model::{
+    Coverage, DeclaredKey, DuplicateCounts, HashRange, IdentityRules, Overlaps, Schema, Sequence, Timestamp,
+};
 
 use super::Store;
 use super::kept_columns::{Change, KeptColumns, LoadInput};
 use super::layer::{Layer, LayerRun};
 use super::state::{MissedCommit, State};
 use crate::build::BuildPlan;
-use crate::duplicates::{FileColumns, count_overlaps, probe_runs};
+use crate::duplicates::{FileColumns, LateRows, count_overlaps, find_late_repeats, probe_runs};
 use crate::latest_timestamp::find_latest_timestamp;
 use crate::mask::Mask;
-use crate::{MergeInput, Result, RunView, Slice, StorageError};
+use crate::{MergeInput, Result, RunView, Slice, Snapshot, StorageError};
 
 /// The runs of a bulk load that is not committed yet. Dropping it deletes them; they do not survive a restart.
 #[derive(Debug)]
@@ -34,6 +36,9 @@ pub struct PreparedLoad {
     deleted_events: Vec<RunView>,
     /// Their rows, like `replaced_rows`.
     deleted_rows: BTreeMap<u64, Vec<Mask>>,
+    keyless_rows: Coverage,
+    /// The arguments of [`Self::hide_repeats_after`].
+    probe: Option<(Sequence, IdentityRules)>,
 }
 
 impl PreparedLoad {
@@ -55,6 +60,56 @@ impl PreparedLoad {
     /// Returns the greatest timestamp of the events that is at most `bound`.
     pub fn find_latest_timestamp(&self, bound: Timestamp) -> Result<Option<Timestamp>> {
         find_latest_timestamp(&self.list_views(), HashRange::FULL, bound)
+    }
+
+    /// Finds the rows whose key is null, for [`Self::get_keyless_rows`].
+    pub fn find_keyless_rows(&mut self) -> Result<()> {
+        let snapshot = Snapshot::new(Sequence::MAX, HashRange::FULL, self.list_views().into());
+        self.keyless_rows = snapshot.find_keyless_rows(HashRange::FULL, &self.key)?;
+        Ok(())
+    }
+
+    /// Returns the result of [`Self::find_keyless_rows`], if that was called.
+    pub fn get_keyless_rows(&self) -> &Coverage {
+        &self.keyless_rows
+    }
+
+    /// Makes the commit also hide the live rows that would be repeats under `rules` if they followed it. The load must have no
+    /// [`Overlaps`] with the commits up to `probed_sequence`, whose layers are skipped.
+    pub fn hide_repeats_after(&mut self, probed_sequence: Sequence, rules: IdentityRules) {
+        self.probe = Some((probed_sequence, rules)).filter(|(_, rules)| !rules.append || !rules.key.is_empty());
+    }
+
+    /// Adds the rows of [`Self::hide_repeats_after`] to the deleted events.
+    fn delete_late_repeats(&mut self, store: &Store) -> Result<()> {
+        let Some((probed_sequence, rules)) = self.probe.take() else { return Ok(()) };
+        let layers = self.probe_store(store)?;
+        let late_layers = layers.iter().filter(|layer| layer.sequences.last() > Some(&probed_sequence));
+        let remaining_views = &self.list_remaining_views(late_layers);
+        let views = layers.iter().flat_map(|layer| layer.iter_latest_views().zip(&self.replaced_rows[&layer.id]));
+        let replaced_views = &Vec::from_iter(views.filter(|(_, rows)| rows.hidden_count() > 0).map(|(view, _)| view));
+        let rows = LateRows { remaining_views, load_views: &self.list_views(), replaced_views };
+        let repeats = find_late_repeats(rows, &rules, (store.hash_range, &store.options))?;
+        for layer in layers.iter().filter(|_| !repeats.is_empty()) {
+            let mut masks = layer.find_copies(&repeats, &self.key)?;
+            let deleted_rows = self.deleted_rows.remove(&layer.id).unwrap_or_default();
+            masks.iter_mut().zip(&deleted_rows).for_each(|(mask, deleted_rows)| mask.extend(deleted_rows));
+            self.deleted_rows.insert(layer.id, masks);
+        }
+        self.deleted_events.extend(repeats);
+        Ok(())
+    }
+
+    /// Returns the rows of the probed `layers` that may be ties of the load's, and that it neither replaces nor deletes.
+    fn list_remaining_views<'a>(&self, layers: impl IntoIterator<Item = &'a Layer>) -> Vec<RunView> {
+        let mut views = Vec::new();
+        for mut layer in layers.into_iter().filter(|layer| self.tied_layer_ids.contains(&layer.id)).cloned() {
+            for rows in [&self.replaced_rows, &self.deleted_rows] {
+                layer.hide_rows(Sequence::MAX, rows.get(&layer.id).cloned().unwrap_or_default());
+            }
+            views.extend(layer.iter_latest_views());
+        }
+        views
     }
 
     /// Returns the runs that the commit would add now.
@@ -137,6 +192,8 @@ impl Store {
             counts,
             deleted_events: Vec::new(),
             deleted_rows: BTreeMap::new(),
+            keyless_rows: Coverage::default(),
+            probe: None,
         };
         load.probe_store(self).map(|_| load)
     }
@@ -183,15 +240,9 @@ impl Store {
 
     /// Returns the [`Overlaps`] of `load`, prepared by this store, with the newest snapshot.
     pub fn count_overlaps(&self, load: &mut PreparedLoad) -> Result<Overlaps> {
-        let mut layers = load.probe_store(self)?;
+        let layers = load.probe_store(self)?;
         let stored_views = Vec::from_iter(layers.iter().flat_map(Layer::iter_latest_views));
-        layers.retain(|layer| load.tied_layer_ids.contains(&layer.id));
-        for layer in &mut layers {
-            for rows in [&load.replaced_rows, &load.deleted_rows] {
-                layer.hide_rows(Sequence::MAX, rows.get(&layer.id).cloned().unwrap_or_default());
-            }
-        }
-        let remaining_views = Vec::from_iter(layers.iter().flat_map(Layer::iter_latest_views));
+        let remaining_views = load.list_remaining_views(&layers);
         count_overlaps(&load.list_views(), &remaining_views, &stored_views, &load.key)
     }
 
@@ -223,6 +274,7 @@ impl Store {
             return Ok(());
         }
         self.update_load(&mut load)?;
+        load.delete_late_repeats(self)?;
         loop {
             let mut state = self.state.lock();
             let layers = state.list_layers_without(&load.replaced_rows);

@@ -12,6 +12,7 @@ mod histories;
 mod kept_columns;
 mod large_users;
 mod late_events;
+mod late_repeats;
 mod live_duplicates;
 mod live_steps;
 mod maintenance;

@@ -114,7 +114,8 @@ impl IngestArguments {
                 let (sequence, event_count) = (Some(commit.sequence), commit.event_count);
                 // A second pass counts the rounded values of all rows again.
                 let rounded_value_count = if event_count == row_count { rounded_value_count } else { 0 };
-                summary = Summary { sequence, event_count, conflict_count: 0, batch_count: 1, rounded_value_count };
+                let batch_count = u64::from(event_count > 0);
+                summary = Summary { sequence, event_count, conflict_count: 0, batch_count, rounded_value_count };
                 destination.is_from_file = true;
             } else if self.add_columns {
                 client.add_columns(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;

@@ -59,6 +59,8 @@ pub struct Summary {
     event_count: u64,
     conflict_count: u64,
     dead_letter_count: u64,
+    #[serde(skip)]
+    has_identity_warning: bool,
 }
 
 /// One consumer of one topic.

@@ -200,6 +200,11 @@ impl Worker {
         if summary.event_count == 0 && commit.event_count > 0 {
             crate::inputs::warn_of_absent_columns(options, &format!("topic {:?}", topic.name));
         }
+        if let Some(warning) = &commit.identity_warning
+            && !std::mem::replace(&mut summary.has_identity_warning, true)
+        {
+            crate::inputs::print_warning(warning);
+        }
         summary.sequence = summary.sequence.max(Some(commit.sequence));
         summary.event_count += commit.event_count;
         summary.conflict_count += commit.conflict_count;

@@ -313,7 +313,7 @@ fn sizes_are_not_compared_while_some_partitions_lack_many_live_events() {
         let holders = state.placement.partitions[0].replicas.clone();
         let lease_id = state.apply(&OpenLease { owner: holders[0], boot_id: BootId(1), token: 1 }).unwrap();
         let batches = vec![NewBatch::new(dataset_id, event_count, None)];
-        let segment = NewSegment { number: 0, holders: holders.clone(), byte_count: 1, batches };
+        let segment = NewSegment { number: 0, holders: holders.clone(), byte_count: 1, batches, rows: Vec::new() };
         state.apply(&CommitSegments { lease_id, segments: vec![segment] }).unwrap();
         // Only the partitions of one node have applied the segment.
         let mut progress = fixture.reports.get_progress(state, holders[0]).unwrap().clone();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{OffsetRange, OffsetUpdate, Property};
+use userseq_model::{Coverage, OffsetRange, OffsetUpdate, Property, WriteHistory};
 use userseq_runtime::NodeId;
 
 use crate::Rejection;
@@ -59,6 +59,7 @@ impl CommitSegmentsV2 {
             holders: segment.holders.clone(),
             byte_count: segment.byte_count,
             batches: segment.batches.iter().map(convert_batch).collect(),
+            rows: Vec::new(),
         };
         CommitSegments { lease_id: self.lease_id, segments: self.segments.iter().map(convert_segment).collect() }
     }
@@ -121,6 +122,29 @@ impl Proposal for WidenLoad {
             schema.widen(properties.clone())?;
         }
         ExtendAttempt { part, properties, settings: Box::default() }.apply(state)
+    }
+}
+
+/// Added the rows of a live batch to the history of its dataset before they were logged, in format 5.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RecordLiveRows {
+    dataset_id: DatasetId,
+    coverage: Coverage,
+    has_key: bool,
+}
+
+impl Proposal for RecordLiveRows {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let dataset = state.get_dataset_by_id(self.dataset_id)?.clone();
+        let mut history = WriteHistory { live: self.coverage.clone(), ..WriteHistory::default() };
+        if !self.has_key && !dataset.identity.key.is_empty() {
+            history.assume_ids();
+        }
+        state.check_first_batch(&dataset, ("feed", &history.live), [])?;
+        state.extend_history(dataset.id, &history);
+        Ok(state.raise_loaded_until(dataset.id, &history.live)?)
     }
 }
 

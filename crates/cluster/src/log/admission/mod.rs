@@ -7,7 +7,6 @@
 mod backlog;
 mod event_types;
 mod pending;
-mod write_history;
 
 use std::sync::Arc;
 

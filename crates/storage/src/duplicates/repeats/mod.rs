@@ -24,6 +24,8 @@ use crate::{Result, RunView};
 pub(crate) struct RepeatRules {
     pub append: bool,
     pub loaded_until: Option<Timestamp>,
+    /// Whether the values of a new row are also compared with those of earlier new rows.
+    pub compares_new_rows: bool,
 }
 
 /// A new row: its origin, the index of its view, its span, its index in the section, and its content.
@@ -223,7 +225,7 @@ impl Group {
                 }
                 for (NewRow { tie, .. }, is_repeat) in source_rows.iter().zip(&mut flags) {
                     *is_repeat |= self.earlier_rows.has_event_id(tie);
-                    if !*is_repeat {
+                    if !*is_repeat && rules.is_none_or(|rules| rules.compares_new_rows) {
                         self.earlier_rows.add_event_id(tie);
                         if tie.source.is_some() { kept_ties.push(tie) } else { identified_ties.push(tie) }
                     }

@@ -61,7 +61,7 @@ impl Kind {
         if let (KeyAndEventId, EventId) | (EventId, KeyAndEventId) = (self, earlier_kind) {
             return Some(Rule::EventId);
         }
-        let RepeatRules { append, loaded_until } = rules?;
+        let RepeatRules { append, loaded_until, .. } = rules?;
         match (self, earlier_kind) {
             // Such a new row is from an export, or from the log of an earlier release.
             (File | Migrated, _) => None,

@@ -1,7 +1,8 @@
 //! The first pass over the files of `userseq ingest`.
 //!
 //! Only a bulk load is compared with stored rows before it commits. So this pass loads the rows that have neither an id
-//! nor a key, and a second one sends the others as live batches, which replace nothing.
+//! nor a key, and a second one sends the others as live batches, which replace nothing. The load records the hours of all rows,
+//! and is refused for them, even if it has none of them.
 
 use std::sync::{Arc, Mutex};
 
@@ -24,7 +25,7 @@ pub struct FileLoad<'a> {
 
 /// The outcome of the first pass.
 pub struct FirstPass {
-    /// The commit of the rows without an id, if there are any.
+    /// The commit of the rows without an id, if the files have any row.
     pub commit: Option<ReadReport<LoadCommit>>,
     /// The number of all valid rows.
     pub row_count: u64,
@@ -47,9 +48,9 @@ impl FileLoad<'_> {
             Ok((!rows.is_empty()).then(|| select_rows(batch, &rows)))
         });
         let part = Part::start(batches.filter_map(Result::transpose), None, progress).await?;
-        if part.is_empty {
+        if part.is_empty && totals.lock().expect("the reader has not panicked").1 == 0 {
             before_commit()?;
-            return Ok(FirstPass { commit: None, row_count: take_totals().1 });
+            return Ok(FirstPass { commit: None, row_count: 0 });
         }
         let request = LoadRequest { dataset: Some(DatasetDefinition::from_schema(schema)), ..LoadRequest::default() };
         let loader =
