@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from support.harness import Cluster
+from support.postgres_comparison import servers  # noqa: F401
 from support.postgres_server import copy_tables, run_postgres
 from support.sql_oracle import connect, write_history
 

@@ -619,3 +619,35 @@ SELECT user_id, count(bid) FROM ads RIGHT JOIN crm c USING (user_id) WHERE user_
 SELECT count(*) FROM crm JOIN ads USING (user_id) LEFT JOIN campaigns USING (campaign) WHERE user_id IN (SELECT user_id FROM ads WHERE bid = 1)
 SELECT min(timestamp + interval '-3 days 5 hours'), max(timestamp::timestamp - interval '2 days -1 microsecond') FROM ads
 SELECT (timestamp - interval '36 hours')::date, count(*) FROM ads GROUP BY (timestamp - interval '36 hours')::date
+-- Subqueries
+SELECT lag(bid, 1, 0.5) OVER (PARTITION BY user_id ORDER BY event_id) FROM ads
+SELECT count(*) FROM crm WHERE EXISTS (SELECT count(*) FROM ads WHERE ads.user_id = crm.user_id)
+SELECT count(*) FROM crm WHERE EXISTS (SELECT 1 FROM ads WHERE ads.user_id = crm.user_id OFFSET 20)
+SELECT count(*) FROM crm WHERE 0 IN (SELECT count(*) FROM ads WHERE ads.user_id = crm.user_id)
+SELECT count(*) FROM ads WHERE 5 NOT IN (SELECT bid FROM ads WHERE bid IS NULL)
+SELECT count(*) FROM ads WHERE bid = 1 OR campaign NOT IN (SELECT campaign FROM campaigns)
+SELECT count(*) FROM ads WHERE (SELECT tier FROM crm WHERE crm.user_id = ads.user_id) = 'tier-1' AND bid = 3
+SELECT user_id, (SELECT event_id FROM ads WHERE ads.user_id = crm.user_id ORDER BY timestamp DESC, event_id LIMIT 1) FROM crm
+SELECT campaign, EXISTS (SELECT 1 FROM ads WHERE ads.campaign = campaigns.campaign), budget / 10 IN (SELECT bid FROM ads) FROM campaigns
+SELECT count(*) FILTER (WHERE EXISTS (SELECT 1 FROM ads WHERE bid = budget / 10)), count(*) FILTER (WHERE EXISTS (SELECT 1 FROM ads WHERE bid = budget / 20)) FROM campaigns
+SELECT campaign, (SELECT sum(bid) / count(*) FROM ads WHERE ads.campaign = campaigns.campaign HAVING count(*) > 0) FROM campaigns
+SELECT campaign, name, value FROM campaigns, LATERAL (VALUES ('budget', budget), ('length', length(campaign))) measures(name, value)
+SELECT step, count(*) FROM (SELECT array_agg(event_type) AS steps FROM ads GROUP BY user_id) paths, unnest(steps) items(step) GROUP BY 1
+SELECT count(*) FROM (SELECT bid FROM ads WHERE bid > 0 LIMIT 5) some_events, LATERAL (SELECT DISTINCT 1 FROM campaigns WHERE budget > bid) matches
+SELECT campaign, (SELECT count(*) FROM ads WHERE bid > budget / 20) FROM (SELECT * FROM campaigns ORDER BY budget DESC) largest LIMIT 3
+SELECT half / 3 FROM (SELECT 1 AS half UNION ALL SELECT 2.5) halves
+-- Aggregates
+SELECT sum((bid + 1) * 2), sum(bid + 1 * 2), min(timestamp::date), min(timestamp) FROM ads
+SELECT channel, string_agg(event_id, ',' ORDER BY timestamp, event_id), array_agg(bid ORDER BY bid) FROM ads WHERE bid > 87 GROUP BY 1
+SELECT (array_agg(DISTINCT channel ORDER BY channel))[2], (array_agg(bid ORDER BY bid, bid))[1] FROM ads
+SELECT event_id, stddev(bid) OVER w, covar_pop(bid, bid) OVER w, bool_or(is_mobile) OVER w FROM ads WHERE user_id = 'bot' WINDOW w AS (ORDER BY event_id ROWS 2 PRECEDING)
+SELECT count(*) FROM ads WHERE round(revenue, 1) = 2.5 OR event_type <> ALL ('{click,purchase}')
+SELECT 'a', 'b' UNION SELECT * FROM (SELECT DISTINCT ON (campaign) campaign, campaign AS label FROM ads ORDER BY campaign, campaign) t
+SELECT count(*), sum(100 / bid) FILTER (WHERE bid <> 0), count(*) FILTER (WHERE bid = 0 OR 100 % bid = 1) FROM ads
+SELECT count(*) FROM ads WHERE bid <> 0 AND event_type = 'purchase' AND revenue / bid > 3
+SELECT count(*) FROM ads WHERE (bid + 1, upper(channel)) >= (5, 'SOCIAL')
+-- Outputs with the name of an input
+SELECT timestamp::date AS timestamp, event_id FROM ads WHERE bid = 3 ORDER BY ads.timestamp DESC, event_id LIMIT 5
+SELECT timestamp::date, unnest(ARRAY[bid, 1]) AS bid FROM ads WHERE bid = 3 UNION ALL SELECT timestamp::date, unnest(ARRAY[2]) FROM ads WHERE bid = 4
+-- Text as a date
+SELECT '2025-03-05T23:00:00-08:00'::date, '2025-03-05 +00'::date, '2025-03-05 -05:30'::timestamp, '2025-03-05 -05:30'::timestamptz

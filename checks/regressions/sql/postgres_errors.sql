@@ -27,7 +27,6 @@ SELECT 1 UNION ALL SELECT '02'
 SELECT DISTINCT length FROM (VALUES (interval '24 hours'), (interval '1 day')) lengths(length)
 SELECT interval '1 day' / 0
 SELECT count(crm.*) FROM ads LEFT JOIN crm USING (user_id)
-SELECT lag(bid, 1, 0.5) OVER (PARTITION BY user_id ORDER BY event_id) FROM ads
 SELECT sum(bid) OVER (w ORDER BY bid) FROM ads WINDOW w AS (ORDER BY timestamp)
 SELECT event_id FROM ads ORDER BY bid FETCH FIRST 3 ROWS WITH TIES
 -- DataFusion would lose the order of a subquery
@@ -35,10 +34,6 @@ SELECT string_agg(event_id, ',') FROM (SELECT event_id FROM ads ORDER BY event_i
 SELECT row_number() OVER () FROM (SELECT event_id FROM ads ORDER BY event_id) sorted
 SELECT DISTINCT ON (user_id) * FROM (SELECT user_id, bid FROM ads ORDER BY user_id, bid) sorted
 -- DataFusion would give a subquery other rows
-SELECT count(*) FROM crm WHERE EXISTS (SELECT count(*) FROM ads WHERE ads.user_id = crm.user_id)
-SELECT count(*) FROM crm WHERE EXISTS (SELECT 1 FROM ads WHERE ads.user_id = crm.user_id OFFSET 20)
-SELECT count(*) FROM crm WHERE 0 IN (SELECT count(*) FROM ads WHERE ads.user_id = crm.user_id)
-SELECT count(*) FROM ads WHERE 5 NOT IN (SELECT bid FROM ads WHERE bid IS NULL)
 WITH sample AS (SELECT user_id FROM ads WHERE random() < 0.5) SELECT count(*) FROM sample a JOIN sample b USING (user_id)
 SELECT interval '1.5' hour
 SELECT ln(0)
@@ -49,3 +44,12 @@ SELECT log(2, 0)
 SELECT log(0, 2)
 SELECT sqrt(-1)
 SELECT max(ln(bid - bid)) FROM ads
+-- A subquery that has no single value, or that reads random rows twice
+SELECT (SELECT bid FROM ads WHERE ads.user_id = crm.user_id) FROM crm
+SELECT (SELECT max(crm.tier) FROM campaigns LIMIT 1) FROM crm
+SELECT (SELECT count(*) FROM campaigns WHERE budget < bid) FROM ads WHERE random() < 0.5
+SELECT count(*) FROM campaigns, LATERAL (SELECT * FROM crm LIMIT budget) first_users
+-- Numbers and text that Arrow would take for dates and arrays
+SELECT 20261102::date
+SELECT count(*) FROM ads WHERE bid = timestamp::date
+SELECT campaign::text[] FROM campaigns

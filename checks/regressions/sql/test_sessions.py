@@ -119,7 +119,6 @@ def test_a_statement_reads_one_snapshot_beside_a_feed():
         ("SELECT 'a' SIMILAR TO '%'", "not supported"),
         ("SELECT to_char(timestamp, 'Q') FROM ads", "not supported"),
         ("SELECT user_id, ads.user_id AS own_id FROM ads FULL JOIN crm USING (user_id)", "coalesce"),
-        ("SELECT 1 FROM ads WHERE bid = 1 OR campaign NOT IN (SELECT campaign FROM campaigns)", "EXISTS"),
         ("SELECT 1 / (bid - bid) FROM ads", "Divide by zero"),
         ("SELECT bid * 9223372036854775807 FROM ads", "overflow"),
         ("SELECT sum(9223372036854775807)::bigint FROM ads", "range"),

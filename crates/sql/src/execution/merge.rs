@@ -8,12 +8,12 @@ use datafusion::common::internal_err;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::{Aggregate, LogicalPlan, Sort};
 use datafusion::physical_expr::LexOrdering;
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
-use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
+use super::physical_rules::sort_inputs;
 use super::rows::scan_batches;
 use crate::error::Result;
 use crate::plan::stage::{Fragment, Merge, StageOutputs, create_output_scan};
@@ -81,14 +81,9 @@ impl Merger {
     }
 
     /// Returns the mergeable rows of `input`, the plan of one unit.
-    pub fn plan_unit(&self, mut input: Plan) -> Result<Plan> {
-        if input.output_partitioning().partition_count() > 1 {
-            input = Arc::new(CoalescePartitionsExec::new(input));
-        }
+    pub fn plan_unit(&self, input: Plan) -> Result<Plan> {
         let Operation::Aggregate(steps) = &self.operation else { return Ok(self.select_rows(input)) };
-        let plan = copy_aggregation(&steps[0], AggregateMode::Partial, input.clone())?;
-        let Some(order) = plan.required_input_ordering().remove(0) else { return Ok(plan) };
-        copy_aggregation(&steps[0], AggregateMode::Partial, Arc::new(SortExec::new(order.into_single().into(), input)))
+        sort_inputs(copy_aggregation(&steps[0], AggregateMode::Partial, input)?)
     }
 
     /// Merges `batches` into the output of the fragment if `is_final`, and otherwise into mergeable rows.

@@ -2,10 +2,10 @@
 
 pub(crate) mod budget;
 mod merge;
+pub(crate) mod physical_rules;
 pub(crate) mod program;
 pub(crate) mod relay;
 pub(crate) mod rows;
-pub(crate) mod sort_barriers;
 
 use userseq_model::{Result, catch_panic};
 

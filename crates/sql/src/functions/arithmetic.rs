@@ -29,6 +29,8 @@ use crate::relations::stored::DECIMAL_TYPE;
 /// A sum of these has 38 digits.
 const WIDE_INTEGER_TYPE: DataType = DataType::Decimal128(28, 0);
 
+const MAX_PRODUCT_SCALE: i8 = 2 * Amount::PLACE_COUNT as i8;
+
 /// Chooses the types of operands as PostgreSQL does.
 #[derive(Debug)]
 pub(super) struct OperandTypes;
@@ -48,6 +50,15 @@ impl ExprPlanner for OperandTypes {
         // Otherwise `1.0 * clicks / impressions` would have five places.
         if is_division && (left_type.is_decimal() || right_type.is_decimal()) {
             return Ok(PlannerResult::Planned(divide_decimals(raw.left, raw.right)));
+        }
+        // The product of three properties would have 36 places, and overflow at 100.
+        if let (BinaryOperator::Multiply, &DataType::Decimal128(_, left_scale), &DataType::Decimal128(_, right_scale)) =
+            (&raw.op, &left_type, &right_type)
+            && left_scale + right_scale > MAX_PRODUCT_SCALE
+        {
+            let product = cast(raw.left, DataType::Decimal256(38, left_scale))
+                * cast(raw.right, DataType::Decimal256(38, right_scale));
+            return Ok(PlannerResult::Planned(cast(product, DataType::Decimal128(38, MAX_PRODUCT_SCALE))));
         }
         for (operand, own_type, other_type) in
             [(&mut raw.left, &left_type, &right_type), (&mut raw.right, &right_type, &left_type)]

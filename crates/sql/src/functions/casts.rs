@@ -18,8 +18,8 @@ use super::intervals::{compare_lengths, convert_to_duration, is_interval, sort_b
 use super::kernel::apply_kernel;
 use super::optimizer_guards::guard_expression;
 use super::rewrite::rewrite_expressions;
-use super::rounding::round_float;
-use super::text::{format_value, parse_interval, parse_timestamp};
+use super::rounding::{remove_sign_of_zero, round_float};
+use super::text::{format_value, parse_date, parse_interval, parse_timestamp};
 use super::time::{add_local_interval, convert_time_zone, translate_format};
 use crate::error::Result;
 use crate::relations::stored::DECIMAL_TYPE;
@@ -119,6 +119,16 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
         {
             return Ok(Transformed::yes(round_float(value.clone(), place_count.clone(), call.name() == "round")));
         }
+        // The scale of the result changes once its second argument is folded to a constant.
+        Expr::ScalarFunction(call) if ["round", "trunc"].contains(&call.name()) && call.args.len() == 2 => {
+            let result_type = expression.get_type(schema)?;
+            return Ok(Transformed::yes(cast(expression, result_type)));
+        }
+        // These stand for functions of decimals, which have no -0.
+        Expr::ScalarFunction(call) if ["round", "trunc", "ceil"].contains(&call.name()) => {
+            let is_float = remove_sign_of_zero(&mut expression, schema);
+            return Ok(Transformed::new_transformed(expression, is_float));
+        }
         _ => return Ok(Transformed::no(expression)),
     };
     *operand = match (operand.get_type(schema), target_type) {
@@ -131,9 +141,17 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
         (Ok(source_type), _) if target_type.is_string() && source_type.is_nested() => {
             return not_impl_err!("an array or a row as text; use array_to_string");
         }
+        (Ok(source_type), DataType::List(_)) if source_type.is_string() => {
+            return not_impl_err!("computed text as an array; use string_to_array");
+        }
+        // Arrow counts days since 1970, so 20261102 would lie in the year 57443.
+        (Ok(source_type), DataType::Date32 | DataType::Date64) if source_type.is_numeric() => {
+            return not_impl_err!("a number as a date; use to_date(number::text, 'YYYYMMDD'), or add it to a date");
+        }
         (Ok(source_type), DataType::Timestamp(_, zone)) if source_type.is_string() && is_strict_cast => {
             parse_timestamp(operand.clone(), zone.clone())
         }
+        (Ok(source_type), DataType::Date32) if source_type.is_string() && is_strict_cast => parse_date(operand.clone()),
         (Ok(source_type), DataType::Interval(_)) if source_type.is_string() && is_strict_cast => {
             parse_interval(operand.clone())
         }

@@ -15,6 +15,7 @@ use datafusion::logical_expr::{Case, ColumnarValue, Expr, ExprSchemable, Logical
 use userseq_model::MICROS_PER_DAY;
 
 use super::kernel::{apply_kernel, create_kernel};
+use super::rounding::remove_sign_of_zero;
 use crate::error::Result;
 
 pub(super) const INTERVAL_TYPE: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
@@ -61,12 +62,15 @@ pub(super) fn compare_lengths(mut expression: Expr, schema: &DFSchema) -> Result
     Ok(Transformed::new_transformed(expression, is_changed))
 }
 
-/// Makes `plan` order intervals by their lengths, if it is a sort.
+/// Makes `plan` order intervals by their lengths, and -0 like 0, if it is a sort.
 pub(super) fn sort_by_lengths(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Sort(sort) = &mut plan else { return Ok(Transformed::no(plan)) };
     let schema = sort.input.schema();
-    for key in sort.expr.iter_mut().filter(|key| key.expr.get_type(schema).is_ok_and(|it| it == INTERVAL_TYPE)) {
-        key.expr = measure_interval(key.expr.clone(), schema);
+    for key in &mut sort.expr {
+        if key.expr.get_type(schema).is_ok_and(|it| it == INTERVAL_TYPE) {
+            key.expr = measure_interval(key.expr.clone(), schema);
+        }
+        remove_sign_of_zero(&mut key.expr, schema);
     }
     Ok(Transformed::yes(plan))
 }

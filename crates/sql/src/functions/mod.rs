@@ -1,5 +1,6 @@
 //! Where the functions and operators differ from DataFusion's.
 
+pub(crate) mod aggregates;
 mod arguments;
 mod arithmetic;
 pub(crate) mod case_types;
@@ -8,6 +9,7 @@ pub(crate) mod count_users;
 mod date_part;
 mod intervals;
 pub(crate) mod kernel;
+pub(crate) mod labels;
 mod optimizer_guards;
 mod percentiles;
 mod regexp_match;
@@ -48,6 +50,7 @@ pub(crate) fn install_functions(state: SessionState) -> Result<SessionState> {
         state.register_udf(function.into())?;
     }
     state.register_udf(regexp_match::create_regexp_match().into())?;
+    state.register_udf(labels::create_label_function().into())?;
     state.register_udf(tie_key::create_tie_key().into())?;
     for is_continuous in [false, true] {
         state.register_udaf(percentiles::create_percentile(is_continuous).into())?;

@@ -5,38 +5,45 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue, not_impl_err};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits, cast, lit,
+    BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits, binary_expr, cast, lit,
 };
 
+use super::aggregates::correct_aggregate;
 use super::kernel::apply_kernel;
+use super::rounding::unify_zeros;
 use crate::error::Result;
 
 pub(super) fn guard_expression(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+    let is_changed = correct_aggregate(&mut expression) | unify_zeros(&mut expression, schema);
     match &mut expression {
         // Two lists without a common item would become true or false, also for null.
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::And | Operator::Or, right })
             if may_become_list(left)
                 && may_become_list(right)
                 && left.column_refs() == right.column_refs()
-                && left.nullable(schema).unwrap_or(true) =>
+                && [&*left, &*right].iter().any(|test| test.nullable(schema).unwrap_or(true)) =>
         {
             let operand = (*right.clone(), DataType::Boolean);
             **right = apply_kernel("identity", operand, DataType::Boolean, |values| Ok(make_array(values.to_data())));
         }
-        // This pattern would become `IS NOT NULL`.
-        Expr::BinaryExpr(BinaryExpr { op: Operator::RegexMatch | Operator::RegexIMatch, right, .. })
-            if is_pattern_for_all(right) =>
-        {
-            **right = cast(lit("(?:.*)"), right.get_type(schema)?);
+        // `.*` would become `IS NOT NULL`, and a backslash the escape character of `LIKE`.
+        Expr::BinaryExpr(BinaryExpr {
+            op: RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch, right, ..
+        }) if find_text(right).is_none_or(|pattern| pattern == ".*" || pattern.contains('\\')) => {
+            // This suffix matches any position, and the optimizer rewrites no pattern with such a repetition.
+            let text_type = right.get_type(schema)?;
+            let suffix = cast(lit(r"(?:\x00?)"), text_type.clone());
+            **right = cast(binary_expr(*right.clone(), Operator::StringConcat, suffix), text_type);
         }
         Expr::WindowFunction(call)
             if ["lag", "lead"].contains(&call.fun.name())
                 && let [value, _, default] = &call.params.args[..]
                 && let (Ok(value_type), Ok(default_type)) = (value.get_type(schema), default.get_type(schema))
-                && value_type.is_integer()
-                && (default_type.is_decimal() || default_type.is_floating()) =>
+                && value_type.is_numeric()
+                && count_places(&default_type) > count_places(&value_type) =>
         {
-            return not_impl_err!("a fraction as the default of lag or lead of integers; cast them to numeric");
+            return not_impl_err!("a default of lag or lead with more places than the value; cast both to one type");
         }
         // The search for the bounds of a frame assumes that they ascend, which fails where the clocks change.
         Expr::WindowFunction(call)
@@ -51,15 +58,23 @@ pub(super) fn guard_expression(mut expression: Expr, schema: &DFSchema) -> Resul
                 "RANGE of days or months over timestamptz outside UTC; use hours, or order by a local time"
             );
         }
-        _ => return Ok(Transformed::no(expression)),
+        _ => return Ok(Transformed::new_transformed(expression, is_changed)),
     }
     Ok(Transformed::yes(expression))
 }
 
-fn is_pattern_for_all(pattern: &Expr) -> bool {
-    match pattern {
-        Expr::Cast(cast) => is_pattern_for_all(&cast.expr),
-        pattern => pattern.as_literal().is_some_and(|value| value.try_as_str() == Some(Some(".*"))),
+fn find_text(constant: &Expr) -> Option<&str> {
+    match constant {
+        Expr::Cast(cast) => find_text(&cast.expr),
+        constant => constant.as_literal()?.try_as_str()?,
+    }
+}
+
+fn count_places(number_type: &DataType) -> i8 {
+    match number_type {
+        DataType::Decimal128(_, scale) => *scale,
+        _ if number_type.is_floating() => i8::MAX,
+        _ => 0,
     }
 }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use datafusion::arrow::array::{AsArray, Float64Array};
 use datafusion::arrow::compute::binary;
 use datafusion::arrow::datatypes::{DataType, Float64Type, Int32Type};
-use datafusion::logical_expr::{ColumnarValue, Expr, cast};
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::{ColumnarValue, Expr, ExprSchemable, cast};
 
 use super::kernel::{apply_kernel, create_kernel};
 
@@ -14,7 +15,7 @@ fn keep_significant_digits(value: f64) -> f64 {
     let place_count = 14.0 - value.abs().log10().floor();
     // Larger powers of ten are not exact.
     if !(1.0..=22.0).contains(&place_count) {
-        return value;
+        return value + 0.0;
     }
     let factor = 10_f64.powi(place_count as i32);
     (value * factor).round() / factor
@@ -27,6 +28,36 @@ pub(super) fn divide_decimals(dividend: Expr, divisor: Expr) -> Expr {
     })
 }
 
+/// Replaces -0 by 0 in the floats that `expression` compares by their bits. Returns whether it has any.
+pub(super) fn unify_zeros(expression: &mut Expr, schema: &DFSchema) -> bool {
+    let operands: Vec<&mut Expr> = match expression {
+        Expr::InList(test) => test.list.iter_mut().chain([&mut *test.expr]).collect(),
+        Expr::Case(case) => case.expr.iter_mut().map(|value| &mut **value).collect(),
+        Expr::ScalarFunction(call) if call.name() == "nullif" => call.args.iter_mut().collect(),
+        Expr::AggregateFunction(call) => {
+            let arguments = call.params.args.iter_mut().filter(|_| call.params.distinct);
+            call.params.order_by.iter_mut().map(|key| &mut key.expr).chain(arguments).collect()
+        }
+        Expr::WindowFunction(call) => {
+            call.params.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut call.params.partition_by).collect()
+        }
+        _ => return false,
+    };
+    operands.into_iter().fold(false, |is_changed, operand| remove_sign_of_zero(operand, schema) | is_changed)
+}
+
+/// Returns whether `value` is a float.
+pub(super) fn remove_sign_of_zero(value: &mut Expr, schema: &DFSchema) -> bool {
+    let is_float = value.get_type(schema).is_ok_and(|value_type| value_type == DataType::Float64);
+    if is_float {
+        *value =
+            apply_kernel("unsigned_zero", (std::mem::take(value), DataType::Float64), DataType::Float64, |values| {
+                Ok(Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(|value| value + 0.0)))
+            });
+    }
+    is_float
+}
+
 /// Returns the call of `round` or else `trunc` of a float, to `place_count` places.
 pub(super) fn round_float(value: Expr, place_count: Expr, is_round: bool) -> Expr {
     let round_value = move |value: f64, place_count: i32| {
@@ -35,8 +66,8 @@ pub(super) fn round_float(value: Expr, place_count: Expr, is_round: bool) -> Exp
         let whole = if is_round { scaled.round() } else { scaled.trunc() };
         match place_count {
             _ if !scaled.is_finite() => value,
-            ..0 => whole * factor,
-            0.. => whole / factor,
+            ..0 => whole * factor + 0.0,
+            0.. => whole / factor + 0.0,
         }
     };
     let round_values = move |arguments: &[ColumnarValue]| {

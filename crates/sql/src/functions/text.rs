@@ -139,7 +139,7 @@ pub(super) fn parse_timestamp(text: Expr, zone: Option<Arc<str>>) -> Expr {
 }
 
 fn parse_iso_timestamp(text: &str, zone: Option<&TimeZone>) -> Result<i64, jiff::Error> {
-    let pieces = Pieces::parse(text)?;
+    let pieces = parse_pieces(text)?;
     let local_time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
     let time = match (zone, pieces.to_numeric_offset()) {
         (None, _) => Offset::UTC.to_timestamp(local_time)?,
@@ -147,6 +147,25 @@ fn parse_iso_timestamp(text: &str, zone: Option<&TimeZone>) -> Result<i64, jiff:
         (Some(zone), None) => zone.to_ambiguous_timestamp(local_time).later()?,
     };
     Ok((time.as_nanosecond() + 500).div_euclid(1000) as i64)
+}
+
+/// JDBC sends a date with an offset and no time, as in `2025-03-05 +00`.
+fn parse_pieces(text: &str) -> Result<Pieces<'static>, jiff::Error> {
+    match text.split_once(' ') {
+        Some((date, offset)) if offset.starts_with(['+', '-']) => {
+            Pieces::parse(&format!("{date}T00{offset}")).map(Pieces::into_owned)
+        }
+        _ => Pieces::parse(text).map(Pieces::into_owned),
+    }
+}
+
+/// Returns the date with which `text` starts. Arrow would convert a time with an offset to UTC first.
+pub(super) fn parse_date(text: Expr) -> Expr {
+    apply_kernel("parse_date", (text, DataType::Utf8View), DataType::Date32, |texts| {
+        let remove_time = |text: &str| parse_pieces(text.trim()).map_or(text.to_owned(), |it| it.date().to_string());
+        let dates = StringViewArray::from_iter(texts.as_string_view().iter().map(|text| text.map(remove_time)));
+        Ok(cast_with_options(&dates, &DataType::Date32, &DEFAULT_CAST_OPTIONS)?)
+    })
 }
 
 /// A number without a unit is seconds, where Arrow's cast takes months.

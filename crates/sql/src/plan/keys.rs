@@ -1,7 +1,10 @@
 //! Tracks which columns of a distributed relation hold the id by which its rows are partitioned.
 
 use datafusion::common::{DFSchema, JoinType, NullEquality};
-use datafusion::logical_expr::{Expr, Join};
+use datafusion::logical_expr::utils::{can_hash, conjunction, find_valid_equijoin_key_pair, split_conjunction};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, Operator};
+
+use crate::error::Result;
 
 /// What the value of a column says about the unit in which its row lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,12 +35,42 @@ pub(super) fn classify_expression(expression: &Expr, schema: &DFSchema, keys: &[
 
 /// Returns whether the rows that `join` matches lie in the same unit.
 pub(super) fn is_colocated(join: &Join, left_keys: &[Key], right_keys: &[Key]) -> bool {
-    let do_nulls_matter = join.null_aware || join.null_equality == NullEquality::NullEqualsNull;
-    join.on.iter().any(|(left, right)| {
+    let classify_pair = |(left, right): &(Expr, Expr)| {
         let left = classify_expression(left, join.left.schema(), left_keys);
         left.min(classify_expression(right, join.right.schema(), right_keys))
-            >= if do_nulls_matter { Key::Total } else { Key::Nullable }
-    })
+    };
+    let mut null_safe_keys =
+        join.filter.iter().flat_map(split_conjunction).filter_map(|it| parse_null_safe_key(join, it));
+    join.on.iter().any(|pair| classify_pair(pair) >= Key::Nullable)
+        || null_safe_keys.any(|pair| classify_pair(&pair) == Key::Total)
+}
+
+/// Returns the left and the right side of `condition`, if `join` can hash it as an `IS NOT DISTINCT FROM`.
+fn parse_null_safe_key(join: &Join, condition: &Expr) -> Option<(Expr, Expr)> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsNotDistinctFrom, right }) = condition else { return None };
+    let pair = find_valid_equijoin_key_pair(left, right, join.left.schema(), join.right.schema()).ok()??;
+    can_hash(&pair.0.get_type(join.left.schema()).ok()?).then_some(pair)
+}
+
+/// Makes keys of the `IS NOT DISTINCT FROM` conditions of `join`. All its keys then match nulls, so a filter excludes those of `=`.
+pub(super) fn hash_null_safe_keys(mut join: Join) -> Result<Join> {
+    let (mut keys, mut conditions) = (Vec::new(), Vec::new());
+    for condition in join.filter.iter().flat_map(split_conjunction) {
+        match parse_null_safe_key(&join, condition) {
+            Some(pair) => keys.push(pair),
+            None => conditions.push(condition.clone()),
+        }
+    }
+    if keys.is_empty() {
+        return Ok(join);
+    }
+    for (left, right) in &join.on {
+        if left.nullable(join.left.schema())? && right.nullable(join.right.schema())? {
+            conditions.push(left.clone().is_not_null());
+        }
+    }
+    join.on.extend(keys);
+    Ok(Join { filter: conjunction(conditions), null_equality: NullEquality::NullEqualsNull, ..join })
 }
 
 /// Returns whether every unit may join its part of the left input with all of the right one.

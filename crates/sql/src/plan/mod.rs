@@ -4,8 +4,15 @@
 //! those two, and plans again.
 
 mod complexity;
+mod dependent_join;
+mod derived_tables;
+mod divisions;
 mod keys;
+mod normalize;
 mod operand_types;
+mod operators;
+mod repeatable;
+mod rules;
 mod sorts;
 mod split;
 pub(crate) mod stage;
@@ -17,7 +24,6 @@ mod using;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, plan_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
@@ -39,6 +45,7 @@ use crate::statement::Statement;
 pub(crate) struct QueryPlan {
     pub state: SessionState,
     pub plan: LogicalPlan,
+    normalized_plan: LogicalPlan,
     pub used_scope: Scope,
 }
 
@@ -52,22 +59,25 @@ impl QueryPlan {
         if statement.reads_system_catalog() && !used_scope.datasets.is_empty() {
             return plan_err!("a statement that mentions pg_catalog or information_schema cannot read a dataset");
         }
-        Ok(Self { state, plan, used_scope })
+        Ok(Self { state, normalized_plan: normalize::normalize_plan(&plan)?, plan, used_scope })
     }
 
-    /// Returns the columns of the result. Until its types are coerced, a union has those of its first operand.
+    /// Returns the columns of the result.
     pub fn derive_schema(&self) -> Result<SchemaRef> {
-        // Coercion fails on some parameters whose types are unknown, so a statement with any needs it only for a union.
-        let has_union = self.plan.exists(|operator| Ok(matches!(operator, LogicalPlan::Union(_))))?;
-        if !has_union && !self.plan.get_parameter_names()?.is_empty() {
-            return Ok(self.plan.schema().inner().clone());
+        // Coercion fails on some parameters whose types are unknown.
+        if !self.plan.get_parameter_names()?.is_empty() {
+            return Ok(self.normalized_plan.schema().inner().clone());
         }
-        Ok(TypeCoercion::new().analyze(self.plan.clone(), self.state.config_options())?.schema().inner().clone())
+        Ok(TypeCoercion::new()
+            .analyze(self.normalized_plan.clone(), self.state.config_options())?
+            .schema()
+            .inner()
+            .clone())
     }
 
     /// Returns the stages. The last is central, and computes the result.
     pub fn split(&self) -> Result<Vec<Stage>> {
-        split::split_plan(self.state.optimize(&self.plan)?)
+        split::split_plan(self.state.optimize(&self.normalized_plan)?)
     }
 }
 
@@ -86,9 +96,6 @@ async fn plan_query(state: &SessionState, statement: &Statement) -> Result<Logic
     let references = using::References::new(&query);
     let plan = state.statement_to_plan(DataFusionStatement::Statement(query.into())).await?;
     complexity::check_complexity(&plan)?;
-    plan.apply_with_subqueries(|operator| {
-        subqueries::check_subqueries(operator).map(|()| TreeNodeRecursion::Continue)
-    })?;
     SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
     let plan = sorts::remove_unused_sorts(references.merge_using_columns(plan)?)?;
     let plan = operand_types::resolve_mixed_types(plan)?;

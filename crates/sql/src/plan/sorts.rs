@@ -10,6 +10,11 @@ use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 
 use crate::error::Result;
 
+/// The functions whose values depend on the order of the rows of their group or frame.
+pub(super) const ORDERED_AGGREGATES: [&str; 5] = ["array_agg", "string_agg", "first_value", "last_value", "nth_value"];
+/// The window functions whose values depend on the position of a row, and not on its frame.
+pub(super) const OFFSET_FUNCTIONS: [&str; 4] = ["row_number", "lag", "lead", "ntile"];
+
 /// What the operators above a plan do with the order of its rows.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum OrderUse {
@@ -49,8 +54,6 @@ fn rewrite_sorts(plan: LogicalPlan, order_use: OrderUse) -> Result<Transformed<L
 
 /// Returns whether the value of `call` depends on an order that it does not state.
 fn lacks_order(call: &Expr) -> bool {
-    const ORDERED_AGGREGATES: [&str; 5] = ["array_agg", "string_agg", "first_value", "last_value", "nth_value"];
-    const OFFSET_FUNCTIONS: [&str; 4] = ["row_number", "lag", "lead", "ntile"];
     match call {
         Expr::Alias(alias) => lacks_order(&alias.expr),
         Expr::AggregateFunction(call) => {

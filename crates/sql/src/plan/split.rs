@@ -9,7 +9,8 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Aggregate, Expr, FetchType, Join, LogicalPlan, Projection, SkipType, ident};
 
-use super::keys::{Key, can_broadcast_right, classify_expression, combine_keys, is_colocated};
+use super::keys::{Key, can_broadcast_right, classify_expression, combine_keys, hash_null_safe_keys, is_colocated};
+use super::operators::has_subquery;
 use super::stage::{Fragment, Merge, Stage, create_output_scan, find_provider, list_sources};
 use crate::error::Result;
 use crate::functions::count_users::create_count_users;
@@ -82,11 +83,6 @@ impl Splitter {
     }
 
     fn broadcast_subquery(&mut self, subquery: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-        if matches!(&subquery, LogicalPlan::Subquery(subquery) if !subquery.outer_ref_columns.is_empty()) {
-            return datafusion::common::not_impl_err!(
-                "this correlated subquery; write it as a join or a window function"
-            );
-        }
         subquery.map_children(|plan| {
             let subplan = self.split(plan)?;
             self.broadcast(subplan).map(Transformed::yes)
@@ -184,7 +180,7 @@ fn choose_merge(plan: &LogicalPlan) -> Result<Merge> {
     Ok(match plan {
         LogicalPlan::Sort(sort)
             if let Some(row_count) = sort.fetch
-                && !sort.expr.iter().any(|key| has_subquery(&key.expr)) =>
+                && !has_subquery(sort.expr.iter().map(|key| &key.expr)) =>
         {
             Merge::First(row_count, sort.expr.clone())
         }
@@ -217,10 +213,6 @@ fn count_users_per_unit(mut aggregate: Aggregate, keys: &[Key]) -> Result<Aggreg
     Ok(aggregate)
 }
 
-fn has_subquery(expression: &Expr) -> bool {
-    expression.exists(|operand| Ok(matches!(operand, Expr::ScalarSubquery(_)))).expect("the test does not fail")
-}
-
 /// Returns `input` with a column for each subquery of `aggregate`, which then reads that. A merge can read no other stage.
 fn project_subqueries(aggregate: &mut Aggregate, input: LogicalPlan) -> Result<LogicalPlan> {
     let mut subqueries = Vec::new();
@@ -244,5 +236,8 @@ fn project_subqueries(aggregate: &mut Aggregate, input: LogicalPlan) -> Result<L
 
 fn replace_inputs(plan: LogicalPlan, inputs: impl IntoIterator<Item = LogicalPlan>) -> Result<LogicalPlan> {
     let mut inputs = inputs.into_iter();
-    Ok(plan.map_children(|_| Ok(Transformed::yes(inputs.next().expect("there is one for each child"))))?.data)
+    match plan.map_children(|_| Ok(Transformed::yes(inputs.next().expect("there is one for each child"))))?.data {
+        LogicalPlan::Join(join) => hash_null_safe_keys(join).map(LogicalPlan::Join),
+        plan => Ok(plan),
+    }
 }

@@ -9,9 +9,11 @@ use datafusion::prelude::{SessionConfig, SessionContext};
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::setup_pg_catalog;
 
+use super::derived_tables::DerivedTables;
+use super::rules::list_logical_rules;
 use super::system_catalog::{SYSTEM_SCHEMA_NAME, SystemCatalog};
 use crate::error::Result;
-use crate::execution::sort_barriers::list_physical_rules;
+use crate::execution::physical_rules::list_physical_rules;
 use crate::functions::casts::TypeNames;
 use crate::functions::install_functions;
 use crate::relations::analysis::AnalysisFunction;
@@ -35,7 +37,10 @@ static BASE_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     // `count_users` requires that a partial aggregation emits each group once.
     options.execution.skip_partial_aggregation_probe_rows_threshold = usize::MAX;
     options.optimizer.enable_dynamic_filter_pushdown = false;
-    let builder = SessionStateBuilder::new_with_default_features().with_physical_optimizer_rules(list_physical_rules());
+    let builder = SessionStateBuilder::new_with_default_features()
+        .with_relation_planners(vec![Arc::new(DerivedTables)])
+        .with_optimizer_rules(list_logical_rules())
+        .with_physical_optimizer_rules(list_physical_rules());
     let context = SessionContext::new_with_state(builder.with_config(config).build());
     setup_pg_catalog(&context, DATABASE_NAME, EmptyContextProvider).expect("the default catalog exists");
     context.register_udtf("generate_series", Arc::new(SeriesFunction));

@@ -75,6 +75,18 @@ pub(super) fn translate_call(expression: &mut Expr) -> Flow {
         ("array_remove" | "array_replace", [_, Expr::Value(item), ..]) if item.value == Value::Null => {
             return Flow::Break("null as the item to find in an array; use array_compact");
         }
+        // DataFusion would convert the default to the type of the value, where both are to get their common type.
+        ("lag" | "lead", [value, _, default]) if is_number(default) => {
+            let (left, op) = (
+                fill_template("CASE WHEN true THEN $1 ELSE $2 END", &[(*value).clone(), (*default).clone()]),
+                CASE_OPERATOR.to_owned(),
+            );
+            **value = Expr::BinaryOp {
+                left: left.into(),
+                op: BinaryOperator::Custom(op),
+                right: Expr::value(Value::Null).into(),
+            };
+        }
         ("regexp_replace", [_, _, replacement, ..]) => wrap_argument(replacement, "translate_replacement($1)"),
         ("ln" | "log2" | "log10", arguments) | ("log", arguments @ [_, _]) => {
             arguments.iter_mut().for_each(|argument| wrap_argument(argument, "check_logarithm($1::float8)"));
@@ -88,6 +100,13 @@ pub(super) fn translate_call(expression: &mut Expr) -> Flow {
         _ => {}
     }
     Flow::Continue(())
+}
+
+fn is_number(expression: &Expr) -> bool {
+    match expression {
+        Expr::Nested(expr) | Expr::UnaryOp { expr, .. } | Expr::Cast { expr, .. } => is_number(expr),
+        _ => matches!(expression, Expr::Value(ValueWithSpan { value: Value::Number(..), .. })),
+    }
 }
 
 /// Returns whether `expression` has the type `integer` in PostgreSQL because of its constants, which are all `bigint` here.

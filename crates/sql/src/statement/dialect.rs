@@ -1,29 +1,30 @@
 //! Rewrites or refuses the syntax to which DataFusion gives another meaning than PostgreSQL.
 
-use std::iter::from_fn;
 use std::ops::ControlFlow;
-use std::sync::LazyLock;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, DataType, Expr, Fetch, Function, FunctionArg, FunctionArgumentList, FunctionArguments,
     Ident, LimitClause, Query, Select, SetExpr, SetOperator, SetQuantifier, Statement, Subscript, TableAliasColumnDef,
     TableFactor, UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions, visit_relations,
 };
-use regex::Regex;
 use userseq_model::{Error, Result};
 
+use super::arrays::translate_arrays;
 use super::calls::{fill_template, translate_call};
+use super::hidden_columns::rename_hiding_outputs;
+use super::labels::label_expressions;
 use super::normalize_name;
 use super::row_comparisons::expand_row_comparison;
-use super::select_list::{name_columns, resolve_sort_names};
+use super::select_list::{name_columns, resolve_set_positions, resolve_sort_names};
 use super::type_modifiers::apply_type_modifier;
-use super::using_filters::qualify_using_columns;
+use super::using_filters::{nest_using_joins, qualify_using_columns};
 use super::windows::expand_windows;
 use crate::functions::case_types::CASE_OPERATOR;
 use crate::functions::time::TIME_ZONE_FUNCTION_NAME;
 
 pub(super) fn translate_tree(tree: &mut Statement) -> Result<()> {
     let refusal = tree.visit(&mut Translator).break_value();
+    label_expressions(tree);
     refusal.map_or(Ok(()), |feature| Err(Error::invalid_request(format!("not supported: {feature}"))))
 }
 
@@ -45,16 +46,19 @@ impl VisitorMut for Translator {
         if let SetExpr::Select(select) = &*query.body {
             expand_windows(&mut query.order_by, &select.named_window)?;
         }
-        resolve_sort_names(query)
+        resolve_sort_names(query)?;
+        rename_hiding_outputs(query);
+        Flow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> Flow {
         name_columns(select);
         qualify_using_columns(select);
-        Flow::Continue(())
+        resolve_set_positions(select)
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> Flow {
+        nest_using_joins(select);
         expand_windows(&mut select.projection, &select.named_window)?;
         expand_windows(&mut select.qualify, &select.named_window)
     }
@@ -75,26 +79,9 @@ impl VisitorMut for Translator {
     }
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> Flow {
+        translate_arrays(expression)?;
         match expression {
             Expr::SimilarTo { .. } => return Flow::Break("SIMILAR TO; use LIKE or the operator ~"),
-            // Drivers send a list of strings as the text of an array, without a type.
-            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
-                if let Expr::Value(constant) = &**right
-                    && let Some(text) = constant.clone().into_string() =>
-            {
-                let Some(list) = parse_array(&text) else { return Flow::Break("this text as the array of ANY") };
-                *expression = match list.is_empty() {
-                    true => Expr::value(Value::Boolean(false)),
-                    false => Expr::InList { expr: left.clone(), list, negated: false },
-                };
-            }
-            // DataFusion's `ANY` of an array yields false for null.
-            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
-                if let Expr::Array(array) = &**right
-                    && !array.elem.is_empty() =>
-            {
-                *expression = Expr::InList { expr: left.clone(), list: array.elem.clone(), negated: false };
-            }
             Expr::BinaryOp { .. } | Expr::InList { .. } => return expand_row_comparison(expression),
             Expr::Value(constant) if matches!(constant.value, Value::HexStringLiteral(_)) => {
                 return Flow::Break("bit strings");
@@ -206,27 +193,6 @@ fn has_negative_subscript(access: &AccessExpr) -> bool {
         }
         AccessExpr::Dot(_) => false,
     }
-}
-
-/// Returns the items of an array such as `{a,"b c",NULL}`.
-fn parse_array(text: &str) -> Option<Vec<Expr>> {
-    static ITEM: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r#"^\s*(?s:"((?:[^"\\]|\\.)*)"|([^"\\{},]+?))\s*(?:,|$)"#).expect("the pattern is valid")
-    });
-    let (mut rest, mut items) = (text.strip_prefix('{')?.strip_suffix('}')?, Vec::new());
-    while !rest.is_empty() {
-        let captures = ITEM.captures(rest)?;
-        let mut characters = captures.get(1).or(captures.get(2))?.as_str().chars();
-        let unescape = || characters.next().and_then(|it| if it == '\\' { characters.next() } else { Some(it) });
-        let is_null = captures.get(2).is_some_and(|word| word.as_str().eq_ignore_ascii_case("null"));
-        items.push(Expr::value(if is_null {
-            Value::Null
-        } else {
-            Value::SingleQuotedString(from_fn(unescape).collect())
-        }));
-        rest = &rest[captures[0].len()..];
-    }
-    Some(items)
 }
 
 pub(super) fn create_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {

@@ -1,7 +1,10 @@
 //! Parses statements.
 
+mod arrays;
 mod calls;
 mod dialect;
+mod hidden_columns;
+mod labels;
 mod limits;
 mod parameters;
 mod precedence;

@@ -4,14 +4,15 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, visit_expressions, visit_expressions_mut,
+    Expr, GroupByExpr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value, ValueWithSpan,
+    visit_expressions, visit_expressions_mut,
 };
 
 use super::dialect::Flow;
 use super::normalize_name;
 
 /// A call has the name of its function, and a cast that of its operand.
-fn derive_name(expression: &Expr) -> Option<String> {
+pub(super) fn derive_name(expression: &Expr) -> Option<String> {
     match expression {
         Expr::Identifier(name) => Some(normalize_name(name)),
         Expr::CompoundIdentifier(names) => names.last().map(normalize_name),
@@ -54,6 +55,27 @@ pub(super) fn name_columns(select: &mut Select) {
     }
 }
 
+/// Replaces each position in `ROLLUP`, `CUBE` and `GROUPING SETS` by that item of the select list.
+pub(super) fn resolve_set_positions(select: &mut Select) -> Flow {
+    let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return Flow::Continue(()) };
+    for key in keys {
+        let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = key else { continue };
+        for key in sets.iter_mut().flatten() {
+            let Expr::Value(ValueWithSpan { value: Value::Number(position, _), .. }) = key else { continue };
+            let items = position.parse().ok().and_then(|position| select.projection.get(..position));
+            let expressions = items.into_iter().flatten().map(|item| match item {
+                SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+                _ => None,
+            });
+            let Some(expression) = expressions.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) else {
+                return Flow::Break("a position in a grouping set that follows * or is not in the select list");
+            };
+            *key = expression.clone();
+        }
+    }
+    Flow::Continue(())
+}
+
 /// Only a bare name in `ORDER BY` means a column of the output. DataFusion would also prefer it within an expression.
 pub(super) fn resolve_sort_names(query: &mut Query) -> Flow {
     let (SetExpr::Select(select), Some(OrderByKind::Expressions(keys))) =
@@ -88,7 +110,7 @@ pub(super) fn resolve_sort_names(query: &mut Query) -> Flow {
     Flow::Continue(())
 }
 
-fn has_column(expression: &Expr, name: &str) -> bool {
+pub(super) fn has_column(expression: &Expr, name: &str) -> bool {
     let find_column = |operand: &Expr| match is_column(operand) && derive_name(operand).is_some_and(|it| it == name) {
         true => ControlFlow::Break(()),
         false => ControlFlow::Continue(()),

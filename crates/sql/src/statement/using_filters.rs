@@ -1,9 +1,12 @@
-//! Qualifies a column of `USING` in `WHERE`, where DataFusion takes it for ambiguous.
+//! Qualifies a column of `USING` in `WHERE`, where DataFusion takes it for ambiguous, and orders it in `*`.
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Ident, JoinConstraint, JoinOperator, Query, Select, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem, TableFactor, TableWithJoins, VisitMut,
+    VisitorMut,
+};
 
 use super::normalize_name;
 use super::select_list::find_table_name;
@@ -34,6 +37,28 @@ pub(super) fn qualify_using_columns(select: &mut Select) {
         }
     }
     let _ = select.selection.visit(&mut Qualifier { tables_by_column, subquery_depth: 0 });
+}
+
+/// Puts the joins that `*` reads in parentheses, which lets `plan::derived_tables` move the columns of `USING` to the front.
+pub(super) fn nest_using_joins(select: &mut Select) {
+    if !select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_))) {
+        return;
+    }
+    for from in &mut select.from {
+        if from.joins.iter().any(|join| has_merged_columns(&join.join_operator)) {
+            let relation = TableFactor::NestedJoin { table_with_joins: from.clone().into(), alias: None };
+            *from = TableWithJoins { relation, joins: Vec::new() };
+        }
+    }
+}
+
+fn has_merged_columns(operator: &JoinOperator) -> bool {
+    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    matches!(
+        operator,
+        Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) | Right(constraint) | RightOuter(constraint) | FullOuter(constraint)
+            if matches!(constraint, JoinConstraint::Using(_) | JoinConstraint::Natural)
+    )
 }
 
 struct Qualifier {

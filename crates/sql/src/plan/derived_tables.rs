@@ -1,0 +1,84 @@
+//! Corrects the schema of each item of `FROM`, before the expressions that use it are planned.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DFSchema, FunctionalDependencies, JoinConstraint, Spans};
+use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Subquery};
+use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
+use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableFactor};
+
+use super::operators::{add_projection, list_columns};
+use crate::error::Result;
+
+/// Marks the item that DataFusion is to plan itself. It offers that item to the planners again, and no statement has this name.
+const MARKER_NAME: &str = "\0";
+
+#[derive(Debug)]
+pub(super) struct DerivedTables;
+
+impl RelationPlanner for DerivedTables {
+    fn plan_relation(
+        &self,
+        mut relation: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        let is_lateral = matches!(relation, TableFactor::Derived { lateral: true, .. });
+        let is_join = matches!(relation, TableFactor::NestedJoin { .. });
+        let (TableFactor::Table { alias, .. }
+        | TableFactor::Derived { alias, .. }
+        | TableFactor::NestedJoin { alias, .. }) = &mut relation
+        else {
+            return Ok(RelationPlanning::Original(relation.into()));
+        };
+        if alias.take_if(|alias| alias.name.value == MARKER_NAME).is_some() {
+            return Ok(RelationPlanning::Original(relation.into()));
+        }
+        let marker = TableAlias { explicit: false, name: Ident::new(MARKER_NAME), columns: Vec::new(), at: None };
+        let alias = alias.replace(marker);
+        let mut plan = context.plan(relation)?;
+        if is_join && !plan.using_columns()?.is_empty() {
+            plan = add_projection(plan.clone(), list_join_columns(&plan))?;
+        }
+        plan = correct_schema(plan, context)?;
+        // DataFusion adds this operator only if it finds an outer column, and does not search the subqueries of expressions.
+        if is_lateral {
+            let outer_ref_columns = plan.all_out_ref_exprs();
+            plan = LogicalPlan::Subquery(Subquery { subquery: plan.into(), outer_ref_columns, spans: Spans::new() });
+        }
+        Ok(RelationPlanning::Planned(PlannedRelation::new(plan, alias).into()))
+    }
+}
+
+/// A union would have the types of its first operand, and `GROUP BY` would gain the columns that seem to depend on its keys.
+fn correct_schema(plan: LogicalPlan, context: &dyn RelationPlannerContext) -> Result<LogicalPlan> {
+    let has_mixed_union = plan.exists(|operator| {
+        let list_types =
+            |plan: &LogicalPlan| Vec::from_iter(plan.schema().fields().iter().map(|it| it.data_type().clone()));
+        let has_other_types = |input: &&LogicalPlan| list_types(input) != list_types(operator);
+        Ok(matches!(operator, LogicalPlan::Union(_)) && operator.inputs().iter().any(has_other_types))
+    })?;
+    if !has_mixed_union && plan.schema().functional_dependencies().is_empty() {
+        return Ok(plan);
+    }
+    // Coercion fails on some parameters whose types are unknown. Any real error recurs later.
+    let coerce = || TypeCoercion::new().analyze(plan.clone(), context.context_provider().options()).ok();
+    let schema = has_mixed_union.then(coerce).flatten().map_or(plan.schema().clone(), |plan| plan.schema().clone());
+    let schema = DFSchema::clone(&schema).with_functional_dependencies(FunctionalDependencies::empty())?;
+    Projection::try_new_with_schema(list_columns(&plan), Arc::new(plan), schema.into()).map(LogicalPlan::Projection)
+}
+
+/// Returns the columns of `plan` in the order of `*`, in which those of `USING` come first.
+fn list_join_columns(plan: &LogicalPlan) -> Vec<Expr> {
+    let LogicalPlan::Join(join) = plan else { return list_columns(plan) };
+    let mut columns = [list_join_columns(&join.left), list_join_columns(&join.right)].concat();
+    if join.join_constraint == JoinConstraint::Using {
+        let key_names = Vec::from_iter(join.on.iter().map(|(left, _)| left.qualified_name().1));
+        columns.sort_by_key(|column| {
+            key_names.iter().position(|name| *name == column.qualified_name().1).unwrap_or(usize::MAX)
+        });
+    }
+    columns
+}

@@ -1,0 +1,92 @@
+//! Reads the text of a constant array, and compares a value with the items of one.
+
+use std::iter::from_fn;
+use std::sync::LazyLock;
+
+use datafusion::sql::sqlparser::ast::{Array, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, Expr, Value};
+use regex::Regex;
+
+use super::dialect::Flow;
+
+pub(super) fn translate_arrays(expression: &mut Expr) -> Flow {
+    let is_all = matches!(expression, Expr::AllOp { .. });
+    match expression {
+        Expr::Cast { expr, data_type: DataType::Array(_), .. } => convert_text(expr)?,
+        Expr::BinaryOp {
+            left,
+            op: BinaryOperator::AtArrow | BinaryOperator::ArrowAt | BinaryOperator::PGOverlap,
+            right,
+        } => {
+            convert_text(left)?;
+            convert_text(right)?;
+        }
+        Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } => {
+            // Drivers send a list of strings as the text of an array, without a type.
+            convert_text(right)?;
+            let is_membership = *compare_op == if is_all { BinaryOperator::NotEq } else { BinaryOperator::Eq };
+            match list_items(right) {
+                Some(list) if list.is_empty() => *expression = Expr::value(Value::Boolean(is_all)),
+                // DataFusion's `ANY` of an array yields false for null.
+                Some(list) if is_membership => *expression = Expr::InList { expr: left.clone(), list, negated: is_all },
+                _ => {}
+            }
+        }
+        _ => {}
+    }
+    Flow::Continue(())
+}
+
+/// Replaces `array` by `ARRAY[...]` if it is a quoted constant. Arrow would make the whole text one item.
+fn convert_text(array: &mut Expr) -> Flow {
+    match array {
+        Expr::Nested(array) => return convert_text(array),
+        Expr::Value(constant) if let Some(text) = constant.clone().into_string() => {
+            let Some(elem) = parse_array(text.trim()) else {
+                return Flow::Break("this text as an array; write ARRAY[...]");
+            };
+            *array = Expr::Array(Array { elem, named: true });
+        }
+        _ => {}
+    }
+    Flow::Continue(())
+}
+
+/// Returns the items of `array`, if the statement lists them.
+fn list_items(array: &Expr) -> Option<Vec<Expr>> {
+    match array {
+        Expr::Nested(array) => list_items(array),
+        Expr::Array(array) => Some(array.elem.clone()),
+        Expr::Cast { expr, data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(item_type, _)), .. } => {
+            let cast_item = |item: Expr| Expr::Cast {
+                kind: CastKind::Cast,
+                expr: item.into(),
+                data_type: *item_type.clone(),
+                array: false,
+                format: None,
+            };
+            Some(list_items(expr)?.into_iter().map(cast_item).collect())
+        }
+        _ => None,
+    }
+}
+
+/// Returns the items of an array such as `{a,"b c",NULL}`.
+fn parse_array(text: &str) -> Option<Vec<Expr>> {
+    static ITEM: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r#"^\s*(?s:"((?:[^"\\]|\\.)*)"|([^"\\{},]+?))\s*(?:,|$)"#).expect("the pattern is valid")
+    });
+    let (mut rest, mut items) = (text.strip_prefix('{')?.strip_suffix('}')?, Vec::new());
+    while !rest.is_empty() {
+        let captures = ITEM.captures(rest)?;
+        let mut characters = captures.get(1).or(captures.get(2))?.as_str().chars();
+        let unescape = || characters.next().and_then(|it| if it == '\\' { characters.next() } else { Some(it) });
+        let is_null = captures.get(2).is_some_and(|word| word.as_str().eq_ignore_ascii_case("null"));
+        items.push(Expr::value(if is_null {
+            Value::Null
+        } else {
+            Value::SingleQuotedString(from_fn(unescape).collect())
+        }));
+        rest = &rest[captures[0].len()..];
+    }
+    Some(items)
+}

@@ -1,0 +1,102 @@
+//! Wraps the expressions whose names DataFusion abbreviates in the [label function](crate::functions::labels).
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    AccessExpr, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Statement, Subscript, Value,
+    visit_expressions, visit_expressions_mut,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::dialect::create_call;
+use crate::functions::labels::LABEL_FUNCTION_NAME;
+
+pub(super) fn label_expressions(tree: &mut Statement) {
+    let _ = visit_expressions_mut(tree, |expression| {
+        match expression {
+            Expr::Cast { expr, .. } if has_column(expr) => add_label(expression),
+            // DataFusion would plan `array_agg(...)[n]` as `nth_value`, which ignores DISTINCT and sorts all input.
+            Expr::CompoundFieldAccess { root, access_chain } if !is_first_item(access_chain) && has_column(root) => {
+                if matches!(**root, Expr::Nested(_) | Expr::Function(_)) {
+                    add_label(root);
+                }
+            }
+            // It would plan the items of this syntax without the columns of outer queries.
+            Expr::Array(array) if array.elem.iter().any(has_column) => {
+                *expression = create_call("make_array", std::mem::take(&mut array.elem));
+            }
+            Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => add_subquery_label(expression),
+            // The subquery is a part of this syntax, and no operand.
+            Expr::AnyOp { right, .. } | Expr::AllOp { right, .. }
+                if let Some(subquery) = find_labeled_subquery(right) =>
+            {
+                **right = subquery;
+                add_subquery_label(expression);
+            }
+            Expr::BinaryOp { left, op, right } if let Some(precedence) = get_precedence(op) => {
+                for (operand, min_precedence) in [(left, precedence), (right, precedence + 1)] {
+                    if find_precedence(operand).is_some_and(|precedence| precedence < min_precedence) {
+                        add_label(operand);
+                    }
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+fn is_first_item(access_chain: &[AccessExpr]) -> bool {
+    matches!(access_chain.first(), Some(AccessExpr::Subscript(Subscript::Index { index })) if index.to_string() == "1")
+}
+
+fn add_label(expression: &mut Expr) {
+    *expression = create_call(LABEL_FUNCTION_NAME, [std::mem::replace(expression, Expr::value(Value::Null))]);
+}
+
+/// No name shows the text of a subquery, so the label has its hash.
+fn add_subquery_label(expression: &mut Expr) {
+    let hash = Expr::value(Value::SingleQuotedString(format!("{:x}", xxh3_64(expression.to_string().as_bytes()))));
+    *expression = create_call(LABEL_FUNCTION_NAME, [std::mem::replace(expression, Expr::value(Value::Null)), hash]);
+}
+
+fn find_labeled_subquery(expression: &Expr) -> Option<Expr> {
+    let Expr::Function(call) = expression else { return None };
+    let FunctionArguments::List(list) = &call.args else { return None };
+    match &list.args[..] {
+        [FunctionArg::Unnamed(FunctionArgExpr::Expr(subquery @ Expr::Subquery(_))), _]
+            if call.name.to_string() == LABEL_FUNCTION_NAME =>
+        {
+            Some(subquery.clone())
+        }
+        _ => None,
+    }
+}
+
+/// Many clauses accept only a constant or its cast.
+fn has_column(expression: &Expr) -> bool {
+    let find_column = |operand: &Expr| match operand {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
+        Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("count") => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    visit_expressions(expression, find_column).is_break()
+}
+
+fn find_precedence(expression: &Expr) -> Option<u8> {
+    match expression {
+        Expr::Nested(expression) => find_precedence(expression),
+        Expr::BinaryOp { op, .. } => get_precedence(op),
+        _ => None,
+    }
+}
+
+fn get_precedence(operator: &BinaryOperator) -> Option<u8> {
+    match operator {
+        BinaryOperator::Or => Some(0),
+        BinaryOperator::And => Some(1),
+        BinaryOperator::Plus | BinaryOperator::Minus => Some(2),
+        BinaryOperator::Multiply | BinaryOperator::Divide | BinaryOperator::Modulo => Some(3),
+        _ => None,
+    }
+}
