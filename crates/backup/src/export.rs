@@ -27,11 +27,16 @@ pub async fn export_snapshot(
     // Credentials that only write cannot list the location.
     let names = Vec::from_iter(location.list_files().await.unwrap_or_default().into_keys());
     let (pin_duration, concurrency) = (EXPORT_PIN_DURATION, options.concurrency);
-    let filter_suffix = if filter == ExportFilter::default() {
+    let row_filter = client.get_row_filter();
+    let filter_suffix = if filter == ExportFilter::default() && row_filter.is_empty() {
         String::new()
     } else {
-        let sha256 = compute_sha256(&serde_json::to_vec(&filter).expect("a filter has only strings"));
-        format!("-filter-{}", &sha256[..FILTER_DIGIT_COUNT])
+        let json = if row_filter.is_empty() {
+            serde_json::to_vec(&filter)
+        } else {
+            serde_json::to_vec(&(&filter, row_filter))
+        };
+        format!("-filter-{}", &compute_sha256(&json.expect("a filter has only strings"))[..FILTER_DIGIT_COUNT])
     };
     // A deletion removes times from the history, and a write adds them, so it is read on both sides of the snapshot.
     let is_default = filter.generated_ids.is_none() && filter.columns.is_none();

@@ -13,7 +13,7 @@ use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
-use userseq_model::ErrorCode;
+use userseq_model::{ErrorCode, Principal, RowFilter};
 
 use crate::wire::{ErrorBody, Token};
 use crate::{ClientError, ClientOptions};
@@ -132,6 +132,12 @@ impl Connection {
     /// Returns the scheme, the host and the port of the URL that the next request tries first.
     pub fn get_preferred_origin(&self) -> String {
         self.urls[self.preferred_index.load(Ordering::Relaxed)].origin().ascii_serialization()
+    }
+
+    /// Returns the row filter that the token claims. Only a node can verify it.
+    pub fn get_row_filter(&self) -> RowFilter {
+        let principal = self.token.as_ref().and_then(|token| serde_json::from_slice::<Principal>(&token.claims).ok());
+        principal.map(|principal| principal.row_filter).unwrap_or_default()
     }
 
     pub fn get_url_count(&self) -> usize {

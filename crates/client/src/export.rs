@@ -34,6 +34,11 @@ impl Export {
 }
 
 impl Client {
+    /// Returns the row filter of the token, which restricts every export.
+    pub fn get_row_filter(&self) -> userseq_model::RowFilter {
+        self.connection.get_row_filter()
+    }
+
     /// Starts to download `snapshot`, or the newest one, as a Parquet file.
     pub async fn export(&self, dataset: &str, snapshot: Option<u64>) -> Result<Export, ClientError> {
         self.export_with_filter(dataset, snapshot, &ExportFilter::default()).await

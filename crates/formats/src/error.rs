@@ -112,7 +112,7 @@ impl fmt::Display for RowError {
 }
 
 /// A [`RowError`] whose input and row are not yet known.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct RowProblem {
     column: Option<String>,
     value: Option<String>,
@@ -123,6 +123,11 @@ impl RowProblem {
     #[cold]
     pub(crate) fn new(column: Option<&str>, value: Option<&str>, problem: Problem) -> Box<Self> {
         Box::new(Self { column: column.map(shorten_text), value: value.map(shorten_text), problem })
+    }
+
+    /// Returns whether the end of a quoted field is in doubt.
+    pub(crate) fn is_about_quotes(&self) -> bool {
+        matches!(self.problem, Problem::UnclosedQuote | Problem::TextAfterQuote | Problem::QuotedRows)
     }
 
     /// Returns an [`Error::Row`], unless the problem concerns other rows too.

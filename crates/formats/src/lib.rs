@@ -54,7 +54,7 @@ pub use infer::{describe_null_words, infer_schema, infer_schema_with_notes};
 pub use input::{Input, read_stream};
 pub use naming::{add_new_properties, extend_schema, name_header_properties};
 pub use options::{Format, Quoting, ReadOptions};
-pub use parse::is_float_spelling;
+pub use parse::{is_float_spelling, is_spreadsheet_exponent};
 pub use rejected::RejectedRows;
 pub use splitting::select_rows;
 pub use table_key::find_table_key_type;

@@ -1,7 +1,7 @@
 //! The destination of invalid rows, for a user who asked to load the others.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::Write;
 use std::path::Path;
 
 use parking_lot::Mutex;
@@ -18,7 +18,8 @@ pub struct RejectedRows(Mutex<State>);
 
 #[derive(Debug, Default)]
 struct State {
-    output: Option<BufWriter<File>>,
+    /// It has no buffer, since a stream commits rows until a signal ends it.
+    output: Option<File>,
     row_count: u64,
     /// The errors with the lowest row numbers, in order.
     examples: Vec<RowError>,
@@ -37,7 +38,7 @@ impl RejectedRows {
     pub fn create(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
         let file = File::create_new(path).map_err(|cause| Error::Write(format!("{}: {cause}", path.display())))?;
-        Ok(Self(Mutex::new(State { output: Some(BufWriter::new(file)), ..State::default() })))
+        Ok(Self(Mutex::new(State { output: Some(file), ..State::default() })))
     }
 
     /// Closes the file and returns the number of rows in it. Call it before committing the other rows.
@@ -50,8 +51,8 @@ impl RejectedRows {
     pub(crate) fn add(&self, error: RowError, record: &str) -> Result<()> {
         let mut state = self.0.lock();
         if let Some(output) = &mut state.output {
-            serde_json::to_writer(&mut *output, &RejectedRow { error: &error, record }).map_err(Error::from_write)?;
-            output.write_all(b"\n").map_err(Error::from_write)?;
+            let line = serde_json::to_string(&RejectedRow { error: &error, record }).map_err(Error::from_write)?;
+            output.write_all((line + "\n").as_bytes()).map_err(Error::from_write)?;
         }
         state.row_count += 1;
         let index = state.examples.partition_point(|example| example.row <= error.row);

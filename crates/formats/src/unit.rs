@@ -9,6 +9,7 @@ use userseq_model::{EventBatch, ParseSettings, Schema};
 use crate::arrow::{USED_SETTINGS_KEY, convert_record_batch};
 use crate::binding::{Binding, Target, check_header};
 use crate::builder::BatchBuilder;
+use crate::error::RowProblem;
 use crate::names::Reserved;
 use crate::parse::{Conventions, Inference};
 use crate::reader::{Block, BlockReader, Blocks, Descriptor, Layout, MAX_BATCH_CELL_COUNT};
@@ -192,12 +193,31 @@ fn convert_chunk(shared: &Shared, syntax: &Syntax, chunk: &Chunk) -> Vec<Result<
         if builder.count_cells() >= MAX_BATCH_CELL_COUNT {
             finish_batch(builder.take_rows());
         }
+        if let Err(problem) = &record.row
+            && shared.binding.conventions.options.rejected_rows.is_some()
+            && let Some(reason) = find_unskippable_reason(problem, record.bytes, chunk)
+        {
+            let error = RowProblem::clone(problem).locate(&shared.binding.input, record.line);
+            return Err(Error::from_input(&shared.binding.input, format!("{reason}, so no row is skipped: {error}")));
+        }
         let outcome = record.row.and_then(|row| builder.push_row(row.header, row.cells()));
         outcome
             .or_else(|problem| shared.binding.reject_row(*problem, record.line, &String::from_utf8_lossy(record.bytes)))
     });
     finish_batch(builder);
     outcome.map_or_else(|error| vec![Err(error)], |()| batches)
+}
+
+/// Returns why the malformed `record` of `chunk` may be more or less than one row. Skipping it could lose valid ones.
+fn find_unskippable_reason(problem: &RowProblem, record: &[u8], chunk: &Chunk) -> Option<&'static str> {
+    let is_line_end = |byte: &u8| b"\r\n".contains(byte);
+    if problem.is_about_quotes() && record.trim_ascii_end().iter().any(is_line_end) {
+        Some("a stray quote may enclose several rows")
+    } else if record.as_ptr_range().end == chunk.bytes.as_ptr_range().end && !record.last().is_some_and(is_line_end) {
+        Some("the last row is malformed and has no line end, as in a truncated file")
+    } else {
+        None
+    }
 }
 
 /// Ends `results` after the first error, without advancing it again.

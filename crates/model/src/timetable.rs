@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, MICROS_PER_DAY, MICROS_PER_SECOND, Result, Timestamp, parse_duration, parse_instant};
 
+/// A later due time could lie beyond the years of a timestamp.
+const MAX_INTERVAL_DAYS: i64 = 36_500;
+
 /// Instants at a fixed interval. An interval of whole days keeps the local time of day when the offset of the zone changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timetable {
@@ -23,6 +26,11 @@ impl Timetable {
         if interval_micros == 0 || interval_micros % MICROS_PER_SECOND != 0 {
             return Err(Error::invalid_request(format!(
                 "every: expected a positive number of seconds, found {every:?}"
+            )));
+        }
+        if interval_micros > MAX_INTERVAL_DAYS * crate::MICROS_PER_DAY {
+            return Err(Error::invalid_request(format!(
+                "every: expected at most {MAX_INTERVAL_DAYS}d, found {every:?}"
             )));
         }
         let zone =

@@ -233,8 +233,9 @@ impl LookupTable {
         self.index.find(self.hasher.hash_one(key), |address| self.get_key(*address) == key).copied()
     }
 
+    /// Returns `None` only if no row has `key`.
     fn find_value(&self, key: Id, column_index: usize) -> Option<Scalar<'_>> {
-        self.get_value(self.find_row(key)?, column_index)
+        Some(self.get_value(self.find_row(key)?, column_index).unwrap_or(Scalar::Null))
     }
 
     /// Like [`Self::find_value`] for each of `keys`. A search is a chain of cache misses, so each step is a pass of its
@@ -245,7 +246,8 @@ impl LookupTable {
         let addresses = Vec::from_iter(buckets.into_iter().map(|bucket| bucket.copied()));
         let candidate_keys =
             Vec::from_iter(addresses.iter().map(|address| address.map(|address| self.get_key(address))));
-        let mut values = Vec::from_iter(addresses.iter().map(|address| self.get_value((*address)?, column_index)));
+        let get_value = |address| self.get_value(address, column_index).unwrap_or(Scalar::Null);
+        let mut values = Vec::from_iter(addresses.iter().map(|address| address.map(get_value)));
         for ((value, key), candidate_key) in values.iter_mut().zip(keys).zip(candidate_keys) {
             if candidate_key.is_some_and(|candidate_key| candidate_key != *key) {
                 *value = self.find_value(*key, column_index);

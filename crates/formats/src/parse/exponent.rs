@@ -38,7 +38,7 @@ impl ScientificNumber {
 
 /// Returns whether `text` looks like `1.23457E+18`, which is how a spreadsheet saves a long id.
 #[inline]
-pub(super) fn is_spreadsheet_exponent(text: &str) -> bool {
+pub fn is_spreadsheet_exponent(text: &str) -> bool {
     // Its exponent has at least two digits, unlike that of a decimal type's exact `1.2E+3`.
     ScientificNumber::parse(text).is_some_and(|number| number.has_plus_sign)
         && !matches!(text.as_bytes(), [.., b'+', _])

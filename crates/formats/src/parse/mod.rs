@@ -12,6 +12,7 @@ mod timestamp;
 
 pub(crate) use cell::{Cell, IdValue, is_null_marker, is_null_name};
 pub(crate) use conventions::{CellReader, Conventions, Inference};
+pub use exponent::is_spreadsheet_exponent;
 pub(crate) use float::{find_tie, format_float};
 pub use label::is_float_spelling;
 pub(crate) use label::{

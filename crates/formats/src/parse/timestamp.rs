@@ -271,7 +271,8 @@ fn parse_offset(text: &str) -> Option<Offset> {
         None if !has_colon => 0,
         _ => return None,
     };
-    let is_complete = scanner.0.is_empty() || scanner.0.starts_with([' ', '[']);
+    let is_complete = scanner.0.is_empty()
+        || (scanner.0.starts_with([' ', '[']) && !scanner.0.trim_start().starts_with(|it: char| it.is_ascii_digit()));
     Offset::from_seconds(sign * (hours * 3600 + minutes * 60)).ok().filter(|_| is_complete && hours <= MAX_OFFSET_HOURS)
 }
 

@@ -2,13 +2,14 @@
 //!
 //! It runs only once a row turns up that the candidates read differently, so most files are never scanned for it.
 
+use std::cmp::Ordering;
 use std::io;
 
 use memchr::{memchr, memchr_iter, memmem};
 
-use super::chunk::Chunker;
+use super::chunk::{Chunker, count_lines};
 use super::csv::{self, Dialect, decode_escape, is_escaped};
-use crate::{Error, Quoting};
+use crate::Quoting;
 
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -54,23 +55,34 @@ impl Rows<'_> {
         }
         if let Some(quoting) = evidence.choose_unquoted()? {
             return Ok(quoting);
-        } else if !has_escaped_quote || !self.is_well_formed(Quoting::Backslash)? {
+        } else if !has_escaped_quote {
             return Ok(Quoting::Standard);
         }
-        match self.is_well_formed(Quoting::Standard)? {
-            true => Err(describe_ambiguity("a backslash before a quote may be an escape", "backslash", "standard")),
-            false => Ok(Quoting::Backslash),
+        // A row that is malformed under both is no evidence, and may be skipped later.
+        match self.count_malformed_rows(Quoting::Backslash)?.cmp(&self.count_malformed_rows(Quoting::Standard)?) {
+            Ordering::Less => Ok(Quoting::Backslash),
+            Ordering::Greater => Ok(Quoting::Standard),
+            Ordering::Equal => {
+                Err(describe_ambiguity("a backslash before a quote may be an escape", "backslash", "standard"))
+            }
         }
     }
 
-    fn is_well_formed(&self, quoting: Quoting) -> io::Result<bool> {
-        let (mut chunker, dialect) = ((self.open)()?, Dialect { quoting, ..self.dialect });
-        let check_record = |record: super::Record<'_>| record.row.map(drop).map_err(|_| Error::from_input("", ""));
+    /// A malformed row counts once for each of its lines, which may be rows that a stray quote has enclosed.
+    fn count_malformed_rows(&self, quoting: Quoting) -> io::Result<u64> {
+        let (mut chunker, dialect, mut row_count) = ((self.open)()?, Dialect { quoting, ..self.dialect }, 0);
+        let mut add_record = |record: super::Record<'_>| {
+            row_count += record.row.map_or_else(|_| 1 + count_lines(record.bytes.trim_ascii_end()), |_| 0);
+            Ok(())
+        };
         loop {
             match chunker.read_chunk(CHUNK_BYTES, |_| Ok(Some(dialect))) {
-                Ok(Some(chunk)) if csv::visit_records(&chunk, dialect, self.header, check_record).is_ok() => {}
-                Err(error) if error.kind() != io::ErrorKind::FileTooLarge => return Err(error),
-                outcome => return Ok(matches!(outcome, Ok(None))),
+                Ok(Some(chunk)) => {
+                    csv::visit_records(&chunk, dialect, self.header, &mut add_record).map_err(io::Error::other)?
+                }
+                Ok(None) => return Ok(row_count),
+                Err(error) if error.kind() == io::ErrorKind::FileTooLarge => return Ok(u64::MAX),
+                Err(error) => return Err(error),
             }
         }
     }
@@ -83,7 +95,8 @@ fn describe_ambiguity(cause: &str, if_so: &str, if_not: &str) -> io::Error {
 /// What the lines of a tab-separated file show when they are split without regard to quotes.
 #[derive(Default)]
 struct LineEvidence {
-    /// A line that has not the header's number of fields, as where a quoted field holds a tab or a line end.
+    /// A line that has not the header's number of fields, and one that starts or ends with a quote, as where a quoted field
+    /// holds a tab or a line end.
     has_irregular_line: bool,
     has_quoted_timestamp: bool,
     /// A field whose quotes a writer would have added: one that is empty or holds a quote or a comma.
@@ -100,16 +113,17 @@ struct LineEvidence {
 
 impl LineEvidence {
     fn add_lines(&mut self, bytes: &[u8], dialect: Dialect, column_count: usize) {
-        let (mut start, mut field_index) = (0, 0);
+        let (mut start, mut field_index, mut has_outer_quote) = (0, 0, false);
         for end in memchr::memchr3_iter(dialect.delimiter, b'\n', b'\r', bytes).chain([bytes.len()]) {
             if end < bytes.len() && is_escaped(bytes, end) {
                 continue;
             }
             self.add_field(&bytes[start..end], dialect.timestamp_index == Some(field_index));
             field_index += 1;
+            has_outer_quote |= matches!(bytes[start..end].trim_ascii(), [b'"', ..] | [.., b'"']);
             if bytes.get(end) != Some(&dialect.delimiter) {
-                self.has_irregular_line |= field_index != column_count && (field_index > 1 || start < end);
-                field_index = 0;
+                self.has_irregular_line |= field_index != column_count && has_outer_quote;
+                (field_index, has_outer_quote) = (0, false);
             }
             start = end + 1;
         }
@@ -137,10 +151,9 @@ impl LineEvidence {
 
     /// Returns the quoting if the lines show that it is one without quotes.
     fn choose_unquoted(&self) -> io::Result<Option<Quoting>> {
-        let has_quotes = self.has_stray_quote || self.has_required_quotes || self.has_needless_quotes;
         let has_escapes = self.has_typical_escape && !self.has_invalid_escape;
         let is_quoted = self.has_quoted_timestamp
-            || (self.has_irregular_line && (has_quotes || !has_escapes))
+            || self.has_irregular_line
             || (self.has_required_quotes && !self.has_stray_quote && !has_escapes);
         if is_quoted {
             Ok(None)

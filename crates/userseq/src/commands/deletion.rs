@@ -106,7 +106,10 @@ fn read_user_ids(path: &Path) -> Result<BTreeSet<String>> {
     let mut user_ids = BTreeSet::new();
     for (line, line_number) in read_text_file(path)?.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty()) {
         ensure!(
-            line == line.trim() && !line.starts_with(['"', '\'']) && !line.contains([',', ';', '\t', '\r']),
+            line == line.trim()
+                && !line.starts_with(['"', '\'', '{'])
+                && !line.starts_with("=\"")
+                && !line.contains([',', ';', '\t', '\r']),
             "{}: line {line_number} is {line:?}, expected one id without padding, quotes or separators; \
              pass an id that has them as an argument",
             path.display()
@@ -120,6 +123,11 @@ fn read_user_ids(path: &Path) -> Result<BTreeSet<String>> {
             !is_float_spelling(line),
             "{}: line {line_number} is {line:?}, which a load reads as an integer; write that integer, or pass an id \
              that is stored as this text as an argument",
+            path.display()
+        );
+        ensure!(
+            !userseq_formats::is_spreadsheet_exponent(line),
+            "{}: line {line_number} is {line:?}, which has lost digits in a spreadsheet; save the ids as text",
             path.display()
         );
         user_ids.insert(line.to_owned());

@@ -137,7 +137,7 @@ impl TopicConnection {
         }
         // The reader itself decides where to go on if its offset is gone.
         config.set("auto.offset.reset", "error").set("enable.auto.commit", "false").set("enable.partition.eof", "true");
-        let consumer = config.create_with_context(Notifications::default()).context("invalid Kafka configuration")?;
+        let consumer = config.create_with_context(Notifications::default()).map_err(describe_configuration_error)?;
         Ok(Self { consumer, topic: topic.name.clone() })
     }
 
@@ -229,5 +229,15 @@ mod tests {
         consumer.poll(ERROR_DRAIN_TIME);
         let log = consumer.context().0.lock().clone();
         assert!(log.contains("Setting default CA certificate location"), "{log}");
+    }
+}
+
+/// Omits the value of the property, which may be a password.
+pub fn describe_configuration_error(error: KafkaError) -> anyhow::Error {
+    match error {
+        KafkaError::ClientConfig(_, reason, name, _) => {
+            anyhow::anyhow!("invalid Kafka configuration: {name}: {reason}")
+        }
+        error => anyhow::Error::new(error).context("invalid Kafka configuration"),
     }
 }

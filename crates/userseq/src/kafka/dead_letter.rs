@@ -33,7 +33,8 @@ impl DeadLetterTopic {
     pub fn open(config: &ClientConfig, name: String) -> Result<Self> {
         let mut config = config.clone();
         config.set("acks", "all").set("message.max.bytes", MAX_MESSAGE_BYTES);
-        let create_producer = |config: &ClientConfig| config.create().context("invalid Kafka configuration");
+        let create_producer =
+            |config: &ClientConfig| config.create().map_err(super::connection::describe_configuration_error);
         let producer = create_producer(&config)?;
         Ok(Self { producer, unbatched_producer: create_producer(config.set("batch.num.messages", "1"))?, name })
     }
