@@ -21,7 +21,7 @@ CREATE TABLE ads AS SELECT (hash(i) % 700)::text AS user_id,
   CASE WHEN campaign IS NOT NULL THEN ['search', 'social', 'video'][1 + (hash(i * 7) % 3)::int] END AS channel,
   CASE WHEN event_type = 'impression' THEN ((hash(i * 11) % 900)::int * 0.00001)::decimal(10, 5) END AS cost,
   CASE WHEN event_type = 'page_view' THEN '/page-' || hash(i * 13) % 4 ||
-    ['', '?utm_source=FB', '?utm_source=facebook&x=1', '?utm_source=google', '?utm_source=mail'][1 + i % 5] END AS url,
+    ['', '?utm_source=FB', '?utm_source=facebook&x=1', '?utm_source=google#top', '?utm_source=mail'][1 + i % 5] END AS url,
   CASE WHEN event_type IN ('purchase', 'refund') THEN 'order-' || user_id || '-' || i % 4 END AS order_id,
   CASE WHEN event_type = 'purchase' THEN ['tent', 'stove', 'map'][1 + (hash(i * 17) % 3)::int] END AS product,
   CASE WHEN order_id IS NOT NULL THEN ((hash(i * 19) % 30000)::int * 0.01)::decimal(10, 2) END AS revenue,
@@ -31,13 +31,14 @@ CREATE TABLE crm AS SELECT i::text AS user_id, 'tier-' || i % 3 AS tier, ['test'
 CREATE TABLE spend AS SELECT 'campaign-' || i % 7 AS campaign, date '2024-01-01' + (i // 14)::int AS day,
   (1.25 + i // 7 % 5 // 2)::decimal(10, 2) AS amount FROM range(6300) numbers(i);
 CREATE TABLE rates AS SELECT ['EUR', 'JPY'][1 + i % 2] AS currency, date '2024-01-01' + (i // 2)::int AS day,
-  ((hash(i) % 9000)::int * 0.0001)::decimal(10, 4) AS rate FROM range(920) numbers(i);
+  ((hash(i) % 9000)::int * 0.0001)::decimal(10, 4) AS rate FROM range(920) numbers(i) WHERE isodow(day) <= 5;
 """
 # The equivalents of the views that call table functions, which DuckDB lacks.
 ORACLE_VIEWS_SQL = """
 CREATE MACRO credit_last_touches(impression_lookback) AS TABLE
 WITH pairs AS (
-  SELECT c.user_id, c.event_id AS conversion_event_id, c.timestamp AS conversion_timestamp, c.product, c.revenue,
+  SELECT c.user_id, c.event_id AS conversion_event_id, c.timestamp AS conversion_timestamp,
+    c.advertiser AS conversion_advertiser, c.product, c.revenue,
     t.timestamp AS touch_timestamp, t.campaign, t.channel AS touch_channel, t.event_id AS touch_id
   FROM ads c LEFT JOIN ads t ON t.user_id = c.user_id AND t.advertiser = c.advertiser AND t.timestamp <= c.timestamp
     AND c.timestamp - t.timestamp <= CASE t.event_type WHEN 'click' THEN interval '30 days' WHEN 'impression' THEN impression_lookback END
@@ -70,6 +71,14 @@ def engines():
         for sql in VIEWS.values():
             connection.execute(sql)
         yield connection, oracle
+
+
+def test_purchases_of_days_without_rate_are_converted(engines):
+    connection, oracle = engines
+    rows = connection.execute(RECIPES["Monthly revenue at daily exchange rates, against the year before"]).fetchall()
+    sql = """SELECT sum(revenue * rate) FROM ads ASOF JOIN rates ON rates.currency = ads.currency AND timestamp::date >= day
+        WHERE event_type = 'purchase'"""
+    assert sum(row[1] for row in rows) == oracle.execute(sql).fetchone()[0]
 
 
 def test_every_recipe(engines, subtests):

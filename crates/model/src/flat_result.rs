@@ -20,10 +20,15 @@ struct Limits {
     sample: Option<Box<Limits>>,
 }
 
-/// Returns whether `query_json` sets its limit. Fails if it does not, and the default has removed rows of its `result`.
+/// Returns whether `query_json`, which must be a valid query, sets its limit.
+pub fn has_own_limit(query_json: &str) -> bool {
+    let limits: Limits = serde_json::from_str(query_json).expect("the query is valid");
+    limits.sample.map_or(limits.limit, |sample| sample.limit).is_some()
+}
+
+/// Returns [`has_own_limit`]. Fails if that is false, and the default has removed rows of its `result`.
 pub fn check_flat_limit(query_json: &str, result: &QueryResult) -> Result<bool> {
-    let limits: Limits = serde_json::from_str(query_json).expect("the query was answered");
-    let has_own_limit = limits.sample.map_or(limits.limit, |sample| sample.limit).is_some();
+    let has_own_limit = has_own_limit(query_json);
     if result.is_truncated() && !has_own_limit {
         let message =
             "the result has more rows than the default limit; set limit high enough, or to the rows that you want";

@@ -58,7 +58,7 @@ pub use duplicates::{
 };
 pub use error::{Error, ErrorCode, Result};
 pub use event::Event;
-pub use flat_result::{FlatLayout, check_flat_limit};
+pub use flat_result::{FlatLayout, check_flat_limit, has_own_limit};
 pub use generated_id::{GENERATED_ID_COLUMN, GeneratedId, SourceId};
 pub use hash_range::HashRange;
 pub use id::{Id, IdColumn, OwnedId};

@@ -10,18 +10,31 @@ use pgwire::error::{PgWireError, PgWireResult};
 use pgwire::messages::startup::Authentication;
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
 use userseq_model::{Error, ErrorCode, Principal};
+use userseq_service::AUDIT_TARGET;
 use userseq_sql::POSTGRES_VERSION;
 
 use crate::Connection;
-use crate::errors::convert_error;
+use crate::errors::{FORBIDDEN_STATE, UNAUTHORIZED_STATE, convert_error};
 
 impl Connection {
     pub(crate) async fn authenticate(&self) -> PgWireResult<Principal> {
         if self.server.acceptor.is_none() {
-            return Ok(Principal::for_address(self.remote_address));
+            return Ok(Principal::for_address(self.remote_address.ip()));
         }
         let principal = self.server.authenticator.authenticate(self.token.get().map_or("", String::as_str)).await;
         principal.map_err(|error| convert_error(error, ""))
+    }
+
+    /// Writes `error` to the audit log if HTTP would answer it with 401 or 403.
+    pub(crate) fn audit_refusal(&self, error: &PgWireError) {
+        let status: u16 = match error {
+            PgWireError::UserError(info) if info.code == UNAUTHORIZED_STATE => 401,
+            PgWireError::UserError(info) if info.code == FORBIDDEN_STATE => 403,
+            _ => return,
+        };
+        let principal = self.token.get().and_then(|token| self.server.authenticator.verify_signature(token).ok());
+        let (caller, remote_address) = (principal.as_ref().map_or("", |it| it.name.as_str()), self.remote_address);
+        tracing::info!(target: AUDIT_TARGET, caller, %remote_address, protocol = "postgres", status);
     }
 }
 

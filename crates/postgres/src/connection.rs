@@ -7,11 +7,14 @@ use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{SinkExt, StreamExt};
 use pgwire::api::cancel::DefaultCancelHandler;
-use pgwire::api::{ClientInfo, NoopHandler, PgWireConnectionState};
-use pgwire::error::{ErrorInfo, PgWireError};
-use pgwire::messages::PgWireFrontendMessage;
+use pgwire::api::query::send_ready_for_query;
+use pgwire::api::{ClientInfo, ConnectionHandle, NoopHandler, PgWireConnectionState};
+use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
+use pgwire::messages::extendedquery::{CloseComplete, TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT};
+use pgwire::messages::response::TransactionStatus;
+use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
 use pgwire::tokio::server::{negotiate_tls, process_error, process_message};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
@@ -19,8 +22,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use userseq_model::catch_panic;
 
-use crate::extended::ExtendedHandler;
-use crate::{Connection, PostgresServer};
+use crate::extended::NamedObjects;
+use crate::{Client, Connection, PostgresServer};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// The protocol library would buffer a gigabyte.
@@ -47,7 +50,7 @@ impl PostgresServer {
 
     async fn answer_messages(self: Arc<Self>, stream: TcpStream, eviction: impl Future<Output = ()>) -> io::Result<()> {
         let (startup_deadline, mut eviction) = (Instant::now() + STARTUP_TIMEOUT, pin!(eviction));
-        let remote_address = stream.peer_addr()?.ip();
+        let remote_address = stream.peer_addr()?;
         let Some(mut socket) = timeout_at(startup_deadline, negotiate_tls(stream, self.acceptor.clone())).await??
         else {
             return Ok(());
@@ -59,7 +62,7 @@ impl PostgresServer {
             remote_address,
             token: OnceLock::new(),
         });
-        let (extended_handler, copy_handler) = (Arc::new(ExtendedHandler(connection.clone())), Arc::new(NoopHandler));
+        let mut objects = NamedObjects::default();
         loop {
             use PgWireConnectionState::{AuthenticationInProgress, AwaitingStartup};
             let is_starting = matches!(socket.state(), AwaitingStartup | AuthenticationInProgress);
@@ -84,11 +87,25 @@ impl PostgresServer {
                     return process_error(&mut socket, PgWireError::UserError(error.into()), true).await;
                 }
             };
-            let (is_extended, connection) = (message.is_extended_query(), connection.clone());
-            let (extended, copy, cancel) = (extended_handler.clone(), copy_handler.clone(), cancel_handler.clone());
-            if let Err(error) =
-                process_message(message, &mut socket, connection.clone(), connection, extended, copy, cancel).await
-            {
+            let is_extended = message.is_extended_query();
+            let outcome = if is_starting {
+                let [simple, extended, copy] = [(); 3].map(|()| Arc::new(NoopHandler));
+                process_message(
+                    message,
+                    &mut socket,
+                    connection.clone(),
+                    simple,
+                    extended,
+                    copy,
+                    cancel_handler.clone(),
+                )
+                .await
+            } else {
+                // The future of every connection, also over HTTP, would otherwise have its size.
+                Box::pin(connection.answer_message(&mut socket, &mut objects, message)).await
+            };
+            if let Err(error) = outcome {
+                connection.audit_refusal(&error);
                 process_error(&mut socket, error, is_extended || is_starting).await?;
                 if is_starting {
                     return Ok(());
@@ -96,6 +113,71 @@ impl PostgresServer {
             }
         }
     }
+}
+
+impl Connection {
+    /// The handlers of the protocol library would keep statements, portals and encoded rows without a bound.
+    async fn answer_message(
+        &self,
+        client: &mut impl Client,
+        objects: &mut NamedObjects,
+        message: PgWireFrontendMessage,
+    ) -> PgWireResult<()> {
+        use PgWireFrontendMessage::{Bind, Close, Describe, Execute, Flush, Parse, Query, Sync};
+        let cancellation = client.session_extensions().get::<Arc<ConnectionHandle>>().expect("the startup has ended");
+        match message {
+            Sync(_) => finish_exchange(client, objects).await,
+            _ if matches!(client.state(), PgWireConnectionState::AwaitingSync) => Ok(()),
+            Query(query) => {
+                run_cancellable(&cancellation, self.answer_query(client, objects, &query.query)).await?;
+                finish_exchange(client, objects).await
+            }
+            Parse(message) => run_cancellable(&cancellation, self.prepare_statement(client, objects, message)).await,
+            Bind(message) => self.create_portal(client, objects, message).await,
+            Describe(message) => match (message.target_type, &message.name.unwrap_or_default()) {
+                (TARGET_TYPE_BYTE_STATEMENT, name) => {
+                    run_cancellable(&cancellation, self.describe_statement(client, objects, name)).await
+                }
+                (TARGET_TYPE_BYTE_PORTAL, name) => {
+                    run_cancellable(&cancellation, self.describe_portal(client, objects, name)).await
+                }
+                (target_type, _) => Err(PgWireError::InvalidTargetType(target_type)),
+            },
+            Execute(message) => run_cancellable(&cancellation, self.execute_portal(client, objects, message)).await,
+            Close(message) => {
+                match (message.target_type, &message.name.unwrap_or_default()) {
+                    (TARGET_TYPE_BYTE_STATEMENT, name) => objects.drop_statements(Some(name)),
+                    (TARGET_TYPE_BYTE_PORTAL, name) => objects.close_portals(Some(name)),
+                    (target_type, _) => return Err(PgWireError::InvalidTargetType(target_type)),
+                }
+                Ok(client.feed(PgWireBackendMessage::CloseComplete(CloseComplete::new())).await?)
+            }
+            Flush(_) => Ok(client.flush().await?),
+            _ => Ok(()),
+        }
+    }
+}
+
+async fn run_cancellable(
+    cancellation: &ConnectionHandle,
+    work: impl Future<Output = PgWireResult<()>>,
+) -> PgWireResult<()> {
+    let cancel_request = cancellation.start_query().await;
+    tokio::select! {
+        biased;
+        outcome = work => outcome,
+        _ = cancel_request => Err(PgWireError::QueryCanceled),
+    }
+}
+
+/// Ends the implicit transaction, if any, and asks for the next query.
+async fn finish_exchange(client: &mut impl Client, objects: &mut NamedObjects) -> PgWireResult<()> {
+    let status = client.transaction_status();
+    if status == TransactionStatus::Idle {
+        objects.close_portals(None);
+    }
+    client.set_state(PgWireConnectionState::ReadyForQuery);
+    send_ready_for_query(client, status).await
 }
 
 /// Reads nothing. The protocol library does not look at the socket while a statement runs.

@@ -4,62 +4,113 @@ use std::sync::Arc;
 
 use arrow_pg::datatypes::into_pg_type;
 use arrow_pg::encoder::encode_value;
-use futures::stream;
 use pgwire::api::Type;
-use pgwire::api::portal::Format;
-use pgwire::api::results::{DataRowEncoder, FieldFormat, FieldInfo, QueryResponse};
-use pgwire::error::{PgWireError, PgWireResult};
-use pgwire::messages::data::DataRow;
+use pgwire::api::results::{DataRowEncoder, FieldFormat, FieldInfo};
+use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
+use pgwire::messages::PgWireBackendMessage;
+use pgwire::messages::data::{DataRow, RowDescription};
 use rust_decimal::Decimal;
-use userseq_sql::arrow::array::RecordBatch;
-use userseq_sql::arrow::datatypes::{DataType, Schema};
-use userseq_sql::{Rows, format_decimal};
+use userseq_sql::arrow::array::{Array, ArrayRef};
+use userseq_sql::arrow::datatypes::{DataType, Field, Schema};
+use userseq_sql::{Rows, format_decimal, format_values};
 
-use crate::errors::run_conversion;
+use crate::errors::convert_error;
 
-pub(crate) fn describe_columns(schema: &Schema, format: &Format) -> PgWireResult<Vec<FieldInfo>> {
-    let describe_column = |index: usize| {
-        let column_type = match schema.field(index).data_type() {
-            DataType::Null => Type::TEXT,
-            data_type if data_type.is_decimal() => Type::NUMERIC,
-            data_type => into_pg_type(data_type)?,
-        };
-        let format = match format {
-            Format::Individual(codes) if index >= codes.len() => FieldFormat::Text,
-            _ => format.format_for(index),
-        };
-        Ok(FieldInfo::new(schema.field(index).name().clone(), None, None, column_type, format))
+/// Returns the format of the value at `index`. A single one of `codes` applies to all values.
+pub(crate) fn get_format(codes: &[i16], index: usize) -> FieldFormat {
+    codes.get(if codes.len() == 1 { 0 } else { index }).map_or(FieldFormat::Text, |code| FieldFormat::from(*code))
+}
+
+fn convert_type(data_type: &DataType) -> PgWireResult<Type> {
+    match data_type {
+        DataType::Null => Ok(Type::TEXT),
+        data_type if data_type.is_decimal() => Ok(Type::NUMERIC),
+        data_type => into_pg_type(data_type),
+    }
+}
+
+fn list_fields(schema: &Schema, format_codes: &[i16]) -> PgWireResult<Vec<FieldInfo>> {
+    let describe_column = |(index, field): (usize, &Arc<Field>)| {
+        let column_type = convert_type(field.data_type())?;
+        Ok(FieldInfo::new(field.name().clone(), None, None, column_type, get_format(format_codes, index)))
     };
-    (0..schema.fields().len()).map(describe_column).collect()
+    schema.fields().iter().enumerate().map(describe_column).collect()
 }
 
-pub(crate) fn encode_rows(rows: Rows, format: &Format) -> PgWireResult<QueryResponse> {
-    let fields = Arc::new(describe_columns(&rows.schema, format)?);
-    let row_counts = Vec::from_iter(rows.batches.iter().map(RecordBatch::num_rows));
-    let positions =
-        row_counts.into_iter().enumerate().flat_map(|(index, count)| (0..count).map(move |row| (index, row)));
-    // The whole of `rows` moves into the stream, with the reservation of its memory.
-    let (mut encoder, row_fields, rows) = (DataRowEncoder::new(fields.clone()), fields.clone(), Arc::new(rows));
-    let encoded_rows = positions
-        .map(move |(index, row)| run_conversion(|| encode_row(&mut encoder, &row_fields, &rows.batches[index], row)));
-    Ok(QueryResponse::new(fields, stream::iter(encoded_rows)))
+pub(crate) fn describe_columns(schema: &Schema, format_codes: &[i16]) -> PgWireResult<PgWireBackendMessage> {
+    let fields = list_fields(schema, format_codes)?;
+    Ok(PgWireBackendMessage::RowDescription(RowDescription::new(fields.iter().map(Into::into).collect())))
 }
 
-fn encode_row(
-    encoder: &mut DataRowEncoder,
-    fields: &[FieldInfo],
-    batch: &RecordBatch,
-    row: usize,
-) -> PgWireResult<DataRow> {
-    for ((array, field), arrow_field) in batch.columns().iter().zip(fields).zip(batch.schema_ref().fields()) {
-        match (array.data_type().is_decimal(), field.format()) {
-            (false, _) => encode_value(encoder, array, row, arrow_field, field)?,
-            (true, FieldFormat::Text) => encoder.encode_field(&format_decimal(array, row))?,
-            (true, FieldFormat::Binary) => {
-                let decimal = format_decimal(array, row).map(|text| Decimal::from_str_exact(&text)).transpose();
-                encoder.encode_field(&decimal.map_err(|error| PgWireError::ApiError(error.into()))?)?;
-            }
+/// Returns `rows` in the types of `described_schema`, by which the client will decode them. Fails if that would change a
+/// value or the name of its column.
+pub(crate) fn conform_rows(mut rows: Rows, described_schema: &Schema) -> PgWireResult<Rows> {
+    let refuse = || {
+        // JDBC and asyncpg recognize these three fields, and prepare the statement again.
+        let mut info = ErrorInfo::new("ERROR".into(), "0A000".into(), "cached plan must not change result type".into());
+        info.routine = Some("RevalidateCachedQuery".to_owned());
+        PgWireError::UserError(info.into())
+    };
+    let (schema, described_fields) = (rows.schema.clone(), described_schema.fields());
+    if !schema.fields().iter().map(|field| field.name()).eq(described_fields.iter().map(|field| field.name())) {
+        return Err(refuse());
+    }
+    for (index, (field, described_field)) in schema.fields().iter().zip(described_fields).enumerate() {
+        if convert_type(field.data_type())?.oid() != convert_type(described_field.data_type())?.oid() {
+            rows = rows.convert_column(index, described_field.data_type()).ok_or_else(refuse)?;
         }
     }
-    Ok(encoder.take_row())
+    Ok(rows)
+}
+
+/// Yields the messages of a result one by one, so that only its reserved rows take memory.
+pub(crate) struct RowEncoder {
+    rows: Rows,
+    fields: Arc<Vec<FieldInfo>>,
+    encoder: DataRowEncoder,
+    batch_index: usize,
+    row_index: usize,
+}
+
+impl RowEncoder {
+    pub fn new(rows: Rows, format_codes: &[i16]) -> PgWireResult<Self> {
+        let fields = Arc::new(list_fields(&rows.schema, format_codes)?);
+        Ok(Self { rows, encoder: DataRowEncoder::new(fields.clone()), fields, batch_index: 0, row_index: 0 })
+    }
+
+    /// Returns `None` after the last row.
+    pub fn encode_row(&mut self) -> PgWireResult<Option<DataRow>> {
+        while self.rows.batches.get(self.batch_index).is_some_and(|batch| batch.num_rows() == self.row_index) {
+            (self.batch_index, self.row_index) = (self.batch_index + 1, 0);
+        }
+        let Some(batch) = self.rows.batches.get(self.batch_index) else { return Ok(None) };
+        for ((array, field), arrow_field) in batch.columns().iter().zip(&*self.fields).zip(self.rows.schema.fields()) {
+            encode_field(&mut self.encoder, (array, self.row_index), arrow_field, field)?;
+        }
+        self.row_index += 1;
+        Ok(Some(self.encoder.take_row()))
+    }
+}
+
+/// The library would send a null interval as zero, and drop the minutes of an offset from UTC.
+fn encode_field(
+    encoder: &mut DataRowEncoder,
+    (array, row): (&ArrayRef, usize),
+    arrow_field: &Field,
+    field: &FieldInfo,
+) -> PgWireResult<()> {
+    let data_type = array.data_type();
+    match field.format() {
+        _ if data_type.is_null() || array.is_null(row) => encoder.encode_field(&None::<&str>),
+        FieldFormat::Text if data_type.is_decimal() => encoder.encode_field(&format_decimal(array, row)),
+        FieldFormat::Binary if data_type.is_decimal() => {
+            let decimal = format_decimal(array, row).map(|text| Decimal::from_str_exact(&text)).transpose();
+            encoder.encode_field(&decimal.map_err(|error| PgWireError::ApiError(error.into()))?)
+        }
+        FieldFormat::Text if data_type.is_temporal() || data_type.is_floating() || data_type.is_nested() => {
+            let text = format_values(&array.slice(row, 1)).map_err(|error| convert_error(error, ""))?;
+            encode_value(encoder, &text, 0, &Field::new("", text.data_type().clone(), true), field)
+        }
+        _ => encode_value(encoder, array, row, arrow_field, field),
+    }
 }

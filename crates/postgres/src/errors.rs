@@ -4,11 +4,15 @@ use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
 use userseq_model::{Error, ErrorCode, catch_panic};
 use userseq_sql::find_offset;
 
+pub(crate) const UNAUTHORIZED_STATE: &str = "28P01";
+pub(crate) const FORBIDDEN_STATE: &str = "42501";
+
 /// `text` is the SQL to which a line and a column in the message refer.
 pub(crate) fn convert_error(error: Error, text: &str) -> PgWireError {
     let (severity, state) = match error.code {
-        ErrorCode::Unauthorized => ("FATAL", "28P01"),
-        ErrorCode::Forbidden => ("ERROR", "42501"),
+        ErrorCode::Unauthorized => ("FATAL", UNAUTHORIZED_STATE),
+        ErrorCode::Forbidden => ("ERROR", FORBIDDEN_STATE),
+        ErrorCode::InvalidRequest if error.message.contains("Divide by zero") => ("ERROR", "22012"),
         ErrorCode::InvalidRequest => ("ERROR", "42000"),
         ErrorCode::NotFound => ("ERROR", "42P01"),
         ErrorCode::Conflict => ("ERROR", "42P07"),

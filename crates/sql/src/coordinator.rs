@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{RecordBatch, StringArray};
+use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use userseq_api::SqlRead;
 use userseq_cluster::describe_losses;
 use userseq_engine::ScanControl;
-use userseq_model::{Error, QueryStats, Result, format_timestamp, get_lag_seconds};
+use userseq_model::{QueryStats, Result, format_timestamp, get_lag_seconds};
 use userseq_service::SnapshotReader;
 
-use crate::error::convert_error;
 use crate::execution::budget::Budget;
 use crate::execution::program::{FragmentProgram, create_request};
 use crate::execution::rows::{cast_batch, count_bytes, create_nullable_schema};
@@ -39,16 +39,31 @@ impl Rows {
         Self { schema, batches: vec![batch.expect("the array has the type of the column")], read: None, _budget: None }
     }
 
-    /// Converts the columns to the types of `schema`.
-    pub fn cast_columns(self, schema: &Schema) -> Result<Self> {
-        if schema.fields().len() != self.schema.fields().len() {
-            return Err(Error::invalid_request(
-                "the columns have changed since the statement was prepared; prepare it again",
-            ));
+    pub(crate) fn with_charge(self, budget: &Arc<Budget>) -> crate::error::Result<Self> {
+        budget.charge_memory(self.count_bytes()).map(|()| Self { _budget: Some(budget.clone()), ..self })
+    }
+
+    /// Returns the memory that the rows keep reserved.
+    pub fn count_bytes(&self) -> usize {
+        count_bytes(&self.batches)
+    }
+
+    /// Converts the numbers in the column at `index` to `data_type`. Returns `None` unless that changes no value.
+    pub fn convert_column(mut self, index: usize, data_type: &DataType) -> Option<Self> {
+        let (mut fields, own_type) = (self.schema.fields().to_vec(), self.schema.field(index).data_type().clone());
+        if !(own_type.is_null() || own_type.is_numeric() && data_type.is_numeric()) {
+            return None;
         }
-        let schema = create_nullable_schema(schema);
-        let batches = self.batches.iter().map(|batch| cast_batch(batch, &schema).map_err(convert_error));
-        Ok(Self { batches: batches.collect::<Result<_>>()?, schema, ..self })
+        fields[index] = Field::new(fields[index].name(), data_type.clone(), true).into();
+        self.schema = Schema::new(fields).into();
+        for batch in &mut self.batches {
+            let converted = cast_batch(batch, &self.schema).ok()?;
+            if !own_type.is_null() && &cast(converted.column(index), &own_type).ok()? != batch.column(index) {
+                return None;
+            }
+            *batch = converted;
+        }
+        Some(self)
     }
 }
 
@@ -106,11 +121,17 @@ impl<'a> Coordinator<'a> {
         report.lag_seconds = get_lag_seconds(snapshot.watermark, self.service.environment.get_wall_time());
         let batches = outputs.0.pop_last().expect("a plan has a stage").1;
         let read = (!plan.used_scope.datasets.is_empty()).then_some(report);
-        let schema = self.run_job(async move |_| plan.derive_schema()).await?;
-        Rows { schema: schema.clone(), batches, read, _budget: Some(self.budget.clone()) }.cast_columns(&schema)
+        let convert_batches = self.run_job(async move |_| {
+            let schema = create_nullable_schema(&*plan.derive_schema()?);
+            Ok((batches.iter().map(|batch| cast_batch(batch, &schema)).collect::<Result<Vec<_>, _>>()?, schema))
+        });
+        let (batches, schema) = convert_batches.await?;
+        // A cursor may keep the result for long, but nothing else of the statement.
+        self.budget.release_memory(self.control.memory_bytes().saturating_sub(count_bytes(&batches)));
+        Ok(Rows { schema, batches, read, _budget: Some(self.budget.clone()) })
     }
 
-    pub async fn split_plan(&self, plan: Arc<QueryPlan>) -> Result<Vec<Stage>> {
+    async fn split_plan(&self, plan: Arc<QueryPlan>) -> Result<Vec<Stage>> {
         self.run_job(async move |_| plan.split()).await
     }
 
@@ -130,6 +151,10 @@ impl<'a> Coordinator<'a> {
             Stage::Analysis(relation) => {
                 let answer = reader.run_query(&relation.dataset_name, &relation.query_json).await?;
                 userseq_model::check_flat_limit(&relation.query_json, &answer.result)?;
+                if answer.result.is_truncated() {
+                    let name = &relation.dataset_name;
+                    report.warnings.push(format!("the limit of an analysis or report of {name:?} has removed rows"));
+                }
                 add_stats(&answer.stats);
                 report.warnings.extend(answer.warnings.iter().cloned());
                 report.warnings.sort();

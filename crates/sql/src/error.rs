@@ -6,8 +6,8 @@ use userseq_model::{Error, ErrorCode};
 pub(crate) type Result<T, E = DataFusionError> = std::result::Result<T, E>;
 
 /// What a user can do about a statement that exceeds a budget.
-pub(crate) const REWRITE_ADVICE: &str = "filter on timestamp or event_type, aggregate or add a LIMIT, and include \
-    user_id in each large join, window and GROUP BY; EXPLAIN shows which rows leave their node";
+pub(crate) const REWRITE_ADVICE: &str = "filter on timestamp or event_type, aggregate or add a LIMIT, include user_id \
+    in each large join, window and GROUP BY, and put long lists in a table; EXPLAIN shows which rows leave their node";
 
 /// Wraps `error` so that [`convert_error`] returns it unchanged.
 pub(crate) fn wrap_error(error: Error) -> DataFusionError {

@@ -23,8 +23,9 @@ mod statement;
 pub use coordinator::Rows;
 pub use datafusion::arrow;
 pub use execution::program::FragmentLoader;
-pub use output::format_decimal;
-pub use session::{Description, Outcome, Session, SqlService};
+pub use memory::connections::ConnectionCharge;
+pub use output::{format_decimal, format_values};
+pub use session::{ConnectionChange, Description, Outcome, Session, SqlService};
 pub use statement::{Parameter, Statement, find_offset};
 
 /// The version of PostgreSQL that clients are told, and whose system catalog they then expect.

@@ -1,20 +1,23 @@
-//! Converts parameters from JSON, and results to JSON and Arrow.
+//! Converts results to JSON, Arrow and the text of PostgreSQL.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use datafusion::arrow::array::{Array, RecordBatch};
-use datafusion::arrow::datatypes::{FieldRef, Schema};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, StringArray, StructArray};
+use datafusion::arrow::buffer::OffsetBuffer;
+use datafusion::arrow::compute::cast;
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use datafusion::arrow::error::ArrowError;
 use datafusion::arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use datafusion::arrow::util::display::array_value_to_string;
 use serde_json::value::RawValue;
 use userseq_api::{SqlColumn, SqlResponse};
-use userseq_model::{Error, Result};
+use userseq_model::Result;
 
 use crate::error::convert_error;
 use crate::execution::rows::encode_stream;
-use crate::{Outcome, Parameter, Rows};
+use crate::functions::text::find_formatter;
+use crate::{Outcome, Rows};
 
 /// The key under which the metadata of an Arrow stream has the JSON of [`Rows::read`].
 const READ_METADATA_KEY: &str = "userseq.read";
@@ -25,30 +28,46 @@ pub fn format_decimal(array: &dyn Array, row: usize) -> Option<String> {
     Some(if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.').to_owned() } else { text })
 }
 
-impl Parameter {
-    /// Converts a scalar or an array of scalars. A number keeps all its digits.
-    pub fn from_json(json: &RawValue) -> Result<Self> {
-        match serde_json::from_str::<Vec<&RawValue>>(json.get()) {
-            Ok(items) => items.into_iter().map(Self::from_scalar).collect::<Result<_>>().map(Self::List),
-            Err(_) => Self::from_scalar(json),
-        }
-    }
+/// Returns `array` with PostgreSQL's text in place of its times, intervals, floats and decimals, also within arrays and rows.
+pub fn format_values(array: &ArrayRef) -> Result<ArrayRef> {
+    convert_to_text(array).map_err(convert_error)
+}
 
-    fn from_scalar(json: &RawValue) -> Result<Self> {
-        Ok(match json.get() {
-            text if let Ok(value) = serde_json::from_str(text) => Self::Untyped(value),
-            text @ ("true" | "false") => Self::Typed(Some(text.to_owned()), "Boolean".to_owned()),
-            text if text.parse::<f64>().is_ok() => Self::Number(text.to_owned()),
-            _ => return Err(Error::invalid_request("a parameter must be a scalar or an array of scalars")),
-        })
-    }
+fn convert_to_text(array: &ArrayRef) -> crate::error::Result<ArrayRef> {
+    let create_field = |name: &str, values: &ArrayRef| Field::new(name, values.data_type().clone(), true);
+    Ok(match array.data_type() {
+        data_type if data_type.is_decimal() => {
+            Arc::new(StringArray::from_iter((0..array.len()).map(|row| format_decimal(array, row))))
+        }
+        data_type if let Some((input_type, format)) = find_formatter(data_type) => {
+            Arc::new(format(&cast(array, &input_type)?)?)
+        }
+        DataType::List(_) => {
+            let (lists, offsets) = (array.as_list::<i32>(), array.as_list::<i32>().offsets());
+            let (start, end) = (offsets[0] as usize, offsets[lists.len()] as usize);
+            let items = convert_to_text(&lists.values().slice(start, end - start))?;
+            let (field, offsets) = (create_field("item", &items), OffsetBuffer::from_lengths(offsets.lengths()));
+            Arc::new(ListArray::try_new(field.into(), offsets, items, lists.nulls().cloned())?)
+        }
+        DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            convert_to_text(&cast(array, &DataType::List(item.clone()))?)?
+        }
+        DataType::Struct(fields) if !fields.is_empty() => {
+            let columns = array.as_struct().columns().iter().map(convert_to_text).collect::<Result<Vec<_>, _>>()?;
+            let fields = fields.iter().zip(&columns).map(|(field, column)| create_field(field.name(), column));
+            Arc::new(StructArray::try_new(fields.collect(), columns, array.nulls().cloned())?)
+        }
+        _ => array.clone(),
+    })
 }
 
 impl Outcome {
     /// Returns the body of a response in JSON.
     pub fn encode_json(&self) -> Result<Bytes> {
         let response = match self {
-            Self::Done(command) => SqlResponse { command: (*command).to_owned(), ..SqlResponse::default() },
+            Self::Done(command) | Self::Change(command, _) => {
+                SqlResponse { command: (*command).to_owned(), ..SqlResponse::default() }
+            }
             Self::Rows(Rows { schema, batches, read, .. }) => {
                 let describe = |field: &FieldRef| SqlColumn {
                     name: field.name().clone(),

@@ -1,11 +1,13 @@
 //! Runs SQL.
 
+use std::sync::Arc;
+
 use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
 use userseq_api::{SqlRequest, SqlResponse};
 use userseq_formats::Format;
-use userseq_model::{Error, Result, catch_panic};
+use userseq_model::{Error, ErrorCode, Result, catch_panic};
 use userseq_sql::{Outcome, Parameter};
 
 use super::ApiState;
@@ -13,6 +15,9 @@ use super::access::Caller;
 use super::error::ApiResult;
 use super::extract::{JsonBody, QueryString};
 use super::queries::{FormatParameter, parse_result_format, send_result};
+
+/// As in the PostgreSQL protocol.
+const MAX_PARAMETER_COUNT: usize = u16::MAX as usize;
 
 /// Runs SQL, and returns the result of its last statement as `json` or `arrow`. `docs/sql.md` describes the language.
 #[utoipa::path(post, path = "/v1/sql", params(FormatParameter), request_body = SqlRequest, responses((status = OK, body = SqlResponse)))]
@@ -27,10 +32,14 @@ pub(super) async fn run_sql(
         Some(format @ Format::Arrow) => (format.content_type(), Outcome::encode_arrow),
         Some(_) => return Err(Error::invalid_request("format must be json or arrow").into()),
     };
-    let parameters = parameters.iter().map(|json| Parameter::from_json(json)).collect::<Result<Vec<_>>>()?;
+    if parameters.len() > MAX_PARAMETER_COUNT {
+        let message = format!("parameters has over {MAX_PARAMETER_COUNT} values; pass a list as one array");
+        return Err(Error::new(ErrorCode::TooLarge, message).into());
+    }
+    let parameters = parameters.into_iter().map(|json| Parameter::from_json(&json)).collect::<Result<Arc<[_]>>>()?;
     let (session, mut outcome) = (api.sql.open_session(), None);
     variables.iter().try_for_each(|(name, value)| session.set_variable(name, value))?;
-    for statement in session.parse_statements(sql).await? {
+    for statement in session.parse_statements(&principal, sql).await? {
         outcome = Some(session.run_statement(&principal, &statement.with_parameters(parameters.clone())).await?);
     }
     let outcome = outcome.ok_or_else(|| Error::invalid_request("sql has no statement"))?;

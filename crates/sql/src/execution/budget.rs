@@ -3,7 +3,7 @@
 //! Invariant: the first failure is final. So an operator cannot react to a refused allocation by emitting a group twice.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::{cmp, fmt};
 
 use datafusion::arrow::array::RecordBatch;
@@ -31,13 +31,20 @@ pub(crate) struct Budget {
     control: ScanControl,
     /// The limit on the rows that one plan returns.
     pub max_output_bytes: usize,
+    plan_bytes: AtomicUsize,
     has_failed: AtomicBool,
     failure: Mutex<Option<ScanError>>,
 }
 
 impl Budget {
     pub fn new(control: ScanControl, max_output_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { control, max_output_bytes, has_failed: false.into(), failure: Mutex::default() })
+        Arc::new(Self {
+            control,
+            max_output_bytes,
+            plan_bytes: 0.into(),
+            has_failed: false.into(),
+            failure: Mutex::default(),
+        })
     }
 
     /// Runs `work` on this thread. One call returns the recorded failure, and concurrent ones a cancellation.
@@ -71,6 +78,12 @@ impl Budget {
             }
             error => self.record_failure(error),
         })
+    }
+
+    /// Charges the largest plan of the statement until the budget is dropped. That includes the plans of its views.
+    pub fn charge_plan(&self, byte_count: usize) -> Result<()> {
+        let byte_count = byte_count.min(MAX_CHARGE_BYTES);
+        self.charge_memory(byte_count.saturating_sub(self.plan_bytes.fetch_max(byte_count, Ordering::Relaxed)))
     }
 
     pub fn release_memory(&self, byte_count: usize) {

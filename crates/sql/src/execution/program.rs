@@ -15,11 +15,12 @@ use userseq_model::{Error, ErrorCode, Schema};
 use userseq_runtime::frame;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::budget::Budget;
+use super::budget::{Budget, Charge};
 use super::merge::Merger;
 use super::rows::{count_bytes, decode_batches, encode_batches};
 use crate::error::Result;
 use crate::plan::QueryPlan;
+use crate::plan::complexity::estimate_plan_bytes;
 use crate::plan::stage::{
     Fragment, OutputRelation, Stage, StageOutputs, list_providers, list_sources, select_scanned_rows,
 };
@@ -178,6 +179,8 @@ impl Program for FragmentProgram {
             return Ok(());
         }
         self.budget.run(async {
+            let mut plan_charge = Charge::new(&self.budget);
+            plan_charge.resize(estimate_plan_bytes(&self.plan)?)?;
             let mut state = self.state.clone();
             let storage_ids = list_sources(&self.plan).iter().map(|source| source.storage_id).collect();
             state.config_mut().set_extension(Arc::new(CurrentUnit { unit, storage_ids, budget: self.budget.clone() }));

@@ -15,7 +15,7 @@ mod percentiles;
 mod regexp_match;
 pub(crate) mod rewrite;
 mod rounding;
-mod text;
+pub(crate) mod text;
 mod tie_key;
 pub(crate) mod time;
 

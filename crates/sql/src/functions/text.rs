@@ -27,9 +27,18 @@ use super::kernel::apply_kernel;
 use crate::error::Result;
 use crate::format_decimal;
 
+type Formatter = fn(&dyn Array) -> Result<StringViewArray>;
+
 /// Returns the text of `value`, unless Arrow spells that type as PostgreSQL does.
 pub(super) fn format_value(value: &Expr, value_type: &DataType) -> Option<Expr> {
-    let (input_type, format_values): (_, fn(&dyn Array) -> Result<StringViewArray>) = match value_type {
+    let (input_type, format_values) = find_formatter(value_type)?;
+    let convert = move |values: &dyn Array| Ok(Arc::new(format_values(values)?) as ArrayRef);
+    Some(apply_kernel("to_text", (value.clone(), input_type), DataType::Utf8View, convert))
+}
+
+/// Returns the type to which values of `value_type` must be cast, and the function that then gives their text.
+pub(crate) fn find_formatter(value_type: &DataType) -> Option<(DataType, Formatter)> {
+    Some(match value_type {
         DataType::Float64 => (DataType::Float64, |values| {
             Ok(values
                 .as_primitive::<Float64Type>()
@@ -60,9 +69,7 @@ pub(super) fn format_value(value: &Expr, value_type: &DataType) -> Option<Expr> 
                 .collect())
         }),
         _ => return None,
-    };
-    let convert = move |values: &dyn Array| Ok(Arc::new(format_values(values)?) as ArrayRef);
-    Some(apply_kernel("to_text", (value.clone(), input_type), DataType::Utf8View, convert))
+    })
 }
 
 /// Uses an exponent from `10^digit_count` on.
@@ -138,7 +145,7 @@ pub(super) fn parse_timestamp(text: Expr, zone: Option<Arc<str>>) -> Expr {
     })
 }
 
-fn parse_iso_timestamp(text: &str, zone: Option<&TimeZone>) -> Result<i64, jiff::Error> {
+pub(crate) fn parse_iso_timestamp(text: &str, zone: Option<&TimeZone>) -> Result<i64, jiff::Error> {
     let pieces = parse_pieces(text)?;
     let local_time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
     let time = match (zone, pieces.to_numeric_offset()) {

@@ -42,6 +42,13 @@ impl AnalyzerRule for FunctionCharges {
 }
 
 fn add_charge(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    // Each result of these reads the whole frame.
+    if let Expr::WindowFunction(call) = &mut expression
+        && ["median", "percentile"].iter().any(|name| call.fun.name().contains(name))
+    {
+        charge_window_aggregate(&mut call.fun);
+        return Ok(Transformed::yes(expression));
+    }
     let may_grow = match &expression {
         Expr::ScalarFunction(call) => !SELECTING_FUNCTIONS.contains(&call.name()),
         Expr::WindowFunction(call) => matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_)),

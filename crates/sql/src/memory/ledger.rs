@@ -1,4 +1,4 @@
-//! The charges for the results of functions. DataFusion gives a function no context, so they belong to the thread.
+//! The charges for syntax trees and the results of functions. DataFusion passes them no context, so they belong to the thread.
 
 use std::cell::RefCell;
 use std::sync::{Arc, Weak};
@@ -13,14 +13,16 @@ thread_local! {
     static CURRENT_LEDGER: RefCell<Option<Ledger>> = const { RefCell::new(None) };
 }
 
-pub(super) struct Ledger {
-    budget: Arc<Budget>,
+pub(crate) struct Ledger {
+    pub budget: Arc<Budget>,
     /// The results that may still exist. An operator that keeps their buffers longer reserves them itself.
     arrays: Vec<(Weak<dyn Array>, Charge)>,
     /// The scalar results, whose end is unknown.
     pub scalars: Charge,
     /// The results of window aggregates that their operator has not returned yet.
     pub window_results: Charge,
+    /// The syntax trees of this job, and the first plans that are built from them.
+    pub trees: Charge,
 }
 
 /// Makes the functions of this thread charge a budget, until it is dropped.
@@ -34,7 +36,13 @@ impl LedgerGuard {
             arrays: Vec::new(),
             scalars,
             window_results,
+            trees: Charge::new(budget),
         })))
+    }
+
+    /// Returns a guard under the current budget, with which the charges made meanwhile end.
+    pub fn create_nested() -> Result<Self> {
+        Ok(Self::new(&update_ledger(|ledger| Ok(ledger.budget.clone()))?))
     }
 }
 
@@ -44,10 +52,15 @@ impl Drop for LedgerGuard {
     }
 }
 
-pub(super) fn update_ledger<T>(update: impl FnOnce(&mut Ledger) -> Result<T>) -> Result<T> {
+pub(crate) fn update_ledger<T>(update: impl FnOnce(&mut Ledger) -> Result<T>) -> Result<T> {
     CURRENT_LEDGER.with_borrow_mut(|ledger| {
         update(ledger.as_mut().ok_or_else(|| internal_datafusion_err!("a function ran outside a budget"))?)
     })
+}
+
+/// Fails if the statement that this thread works for has failed or was cancelled.
+pub(crate) fn check_cancellation() -> Result<()> {
+    update_ledger(|ledger| ledger.budget.check())
 }
 
 impl Ledger {

@@ -15,6 +15,7 @@ use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 use parking_lot::Mutex;
 
 use super::extent::{Extent, has_variable_size};
+use super::joins::make_cancellable;
 use super::ledger::update_ledger;
 use crate::error::Result;
 use crate::execution::budget::{Budget, Charge};
@@ -34,7 +35,7 @@ pub(crate) fn add_charges(plan: Plan, budget: &Arc<Budget>, max_batch_row_count:
         max_batch_row_count,
         state: Mutex::new((usage, Charge::new(budget))),
     });
-    let plan = plan.map_children(|input| {
+    let plan = make_cancellable(plan)?.map_children(|input| {
         let port = Port { meter: meter.clone(), input_index: Some(input_count) };
         input_count += 1;
         Ok(Transformed::yes(RelayExec::wrap_plan(add_charges(input, budget, max_batch_row_count)?, Arc::new(port))))

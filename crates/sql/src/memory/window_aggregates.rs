@@ -1,4 +1,5 @@
-//! Charges a window aggregate such as `array_agg`, whose results are quadratic in the size of a partition.
+//! Charges a window aggregate such as `array_agg`, whose results are quadratic in the size of a partition, and lets it be
+//! cancelled between rows.
 
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, WindowFunctionDefinition};
 
 use super::extent::Extent;
-use super::ledger::update_ledger;
+use super::ledger::{check_cancellation, update_ledger};
 use crate::error::Result;
 
 pub(super) fn charge_window_aggregate(function: &mut WindowFunctionDefinition) {
@@ -77,6 +78,7 @@ impl Accumulator for ChargedAccumulator {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        check_cancellation()?;
         let (result, copy_count) = (self.inner.evaluate()?, std::mem::take(&mut self.added_row_count).max(1));
         let byte_count = Extent::measure_array(&result.to_array()?).total_bytes;
         update_ledger(|ledger| ledger.window_results.grow(byte_count.saturating_mul(copy_count))).map(|()| result)

@@ -3,7 +3,7 @@
 //! Invariant: the stages are a function of the statement and the scope that it uses. So a node that scans gets only
 //! those two, and plans again.
 
-mod complexity;
+pub(crate) mod complexity;
 mod dependent_join;
 mod derived_tables;
 mod divisions;

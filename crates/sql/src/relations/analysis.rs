@@ -11,7 +11,7 @@ use datafusion::common::{ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use userseq_model::query::{Analysis, Interval};
-use userseq_model::{Amount, FlatLayout, Query, QueryResponse, Value};
+use userseq_model::{Amount, FlatLayout, Query, QueryResponse, Value, has_own_limit};
 
 use super::names::Names;
 use super::stored::convert_type;
@@ -36,7 +36,7 @@ impl TableFunctionImpl for AnalysisFunction {
                 "a statement reads one snapshot; use SET snapshot or SET min_snapshot instead of that field"
             );
         }
-        let layout = FlatLayout::new(&query, &dataset.schema, false, false);
+        let layout = FlatLayout::new(&query, &dataset.schema, has_own_limit(query_json), false);
         let date_column = find_date_column(&query);
         let fields = layout.columns.iter().map(|column| {
             let is_date = date_column == Some(&column.name);

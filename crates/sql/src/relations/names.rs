@@ -12,15 +12,16 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use async_trait::async_trait;
 use datafusion::catalog::{CatalogProvider, MemoryCatalogProvider, SchemaProvider, TableProvider};
-use datafusion::common::{plan_datafusion_err, plan_err};
+use datafusion::common::{TableReference, plan_datafusion_err, plan_err};
 use datafusion::datasource::ViewTable;
-use datafusion::logical_expr::TableType;
+use datafusion::logical_expr::{LogicalPlanBuilder, TableType};
 use parking_lot::Mutex;
 use userseq_catalog::View;
 use userseq_model::{Query, query};
 
 use super::stored::StoredRelation;
 use crate::error::{Result, wrap_error};
+use crate::memory::ledger::LedgerGuard;
 use crate::plan::plan_view;
 use crate::scope::{DatasetScope, Scope};
 
@@ -158,7 +159,11 @@ impl Names {
         }
         self.used_scope.lock().views.insert(name.to_owned(), view.clone());
         let names = Arc::new(Self { view: Some(view.clone()), ..self.clone() });
-        Ok(Arc::new(ViewTable::new(plan_view(&names, &view.definition).await?, Some(view.definition.clone()))))
+        // Each use copies the top operator before the statement is checked, so that must be a small one.
+        let plan = LogicalPlanBuilder::from(plan_view(&names, &view.definition).await?)
+            .alias(TableReference::bare(name))?
+            .build()?;
+        Ok(Arc::new(ViewTable::new(plan, Some(view.definition.clone()))))
     }
 }
 
@@ -202,6 +207,7 @@ impl SchemaProvider for Namespace {
         }
         let relation = match self.find_view(name) {
             Some(view) if self.is_listing => {
+                let _ledger = LedgerGuard::create_nested()?;
                 return Ok(Names::new(self.names.scope.clone()).expand_view(name, view).await.ok());
             }
             Some(view) => return self.names.expand_view(name, view).await.map(Some),

@@ -3,19 +3,22 @@
 use datafusion::sql::sqlparser::ast::{self, Set, TransactionIsolationLevel, TransactionMode};
 use userseq_model::{Error, Result};
 
+use super::ConnectionChange;
 use crate::relations::names::DEFAULT_SCHEMA_NAME;
-use crate::statement::normalize_name;
+use crate::statement::{Statement, normalize_name};
 
 pub(super) enum Command {
     Query,
     Explain,
     Show(String),
-    /// Without a value, it restores the default.
+    /// Without a value, it restores the initial one.
     Set(String, Option<String>),
     ResetAll,
+    DiscardAll,
     CreateView {
         name: String,
         may_replace: bool,
+        definition: String,
     },
     DropView {
         name: String,
@@ -23,11 +26,14 @@ pub(super) enum Command {
     },
     /// A statement without an effect, and its command tag.
     Acknowledge(&'static str),
+    /// One that concerns only the connection.
+    Change(&'static str, ConnectionChange),
 }
 
 impl Command {
-    pub fn from_tree(tree: ast::Statement) -> Result<Self> {
-        Ok(match tree {
+    /// Needs a large stack and a budget.
+    pub fn from_statement(statement: &Statement) -> Result<Self> {
+        Ok(match statement.build_tree()? {
             ast::Statement::Query(_) => Self::Query,
             ast::Statement::Explain { analyze: false, options: None, .. } => Self::Explain,
             ast::Statement::ShowVariable { variable } => {
@@ -45,16 +51,37 @@ impl Command {
                 ast::Reset::ConfigurationParameter(name) => Self::Set(name.to_string(), None),
                 _ => Self::ResetAll,
             },
-            ast::Statement::Discard { object_type: ast::DiscardObject::ALL } => Self::ResetAll,
-            ast::Statement::Set(Set::SetTransaction { modes, snapshot: None, .. }) => check_isolation(&modes, "SET")?,
-            ast::Statement::StartTransaction { modes, .. } => check_isolation(&modes, "BEGIN")?,
-            ast::Statement::Commit { .. } => Self::Acknowledge("COMMIT"),
-            ast::Statement::Rollback { .. } => Self::Acknowledge("ROLLBACK"),
+            ast::Statement::Discard { object_type: ast::DiscardObject::ALL } => Self::DiscardAll,
+            ast::Statement::Set(Set::SetTransaction { modes, snapshot: None, .. }) => {
+                check_isolation(&modes).map(|()| Self::Acknowledge("SET"))?
+            }
+            ast::Statement::StartTransaction { modes, .. } => {
+                check_isolation(&modes).map(|()| Self::Change("BEGIN", ConnectionChange::StartTransaction))?
+            }
+            ast::Statement::Commit { .. } => Self::Change("COMMIT", ConnectionChange::EndTransaction),
+            ast::Statement::Rollback { savepoint: Some(_), .. } => {
+                Self::Change("ROLLBACK", ConnectionChange::StartTransaction)
+            }
+            ast::Statement::Rollback { .. } => Self::Change("ROLLBACK", ConnectionChange::EndTransaction),
             ast::Statement::Savepoint { .. } => Self::Acknowledge("SAVEPOINT"),
             ast::Statement::ReleaseSavepoint { .. } => Self::Acknowledge("RELEASE"),
-            ast::Statement::Deallocate { .. } => Self::Acknowledge("DEALLOCATE"),
+            ast::Statement::Deallocate { name, .. } => {
+                let is_all = name.quote_style.is_none() && name.value.eq_ignore_ascii_case("all");
+                Self::Change("DEALLOCATE", ConnectionChange::Deallocate((!is_all).then(|| normalize_name(&name))))
+            }
+            ast::Statement::Close { cursor: ast::CloseCursor::All } => {
+                Self::Change("CLOSE CURSOR ALL", ConnectionChange::Close(None))
+            }
+            ast::Statement::Close { cursor: ast::CloseCursor::Specific { name } } => {
+                Self::Change("CLOSE CURSOR", ConnectionChange::Close(Some(normalize_name(&name))))
+            }
+            ast::Statement::UNLISTEN { .. } => Self::Acknowledge("UNLISTEN"),
             ast::Statement::CreateView(view) if !view.materialized && !view.temporary && !view.if_not_exists => {
-                Self::CreateView { name: parse_view_name(&view.name)?, may_replace: view.or_replace }
+                Self::CreateView {
+                    name: parse_view_name(&view.name)?,
+                    may_replace: view.or_replace,
+                    definition: statement.extract_text()?.to_owned(),
+                }
             }
             ast::Statement::Drop { object_type: ast::ObjectType::View, if_exists, names, cascade: false, .. }
                 if names.len() == 1 =>
@@ -71,13 +98,13 @@ impl Command {
     }
 }
 
-fn check_isolation(modes: &[TransactionMode], tag: &'static str) -> Result<Command> {
+fn check_isolation(modes: &[TransactionMode]) -> Result<()> {
     use TransactionIsolationLevel::{ReadCommitted, ReadUncommitted};
     let is_stronger = |mode: &_| matches!(mode, TransactionMode::IsolationLevel(level) if !matches!(level, ReadCommitted | ReadUncommitted));
     if modes.iter().any(is_stronger) {
         return Err(Error::invalid_request("each statement reads its own snapshot; to share one, use SET snapshot"));
     }
-    Ok(Command::Acknowledge(tag))
+    Ok(())
 }
 
 /// Returns `None` for `DEFAULT`.

@@ -1,6 +1,7 @@
 //! Runs the statements of one client.
 
 mod command;
+mod parameter_types;
 mod settings;
 mod views;
 
@@ -8,18 +9,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use userseq_catalog::{CatalogState, DatasetId};
 use userseq_cluster::{Node, NodeConfig};
+use userseq_engine::MemoryPool;
 use userseq_model::{Error, ErrorCode, Principal, Result, Sequence};
 use userseq_runtime::Environment;
 use userseq_service::{QueryService, SnapshotReader};
 
 use self::command::Command;
+use self::parameter_types::infer_parameter_types;
 use self::settings::Settings;
 use crate::coordinator::Coordinator;
-use crate::error::convert_error;
-use crate::execution::run_guarded;
+use crate::error::wrap_error;
+use crate::execution::budget::Budget;
+use crate::memory::connections::{ConnectionCharge, ConnectionMemory};
 use crate::plan::QueryPlan;
 use crate::plan::system_catalog::SystemCatalog;
 use crate::scope::{DatasetScope, Scope};
@@ -32,6 +37,8 @@ const RESTART_DELAYS: [Duration; 2] = [Duration::from_millis(200), Duration::fro
 const MAX_OUTPUT_BYTES: u64 = 128 << 20;
 const MIN_SLOT_COUNT: usize = 4;
 const PLAN_COLUMN: &str = "QUERY PLAN";
+/// The pool of asyncpg sends this for each connection that it takes back.
+const UNLOCK_STATEMENT: &str = "SELECT pg_advisory_unlock_all()";
 
 /// What the sessions of one node share.
 pub struct SqlService {
@@ -42,6 +49,8 @@ pub struct SqlService {
     /// These bound the threads that statements take on their coordinator, beside the scan threads.
     planning_slots: Slots,
     execution_slots: Slots,
+    connection_memory: ConnectionMemory,
+    max_idle_result_bytes: usize,
 }
 
 /// The variables of one client.
@@ -57,6 +66,29 @@ pub enum Outcome {
     Rows(Rows),
     /// The command tag of another statement, such as `CREATE VIEW`.
     Done(&'static str),
+    /// The command tag of a statement that concerns only the connection, and what the server has to do for it.
+    Change(&'static str, ConnectionChange),
+}
+
+/// What a statement does to the transaction, the prepared statements and the cursors of a connection.
+pub enum ConnectionChange {
+    /// A transaction starts, or continues from a savepoint.
+    StartTransaction,
+    /// It ends, and so do its cursors.
+    EndTransaction,
+    /// Drops the prepared statement of this name, or all.
+    Deallocate(Option<String>),
+    /// Closes the cursor of this name, or all.
+    Close(Option<String>),
+    /// Drops all prepared statements and cursors.
+    DiscardAll,
+}
+
+/// A plan, and the budget that keeps its memory reserved.
+struct PlannedQuery {
+    plan: Arc<QueryPlan>,
+    reader: SnapshotReader,
+    _budget: Arc<Budget>,
 }
 
 /// What a statement takes and returns.
@@ -74,7 +106,42 @@ impl SqlService {
         let max_output_bytes = MAX_OUTPUT_BYTES.min(config.get_scan_byte_limit() / 8) as usize;
         let [planning_slots, execution_slots] =
             [(); 2].map(|()| Slots::new(MIN_SLOT_COUNT.max(config.thread_count / 4)));
-        Arc::new(Self { environment, node, max_output_bytes, queries, planning_slots, execution_slots })
+        let pool_bytes = config.get_scan_byte_limit() as usize;
+        let connection_memory = ConnectionMemory::new(node.query_memory_pool().clone(), pool_bytes / 8);
+        Arc::new(Self {
+            environment,
+            node,
+            max_output_bytes,
+            queries,
+            planning_slots,
+            execution_slots,
+            connection_memory,
+            max_idle_result_bytes: pool_bytes / 4,
+        })
+    }
+
+    /// Reserves memory that a connection of `principal` keeps between statements.
+    pub fn charge_connection(&self, principal: &Principal, byte_count: usize) -> Result<ConnectionCharge> {
+        self.connection_memory.create_charge(principal, byte_count)
+    }
+
+    /// The memory that the queries on this node share.
+    pub fn query_memory_pool(&self) -> &MemoryPool {
+        self.node.query_memory_pool()
+    }
+
+    /// The part of that memory which results may keep from other queries while their clients do not read them.
+    pub fn max_idle_result_bytes(&self) -> usize {
+        self.max_idle_result_bytes
+    }
+
+    /// Runs `job` in a planning slot of `principal`, under a budget of its own.
+    async fn run_planning_job<T: Send + 'static>(
+        &self,
+        principal: &Principal,
+        job: impl AsyncFnOnce(&Arc<Budget>) -> crate::error::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        Coordinator::new(self, self.planning_slots.get_caller_slots(principal))?.run_job(job).await
     }
 
     /// Returns a session with the default variables.
@@ -84,9 +151,9 @@ impl SqlService {
 }
 
 impl Session {
-    /// Sets a variable, as `SET` does.
+    /// Sets a variable before the first statement. `RESET` returns to this value.
     pub fn set_variable(&self, name: &str, value: &str) -> Result<()> {
-        self.settings.lock().set_value(name, Some(value))
+        self.settings.lock().set_initial_value(name, value)
     }
 
     /// Returns a variable, as `SHOW` does.
@@ -95,22 +162,25 @@ impl Session {
     }
 
     /// Returns the statements of `text`, or its first syntax error.
-    pub async fn parse_statements(&self, text: String) -> Result<Vec<Statement>> {
-        self.service.environment.run_blocking(move || run_guarded(|| Statement::parse_all(&text))?).await
+    pub async fn parse_statements(&self, principal: &Principal, text: String) -> Result<Vec<Statement>> {
+        let parse = async move |_: &Arc<Budget>| Statement::parse_all(&text).map_err(wrap_error);
+        self.run_with_timeout(self.service.run_planning_job(principal, parse)).await
     }
 
     /// Plans `statement` without running it.
     pub async fn describe_statement(&self, principal: &Principal, statement: &Statement) -> Result<Description> {
-        let column_name = match self.classify_statement(statement).await? {
+        self.run_with_timeout(self.describe_command(principal, statement)).await
+    }
+
+    async fn describe_command(&self, principal: &Principal, statement: &Statement) -> Result<Description> {
+        let column_name = match self.classify_statement(principal, statement).await? {
             Command::Query => {
-                let (plan, _) = self.run_with_timeout(self.plan_query(principal, statement)).await?;
-                let types = run_guarded(|| plan.plan.get_parameter_types())?.map_err(convert_error)?;
-                let count = types.keys().filter_map(|name| name.strip_prefix('$')?.parse::<u16>().ok()).max();
-                let types = (1..=count.unwrap_or(0)).map(|number| types.get(&format!("${number}")).cloned().flatten());
-                return Ok(Description {
-                    parameter_types: types.collect(),
-                    schema: Some(run_guarded(|| plan.derive_schema())?.map_err(convert_error)?),
-                });
+                let PlannedQuery { plan, _budget, .. } = self.plan_query(principal, statement).await?;
+                let describe = async move |_: &Arc<Budget>| {
+                    let parameter_types = infer_parameter_types(&plan.plan)?;
+                    Ok(Description { parameter_types, schema: Some(plan.derive_schema()?) })
+                };
+                return self.service.run_planning_job(principal, describe).await;
             }
             Command::Explain => PLAN_COLUMN.to_owned(),
             Command::Show(name) => name,
@@ -121,64 +191,71 @@ impl Session {
 
     /// Runs `statement`. Dropping the future cancels it on every node.
     pub async fn run_statement(&self, principal: &Principal, statement: &Statement) -> Result<Outcome> {
-        self.run_with_timeout(self.run_command(principal, statement, self.classify_statement(statement).await?)).await
+        self.run_with_timeout(self.run_command(principal, statement)).await
     }
 
-    async fn run_with_timeout<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    /// Boxes `work` at once, or each caller's future would contain copies of it.
+    fn run_with_timeout<T>(&self, work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
         let timeout = self.settings.lock().get_timeout();
-        tokio::time::timeout(timeout, Box::pin(work)).await.map_err(|_| {
-            Error::new(ErrorCode::Timeout, format!("the statement exceeded its statement_timeout of {timeout:?}"))
-        })?
+        tokio::time::timeout(timeout, Box::pin(work)).unwrap_or_else(move |_| {
+            Err(Error::new(ErrorCode::Timeout, format!("the statement exceeded its statement_timeout of {timeout:?}")))
+        })
     }
 
-    async fn classify_statement(&self, statement: &Statement) -> Result<Command> {
+    async fn classify_statement(&self, principal: &Principal, statement: &Statement) -> Result<Command> {
+        if statement.is_query() {
+            let is_unlock = statement.redact_constants() == UNLOCK_STATEMENT;
+            return Ok(if is_unlock { Command::Acknowledge("SELECT 0") } else { Command::Query });
+        }
         let statement = statement.clone();
-        self.service
-            .environment
-            .run_blocking(move || run_guarded(|| Command::from_tree(statement.build_tree()?))?)
-            .await
+        let classify = async move |_: &Arc<Budget>| Command::from_statement(&statement).map_err(wrap_error);
+        self.service.run_planning_job(principal, classify).await
     }
 
-    async fn run_command(&self, principal: &Principal, statement: &Statement, command: Command) -> Result<Outcome> {
-        Ok(match command {
+    async fn run_command(&self, principal: &Principal, statement: &Statement) -> Result<Outcome> {
+        Ok(match self.classify_statement(principal, statement).await? {
             Command::Query => Outcome::Rows(self.run_query(principal, statement).await?),
             Command::Explain => {
-                let (plan, _) = self.plan_query(principal, statement).await?;
-                let stages = Coordinator::new(&self.service, self.service.planning_slots.get_caller_slots(principal))?
-                    .split_plan(plan)
-                    .await?;
-                let stages = stages.iter().zip(1..).map(|(stage, number)| format!("Stage {number}: {stage}\n"));
-                Outcome::Rows(Rows::from_lines(PLAN_COLUMN, run_guarded(|| String::from_iter(stages))?.lines()))
+                let PlannedQuery { plan, _budget, .. } = self.plan_query(principal, statement).await?;
+                let explain = async move |budget: &Arc<Budget>| {
+                    let stages = plan.split()?;
+                    let stages = stages.iter().zip(1..).map(|(stage, number)| format!("Stage {number}: {stage}\n"));
+                    Rows::from_lines(PLAN_COLUMN, String::from_iter(stages).lines()).with_charge(budget)
+                };
+                Outcome::Rows(self.service.run_planning_job(principal, explain).await?)
             }
             Command::Show(name) => Outcome::Rows(Rows::from_lines(&name, [self.get_variable(&name)?.as_str()])),
             Command::Set(name, value) => {
                 self.settings.lock().set_value(&name, value.as_deref()).map(|()| Outcome::Done("SET"))?
             }
             Command::ResetAll => {
-                *self.settings.lock() = Settings::default();
+                self.settings.lock().reset_values();
                 Outcome::Done("RESET")
             }
-            Command::CreateView { name, may_replace } => {
-                let (plan, _) = self.plan_query(principal, statement).await?;
+            Command::DiscardAll => {
+                self.settings.lock().reset_values();
+                Outcome::Change("DISCARD ALL", ConnectionChange::DiscardAll)
+            }
+            Command::CreateView { name, may_replace, definition } => {
+                let PlannedQuery { plan, _budget, .. } = self.plan_query(principal, statement).await?;
                 if statement.reads_system_catalog() {
                     return Err(Error::invalid_request("a view cannot read pg_catalog or information_schema"));
                 }
-                self.service
-                    .create_view(principal, (name, may_replace), statement.extract_text(), &plan.used_scope)
-                    .await?;
+                self.service.create_view(principal, (name, may_replace), &definition, &plan.used_scope).await?;
                 Outcome::Done("CREATE VIEW")
             }
             Command::DropView { name, may_be_absent } => {
                 self.service.drop_view(principal, name, may_be_absent).await.map(|()| Outcome::Done("DROP VIEW"))?
             }
             Command::Acknowledge(tag) => Outcome::Done(tag),
+            Command::Change(tag, change) => Outcome::Change(tag, change),
         })
     }
 
     async fn run_query(&self, principal: &Principal, statement: &Statement) -> Result<Rows> {
         let mut restart_delays = RESTART_DELAYS.into_iter();
         loop {
-            let ((plan, reader), coordinator) = (
+            let (PlannedQuery { plan, reader, _budget }, coordinator) = (
                 self.plan_query(principal, statement).await?,
                 Coordinator::new(&self.service, self.service.execution_slots.get_caller_slots(principal))?,
             );
@@ -195,11 +272,7 @@ impl Session {
 
     /// A dataset, property, table or view may have been created a moment ago, so an error is confirmed against a snapshot
     /// with every acknowledged commit.
-    async fn plan_query(
-        &self,
-        principal: &Principal,
-        statement: &Statement,
-    ) -> Result<(Arc<QueryPlan>, SnapshotReader)> {
+    async fn plan_query(&self, principal: &Principal, statement: &Statement) -> Result<PlannedQuery> {
         match self.plan_in_snapshot(principal, statement).await {
             Err(error) if error.code == ErrorCode::InvalidRequest => {
                 self.service.queries.wait_for_commits().await.map_err(|_| error)?;
@@ -209,24 +282,19 @@ impl Session {
         }
     }
 
-    async fn plan_in_snapshot(
-        &self,
-        principal: &Principal,
-        statement: &Statement,
-    ) -> Result<(Arc<QueryPlan>, SnapshotReader)> {
+    async fn plan_in_snapshot(&self, principal: &Principal, statement: &Statement) -> Result<PlannedQuery> {
         let (settings, node) = (self.settings.lock().clone(), &self.service.node);
         let [snapshot, min_snapshot] = ["snapshot", "min_snapshot"].map(|name| settings.find_sequence(name));
         let reader = self.service.queries.open_snapshot(principal, snapshot, min_snapshot).await?;
         let (state, sequence) = (node.catalog().get_state(), reader.snapshot().sequence);
         let (now, time_zone) = (node.get_corrected_time(), settings.get_value("timezone")?.into());
-        let (principal, statement, system_catalog) =
-            (principal.clone(), statement.clone(), self.system_catalog.clone());
-        let coordinator = Coordinator::new(&self.service, self.service.planning_slots.get_caller_slots(&principal))?;
-        let plan = coordinator.run_job(async move |_| {
-            let scope = Scope { now, time_zone, ..list_names(&state, &principal, sequence) };
-            QueryPlan::new(&statement, scope.into(), &system_catalog).await
-        });
-        Ok((plan.await?.into(), reader))
+        let (caller, statement, system_catalog) = (principal.clone(), statement.clone(), self.system_catalog.clone());
+        let create_plan = async move |budget: &Arc<Budget>| {
+            let scope = Scope { now, time_zone, ..list_names(&state, &caller, sequence) };
+            Ok((QueryPlan::new(&statement, scope.into(), &system_catalog).await?, budget.clone()))
+        };
+        let (plan, budget) = self.service.run_planning_job(principal, create_plan).await?;
+        Ok(PlannedQuery { plan: plan.into(), reader, _budget: budget })
     }
 }
 

@@ -50,18 +50,33 @@ const VARIABLES: [(&str, &str, Kind); 22] = [
 
 /// The valid values that differ from the defaults.
 #[derive(Clone, Default)]
-pub(super) struct Settings(BTreeMap<&'static str, String>);
+pub(super) struct Settings {
+    values: BTreeMap<&'static str, String>,
+    /// Those that the client gave when it connected.
+    initial_values: BTreeMap<&'static str, String>,
+}
 
 impl Settings {
     pub fn get_value(&self, name: &str) -> Result<&str> {
         let (name, default, _) = find_variable(name)?;
-        Ok(self.0.get(name).map_or(default, String::as_str))
+        Ok(self.values.get(name).map_or(default, String::as_str))
     }
 
-    /// `None` restores the default.
+    /// Sets a value to which resets return.
+    pub fn set_initial_value(&mut self, name: &str, value: &str) -> Result<()> {
+        self.set_value(name, Some(value))?;
+        self.initial_values.clone_from(&self.values);
+        Ok(())
+    }
+
+    pub fn reset_values(&mut self) {
+        self.values.clone_from(&self.initial_values);
+    }
+
+    /// `None` restores the initial value.
     pub fn set_value(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         let (name, default, kind) = find_variable(name)?;
-        let mut value = value.unwrap_or(default);
+        let mut value = value.or(self.initial_values.get(name).map(String::as_str)).unwrap_or(default);
         let zone = jiff::tz::TimeZone::get(value).ok().filter(|_| matches!(kind, Kind::TimeZone));
         value = zone.as_ref().and_then(|zone| zone.iana_name()).unwrap_or(value);
         let (is_valid, expected) = match kind {
@@ -74,16 +89,16 @@ impl Settings {
         if !is_valid {
             return Err(Error::invalid_request(format!("{name} cannot be {value:?}; expected {expected}")));
         }
-        self.0.insert(name, value.to_owned());
+        self.values.insert(name, value.to_owned());
         Ok(())
     }
 
     pub fn get_timeout(&self) -> Duration {
-        self.0.get("statement_timeout").and_then(|value| parse_timeout(value)).unwrap_or(DEFAULT_TIMEOUT)
+        self.values.get("statement_timeout").and_then(|value| parse_timeout(value)).unwrap_or(DEFAULT_TIMEOUT)
     }
 
     pub fn find_sequence(&self, name: &str) -> Option<Sequence> {
-        self.0.get(name)?.parse().ok().map(Sequence)
+        self.values.get(name)?.parse().ok().map(Sequence)
     }
 }
 

@@ -81,9 +81,9 @@ impl SqlService {
     ) -> Result<()> {
         let userseq_api::View { name, owner, definition, datasets: dataset_names, table_datasets } = view;
         let session = self.open_session();
-        let is_view = match &session.parse_statements(definition.clone()).await?[..] {
+        let is_view = match &session.parse_statements(principal, definition.clone()).await?[..] {
             [statement] => {
-                matches!(session.classify_statement(statement).await?, Command::CreateView { .. })
+                matches!(session.classify_statement(principal, statement).await?, Command::CreateView { .. })
                     && !statement.reads_system_catalog()
             }
             _ => false,

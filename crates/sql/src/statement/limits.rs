@@ -4,14 +4,26 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, ObjectName, Query, SetExpr, Statement, TableFactor, Visit, Visitor, visit_expressions,
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectName, Query, Select, SetExpr, Statement,
+    TableFactor, Value, Visit, Visitor, visit_expressions,
 };
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use userseq_model::{Error, ErrorCode, Result};
 
 use super::normalize_name;
 
 const MAX_TEXT_BYTES: usize = 256 << 10;
+/// Each is found by reading the whole text.
+pub(super) const MAX_STATEMENT_COUNT: usize = 1000;
 const MAX_EXPRESSION_DEPTH: usize = 256;
+/// The parentheses and the recursion of the parser. That leaves room for the queries around the deepest expression.
+pub(super) const MAX_NESTING_DEPTH: usize = MAX_EXPRESSION_DEPTH + 44;
+const MAX_DIMENSION_COUNT: usize = 16;
+const MAX_NAME_BYTES: usize = 1024;
+const MAX_TYPE_NAME_BYTES: usize = 256;
+/// As in PostgreSQL. Planning takes quadratic time in it.
+const MAX_COLUMN_COUNT: usize = 1664;
 /// Tables, subqueries and operands of set operations.
 const MAX_RELATION_COUNT: usize = 1000;
 const MAX_CUBE_COLUMN_COUNT: usize = 10;
@@ -39,14 +51,46 @@ pub(super) fn check_text(text: &str) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn check_tree(tree: &Statement) -> Result<()> {
-    tree.visit(&mut Checker::default())
+/// The parser builds types without counting its depth, and every copy of a name is part of a plan.
+pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
+    let refuse = |problem: String| Err(Error::new(ErrorCode::TooLarge, problem));
+    // For each open bracket, its number among those that follow each other.
+    let (mut open_brackets, mut closed_bracket_number, mut array_type_count) = (Vec::new(), 0, 0);
+    let mut previous = &Token::EOF;
+    for token in tokens.iter().map(|token| &token.token).filter(|token| !matches!(token, Token::Whitespace(_))) {
+        match token {
+            Token::LBracket if *previous == Token::RBracket => open_brackets.push(closed_bracket_number + 1),
+            Token::LBracket | Token::LParen | Token::LBrace => open_brackets.push(1),
+            Token::RBracket | Token::RParen | Token::RBrace => closed_bracket_number = open_brackets.pop().unwrap_or(0),
+            Token::Lt if matches!(previous, Token::Word(word) if word.keyword == Keyword::ARRAY) => {
+                array_type_count += 1
+            }
+            Token::Word(word) if word.value.len() > MAX_NAME_BYTES => {
+                return refuse(format!("a name has {} bytes, over the limit of {MAX_NAME_BYTES}", word.value.len()));
+            }
+            _ => {}
+        }
+        if open_brackets.len() > MAX_NESTING_DEPTH {
+            return refuse(format!("parentheses nest beyond the recursion limit of {MAX_NESTING_DEPTH}"));
+        }
+        if open_brackets.last().map_or(0, |number| *number).max(array_type_count) > MAX_DIMENSION_COUNT {
+            return refuse(format!("an array has over {MAX_DIMENSION_COUNT} dimensions"));
+        }
+        previous = token;
+    }
+    Ok(())
+}
+
+/// With `is_planned` false, `tree` only stands for the cost of parsing, so its table functions are never evaluated.
+pub(super) fn check_tree(tree: &Statement, is_planned: bool) -> Result<()> {
+    tree.visit(&mut Checker { is_planned, ..Checker::default() })
         .break_value()
         .map_or(Ok(()), |message| Err(Error::new(ErrorCode::TooLarge, message)))
 }
 
 #[derive(Default)]
 struct Checker {
+    is_planned: bool,
     expression_depth: usize,
     relation_count: usize,
     /// The name of each `WITH` query by its address.
@@ -94,6 +138,13 @@ impl Visitor for Checker {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<String> {
+        match select.projection.len() {
+            ..=MAX_COLUMN_COUNT => ControlFlow::Continue(()),
+            _ => ControlFlow::Break(format!("a SELECT has over {MAX_COLUMN_COUNT} columns")),
+        }
+    }
+
     fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<String> {
         let name = name.0.last().and_then(|part| part.as_ident()).map(normalize_name);
         self.relation_count += name.and_then(|name| self.counts_by_name.get(&name)).unwrap_or(&0);
@@ -102,6 +153,7 @@ impl Visitor for Checker {
 
     fn post_visit_table_factor(&mut self, relation: &TableFactor) -> ControlFlow<String> {
         match relation {
+            _ if !self.is_planned => ControlFlow::Continue(()),
             TableFactor::Table { args: Some(arguments), .. } => {
                 visit_expressions(&arguments.args, check_table_argument)
             }
@@ -111,7 +163,7 @@ impl Visitor for Checker {
     }
 
     fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<String> {
-        self.expression_depth += 1;
+        self.expression_depth += count_levels(expression);
         if self.expression_depth > MAX_EXPRESSION_DEPTH {
             return ControlFlow::Break(format!(
                 "an expression nests over {MAX_EXPRESSION_DEPTH} operators; use IN for a list"
@@ -120,12 +172,41 @@ impl Visitor for Checker {
         if matches!(expression, Expr::Cube(columns) if columns.len() > MAX_CUBE_COLUMN_COUNT) {
             return ControlFlow::Break(format!("a CUBE has over {MAX_CUBE_COLUMN_COUNT} columns"));
         }
-        ControlFlow::Continue(())
+        match expression {
+            Expr::Function(call) => check_type_argument(call),
+            _ => ControlFlow::Continue(()),
+        }
     }
 
-    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<String> {
-        self.expression_depth -= 1;
+    fn post_visit_expr(&mut self, expression: &Expr) -> ControlFlow<String> {
+        self.expression_depth -= count_levels(expression);
         ControlFlow::Continue(())
+    }
+}
+
+/// The planner nests an expression for each subscript and field.
+fn count_levels(expression: &Expr) -> usize {
+    match expression {
+        Expr::CompoundFieldAccess { access_chain, .. } => access_chain.len(),
+        Expr::CompoundIdentifier(names) => names.len().saturating_sub(1),
+        _ => 1,
+    }
+}
+
+/// Arrow parses the name of a type recursively.
+fn check_type_argument(call: &Function) -> ControlFlow<String> {
+    let name = call.name.0.last().and_then(|part| part.as_ident()).map(|name| name.value.to_ascii_lowercase());
+    let (Some("arrow_cast" | "arrow_try_cast"), FunctionArguments::List(list)) = (name.as_deref(), &call.args) else {
+        return ControlFlow::Continue(());
+    };
+    match list.args.get(1) {
+        Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(constant)))) if matches!(&constant.value, Value::SingleQuotedString(text) if text.len() <= MAX_TYPE_NAME_BYTES) => {
+            ControlFlow::Continue(())
+        }
+        _ => ControlFlow::Break(format!(
+            "the type in {} must be a constant of at most {MAX_TYPE_NAME_BYTES} bytes",
+            call.name
+        )),
     }
 }
 

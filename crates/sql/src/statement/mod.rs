@@ -7,10 +7,12 @@ mod hidden_columns;
 mod labels;
 mod limits;
 mod parameters;
+mod parser;
 mod precedence;
 mod row_comparisons;
 mod select_list;
 mod system_catalog;
+mod tree_size;
 mod type_modifiers;
 mod using_filters;
 mod windows;
@@ -19,12 +21,16 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, Result};
+use userseq_model::{Error, ErrorCode, Result};
 
 pub use self::parameters::Parameter;
+use crate::error::convert_error;
+use crate::memory::ledger::{LedgerGuard, update_ledger};
+
+/// Smaller charges are bounded by the number of threads that parse. So `ROLLBACK` works while a node has no query memory.
+const MIN_CHARGED_BYTES: usize = 128 << 10;
 
 /// One statement, and the values of its parameters.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,37 +39,43 @@ pub struct Statement {
     text: Arc<str>,
     index: usize,
     reads_system_catalog: bool,
-    parameters: Vec<Parameter>,
+    parameters: Arc<[Parameter]>,
+    is_query: bool,
+    #[serde(skip)]
+    redacted_text: Arc<str>,
 }
 
 impl Statement {
-    /// Returns the statements of `text`. Needs a large stack.
+    /// Returns the statements of `text`. Needs a large stack and a budget.
     pub(crate) fn parse_all(text: &str) -> Result<Vec<Self>> {
+        let _ledger = LedgerGuard::create_nested().map_err(convert_error)?;
         let (tokens, text) = (split_tokens(text)?, Arc::<str>::from(text));
-        let statements = tokens.iter().enumerate().map(|(index, tokens)| Self {
-            text: text.clone(),
-            index,
-            reads_system_catalog: tokens.iter().any(|token| system_catalog::is_system_name(&token.token)),
-            parameters: Vec::new(),
-        });
-        statements.map(|statement| statement.parse_tokens(tokens[statement.index].clone()).map(|_| statement)).collect()
+        let parse_statement = |(index, tokens): (usize, Vec<TokenWithSpan>)| {
+            let statement = Self {
+                text: text.clone(),
+                index,
+                reads_system_catalog: tokens.iter().any(|token| system_catalog::is_system_name(&token.token)),
+                parameters: Arc::default(),
+                is_query: false,
+                redacted_text: redact_tokens(&tokens).into(),
+            };
+            Ok(Self { is_query: matches!(statement.parse_tokens(tokens)?, ast::Statement::Query(_)), ..statement })
+        };
+        tokens.into_iter().enumerate().map(parse_statement).collect()
     }
 
     /// Returns the statement with the values of `$1`, `$2` and so on.
-    pub fn with_parameters(&self, parameters: Vec<Parameter>) -> Self {
+    pub fn with_parameters(&self, parameters: Arc<[Parameter]>) -> Self {
         Self { parameters, ..self.clone() }
     }
 
     /// Returns the text with `?` for each constant, since any may be a user id that a log must not keep.
     pub(crate) fn redact_constants(&self) -> String {
-        let tokens = split_tokens(&self.text).expect("the statement was parsed").swap_remove(self.index);
-        let redact = |token: TokenWithSpan| match (token.token.to_string(), token.token) {
-            (_, Token::Whitespace(_)) => " ".to_owned(),
-            (text, Token::Word(_) | Token::Placeholder(_)) => text,
-            (text, _) if text.bytes().all(|byte| byte.is_ascii_punctuation() && !b"'$".contains(&byte)) => text,
-            _ => "?".to_owned(),
-        };
-        String::from_iter(tokens.into_iter().map(redact)).trim().to_owned()
+        self.redacted_text.to_string()
+    }
+
+    pub(crate) fn is_query(&self) -> bool {
+        self.is_query
     }
 
     /// The text from which the statement was parsed, to which the positions in errors refer.
@@ -71,28 +83,37 @@ impl Statement {
         &self.text
     }
 
-    /// Returns the text of this statement alone.
-    pub(crate) fn extract_text(&self) -> &str {
-        self.find_text(&split_tokens(&self.text).expect("the statement was parsed")[self.index])
+    /// Returns the text of this statement alone, to be stored. Needs a budget.
+    pub(crate) fn extract_text(&self) -> Result<&str> {
+        let tokens = split_tokens(&self.text)?.swap_remove(self.index);
+        match tokens.iter().find(|token| matches!(token.token, Token::Placeholder(_))) {
+            Some(token) => Err(Error::invalid_request(format!("a view cannot have the parameter {token}"))),
+            None => Ok(self.find_text(&tokens)),
+        }
     }
 
     pub(crate) fn reads_system_catalog(&self) -> bool {
         self.reads_system_catalog
     }
 
-    /// Returns the syntax tree, with the parameters in it. Needs a large stack.
+    /// Returns the syntax tree, with the parameters in it. Needs a large stack and a budget.
     pub(crate) fn build_tree(&self) -> Result<ast::Statement> {
         self.parse_tokens(split_tokens(&self.text)?.swap_remove(self.index))
     }
 
     fn parse_tokens(&self, tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
-        let trees = match self.reads_system_catalog {
-            true => system_catalog::parse_statements(self.find_text(&tokens)),
-            false => Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens).parse_statements(),
-        };
-        let tree = trees.map_err(|error| Error::invalid_request(error.to_string()))?.pop();
-        let mut tree = tree.ok_or_else(|| Error::invalid_request("the statement is empty"))?;
-        limits::check_tree(&tree)?;
+        limits::check_tokens(&tokens)?;
+        charge_tree(tree_size::estimate_tree_bytes(&tokens))?;
+        let system_text = self.reads_system_catalog.then(|| self.find_text(&tokens));
+        // The parser for the system catalog has no bounds, so it gets only what has passed this one.
+        let mut tree = parser::parse_statement(tokens, self.reads_system_catalog)?;
+        limits::check_tree(&tree, !self.reads_system_catalog)?;
+        charge_tree(tree_size::estimate_added_bytes(&tree, &self.parameters))?;
+        if let Some(text) = system_text {
+            drop(tree);
+            tree = parser::take_only_statement(system_catalog::parse_statements(text))?;
+            limits::check_tree(&tree, true)?;
+        }
         precedence::correct_precedence(&mut tree);
         parameters::bind_parameters(&mut tree, &self.parameters);
         dialect::translate_tree(&mut tree)?;
@@ -117,12 +138,35 @@ pub(crate) fn normalize_name(name: &ast::Ident) -> String {
     if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }
 
+fn redact_tokens(tokens: &[TokenWithSpan]) -> String {
+    let redact = |token: &TokenWithSpan| match (token.token.to_string(), &token.token) {
+        (_, Token::Whitespace(_)) => " ".to_owned(),
+        (text, Token::Word(_) | Token::Placeholder(_)) => text,
+        (text, _) if text.bytes().all(|byte| byte.is_ascii_punctuation() && !b"'$".contains(&byte)) => text,
+        _ => "?".to_owned(),
+    };
+    String::from_iter(tokens.iter().map(redact)).trim().to_owned()
+}
+
+/// The charge ends with the ledger of this thread.
+fn charge_tree(byte_count: usize) -> Result<()> {
+    let charge = || update_ledger(|ledger| ledger.trees.grow(byte_count)).map_err(convert_error);
+    if byte_count < MIN_CHARGED_BYTES { Ok(()) } else { charge() }
+}
+
 /// Returns the tokens of each statement that is not empty.
 fn split_tokens(text: &str) -> Result<Vec<Vec<TokenWithSpan>>> {
     limits::check_text(text)?;
+    let _ledger = LedgerGuard::create_nested().map_err(convert_error)?;
+    charge_tree(tree_size::estimate_token_bytes(text))?;
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
     let tokens = tokens.map_err(|error| Error::invalid_request(error.to_string()))?;
     let has_content =
         |tokens: &&[TokenWithSpan]| tokens.iter().any(|token| !matches!(token.token, Token::Whitespace(_)));
-    Ok(tokens.split(|token| token.token == Token::SemiColon).filter(has_content).map(<[_]>::to_vec).collect())
+    let statements = tokens.split(|token| token.token == Token::SemiColon).filter(has_content);
+    if statements.clone().count() > limits::MAX_STATEMENT_COUNT {
+        let message = format!("the SQL has over {} statements; send them in parts", limits::MAX_STATEMENT_COUNT);
+        return Err(Error::new(ErrorCode::TooLarge, message));
+    }
+    Ok(statements.map(<[_]>::to_vec).collect())
 }
