@@ -77,9 +77,12 @@ pub struct View {
     /// The dataset of each table that it names without one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub table_datasets: BTreeMap<String, String>,
+    /// What its names and constants meant when it was saved. Absent if a release before 0.6.0 saved it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub binding: Option<userseq_model::ViewBinding>,
 }
 
-/// The views that read a dataset, by name.
+/// The views that read a dataset, and the views of constants that those read, by name.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ViewList {
     /// The views.

@@ -5,7 +5,8 @@ use std::fmt::Display;
 
 use crate::query::{Analysis, AttributionModel, Field, Interval};
 use crate::{
-    Amount, Error, ErrorCode, Measure, Property, PropertyType, Query, QueryResponse, QueryResult, Result, Schema, Value,
+    Amount, Error, ErrorCode, Measure, Property, PropertyType, Query, QueryResponse, QueryResult, Result, Schema,
+    Timestamp, Value,
 };
 
 const TEXT: PropertyType = PropertyType::String;
@@ -49,6 +50,8 @@ pub struct FlatLayout {
     properties: Vec<String>,
     /// For an attribution: its models, and whether its rows have periods.
     attribution: Option<(Vec<AttributionModel>, bool)>,
+    /// The end of the query's range.
+    end_time: Timestamp,
     has_own_limit: bool,
     has_lost_events: bool,
 }
@@ -96,6 +99,7 @@ impl FlatLayout {
                 }
                 _ => None,
             },
+            end_time: query.range.end,
             has_own_limit,
             has_lost_events,
         }
@@ -169,7 +173,8 @@ impl FlatLayout {
                 let model = *models.get(index - rows.len()).filter(|_| unattributed.conversions.0 > 0)?;
                 let mut record = vec![Value::Null; self.properties.len() + usize::from(*has_periods)];
                 record.extend(list_values(model, unattributed.conversions, unattributed.value, false));
-                record.extend([!response.open, false].map(Value::Boolean).into_iter().filter(|_| *has_periods));
+                let is_complete = Some(self.end_time) <= response.complete_until;
+                record.extend([is_complete, false].map(Value::Boolean).into_iter().filter(|_| *has_periods));
                 vec![record]
             }
             QueryResult::Frequency { rows, .. } => {

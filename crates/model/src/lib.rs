@@ -42,6 +42,7 @@ mod tiles;
 mod time;
 mod timetable;
 mod value;
+mod view_binding;
 mod write_history;
 
 pub use batch::EventBatch;
@@ -102,6 +103,7 @@ pub use time::{
 };
 pub use timetable::Timetable;
 pub use value::Value;
+pub use view_binding::{BoundRelation, ViewBinding};
 pub use write_history::{AmbiguousRows, Coverage, FileDigest, IdKind, PartHistory, WriteHistory, hash_event_type};
 
 /// Starts the idempotency key of a load that restores a backup. Such a load has a higher limit on event types.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::SchemaRef;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::View;
 use userseq_model::{Schema, Table, Timestamp};
@@ -19,6 +20,11 @@ pub(crate) struct Scope {
     /// In that scope: remarks on its names that have two meanings.
     #[serde(skip)]
     pub warnings: BTreeSet<String>,
+    /// In that scope: the columns of each relation that the statement itself names, and its owner if it is a view.
+    #[serde(skip)]
+    pub relations: BTreeMap<String, (SchemaRef, Option<String>)>,
+    /// Whether the names are those of the root namespace, in which the objects of the others have a suffix.
+    pub is_root: bool,
     pub now: Timestamp,
     pub time_zone: Arc<str>,
 }

@@ -56,7 +56,7 @@ impl Proposal for RenameProperty {
 }
 
 /// Returns whether `sql` has a natural join, or the words of `column`, even after a prefix such as `touch_`.
-fn may_use_column(sql: &str, column: &str) -> bool {
+pub(super) fn may_use_column(sql: &str, column: &str) -> bool {
     let list_words = |text: &str| {
         let words = text.split(|character: char| character.is_ascii() && !character.is_ascii_alphanumeric());
         Vec::from_iter(words.filter(|word| !word.is_empty()).map(str::to_ascii_lowercase))

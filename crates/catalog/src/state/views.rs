@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, Namespace};
+use userseq_model::{Error, ErrorCode, Namespace, ViewBinding};
 
+use super::renames::may_use_column;
 use super::{CatalogState, Proposal};
 use crate::Rejection;
 
@@ -17,7 +18,7 @@ const MAX_TOTAL_BYTES: usize = 32 << 20;
 
 /// For one namespace.
 const MAX_VIEWS_PER_OWNER: usize = 200;
-const MAX_BYTES_PER_OWNER: usize = 1 << 20;
+const MAX_BYTES_PER_OWNER: usize = 2 << 20;
 
 /// A stored query.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,8 +32,27 @@ pub struct View {
     /// The dataset of each table that it names without one.
     #[serde(default)]
     pub table_datasets: BTreeMap<String, String>,
+    /// What its names and constants meant when it was saved. Releases before 0.6.0 stored none.
+    #[serde(default)]
+    pub binding: Option<ViewBinding>,
+    /// Whether tables of its name hide it, because its creator could not see that there was one.
+    #[serde(default)]
+    pub is_shadowable: bool,
     /// A random number, drawn for each change.
     pub version: u64,
+}
+
+impl View {
+    /// Returns false if the definition cannot refer to the column or relation `name`, except through `*`.
+    pub fn may_use_name(&self, name: &str) -> bool {
+        may_use_column(&self.definition, name)
+    }
+
+    fn count_bytes(&self) -> usize {
+        let relations = self.binding.iter().flat_map(|binding| &binding.relations);
+        let names = relations.flat_map(|(name, relation)| relation.columns.iter().chain([name]));
+        self.definition.len() + names.map(|name| name.len() + 1).sum::<usize>()
+    }
 }
 
 impl CatalogState {
@@ -40,11 +60,11 @@ impl CatalogState {
     /// so that existing ones can still grow.
     pub fn check_view_quota(&self, name: &str, view: &View) -> Result<(), Error> {
         let (is_new, namespace) = (!self.views.contains_key(name), Namespace::split_name(name).1);
-        let (mut own_count, mut own_bytes, mut total_bytes) = (1, view.definition.len(), view.definition.len());
+        let (mut own_count, mut own_bytes, mut total_bytes) = (1, view.count_bytes(), view.count_bytes());
         for (other_name, other) in self.views.iter().filter(|(other_name, _)| *other_name != name) {
-            total_bytes += other.definition.len();
+            total_bytes += other.count_bytes();
             if other.owner == view.owner && Namespace::split_name(other_name).1 == namespace {
-                (own_count, own_bytes) = (own_count + 1, own_bytes + other.definition.len());
+                (own_count, own_bytes) = (own_count + 1, own_bytes + other.count_bytes());
             }
         }
         let max_own_bytes = if is_new { MAX_BYTES_PER_OWNER / 2 } else { MAX_BYTES_PER_OWNER };
@@ -116,6 +136,8 @@ mod tests {
             definition: "SELECT 1".into(),
             dataset_names: Vec::new(),
             table_datasets: BTreeMap::new(),
+            binding: None,
+            is_shadowable: false,
             version,
         };
         PutView { name: "totals".into(), replaced_version, view: version.map(create_view).map(Arc::new) }
@@ -130,6 +152,8 @@ mod tests {
             definition: "x".repeat(byte_count),
             dataset_names: Vec::new(),
             table_datasets: BTreeMap::new(),
+            binding: None,
+            is_shadowable: false,
             version: 1,
         };
         for (view_count, byte_count) in [(MAX_VIEWS_PER_OWNER, 10), (4, MAX_BYTES_PER_OWNER / 8)] {

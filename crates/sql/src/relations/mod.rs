@@ -9,3 +9,4 @@ mod reader;
 pub(crate) mod series;
 pub(crate) mod stored;
 pub(crate) mod touches;
+pub(crate) mod view_binding;

@@ -5,7 +5,7 @@
 //!
 //! Invariant: a new table neither hides a view nor changes what one reads, and a new dataset does not change that either.
 //! So a view keeps the datasets of its tables, and a name is that of a dataset, a view, a writer's table or a reader's
-//! table, in this order.
+//! table, in this order. The names in a view are those of its own namespace, whoever reads it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -20,6 +20,7 @@ use userseq_catalog::View;
 use userseq_model::{Query, query};
 
 use super::stored::StoredRelation;
+use super::view_binding::{bind_time_constants, format_relation_key, restore_columns};
 use crate::error::{Result, wrap_error};
 use crate::memory::ledger::LedgerGuard;
 use crate::plan::plan_view;
@@ -35,16 +36,23 @@ pub(crate) struct Names {
     pub scope: Arc<Scope>,
     /// The view in whose definition the names occur, if any.
     view: Option<Arc<View>>,
+    /// That of the view, relative to the scope.
+    view_namespace: userseq_model::Namespace,
+    /// Whether that view, or one that reads it, was saved in another time zone than that of the scope.
+    has_other_zone: bool,
     used_scope: Arc<Mutex<Scope>>,
     view_expansion_count: Arc<AtomicUsize>,
 }
 
 impl Names {
     pub fn new(scope: Arc<Scope>) -> Arc<Self> {
-        let used_scope = Scope { now: scope.now, time_zone: scope.time_zone.clone(), ..Scope::default() };
+        let used_scope =
+            Scope { is_root: scope.is_root, now: scope.now, time_zone: scope.time_zone.clone(), ..Scope::default() };
         Arc::new(Self {
             scope,
             view: None,
+            view_namespace: Default::default(),
+            has_other_zone: false,
             used_scope: Arc::new(used_scope.into()),
             view_expansion_count: Arc::default(),
         })
@@ -65,7 +73,7 @@ impl Names {
     }
 
     pub fn get_report(&self, dataset_name: &str, name: &str) -> Result<&str> {
-        let key = (dataset_name.to_owned(), name.to_owned());
+        let key = (dataset_name.to_owned(), self.view_namespace.qualify_name(name));
         let query_json =
             self.scope.reports.get(&key).ok_or_else(|| plan_datafusion_err!("report {name:?} not found"))?;
         self.used_scope.lock().reports.insert(key, query_json.clone());
@@ -79,6 +87,12 @@ impl Names {
         let scope = query::Scope { schema: &dataset.schema, tables: &tables, now: Some(self.scope.now) };
         let query = Query::parse_in_scope(query_json, scope).map_err(wrap_error)?;
         for table in query.derived_fields.iter().filter_map(|derived| derived.derivation.find_table()) {
+            // The query runs with the names of its reader.
+            if !self.view_namespace.is_root() {
+                return plan_err!(
+                    "this view has an analysis of tables in its namespace, so it needs a token with that row filter"
+                );
+            }
             self.find_table(dataset_name, &table.name)?;
         }
         Ok(query)
@@ -98,17 +112,19 @@ impl Names {
     }
 
     fn find_table(&self, dataset_name: &str, name: &str) -> Result<Option<StoredRelation>> {
-        let Some(entry @ (table, storage_schema)) = self.get_dataset(dataset_name)?.tables.get(name) else {
+        let name = self.view_namespace.qualify_name(name);
+        let Some(entry @ (table, storage_schema)) = self.get_dataset(dataset_name)?.tables.get(&name) else {
             return Ok(None);
         };
         if let Some(dataset) = self.used_scope.lock().datasets.get_mut(dataset_name) {
-            dataset.tables.insert(name.to_owned(), entry.clone());
+            dataset.tables.insert(name, entry.clone());
         }
         Ok(Some(StoredRelation::for_table(table, storage_schema)))
     }
 
     /// Returns the datasets whose table `name` is, or is not, shadowable. A view has only the tables of its own datasets.
     fn list_table_datasets(&self, name: &str, is_shadowable: bool) -> Vec<&String> {
+        let name = &self.view_namespace.qualify_name(name);
         let datasets = self.scope.datasets.iter().filter(|(dataset_name, dataset)| {
             self.view.as_ref().is_none_or(|view| view.dataset_names.contains(dataset_name))
                 && dataset.tables.get(name).is_some_and(|(table, _)| table.is_shadowable == is_shadowable)
@@ -116,7 +132,11 @@ impl Names {
         datasets.map(|(dataset_name, _)| dataset_name).collect()
     }
 
-    /// Returns a warning if the statement itself names a view that shares `name` with a dataset or a writer's table.
+    fn find_table_dataset(&self, name: &str) -> Option<&String> {
+        [false, true].into_iter().flat_map(|is_shadowable| self.list_table_datasets(name, is_shadowable)).next()
+    }
+
+    /// Returns a warning if the statement itself names a view that shares `name` with a dataset or a table.
     fn describe_hidden_relation(&self, name: &str) -> Option<String> {
         if self.view.is_some() || !self.scope.views.contains_key(name) {
             return None;
@@ -124,7 +144,10 @@ impl Names {
         if self.scope.datasets.contains_key(name) {
             return Some(format!("{name:?} is the dataset, which hides the view of that name"));
         }
-        let dataset_name = self.list_table_datasets(name, false).into_iter().next()?;
+        let dataset_name = self.find_table_dataset(name)?;
+        if self.scope.views[name].is_shadowable {
+            return Some(format!("{name:?} is the table, which hides the view of that name"));
+        }
         Some(format!("{name:?} is the view; write {dataset_name}.{name} for the table of that name"))
     }
 
@@ -157,12 +180,19 @@ impl Names {
                 "view {name:?} refers to itself, or the statement uses over {MAX_VIEW_EXPANSION_COUNT} views"
             );
         }
-        self.used_scope.lock().views.insert(name.to_owned(), view.clone());
-        let names = Arc::new(Self { view: Some(view.clone()), ..self.clone() });
+        let stored_name = self.view_namespace.qualify_name(name);
+        let view_namespace =
+            if self.scope.is_root { userseq_model::Namespace::split_name(&stored_name).1 } else { Default::default() };
+        self.used_scope.lock().views.insert(stored_name, view.clone());
+        let time_zone = view.binding.as_ref().map(|binding| binding.time_zone.as_str());
+        let has_other_zone = self.has_other_zone || time_zone.is_some_and(|zone| zone != &*self.scope.time_zone);
+        let names = Arc::new(Self { view: Some(view.clone()), view_namespace, has_other_zone, ..self.clone() });
+        let mut plan = plan_view(&names, &view.definition).await?;
+        if let Some(time_zone) = time_zone.filter(|_| has_other_zone) {
+            plan = bind_time_constants(plan, time_zone)?;
+        }
         // Each use copies the top operator before the statement is checked, so that must be a small one.
-        let plan = LogicalPlanBuilder::from(plan_view(&names, &view.definition).await?)
-            .alias(TableReference::bare(name))?
-            .build()?;
+        let plan = LogicalPlanBuilder::from(plan).alias(TableReference::bare(name))?.build()?;
         Ok(Arc::new(ViewTable::new(plan, Some(view.definition.clone()))))
     }
 }
@@ -176,14 +206,30 @@ struct Namespace {
 
 impl Namespace {
     fn find_view(&self, name: &str) -> Option<&Arc<View>> {
-        let Names { scope, view: outer_view, .. } = &*self.names;
+        let Names { scope, view: outer_view, view_namespace, .. } = &*self.names;
+        let view = scope.views.get(&view_namespace.qualify_name(name)).filter(|_| self.name == DEFAULT_SCHEMA_NAME)?;
         let is_hidden = match outer_view {
             Some(view) => {
                 view.table_datasets.contains_key(name) || view.dataset_names.iter().any(|other| other == name)
             }
-            None => scope.datasets.contains_key(name),
+            None => {
+                scope.datasets.contains_key(name) || view.is_shadowable && self.names.find_table_dataset(name).is_some()
+            }
         };
-        scope.views.get(name).filter(|_| self.name == DEFAULT_SCHEMA_NAME && !is_hidden)
+        (!is_hidden).then_some(view)
+    }
+
+    async fn find_relation(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+        let relation = match self.find_view(name) {
+            Some(view) if self.is_listing => {
+                let _ledger = LedgerGuard::create_nested()?;
+                return Ok(Names::new(self.names.scope.clone()).expand_view(name, view).await.ok());
+            }
+            Some(view) => return self.names.expand_view(name, view).await.map(Some),
+            None if self.name == DEFAULT_SCHEMA_NAME => self.names.find_unqualified_relation(name)?,
+            None => self.names.find_table(&self.name, name)?,
+        };
+        Ok(relation.map(|relation| Arc::new(relation) as _))
     }
 }
 
@@ -205,16 +251,25 @@ impl SchemaProvider for Namespace {
         if self.name == DEFAULT_SCHEMA_NAME {
             self.names.used_scope.lock().warnings.extend(self.names.describe_hidden_relation(name));
         }
-        let relation = match self.find_view(name) {
-            Some(view) if self.is_listing => {
-                let _ledger = LedgerGuard::create_nested()?;
-                return Ok(Names::new(self.names.scope.clone()).expand_view(name, view).await.ok());
-            }
-            Some(view) => return self.names.expand_view(name, view).await.map(Some),
-            None if self.name == DEFAULT_SCHEMA_NAME => self.names.find_unqualified_relation(name)?,
-            None => self.names.find_table(&self.name, name)?,
+        let (key, view_owner) =
+            (format_relation_key(&self.name, name), self.find_view(name).map(|view| view.owner.clone()));
+        let Some(outer_view) = &self.names.view else {
+            let relation = self.find_relation(name).await?;
+            self.names.used_scope.lock().relations.extend(relation.as_ref().map(|it| (key, (it.schema(), view_owner))));
+            return Ok(relation);
         };
-        Ok(relation.map(|relation| Arc::new(relation) as _))
+        let Some(binding) = &outer_view.binding else { return self.find_relation(name).await };
+        let Some(saved) = binding.relations.get(&key).filter(|it| it.view_owner.is_some() == view_owner.is_some())
+        else {
+            return Ok(None);
+        };
+        // A restore may give both views one new owner.
+        if view_owner != saved.view_owner && view_owner.as_ref() != Some(&outer_view.owner) {
+            return plan_err!(
+                "view {name:?} has another owner than when a view that reads it was saved; replace that view"
+            );
+        }
+        self.find_relation(name).await?.map(|it| restore_columns((name, it), &saved.columns, outer_view)).transpose()
     }
 
     async fn table_type(&self, name: &str) -> Result<Option<TableType>> {

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use userseq_catalog::{CatalogState, DatasetId};
 use userseq_cluster::{Node, NodeConfig};
 use userseq_engine::MemoryPool;
-use userseq_model::{Error, ErrorCode, Principal, Result, Sequence};
+use userseq_model::{Error, ErrorCode, Namespace, Principal, Result, Sequence};
 use userseq_runtime::Environment;
 use userseq_service::{QueryService, SnapshotReader};
 
@@ -36,6 +36,8 @@ const RESTART_DELAYS: [Duration; 2] = [Duration::from_millis(200), Duration::fro
 /// The most bytes of rows that one stage may return, on a node with enough memory.
 const MAX_OUTPUT_BYTES: u64 = 128 << 20;
 const MIN_SLOT_COUNT: usize = 4;
+/// After that, a statement uses the views and reports that its node knows, so that it needs no quorum.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 const PLAN_COLUMN: &str = "QUERY PLAN";
 /// The pool of asyncpg sends this for each connection that it takes back.
 const UNLOCK_STATEMENT: &str = "SELECT pg_advisory_unlock_all()";
@@ -237,7 +239,9 @@ impl Session {
                 Outcome::Change("DISCARD ALL", ConnectionChange::DiscardAll)
             }
             Command::CreateView { name, may_replace, definition } => {
-                let PlannedQuery { plan, _budget, .. } = self.plan_query(principal, statement).await?;
+                let namespace = Namespace::split_name(&principal.authorize_name(&name)?).1;
+                let PlannedQuery { plan, _budget, .. } =
+                    self.plan_in_namespace((principal, &namespace), statement).await?;
                 if statement.reads_system_catalog() {
                     return Err(Error::invalid_request("a view cannot read pg_catalog or information_schema"));
                 }
@@ -270,27 +274,50 @@ impl Session {
         }
     }
 
-    /// A dataset, property, table or view may have been created a moment ago, so an error is confirmed against a snapshot
-    /// with every acknowledged commit.
     async fn plan_query(&self, principal: &Principal, statement: &Statement) -> Result<PlannedQuery> {
-        match self.plan_in_snapshot(principal, statement).await {
-            Err(error) if error.code == ErrorCode::InvalidRequest => {
-                self.service.queries.wait_for_commits().await.map_err(|_| error)?;
-                self.plan_in_snapshot(principal, statement).await
-            }
-            outcome => outcome,
-        }
+        self.plan_in_namespace((principal, &principal.get_namespace()), statement).await
     }
 
-    async fn plan_in_snapshot(&self, principal: &Principal, statement: &Statement) -> Result<PlannedQuery> {
+    /// A dataset, property, table or view may have been created a moment ago, so an error is confirmed against a snapshot
+    /// with every acknowledged commit. So are views and reports, whose changes have no sequence that a client could await.
+    async fn plan_in_namespace(&self, reader: (&Principal, &Namespace), statement: &Statement) -> Result<PlannedQuery> {
+        let mut planned = match self.plan_in_snapshot(reader, statement).await {
+            Err(error) if error.code == ErrorCode::InvalidRequest => {
+                self.service.queries.wait_for_commits().await.map_err(|_| error)?;
+                return self.plan_in_snapshot(reader, statement).await;
+            }
+            outcome => outcome?,
+        };
+        let scope = &mut Arc::get_mut(&mut planned.plan).expect("the plan is new").used_scope;
+        if scope.views.is_empty() && scope.reports.is_empty() {
+            return Ok(planned);
+        }
+        match tokio::time::timeout(CONFIRMATION_TIMEOUT, self.service.node.catalog().read_linearizable()).await {
+            Ok(Ok(state)) if has_definitions(&state, reader.1, scope) => {}
+            Ok(Ok(_)) => {
+                drop(planned);
+                self.service.queries.wait_for_commits().await?;
+                return self.plan_in_snapshot(reader, statement).await;
+            }
+            _ => _ = scope.warnings.insert("no quorum confirmed that the views and reports are current".to_owned()),
+        }
+        Ok(planned)
+    }
+
+    async fn plan_in_snapshot(
+        &self,
+        (principal, namespace): (&Principal, &Namespace),
+        statement: &Statement,
+    ) -> Result<PlannedQuery> {
         let (settings, node) = (self.settings.lock().clone(), &self.service.node);
         let [snapshot, min_snapshot] = ["snapshot", "min_snapshot"].map(|name| settings.find_sequence(name));
         let reader = self.service.queries.open_snapshot(principal, snapshot, min_snapshot).await?;
         let (state, sequence) = (node.catalog().get_state(), reader.snapshot().sequence);
         let (now, time_zone) = (node.get_corrected_time(), settings.get_value("timezone")?.into());
         let (caller, statement, system_catalog) = (principal.clone(), statement.clone(), self.system_catalog.clone());
+        let namespace = namespace.clone();
         let create_plan = async move |budget: &Arc<Budget>| {
-            let scope = Scope { now, time_zone, ..list_names(&state, &caller, sequence) };
+            let scope = Scope { now, time_zone, ..list_names(&state, (&caller, &namespace), sequence) };
             Ok((QueryPlan::new(&statement, scope.into(), &system_catalog).await?, budget.clone()))
         };
         let (plan, budget) = self.service.run_planning_job(principal, create_plan).await?;
@@ -298,22 +325,32 @@ impl Session {
     }
 }
 
-/// Returns what `principal` may read in the snapshot `sequence`.
-fn list_names(state: &CatalogState, principal: &Principal, sequence: Sequence) -> Scope {
-    let (mut scope, namespace) = (Scope::default(), principal.get_namespace());
+/// Returns whether `state` has the views and reports of `scope` unchanged.
+fn has_definitions(state: &CatalogState, namespace: &Namespace, scope: &Scope) -> bool {
+    let has_report = |((dataset_name, name), query_json): (&(String, String), &String)| {
+        let mut reports = state.iter_reports(namespace, DatasetId(scope.datasets[dataset_name].id));
+        reports.any(|(title, report)| title == name && report.query_json == *query_json)
+    };
+    scope.views.iter().all(|(name, view)| state.views.get(&namespace.qualify_name(name)) == Some(view))
+        && scope.reports.iter().all(has_report)
+}
+
+/// Returns what `principal` may read in the snapshot `sequence`, by the names of its own `namespace` or one within that.
+fn list_names(state: &CatalogState, (principal, namespace): (&Principal, &Namespace), sequence: Sequence) -> Scope {
+    let mut scope = Scope { is_root: namespace.is_root(), ..Scope::default() };
     for dataset in state.iter_event_datasets() {
         let name = &dataset.name;
         if dataset.check_snapshot(sequence).is_err() || !principal.can_read_dataset(name, &dataset.schema) {
             continue;
         }
-        let tables = state.list_tables_in(&namespace, dataset.id, sequence).into_iter().filter_map(|table| {
+        let tables = state.list_tables_in(namespace, dataset.id, sequence).into_iter().filter_map(|table| {
             let storage = state.get_dataset_by_id(DatasetId(table.version.storage_id)).ok()?;
             Some((table.name.clone(), (table, Arc::new(storage.schema.clone()))))
         });
         let dataset_scope =
             DatasetScope { id: dataset.id.0, schema: dataset.schema.clone().into(), tables: tables.collect() };
         scope.datasets.insert(name.clone(), dataset_scope);
-        let reports = state.iter_reports(&namespace, dataset.id);
+        let reports = state.iter_reports(namespace, dataset.id);
         scope
             .reports
             .extend(reports.map(|(title, report)| ((name.clone(), title.to_owned()), report.query_json.clone())));

@@ -1,20 +1,40 @@
 //! Creates, lists, restores and drops views.
 //!
 //! A view runs with the rights of its reader. Whoever may read its datasets may create one, and only its owner or an
-//! administrator of those datasets may change it.
+//! administrator of those datasets may change it. A view of constants may serve any dataset, so it needs one of all.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use userseq_catalog::{Dataset, PutView, View};
-use userseq_model::{Error, ErrorCode, Principal, Result, Role};
+use userseq_catalog::{CatalogState, Dataset, PutView, View};
+use userseq_model::{Error, ErrorCode, Namespace, Principal, Result, Role};
 use userseq_service::AUDIT_TARGET;
 
 use super::SqlService;
 use super::command::Command;
+use crate::relations::names::DEFAULT_SCHEMA_NAME;
+use crate::relations::view_binding::{create_binding, format_relation_key};
 use crate::scope::Scope;
 
 pub(super) fn covers_datasets(principal: &Principal, view: &View) -> bool {
     view.dataset_names.iter().all(|name| principal.authorize_filtered_access(name).is_ok())
+}
+
+/// Returns whether the definition of a view may name the view `inner_name`. Both names are the stored ones.
+fn reads_view((name, view): (&str, &View), inner_name: &str) -> bool {
+    Namespace::split_name(name).1.find_local_name(inner_name).is_some_and(|local_name| match &view.binding {
+        Some(binding) => {
+            let relation = binding.relations.get(&format_relation_key(DEFAULT_SCHEMA_NAME, local_name));
+            relation.is_some_and(|relation| relation.view_owner.is_some())
+        }
+        None => view.may_use_name(local_name),
+    })
+}
+
+/// Returns whether a table that `principal` cannot see has the stored `name`. A new view must neither disclose nor hide it.
+fn has_hidden_table(state: &CatalogState, principal: &Principal, name: &str) -> bool {
+    let mut datasets = state.iter_event_datasets().filter(|it| !principal.can_read_dataset(&it.name, &it.schema));
+    datasets.any(|dataset| state.find_current_table(dataset.id, name).is_some())
 }
 
 impl SqlService {
@@ -26,48 +46,60 @@ impl SqlService {
         definition: &str,
         scope: &Scope,
     ) -> Result<()> {
-        if scope.views.contains_key(&name) {
+        let stored_name = principal.authorize_name(&name)?;
+        if scope.views.contains_key(Namespace::split_name(&stored_name).0) {
             return Err(Error::invalid_request(format!("view {name:?} would refer to itself")));
         }
-        let stored_name = principal.authorize_name(&name)?;
-        let replaced_version = self.find_own_view(principal, &stored_name).await?;
-        if replaced_version.is_some() && !may_replace {
+        let state = self.node.catalog().read_linearizable().await?;
+        let replaced_view = state.views.get(&stored_name);
+        replaced_view.map_or(Ok(()), |view| authorize_change(principal, &stored_name, view))?;
+        if replaced_view.is_some() && !may_replace {
             return Err(Error::new(ErrorCode::Conflict, format!("view {name:?} exists; use CREATE OR REPLACE VIEW")));
         }
-        let (state, namespace) = (self.node.catalog().get_state(), principal.get_namespace());
         let has_table = |dataset: &Dataset| {
             // A later table must not stop the owner of a view from replacing it.
-            replaced_version.is_none() && state.find_current_table(dataset.id, &stored_name).is_some()
+            replaced_view.is_none() && state.find_current_table(dataset.id, &stored_name).is_some()
         };
-        let mut datasets = state
-            .iter_event_datasets()
-            .filter(|dataset| namespace.is_root() || principal.can_read_dataset(&dataset.name, &dataset.schema));
+        let mut datasets = state.iter_event_datasets().filter(|it| principal.can_read_dataset(&it.name, &it.schema));
         if datasets.any(|dataset| dataset.name == name || has_table(dataset)) {
             return Err(Error::new(ErrorCode::Conflict, format!("a dataset or table has the name {name:?}")));
         }
         let view = View {
-            owner: principal.name.clone(),
+            owner: replaced_view.map_or(&principal.name, |view| &view.owner).clone(),
             definition: definition.to_owned(),
             dataset_names: scope.datasets.keys().cloned().collect(),
             table_datasets: scope.table_datasets.clone(),
+            binding: Some(create_binding(scope)),
+            is_shadowable: replaced_view
+                .map_or_else(|| has_hidden_table(&state, principal, &stored_name), |view| view.is_shadowable),
             version: self.environment.generate_random(),
         };
         state.check_view_quota(&stored_name, &view)?;
+        let replaced_version = replaced_view.map(|view| view.version);
         self.put_view(principal, PutView { name: stored_name, replaced_version, view: Some(view.into()) }).await
     }
 
-    /// Returns the views that read `dataset` and no dataset that `principal` may not. It must have no row filter.
+    /// Returns the views that read `dataset` and no dataset that `principal` may not, and the views of constants that those
+    /// read. `principal` must have no row filter.
     pub async fn list_views(&self, principal: &Principal, dataset: &str) -> Result<Vec<userseq_api::View>> {
         let state = self.node.catalog().read_linearizable().await?;
         state.get_dataset(dataset)?;
         let is_listed =
             |view: &View| view.dataset_names.iter().any(|name| name == dataset) && covers_datasets(principal, view);
-        let views = state.views.iter().filter(|(_, view)| is_listed(view)).map(|(name, view)| userseq_api::View {
+        let mut pending = Vec::from_iter(state.views.iter().filter(|(_, view)| is_listed(view)));
+        let mut constant_views = Vec::from_iter(state.views.iter().filter(|(_, view)| view.dataset_names.is_empty()));
+        let mut views = BTreeMap::new();
+        while let Some((name, view)) = pending.pop() {
+            pending.extend(constant_views.extract_if(.., |(inner_name, _)| reads_view((name, view), inner_name)));
+            views.insert(name, view);
+        }
+        let views = views.into_iter().map(|(name, view)| userseq_api::View {
             name: name.clone(),
             owner: view.owner.clone(),
             definition: view.definition.clone(),
             datasets: view.dataset_names.clone(),
             table_datasets: view.table_datasets.clone(),
+            binding: view.binding.clone(),
         });
         Ok(views.collect())
     }
@@ -79,7 +111,7 @@ impl SqlService {
         dataset: &str,
         view: userseq_api::View,
     ) -> Result<()> {
-        let userseq_api::View { name, owner, definition, datasets: dataset_names, table_datasets } = view;
+        let userseq_api::View { name, owner, definition, datasets: dataset_names, table_datasets, binding } = view;
         let session = self.open_session();
         let is_view = match &session.parse_statements(principal, definition.clone()).await?[..] {
             [statement] => {
@@ -88,9 +120,10 @@ impl SqlService {
             }
             _ => false,
         };
-        if !is_view || !dataset_names.iter().any(|name| name == dataset) {
-            let message =
-                format!("definition must be one CREATE VIEW statement, and datasets must include {dataset:?}");
+        if !is_view || !(dataset_names.is_empty() || dataset_names.iter().any(|name| name == dataset)) {
+            let message = format!(
+                "definition must be one CREATE VIEW statement, and datasets must be empty or include {dataset:?}"
+            );
             return Err(Error::invalid_request(message));
         }
         dataset_names.iter().try_for_each(|name| principal.authorize_dataset(Role::Read, name))?;
@@ -100,18 +133,32 @@ impl SqlService {
             Some(_) => return Err(Error::new(ErrorCode::Conflict, format!("another view has the name {name:?}"))),
             None => {}
         }
-        let owner = if principal.role == Role::Admin { owner } else { principal.name.clone() };
-        let view =
-            View { owner, definition, dataset_names, table_datasets, version: self.environment.generate_random() };
+        // In the name of its former owner, it could supply the rows of a view of other datasets.
+        let mut other_views = state.views.iter().filter(|(_, other)| !covers_datasets(principal, other));
+        let keeps_owner = principal.role == Role::Admin
+            && !other_views.any(|(other_name, other)| reads_view((other_name, other), &name));
+        let view = View {
+            owner: if keeps_owner { owner } else { principal.name.clone() },
+            definition,
+            dataset_names,
+            table_datasets,
+            binding,
+            is_shadowable: has_hidden_table(&state, principal, &name),
+            version: self.environment.generate_random(),
+        };
         self.put_view(principal, PutView { name, replaced_version: None, view: Some(view.into()) }).await
     }
 
     pub(super) async fn drop_view(&self, principal: &Principal, name: String, may_be_absent: bool) -> Result<()> {
         let name = principal.get_namespace().qualify_name(&name);
-        match self.find_own_view(principal, &name).await? {
+        let state = self.node.catalog().read_linearizable().await?;
+        match state.views.get(&name).filter(|view| view.owner == principal.name || covers_datasets(principal, view)) {
             None if may_be_absent => Ok(()),
             None => Err(Error::new(ErrorCode::NotFound, format!("view {name:?} does not exist"))),
-            replaced_version => self.put_view(principal, PutView { name, replaced_version, view: None }).await,
+            Some(view) => {
+                authorize_change(principal, &name, view)?;
+                self.put_view(principal, PutView { name, replaced_version: Some(view.version), view: None }).await
+            }
         }
     }
 
@@ -120,18 +167,14 @@ impl SqlService {
         tracing::info!(target: AUDIT_TARGET, caller = principal.name, action, view = command.name);
         Ok(self.node.catalog().propose(command).await?)
     }
+}
 
-    /// Returns the version of the view `name`, if it exists. Fails unless `principal` may change it.
-    async fn find_own_view(&self, principal: &Principal, name: &str) -> Result<Option<u64>> {
-        let state = self.node.catalog().read_linearizable().await?;
-        let Some(view) = state.views.get(name) else { return Ok(None) };
-        let is_administrator = principal.role == Role::Admin && principal.row_filter.is_empty();
-        if view.owner != principal.name && !(is_administrator && covers_datasets(principal, view)) {
-            return Err(Error::new(
-                ErrorCode::Forbidden,
-                format!("view {name:?} has another owner; choose another name"),
-            ));
-        }
-        Ok(Some(view.version))
+fn authorize_change(principal: &Principal, name: &str, view: &View) -> Result<()> {
+    let is_administrator = principal.role == Role::Admin
+        && principal.row_filter.is_empty()
+        && (principal.datasets.is_empty() || !view.dataset_names.is_empty() && covers_datasets(principal, view));
+    if view.owner != principal.name && !is_administrator {
+        return Err(Error::new(ErrorCode::Forbidden, format!("view {name:?} has another owner; choose another name")));
     }
+    Ok(())
 }
