@@ -24,9 +24,10 @@ def test_a_backup_restores_views_under_the_name_of_their_dataset() -> None:
         cluster.run_checked_command("backup", "ads", backup_path)
         connection.execute("DROP VIEW best; DROP VIEW totals; CREATE OR REPLACE VIEW clicks AS SELECT 7")
         assert cluster.request("DELETE", "/v1/datasets/ads")[0] == 200
-        for _ in range(2):
+        # A repetition only reports its commit.
+        for warning_count in 1, 0:
             restore = cluster.run_command("restore", "ads", backup_path)
-            assert restore.returncode == 0 and restore.stderr.count("is not restored") == 1, restore.stderr
+            assert restore.returncode == 0 and restore.stderr.count("is not restored") == warning_count, restore.stderr
         assert assert_same_rows(connection, oracle, "SELECT * FROM best")
         assert connection.execute("SELECT * FROM clicks").fetchall() == [(7,)]
         connection.execute("DROP VIEW best")

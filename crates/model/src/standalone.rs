@@ -3,10 +3,12 @@
 //! Their key is the number of a row, so equal rows stay apart. A column of dates is stored as text, beside an empty marker
 //! column. Exports and backups thus need nothing of their own.
 
+use jiff::Timestamp;
 use jiff::civil::Date;
+use jiff::tz::TimeZone;
 
 use crate::query::KeyReading;
-use crate::{EventBatch, IdColumn, Property, PropertyType, Result, Schema, Table, Value};
+use crate::{EventBatch, IdColumn, Property, PropertyColumn, PropertyType, Result, Schema, Table, Value};
 
 /// The key of a standalone table.
 pub const ROW_KEY: &str = "_row_number";
@@ -37,7 +39,12 @@ pub fn is_standalone_metadata(name: &str) -> bool {
 }
 
 /// Numbers `batches`, all the rows of a standalone table with the columns `schema`. Returns the columns to store.
-pub fn prepare_standalone_rows(schema: &Schema, batches: &mut [EventBatch]) -> Result<Schema> {
+/// `time_zone` is that in which they were read.
+pub fn prepare_standalone_rows(
+    schema: &Schema,
+    batches: &mut [EventBatch],
+    time_zone: Option<&TimeZone>,
+) -> Result<Schema> {
     let mut row_numbers = 1u64..;
     for batch in &mut *batches {
         let mut keys = IdColumn::default();
@@ -45,17 +52,50 @@ pub fn prepare_standalone_rows(schema: &Schema, batches: &mut [EventBatch]) -> R
         batch.user_ids = keys;
     }
     let mut stored = schema.clone();
-    for column in schema.properties.iter().filter(|column| has_only_dates(batches, &column.name)) {
-        stored.add_property(&format!("{DATE_MARKER_PREFIX}{}", column.name), PropertyType::Unknown)?;
+    for Property { name, .. } in &schema.properties {
+        match classify_column(batches, name) {
+            Some((true, false)) => {
+                _ = stored.add_property(&format!("{DATE_MARKER_PREFIX}{name}"), PropertyType::Unknown)?
+            }
+            Some((true, true)) => restore_midnights(batches, name, time_zone.unwrap_or(&TimeZone::UTC)),
+            _ => {}
+        }
     }
     Ok(stored)
 }
 
 /// Readers give every date the spelling of ISO 8601.
-fn has_only_dates(batches: &[EventBatch], name: &str) -> bool {
+fn parse_date(text: &str) -> Option<Date> {
+    text.parse::<Date>().ok().filter(|date| date.year() > 0 && date.to_string() == text)
+}
+
+/// Returns whether the column `name` has dates, and whether it has times in UTC. Returns `None` if it has other values.
+fn classify_column(batches: &[EventBatch], name: &str) -> Option<(bool, bool)> {
     let columns = batches.iter().filter_map(|batch| Some((batch.len(), batch.find_property(name)?)));
-    let values = columns.flat_map(|(row_count, column)| (0..row_count).map(|row| column.get(row)));
-    let mut values = values.filter(|value| *value != Value::Null).peekable();
-    let is_date = |text: &str| text.parse::<Date>().is_ok_and(|date| date.year() > 0 && date.to_string() == text);
-    values.peek().is_some() && values.all(|value| matches!(value, Value::String(text) if is_date(&text)))
+    let mut values = columns.flat_map(|(row_count, column)| (0..row_count).map(|row| column.get(row)));
+    values.try_fold((false, false), |(has_dates, has_times), value| match value {
+        Value::Null => Some((has_dates, has_times)),
+        Value::String(text) if parse_date(&text).is_some() => Some((true, has_times)),
+        Value::String(text) if text.ends_with('Z') && text.parse::<Timestamp>().is_ok() => Some((has_dates, true)),
+        _ => None,
+    })
+}
+
+/// Readers spell a midnight without a zone as a date, which SQL would read in another zone than the other times of its column.
+fn restore_midnights(batches: &mut [EventBatch], name: &str, time_zone: &TimeZone) {
+    let convert_value = |value: Value| match &value {
+        Value::String(text)
+            if let Some(Ok(time)) = parse_date(text).map(|date| time_zone.to_timestamp(date.into())) =>
+        {
+            Value::String(time.to_string())
+        }
+        _ => value,
+    };
+    for batch in batches {
+        let row_count = batch.len();
+        for (_, column) in batch.properties.iter_mut().filter(|(column_name, _)| column_name == name) {
+            let values = Vec::from_iter((0..row_count).map(|row| convert_value(column.get(row))));
+            *column = PropertyColumn::from_values(PropertyType::String, values.iter()).expect("the values are text");
+        }
+    }
 }

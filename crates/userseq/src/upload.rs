@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use userseq_client::ClientError;
 use userseq_client::wire::{CommitOptions, FinishedPart, LoadCommit, LoadCounts, ReadReport};
-use userseq_formats::Input;
+use userseq_formats::{Input, ReadOptions};
 use userseq_loader::{Loader, StagedPart, draw_attempt, group_into_slices};
 use userseq_model::{ConflictPolicy, ErrorCode, EventBatch, Schema, prepare_standalone_rows};
 
@@ -58,11 +58,16 @@ impl FileArguments {
     }
 
     /// Like [`Self::read_part`], but reads all rows first, since they decide the columns that it returns.
-    pub async fn read_standalone_table(&self, inputs: Vec<Input>, schema: Schema) -> Result<(Schema, Part)> {
+    pub async fn read_standalone_table(
+        &self,
+        inputs: Vec<Input>,
+        schema: Schema,
+        options: &ReadOptions,
+    ) -> Result<(Schema, Part)> {
         let progress = start_input_bar("Loading", &inputs);
         let batches = parse_load_inputs(inputs, schema.clone(), choose_concurrency(self.threads), progress.clone());
         let mut batches = batches.collect::<Result<Vec<_>>>()?;
-        let schema = prepare_standalone_rows(&schema, &mut batches)?;
+        let schema = prepare_standalone_rows(&schema, &mut batches, options.timezone.as_ref())?;
         Ok((schema, Part::start(batches.into_iter().map(Ok), self.threads, progress).await?))
     }
 }

@@ -181,7 +181,7 @@ impl UploadArguments {
         let inputs = open_inputs(&self.source.files, &options)?;
         let schema = infer_schema(&inputs)?;
         let (key, (schema, part)) = match key {
-            "" => (ROW_KEY, self.source.read_standalone_table(inputs, schema).await?),
+            "" => (ROW_KEY, self.source.read_standalone_table(inputs, schema, &options).await?),
             _ => (key, (schema.clone(), self.source.read_part(inputs, &schema).await?)),
         };
         let table = TableDefinition {
