@@ -1,10 +1,12 @@
 //! The runs that make up one dataset at one sequence.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
-use userseq_model::{EventBatch, HashRange, Id, IdentityRules, Property, Schema, Sequence, Timestamp};
+use userseq_model::{EventBatch, HashRange, Id, IdentityRules, Property, Schema, Sequence, Timestamp, hash_event_type};
 
 use crate::build::{BuildPlan, read_batches};
+use crate::identity::RowReader;
 use crate::mask::Mask;
 use crate::{DerivedProperty, IdBuffer, MergeInput, PackedColumn, Result, Run, Section, Slice, StoreOptions};
 
@@ -201,6 +203,36 @@ impl Snapshot {
     /// Counts the visible events of the users in `range` exactly.
     pub fn count_events_in(&self, range: HashRange) -> Result<u64> {
         self.runs.iter().map(|view| view.count_events(range)).sum()
+    }
+
+    /// Removes from `name_hashes` the [hash](hash_event_type) of each event type that a visible row has.
+    pub fn remove_stored_event_types(&self, name_hashes: &mut BTreeSet<u64>) -> Result<()> {
+        for view in self.runs.iter() {
+            let run_hashes = Vec::from_iter(view.run.event_types().iter().map(|name| hash_event_type(name)));
+            if view.mask.is_none() {
+                run_hashes.iter().for_each(|hash| _ = name_hashes.remove(hash));
+            }
+            for block_index in view.run.find_block_indexes(view.hash_range) {
+                if !run_hashes.iter().any(|hash| name_hashes.contains(hash)) {
+                    break;
+                }
+                let reader = view.run.open_transient_reader();
+                let block = reader.read_block(block_index)?;
+                let users = block.find_users(view.hash_range)?;
+                block.visit_sections(|section, _| {
+                    let hash = hash_event_type(RowReader::from_section(section).get_event_type(0));
+                    if name_hashes.contains(&hash) {
+                        let rows = section.user_offsets()?.get_offset_range(section.find_entries(users.clone())?);
+                        let hidden = view.hidden_rows(block_index, section.type_code());
+                        if hidden.map_or(0, |hidden| hidden.count_ones(rows.clone())) < rows.len() {
+                            name_hashes.remove(&hash);
+                        }
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
     }
 
     /// Calls `visit` with the visible rows that each user of `range` has in each section.

@@ -94,7 +94,8 @@ fn create_state(node_ids: &[NodeId]) -> CatalogState {
         let id = SegmentId { lease_id: LeaseId(number % 30), number };
         let sequence = Some(Sequence(100_000_000 + number));
         let batches = vec![BatchRecord { dataset_id: DatasetId(1), event_count: 1000, sequence }];
-        let segment = Segment { id, holders: list_nodes(number as usize), byte_count: 40_000, batches };
+        let holders = list_nodes(number as usize);
+        let segment = Segment { id, holders, byte_count: 40_000, batches, has_ordered_batches: true };
         state.segments.insert(id, Arc::new(segment));
     }
     state

@@ -1,7 +1,7 @@
 """Hashes the values of a frame, so that equal frames have one fingerprint however Arrow lays them out."""
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import pyarrow as pa
 
@@ -20,6 +20,14 @@ def fingerprint_values(table: pa.Table) -> int:
                 hasher.update(len(content).to_bytes(8, "little"))
                 hasher.update(content)
     return int.from_bytes(hasher.digest()[:8], "big")
+
+
+def fingerprint_load(table: pa.Table, options: Mapping[str, object]) -> int:
+    """Return a 64-bit hash of the values and the parse `options` of a load."""
+    fingerprint = fingerprint_values(table)
+    if settings := sorted((name, value) for name, value in options.items() if value is not None):
+        return int.from_bytes(hashlib.sha256(repr((fingerprint, settings)).encode()).digest()[:8], "big")
+    return fingerprint
 
 
 def _encode_values(column: pa.ChunkedArray) -> Iterator[bytes | pa.Buffer]:

@@ -18,7 +18,7 @@ from urllib.parse import quote, urlencode
 import pyarrow as pa
 
 from userseq import _frames
-from userseq._fingerprints import fingerprint_values
+from userseq._fingerprints import fingerprint_load
 from userseq._frames import DataFrame
 from userseq._json import convert_to_fields, encode_json, list_items
 from userseq._transport import Transport
@@ -193,8 +193,8 @@ class Client:
                 raise ValueError(
                     "the frame has no columns; with replace_range it needs user_id, timestamp and event_type"
                 )
-            fingerprint = fingerprint_values(table) if idempotency_key else None
             definition, options = _build_definition(event_order, key, append), _check_options(parse_options)
+            fingerprint = fingerprint_load(table, options) if idempotency_key else None
             if add_columns or self._find_dataset(dataset) is None:
                 definition = self._infer_schema(dataset, table, options)["definition"] | definition
             request = {"dataset": definition or None, "fingerprint": fingerprint, **replacement}

@@ -150,6 +150,7 @@ define_commands![
     ChangeSchedule,
     FinishRun,
     RenameProperty,
+    RemoveDeletedEventTypes,
     // Only the Raft logs of earlier releases have these.
     CommitSegmentsV2,
     CommitLoadV2,

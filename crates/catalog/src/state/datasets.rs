@@ -66,6 +66,8 @@ pub(super) struct DatasetRecords {
     pub schedules: OrdMap<String, Arc<super::Schedule>>,
     /// The event types that [`super::AddEventTypes`] has recorded.
     pub event_type_hashes: OrdSet<u64>,
+    /// The last deletion whose types [`super::RemoveDeletedEventTypes`] has removed from those.
+    pub type_removal_sequence: Sequence,
     pub writes: super::write_histories::DatasetWrites,
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Writers record the types of their events as they commit them. Only hashes are kept, so a name costs eight bytes
 //! and no purge has to remove it. Deleting a selection of events, which is how wrong types are removed, clears them.
+//! The types of other deleted events are removed once a write would exceed the limit.
 //!
 //! Invariant: until a load commits, its types count against that load alone. A dataset may store types that are not
 //! recorded, so [`ExcessEventTypes`] is a refusal only if the replicas lack one of them.
@@ -12,7 +13,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, hash_event_type};
 
-use super::{CatalogState, DatasetId, LoadId, LoadStatus, Proposal};
+use super::{CatalogState, DatasetId, LoadId, LoadStatus, Proposal, Sequence};
 use crate::Rejection;
 
 /// The most new types of a batch that may commit before they are recorded.
@@ -230,6 +231,39 @@ impl Proposal for RemoveEventTypes {
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         if let Ok(records) = state.get_records_mut(self.dataset_id) {
+            self.name_hashes.iter().for_each(|hash| _ = records.event_type_hashes.remove(hash));
+        }
+        Ok(())
+    }
+}
+
+/// Removes the recorded types of which a dataset has no event left.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RemoveDeletedEventTypes {
+    dataset_id: DatasetId,
+    deleted_sequence: Sequence,
+    /// The hashes of the types.
+    pub name_hashes: BTreeSet<u64>,
+}
+
+impl RemoveDeletedEventTypes {
+    /// Returns the command for all recorded types, if the dataset has had a deletion since the last one. The proposer takes out the
+    /// types that the replicas still have.
+    pub fn plan(state: &CatalogState, dataset_id: DatasetId) -> Option<Self> {
+        let deleted_sequence = state.get_dataset_by_id(dataset_id).ok()?.deleted_sequence;
+        let records =
+            state.dataset_records.get(&dataset_id).filter(|it| it.type_removal_sequence < deleted_sequence)?;
+        Some(Self { dataset_id, deleted_sequence, name_hashes: records.event_type_hashes.iter().copied().collect() })
+    }
+}
+
+impl Proposal for RemoveDeletedEventTypes {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let records = state.get_records_mut(self.dataset_id)?;
+        if records.type_removal_sequence < self.deleted_sequence {
+            records.type_removal_sequence = self.deleted_sequence;
             self.name_hashes.iter().for_each(|hash| _ = records.event_type_hashes.remove(hash));
         }
         Ok(())

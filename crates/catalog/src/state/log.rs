@@ -56,6 +56,9 @@ pub struct Segment {
     pub byte_count: u64,
     /// Its batches, in the order in which the writer listed them.
     pub batches: Vec<BatchRecord>,
+    /// Whether replicas compare its batches in that order. Releases up to 0.5.0 compared them as one batch.
+    #[serde(default)]
+    pub has_ordered_batches: bool,
 }
 
 /// One client batch in a segment.
@@ -220,9 +223,9 @@ pub struct NewBatch {
     pub(crate) first_sequence: Option<Sequence>,
     offsets: Option<OffsetUpdate>,
     latest_timestamp: Option<Timestamp>,
-    /// The index in [`NewSegment::rows`]. Batches may share an entry.
+    /// The index in [`NewSegment::rows`]. Batches may share an entry. `None` in a Raft log of a release up to 0.5.0.
     #[serde(default)]
-    rows_index: usize,
+    rows_index: Option<usize>,
 }
 
 impl NewBatch {
@@ -234,7 +237,7 @@ impl NewBatch {
 
     /// Sets the index of the batch's entry in [`NewSegment::rows`].
     pub fn with_rows_index(self, rows_index: usize) -> Self {
-        Self { rows_index, ..self }
+        Self { rows_index: Some(rows_index), ..self }
     }
 
     /// Commits `offsets` with the batch, which is voided if they conflict with the stored ones.
@@ -313,7 +316,8 @@ impl NewSegment {
             state.confirm_dataset(dataset_id).map_err(|error| Rejection::Stale(error.message))?;
             state.freeze_identity_precision(dataset_id);
             let first_sequence = batch.first_sequence.or_else(|| key.find_reply_in(new_keys));
-            let rows = self.rows.get(rows_index).filter(|_| !recorded_indexes.contains(&rows_index));
+            let rows =
+                rows_index.and_then(|index| self.rows.get(index)).filter(|_| !recorded_indexes.contains(&rows_index));
             let find_refusal = || state.find_batch_refusal(state.get_dataset_by_id(dataset_id).ok()?, rows?);
             let void_reply = first_sequence.or_else(find_refusal);
             let is_new =
@@ -322,7 +326,7 @@ impl NewSegment {
                 if recorded_indexes.is_empty() {
                     // The rules change at a gap, which cannot lie within the segment.
                     let later_indexes = BTreeSet::from_iter(self.batches[index..].iter().map(|batch| batch.rows_index));
-                    for rows in later_indexes.into_iter().filter_map(|index| self.rows.get(index)) {
+                    for rows in later_indexes.into_iter().filter_map(|index| self.rows.get(index?)) {
                         if !rows.is_from_file {
                             state.raise_loaded_until(dataset_id, &rows.coverage)?;
                         }
@@ -340,7 +344,14 @@ impl NewSegment {
         }
         if batches.iter().any(|batch| batch.sequence.is_some()) {
             let id = SegmentId { lease_id, number: self.number };
-            let segment = Segment { id, holders: self.holders.clone(), byte_count: self.byte_count, batches };
+            let has_ordered_batches = self.batches.iter().all(|batch| batch.rows_index.is_some());
+            let segment = Segment {
+                id,
+                holders: self.holders.clone(),
+                byte_count: self.byte_count,
+                batches,
+                has_ordered_batches,
+            };
             state.segments.insert(id, Arc::new(segment));
             state.log.insert(state.last_sequence, LogRecord::Segment(id));
         }

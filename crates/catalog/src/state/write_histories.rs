@@ -199,7 +199,15 @@ impl CatalogState {
             self.check_first_batch(&dataset, ("file", &history.loaded), [])?;
             self.raise_loaded_until(dataset.id, &history.loaded)?;
         }
-        if let Some(Replacement { range, later_writes, .. }) = &load.replacement {
+        if let Some(Replacement { range, base_sequence, later_writes }) = &load.replacement {
+            // The events of the base are found by their identities, which such a load may have changed with the key's values.
+            if dataset.key_sequence > *base_sequence && later_writes.loaded.overlaps_range(range) {
+                let message = format!(
+                    "since load {load_id} began, another load has written to its time range and the dataset's key was \
+                     declared, so the events that it replaces cannot be identified; abort it and send it again"
+                );
+                return Err(Error::new(ErrorCode::Conflict, message).into());
+            }
             self.update_histories(dataset.id, |known_writes| {
                 known_writes.remove_range(range, None);
                 known_writes.merge(later_writes);

@@ -325,9 +325,8 @@ impl Node {
         // Checked before the seal, after which the replicas would build a section for each type.
         let find_excess = |state: Arc<CatalogState>| state.check_load_event_types(load_id).err();
         let mut excess = find_excess(self.catalog().get_state());
-        if excess.is_some() {
-            // A deletion through another node may have cleared the types.
-            excess = find_excess(self.catalog().read_linearizable().await?);
+        if let Some(dataset_id) = excess.as_ref().map(|excess| excess.dataset_id) {
+            excess = find_excess(self.context.refresh_event_types(dataset_id).await?);
         }
         loop {
             if let Some(excess) = excess.take() {

@@ -1,9 +1,10 @@
 //! The rows of segments on their way from the holders to the stores.
 //!
-//! Invariant: every row carries its segment's index in its step as its origin. Segments can therefore be merged in any
+//! Invariant: every row carries its batch's index in its step as its origin. Segments can therefore be merged in any
 //! grouping, and a store still keeps the duplicate that was committed first.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{DatasetId, SegmentId, Sequence};
@@ -22,19 +23,33 @@ pub(super) struct SegmentReference {
     pub id: SegmentId,
     pub holders: BTreeSet<NodeId>,
     pub step_key: StepKey,
-    pub origin: u32,
+    /// The origin of each batch, or one for all of them.
+    pub origins: Range<u32>,
     /// The indexes of the batches that the catalog voided.
     pub void_batches: Vec<u32>,
 }
 
+impl SegmentReference {
+    /// Returns the origins in the step of the segment's rows.
+    pub fn map_origins(&self) -> Origins {
+        match self.origins.len() {
+            1 => Origins::Fixed(self.origins.start),
+            _ => Origins::Mapped(self.origins.clone().collect()),
+        }
+    }
+}
+
 pub(super) fn iter_references(step: &LiveStep) -> impl Iterator<Item = SegmentReference> {
-    step.segments.iter().zip(0..).map(|(segment, origin)| {
+    let mut origins = 0..0;
+    step.segments.iter().map(move |segment| {
+        let origin_count = if segment.has_ordered_batches { segment.batches.len() as u32 } else { 1 };
+        origins = origins.end..origins.end + origin_count;
         let void_batches = segment.batches.iter().zip(0..).filter(|(batch, _)| batch.sequence.is_none());
         SegmentReference {
             id: segment.id,
             holders: segment.holders.iter().copied().collect(),
             step_key: (step.through, get_dataset_id(segment)),
-            origin,
+            origins: origins.clone(),
             void_batches: void_batches.map(|(_, index)| index).collect(),
         }
     })

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use userseq_catalog::SegmentId;
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Encoding, JobPriority, NodeId, Request};
-use userseq_storage::{MergeInput, Origins};
+use userseq_storage::MergeInput;
 
 use super::hedging::{Hedging, MAX_TIMEOUT_FACTOR};
 use super::parts::{MergedPart, Part, RangeSet, SegmentReference, group_by_holders, merge_parts};
@@ -178,7 +178,7 @@ fn read_local_parts(files: &SliceFiles, segments: &[SegmentReference], ranges: &
             .filter(|range_slice| ranges.as_slice().iter().any(|range| range.intersect(range_slice.range).is_some()));
         let inputs = range_slices.filter_map(|range_slice| range_slice.slice.clone()).map(|slice| MergeInput {
             slice,
-            origins: Origins::Fixed(segment.origin),
+            origins: segment.map_origins(),
             excluded_origins: segment.void_batches.clone(),
         });
         Some(Part { step_key: segment.step_key, segment_ids: vec![segment.id], inputs: inputs.collect() })

@@ -6,16 +6,17 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{DatasetId, Sequence, hash_event_type};
+use userseq_catalog::{DatasetId, Sequence};
 use userseq_model::{HashRange, Result};
 use userseq_runtime::Request;
+use userseq_storage::StorageError;
 
 use super::Replicas;
 use crate::context::Context;
 use crate::error::ClusterError;
 use crate::multicast::{Multicast, call_storing_nodes};
 
-/// Asks which of `name_hashes` the recipient's runs have in the snapshot `sequence`.
+/// Asks which of `name_hashes` the recipient's visible rows have in the snapshot `sequence`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct FindEventTypes {
     dataset_id: DatasetId,
@@ -39,12 +40,12 @@ impl Multicast for FindEventTypes {
     type Output = FoundEventTypes;
 }
 
-/// Returns whether a dataset stores each of `name_hashes`. Fails if that depends on a partition that cannot answer.
-pub(crate) async fn has_event_types(
+/// Returns those of `name_hashes` of which a dataset has no event. Fails if that depends on a partition that cannot answer.
+pub(crate) async fn find_absent_event_types(
     context: &Context,
     dataset_id: DatasetId,
     name_hashes: &BTreeSet<u64>,
-) -> Result<bool> {
+) -> Result<BTreeSet<u64>> {
     let last_sequence = context.catalog.get_state().last_sequence;
     let publication = context.wait_for(|state| (state.published.sequence >= last_sequence).then_some(state));
     let state = tokio::time::timeout(context.settings().rpc_timeout, publication)
@@ -52,13 +53,15 @@ pub(crate) async fn has_event_types(
         .map_err(|_| ClusterError::ReplicaBehind(last_sequence))?;
     let request = FindEventTypes { dataset_id, sequence: state.published.sequence, name_hashes: name_hashes.clone() };
     let responses = Vec::from_iter(call_storing_nodes(context, request).await.into_values().flatten());
-    if name_hashes.iter().all(|hash| responses.iter().any(|response| response.name_hashes.contains(hash))) {
-        return Ok(true);
+    let mut absent_hashes = name_hashes.clone();
+    absent_hashes.retain(|hash| !responses.iter().any(|response| response.name_hashes.contains(hash)));
+    if absent_hashes.is_empty() {
+        return Ok(absent_hashes);
     }
     let searched_ranges = Vec::from_iter(responses.iter().flat_map(|response| &response.searched_ranges));
     let mut partitions = state.placement.partitions.iter();
     match partitions.all(|partition| searched_ranges.iter().any(|range| range.covers(partition.range))) {
-        true => Ok(false),
+        true => Ok(absent_hashes),
         false => Err(ClusterError::ReplicaBehind(state.published.sequence).into()),
     }
 }
@@ -74,9 +77,11 @@ pub(super) async fn serve_event_types(replicas: Arc<Replicas>, request: FindEven
     let (searched_ranges, snapshots): (Vec<_>, Vec<_>) =
         join_all(Vec::from_iter(reads)).await.into_iter().flatten().unzip();
     let find_hashes = move || {
-        let runs = snapshots.iter().flatten().flat_map(|(snapshot, _)| snapshot.runs());
-        let stored_hashes = runs.flat_map(|view| view.run().event_types()).map(|name| hash_event_type(name));
-        stored_hashes.filter(|hash| name_hashes.contains(hash)).collect()
+        let mut absent_hashes = name_hashes.clone();
+        for (snapshot, _) in snapshots.iter().flatten() {
+            snapshot.remove_stored_event_types(&mut absent_hashes)?;
+        }
+        Ok::<_, StorageError>(&name_hashes - &absent_hashes)
     };
-    Ok(FoundEventTypes { searched_ranges, name_hashes: context.environment().run_blocking(find_hashes).await })
+    Ok(FoundEventTypes { searched_ranges, name_hashes: context.environment().run_blocking(find_hashes).await? })
 }

@@ -47,7 +47,7 @@ use userseq_storage::{Snapshot, StorageError, StoreStatistics};
 use self::deficits::DeficitReporter;
 use self::directories::Directories;
 use self::event_types::FindEventTypes;
-pub(crate) use self::event_types::has_event_types;
+pub(crate) use self::event_types::find_absent_event_types;
 pub(crate) use self::expiry::PrepareDeletion;
 use self::follower::Follower;
 pub(crate) use self::maintenance::CompactDataset;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Replacement, Sequence};
-use userseq_model::{Error, ErrorCode, HashRange, Result};
+use userseq_catalog::{CatalogState, Commit, Dataset, Load, LoadId, LoadStatus, Replacement, Sequence};
+use userseq_model::{Error, ErrorCode, HashRange, IdentityRules, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{PreparedLoad, StorageError};
 
@@ -128,13 +128,11 @@ impl LoadPreparer {
                 Ok((selection, reservation)) => (Arc::new(selection), reservation),
                 Err(error) => return Ok(Preparation::Failed(error)),
             };
-            let dataset = match self.context.catalog.get_state().get_load_dataset(load) {
-                Ok(dataset) => dataset,
+            let (dataset, rules, needs_keyless_rows) = match read_load_rules(&self.context.catalog.get_state(), load.id)
+            {
+                Ok(definition) => definition,
                 Err(error) => return Ok(Preparation::Failed(error.into())),
             };
-            let sequence = if let LoadStatus::Committed(sequence) = load.status { sequence } else { Sequence::MAX };
-            let rules = self.context.catalog.get_state().get_identity_rules(&dataset, sequence);
-            let needs_keyless_rows = self.context.catalog.get_state().needs_keyless_rows(load);
             let job_count =
                 selection.estimate_bytes(store.hash_range()).div_ceil(self.context.config.get_load_job_bytes());
             let (staged, rows, replacement) = (self.staged.clone(), selection.clone(), replacement.clone());
@@ -309,6 +307,16 @@ impl LoadPreparer {
         let replicas = table.iter_replicas(load.dataset_id, HashRange::FULL);
         replicas.map(|replica| (replica.key.range, get_outcome(replica))).collect()
     }
+}
+
+/// Returns the dataset of a load, the rules of its rows, and [`CatalogState::needs_keyless_rows`]. They must come from one state:
+/// a key that is declared after the commit would apply to a load that an earlier state shows as sealed.
+fn read_load_rules(state: &CatalogState, load_id: LoadId) -> Result<(Arc<Dataset>, IdentityRules, bool)> {
+    let load = state.get_load(load_id)?;
+    let dataset = state.get_load_dataset(load)?;
+    let sequence = if let LoadStatus::Committed(sequence) = load.status { sequence } else { Sequence::MAX };
+    let rules = state.get_identity_rules(&dataset, sequence);
+    Ok((dataset, rules, state.needs_keyless_rows(load)))
 }
 
 /// Fails if `error` makes the store or the disk unusable. Any other error is that of the load.

@@ -2,7 +2,7 @@
 
 use userseq_api::{Dataset, IdentityChange};
 use userseq_catalog::{LoadId, PartAttempt, RecordPartHistory};
-use userseq_model::{ParseSettings, Principal, Result, Role, WriteHistory};
+use userseq_model::{Error, ErrorCode, ParseSettings, Principal, Result, Role, WriteHistory};
 
 use super::{RequestKey, WriteService};
 use crate::{authorize_dataset, describe_dataset};
@@ -27,20 +27,20 @@ impl WriteService {
         ))
     }
 
-    /// Makes `change` take effect with the commit of a load, or at once if an abort of the load would drop the dataset.
-    pub(super) async fn declare_with_load(
-        &self,
-        principal: &Principal,
-        name: &str,
-        load_id: LoadId,
-        change: IdentityChange,
-    ) -> Result<()> {
-        match self.node.get_dataset(name).await?.is_provisional {
-            true => self.declare_identity(principal, name, change, RequestKey::default()).await.map(drop),
-            false => {
-                self.extend_load(load_id, &[], &ParseSettings::default(), &self.resolve_key(name, change).await?).await
-            }
+    /// Makes `change` take effect with the commit of a load. If that is committed, the dataset must have the declarations.
+    pub(super) async fn declare_with_load(&self, name: &str, load_id: LoadId, change: IdentityChange) -> Result<()> {
+        let change = self.resolve_key(name, change).await?;
+        self.extend_load(load_id, &[], &ParseSettings::default(), &change).await?;
+        let state = self.node.catalog().get_state();
+        let identity = &state.get_load_dataset(state.get_load(load_id)?)?.identity;
+        if change.key.is_some_and(|key| key != identity.key) || change.append.is_some_and(|it| it != identity.append) {
+            let message = format!(
+                "the idempotency key was used for load {load_id}, and the dataset has another key or append than this \
+                 request declares; use a new key, or `userseq dataset put`"
+            );
+            return Err(Error::new(ErrorCode::Conflict, message));
         }
+        Ok(())
     }
 
     /// Returns what the dataset `name` remembers of its writes.

@@ -88,9 +88,10 @@ impl WriteService {
                         .await?;
                 }
                 if !identity.is_empty()
-                    && let Err(error) = self.declare_with_load(principal, name, LoadId(load.load_id), identity).await
+                    && let Err(error) = self.declare_with_load(name, LoadId(load.load_id), identity).await
                 {
                     if load.finished_parts.is_empty()
+                        && load.committed.is_none()
                         && matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::Conflict)
                     {
                         self.node.abort_load(load.load_id).await?;

@@ -137,7 +137,7 @@ impl KeptColumns {
 
     /// Returns `false` if the rows must be combined again from the start.
     fn process_changes(&mut self, store: &Store, load: LoadInput, changes: &[Change]) -> Result<bool> {
-        let mut added_views = Vec::new();
+        let (mut added_views, mut ambiguous_rows) = (Vec::new(), AmbiguousRows::new());
         for change in changes {
             let (sequence, commit, earlier_views) = match change {
                 Change::Addition(views) => {
@@ -146,9 +146,13 @@ impl KeptColumns {
                 }
                 Change::Removal { sequence, commit, earlier_views } => (*sequence, commit, earlier_views),
             };
-            self.combine_rows(store, load, &std::mem::take(&mut added_views), &mut AmbiguousRows::new())?;
+            self.combine_rows(store, load, &std::mem::take(&mut added_views), &mut ambiguous_rows)?;
             if self.layer.runs.is_empty() {
                 continue;
+            }
+            // A load from before the declaration of the key has hidden events by identities that the combined rows need not have.
+            if !ambiguous_rows.is_empty() || matches!(commit, MissedCommit::Load(_, key) if key != load.key) {
+                return Ok(false);
             }
             if let MissedCommit::Deletion(filter) = commit
                 && let DeletionFilter::Events(events) = &**filter
@@ -165,7 +169,7 @@ impl KeptColumns {
                 self.remove_rows(load, sequence, commit)?;
             }
         }
-        self.combine_rows(store, load, &added_views, &mut AmbiguousRows::new()).map(|()| true)
+        self.combine_rows(store, load, &added_views, &mut ambiguous_rows).map(|()| ambiguous_rows.is_empty())
     }
 
     /// Hides the combined rows whose events `commit` has hidden, and returns whether there are any.

@@ -29,6 +29,7 @@ use crate::output::print_json;
 use crate::progress::start_spinner;
 use crate::render::format_count;
 use crate::row_counts::RowCounts;
+use crate::signals::TerminationSignals;
 
 const BATCH_ROW_COUNT: usize = 100_000;
 const BATCH_BYTE_COUNT: usize = 16 << 20;
@@ -128,7 +129,9 @@ impl IngestArguments {
             };
             let files = inputs.into_iter().map(move |input| input.read_units(&schema));
             let batches = start_reader(files, keep_rows_with_ids, progress.clone());
-            send_batches(&destination, batches, &mut summary, progress).await
+            // Since the first pass, a signal no longer ends the process.
+            let sending = send_batches(&destination, batches, &mut summary, progress);
+            TerminationSignals::install()?.run_interruptibly(sending).await
         };
         outcome.with_context(|| {
             format!("stopped after {} events; sending the same input again adds no duplicates", summary.event_count)

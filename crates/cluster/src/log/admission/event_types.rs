@@ -1,10 +1,14 @@
 //! Applies the limit on the event types of a dataset before events are logged or staged.
 
-use userseq_catalog::{AddEventTypes, DatasetId, ExcessEventTypes, PartAttempt, RemoveEventTypes};
+use std::sync::Arc;
+
+use userseq_catalog::{
+    AddEventTypes, CatalogState, DatasetId, ExcessEventTypes, PartAttempt, RemoveDeletedEventTypes, RemoveEventTypes,
+};
 use userseq_model::{Error, ErrorCode, EventBatch, Result};
 
 use crate::context::Context;
-use crate::replica::has_event_types;
+use crate::replica::find_absent_event_types;
 
 impl Context {
     /// Records `names` as event types of a live batch, or of `part_attempt`. Fails with `too_large` if that would give
@@ -27,9 +31,8 @@ impl Context {
             let command = match plan {
                 Ok(Some(command)) => command,
                 Ok(None) => return Ok(None),
-                // A deletion through another node may have cleared the types.
                 Err(_) if !is_state_current => {
-                    (state, is_state_current) = (self.catalog.read_linearizable().await?, true);
+                    (state, is_state_current) = (self.refresh_event_types(dataset_id).await?, true);
                     continue;
                 }
                 Err(excess) => return self.record_stored_event_types(excess).await.map(|()| None),
@@ -49,10 +52,19 @@ impl Context {
         }
     }
 
+    /// Returns a current state, in which a dataset has no recorded type whose events were all deleted.
+    pub(crate) async fn refresh_event_types(&self, dataset_id: DatasetId) -> Result<Arc<CatalogState>> {
+        let state = self.catalog.read_linearizable().await?;
+        let Some(mut command) = RemoveDeletedEventTypes::plan(&state, dataset_id) else { return Ok(state) };
+        command.name_hashes = find_absent_event_types(self, dataset_id, &command.name_hashes).await?;
+        self.catalog.propose(command).await?;
+        Ok(self.catalog.get_state())
+    }
+
     /// Records the types of `excess` if the dataset already stores all of them, and otherwise fails with its error.
     pub(crate) async fn record_stored_event_types(&self, excess: ExcessEventTypes) -> Result<()> {
         let ExcessEventTypes { dataset_id, name_hashes, error } = excess;
-        if !has_event_types(self, dataset_id, &name_hashes).await? {
+        if !find_absent_event_types(self, dataset_id, &name_hashes).await?.is_empty() {
             return Err(error);
         }
         Ok(self.catalog.propose(AddEventTypes::from_stored_types(dataset_id, name_hashes)).await?)
