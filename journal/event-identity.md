@@ -47,9 +47,51 @@ compares the result instead: a sum of hashes of each row's user, timestamp and t
 
 **A key or `append`, but not both.** Purchases have no `auction_id`, so a keyed dataset could never have loaded them beside a feed.
 
-**Checking in the batch's commit.** One rejected batch would fail its whole segment. The entry node instead records a batch's hours before
-it logs the batch, and only if its own copy of the catalog lacks them: about one proposal an hour for each node. A batch that then fails leaves
-its hours behind, which can only refuse more.
+## The write history changes with the rows
+
+Up to 0.5.0 the entry node recorded a batch's hours before it logged the batch, and only if its own copy of the catalog lacked them. The reason was that
+one rejected batch would fail its whole segment, and the guess was "about one proposal an hour, and a failed batch can only refuse more". All three were
+wrong. A batch can be void by itself, as for a repeated key. Every batch proposed until the new hour had reached its node. And hours that were left behind
+made a feed count as running, so they refused less.
+
+| Option | Outcome |
+|---|---|
+| Coalescing the proposals of a node | It ends the flood, but a stale node still skips the record. |
+| A version of the history in the commit, and a retry with the hours if it has changed | No bytes in a steady feed, but each load rejects a command of every writer, with its other datasets. |
+| A hash or a counter of the parse settings | A hash changes when the type gains a field, and a counter differs between a voter that replays an old log and one that has a checkpoint. |
+| **The segment's command has the hours and the used settings, and the commit decides** | Chosen. |
+
+A writer merges the batches whose hours it already knows into one entry, and the voters remove the entries that change nothing before they pass a command on.
+For a segment of ten event types, in bytes:
+
+| Hours of each type | In the Raft log | To the other nodes, if an hour is new | Otherwise |
+|---|---|---|---|
+| One interval | 559 | 321 | 22 |
+| Ten intervals | 2,269 | 1,761 | 22 |
+| No hours | 163 | 22 | 22 |
+
+In `test_new_hour_overloads_voters.py`, the longest gap between acknowledgements was 15.4 to 19.0 s in three runs of an optimized 0.5.0. One run of a debug
+build had 0.6 s, and 0.8 s without a new hour. That build accepted about 2,050 of the 3,000 batches a second in both cases, and refused the others with 429.
+
+**A key that is declared late.** Keeping the old kinds of every event type that has a null key was the first plan. It refuses a valid load for good if only a
+type's early hours lack the key, so the scan returns the hours instead. No scan had seen the staged rows of an open load, so its replicas return theirs.
+
+## Live rows between a load's probe and its commit
+
+| Option | Why not |
+|---|---|
+| The commit is stale after any ambiguous live row | A feed with late events would starve the nightly replacement. |
+| Holding back live batches during the commit | A running feed is never stopped by a load. |
+| Running the live rules again over all remaining ties | They depend on the order of batches, which merges forget, so replicas would differ. A row that was rightly added beside a stored copy would be dropped. |
+| **Hiding the repeats of the load's new rows, in the order of their values** | Chosen. |
+
+Replicas search only the layers that have changed since the probe. Layers differ between replicas, so that is deterministic only if no older row can match. The
+probe guarantees it, unless `append` has changed or a deletion has turned a reloaded row into a new one. Both make the commit stale. The hidden rows join the
+load's deleted events, so a running merge and other prepared loads handle them like any others.
+
+**Still open.** Live rows during the scan of a key are not compared by it. Dropping them when the key takes effect needs their commit order, which a merge may
+have forgotten by then, and a second scan never ends beside a running feed. The counts of `dataset status` differ after a split, since replicas split at
+different sequences and the counts have no hash. Neither fix was built.
 
 ## Concurrent loads
 
