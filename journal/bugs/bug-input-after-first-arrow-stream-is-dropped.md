@@ -6,6 +6,8 @@ Found by an independent model test of the clients. `cat *.arrows | userseq inges
 
 **Fix.** Streams of one schema are read in turn, and count toward a body's memory budget. Any other remainder is an error. A file is refused if another ends between its data and its footer.
 
-**Cost.** A file's page indexes and bloom filters are read once more at each opening.
+The first fix also searched the statistics for that boundary, so the value `PAR1PAR1` made a backup unrestorable (`test_magic_in_values.py`).
+
+**Cost.** A file's offset indexes and bloom filters may be read once more at each opening.
 
 **Tests.** `test_concatenated_arrow_streams.py` and `test_whole_inputs.py` in `checks/regressions/input`.

@@ -6,7 +6,7 @@ restore merged 200 events into 100 with exit code 0. Conversely, a dataset with 
 **Cause.** A restore committed like any load with `keep-first`: it accepted merged rows, and was subject to the checks for repeats.
 
 **Fix.** The commit of a restore has one rule of its own: every row stays an event. The checks for repeats apply only if somebody else has written to the
-dataset meanwhile. A pin says whether its snapshot has the key, and a backup omits a later one. For the backups that exist, the refusal names `--without-key`.
+dataset meanwhile. A pin says whether its snapshot precedes the key, and a backup omits a later one. For the backups that exist, the refusal names `--without-key`.
 
 Falling back to no key by itself failed on paper: a key that a load declares also changes the record of writes, which a restore must keep as it is.
 

@@ -26,7 +26,7 @@ pub struct PinRenewal {
 pub struct Pin {
     /// The snapshot that it keeps.
     pub snapshot: u64,
-    /// Whether the dataset has a key that was declared before that snapshot.
+    /// Whether the dataset has a key that was declared after that snapshot.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_key: bool,
+    pub precedes_key: bool,
 }

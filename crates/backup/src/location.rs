@@ -114,7 +114,10 @@ impl Location {
             Store::Directory(_, path) => {
                 match std::fs::create_dir_all(path).and_then(|()| std::fs::File::create_new(path.join(name))) {
                     Ok(mut file) => {
-                        file.write_all(&content).map_err(|error| self.describe_error(&error))?;
+                        if let Err(error) = file.write_all(&content) {
+                            let _ = self.remove_file(name).await;
+                            return Err(self.describe_error(&error));
+                        }
                         self.write_file(name, content).await
                     }
                     Err(error) if error.kind() == ErrorKind::AlreadyExists && path.is_dir() => Ok(()),

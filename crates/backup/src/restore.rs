@@ -149,8 +149,9 @@ pub async fn restore_backup(
         }
     }
     restore_dashboards(client, dataset, manifest).await?.iter().for_each(|warning| warn(warning));
-    restore_views(client, dataset, manifest).await?.iter().for_each(|warning| warn(warning));
     reader.restore_parts(&loader, &load, None).await?;
+    // Last before the commit, since dropping the dataset of an abandoned restore leaves its views.
+    restore_views(client, dataset, manifest).await?.iter().for_each(|warning| warn(warning));
     let options = CommitOptions {
         complete_until: manifest.plan.complete_until,
         on_conflict,

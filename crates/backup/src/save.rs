@@ -32,7 +32,12 @@ pub async fn save_backup(
     options: SnapshotOptions,
     (report_progress, warn): (ReportProgress<'_>, fn(&str)),
 ) -> Result<Manifest> {
-    let names = location.list_files().await?;
+    let mut names = location.list_files().await?;
+    // An earlier run has failed at its first write.
+    if names.len() == 1 && names.get(PLAN_NAME) == Some(&0) {
+        location.remove_file(PLAN_NAME).await?;
+        names.clear();
+    }
     let plan = if names.is_empty() {
         create_plan(client, dataset, (location, previous), options, warn).await?
     } else {
@@ -188,7 +193,9 @@ async fn create_plan(
         None => None,
     };
     let mut plan = SnapshotPlan::create(client, dataset, PlanScope::Backup, options, BACKUP_PIN_DURATION).await?;
-    if !plan.has_key && !std::mem::take(&mut plan.dataset.identity.key).is_empty() {
+    // Asked again after the definition was read, and with a quorum like that.
+    let pin = client.create_pin(dataset, plan.pin_id, None, BACKUP_PIN_DURATION).await?;
+    if pin.precedes_key && !std::mem::take(&mut plan.dataset.identity.key).is_empty() {
         warn(&format!("the backup lacks the dataset's key, which was declared after snapshot {}", plan.snapshot));
     }
     if let Some((name, manifest)) = previous {

@@ -9,7 +9,7 @@ use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use userseq_client::Client;
 use userseq_client::wire::{
-    Dashboard, Dataset, ExportFilter, OffsetsBySource, Pin, Report, TableSummary, TileSelection, View,
+    Dashboard, Dataset, ExportFilter, OffsetsBySource, Report, TableSummary, TileSelection, View,
 };
 use userseq_model::query::QueryType;
 use userseq_model::{QueryResponse, QueryResult, Timestamp, WriteHistory};
@@ -78,9 +78,6 @@ pub struct SnapshotPlan {
     /// The renames that the files follow. A backup has the stored names, which never change.
     #[serde(skip)]
     pub(crate) rename_count: usize,
-    /// See [`Pin::has_key`].
-    #[serde(skip)]
-    pub(crate) has_key: bool,
 }
 
 /// A table and its division into parts.
@@ -126,7 +123,7 @@ impl SnapshotPlan {
         pin_duration: Duration,
     ) -> Result<Self> {
         let pin_id = rand::random::<u64>() >> (u64::BITS - f64::MANTISSA_DIGITS);
-        let Pin { snapshot, has_key } = client.create_pin(dataset, pin_id, options.snapshot, pin_duration).await?;
+        let snapshot = client.create_pin(dataset, pin_id, options.snapshot, pin_duration).await?.snapshot;
         let offsets = match scope {
             PlanScope::Export(_) => None,
             PlanScope::Backup => Some(client.list_offsets(dataset, Some(snapshot)).await?),
@@ -170,7 +167,6 @@ impl SnapshotPlan {
             previous: None,
             filter,
             rename_count: 0,
-            has_key,
         })
     }
 

@@ -169,7 +169,7 @@ fn decompress_body(bytes: Bytes, reservation: &mut BodyReservation) -> Result<By
 /// Returns the size of `bytes` once the format's own compression is removed, as far as its headers tell.
 fn count_decoded_bytes(bytes: &Bytes) -> u64 {
     let decoded_byte_count = match Format::from_magic(bytes) {
-        Some(Format::Parquet) => ParquetFile::open(BODY_NAME, Source::Memory(bytes.clone()), false)
+        Some(Format::Parquet) => ParquetFile::open(BODY_NAME, Source::Memory(bytes.clone()))
             .map_or(0, |file| file.count_decompressed_bytes()),
         Some(Format::Arrow) => count_decompressed_ipc_bytes(bytes),
         _ => 0,

@@ -172,7 +172,7 @@ impl BlockReader {
     fn open_parquet(descriptor: &Descriptor, content: Content, source: Option<&Source>) -> Result<Self> {
         let name = &descriptor.name;
         let (source, byte_count) = content.into_source(source).map_err(|cause| Error::from_read(name, cause))?;
-        let file = ParquetFile::open(name, source, descriptor.options.timezone.is_some())?;
+        let file = ParquetFile::open(name, source)?;
         let (layout, batch_row_count) = (Layout::Arrow(file.schema()), get_batch_row_count(&file.schema()));
         let parquet_file = Some(file.clone());
         let (group_count, mut next_row) = (file.row_groups().len() as u64, 1_u64);

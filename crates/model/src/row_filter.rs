@@ -57,6 +57,25 @@ impl RowFilter {
         self.0.iter().flat_map(|(name, values)| values.iter().map(move |value| (name.as_str(), value.as_str())))
     }
 
+    /// Returns the filter as it was spelled before each rename of `schema` and after the last, oldest first.
+    pub fn list_spellings(&self, schema: &Schema) -> Vec<Self> {
+        let spell_filter = |rename_count: usize| {
+            let mut filter = Self::default();
+            for (name, values) in &self.0 {
+                let stored_name = schema.get_stored_name(name);
+                let rename = schema.renames[..rename_count].iter().rfind(|rename| rename.stored_name == stored_name);
+                filter.0.insert(rename.map_or(stored_name, |rename| &rename.name).to_owned(), values.clone());
+            }
+            // Two names of one property would become one term.
+            (filter.0.len() == self.0.len()).then_some(filter)
+        };
+        let is_relevant = |index: &usize| {
+            self.0.keys().any(|name| schema.get_stored_name(name) == schema.renames[*index].stored_name)
+        };
+        let rename_counts = (0..schema.renames.len()).filter(is_relevant).map(|index| index + 1);
+        [0].into_iter().chain(rename_counts).filter_map(spell_filter).collect()
+    }
+
     /// Returns the matcher of the selected events. Fails with `forbidden` if `schema` lacks one of the properties.
     ///
     /// It never refers to a table or a computed property, whose values the bearer could choose.

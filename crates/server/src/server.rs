@@ -159,11 +159,20 @@ impl Server {
             let fault = wait_until_disk_hangs(&task_counters, || catalog.get_state().last_sequence).await;
             catalog.take_out_of_service(&fault);
         });
+        let secret_id = secret.as_ref().map(|secret| secret.get_id());
         let token_verifier = secret.map(|secret| Box::new(move |token: &str| secret.verify_token(token)) as _);
         let services = Services::start(&environment, &node, &node_config, disk.clone(), token_verifier).await;
         let sql = SqlService::new(environment.clone(), node.clone(), &node_config, services.queries.clone());
         let postgres = PostgresServer::new(sql.clone(), services.authenticator.clone(), acceptor.as_ref());
-        let api = Api::new(environment.clone(), node.clone(), &node_config, services, sql, host, (objects, outputs));
+        let api = Api::new(
+            environment.clone(),
+            node.clone(),
+            &node_config,
+            services,
+            sql,
+            (host, secret_id),
+            (objects, outputs),
+        );
         environment.spawn(run_schedules(api.clone()));
         let router = create_router(api, rpc);
         environment.spawn(accept_connections(environment.clone(), listener, acceptor, router, postgres));

@@ -40,7 +40,7 @@ impl Authenticator {
         if self.requires_token() {
             self.check_validity(&principal, self.revocations.confirm_recent()).await?;
         }
-        Ok(principal)
+        Ok(self.node.catalog().get_state().resolve_namespace(&principal, None).unwrap_or(principal))
     }
 
     /// The first half of [`Self::authenticate`].

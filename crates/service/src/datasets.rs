@@ -28,7 +28,9 @@ pub fn describe_dataset(node: &Node, principal: &Principal, dataset: &userseq_ca
     let time_to_live_seconds = dataset.expiry.time_to_live.map(|duration| duration.as_secs());
     let state = node.catalog().get_state();
     let warning = userseq_cluster::describe_losses(&state, dataset.id);
-    let tables = state.list_tables_in(&principal.get_namespace(), dataset.id, state.last_sequence);
+    let namespace =
+        state.resolve_namespace(principal, Some(&dataset.name)).as_ref().unwrap_or(principal).get_namespace();
+    let tables = state.list_tables_in(&namespace, dataset.id, state.last_sequence);
     Dataset {
         time_to_live_seconds,
         tables: tables.iter().map(|table| (&**table).into()).collect(),

@@ -90,7 +90,7 @@ def test_replace_after_a_lost_reply_stores_the_query(workbench: Workbench, is_co
     assert page.request.put(report_url, data={"query": {"type": "count"}}).ok
     workbench.open_query(query, dataset)
     if not is_control:
-        page.route(report_url, drop_reply, times=1)
+        page.route(f"{report_url}*", drop_reply, times=1)
     workbench.find_button("Save").click()
     workbench.save_as("weekly")
     if not is_control:

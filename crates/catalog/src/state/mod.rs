@@ -30,6 +30,7 @@ mod log;
 mod losses;
 mod members;
 pub(crate) mod migration;
+mod namespaces;
 mod offsets;
 mod overrides;
 mod parse_settings;

@@ -50,6 +50,9 @@ pub struct ReportLink {
     /// The row filter of that token.
     #[serde(default)]
     pub row_filter: RowFilter,
+    /// The id of the secret that signed that token. Releases up to 0.5.0 recorded none.
+    #[serde(default)]
+    pub secret_id: Option<u64>,
 }
 
 impl Report {

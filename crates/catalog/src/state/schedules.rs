@@ -60,6 +60,9 @@ impl ScheduledTask {
 pub struct Schedule {
     /// The claims of the token that saved it, with which it runs.
     pub principal: Principal,
+    /// The id of the secret that signed that token. Releases up to 0.5.0 recorded none.
+    #[serde(default)]
+    pub secret_id: Option<u64>,
     /// What it does.
     pub task: ScheduledTask,
     /// When it does that.
@@ -223,6 +226,7 @@ mod tests {
         let schedule = Schedule {
             principal: Principal::new("ana", Role::Read),
             task: ScheduledTask::SaveAudience { name: "buyers".into(), query_json: "{}".into() },
+            secret_id: None,
             timetable: Timetable::parse("1h", None, "UTC", 0).unwrap(),
             next_due_at: 10,
             last_run: None,

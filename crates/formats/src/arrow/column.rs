@@ -29,6 +29,8 @@ pub(crate) enum ArrowColumn {
     Boolean(BooleanArray),
     Timestamp(Int64Array),
     LocalTimestamp(Int64Array),
+    /// Instants of a property whose type has no zone, so that a midnight is stored as a date.
+    UnzonedInstant(Int64Array),
     Date(Int64Array),
     String(StringViewArray),
     /// Strings whose dictionary has no nulls.
@@ -143,6 +145,10 @@ impl ArrowColumn {
             Self::Boolean(array) => visit_values!(array, Cell::Boolean),
             Self::Timestamp(array) => visit_values!(array, Cell::Timestamp),
             Self::LocalTimestamp(array) => visit_values!(array, Cell::LocalTimestamp),
+            Self::UnzonedInstant(array) => visit_values!(array, |time| match time % MICROS_PER_DAY {
+                0 => Cell::Date(time),
+                _ => Cell::Timestamp(time),
+            }),
             Self::Date(array) => visit_values!(array, Cell::Date),
             Self::String(array) => visit_values!(array, Cell::String),
             Self::Dictionary(array) => {
@@ -166,9 +172,11 @@ impl ArrowColumn {
     pub(crate) fn find_sparse_rows(&self) -> Option<Vec<u32>> {
         let validity = match self {
             Self::Null => return Some(Vec::new()),
-            Self::Integer(array) | Self::Timestamp(array) | Self::LocalTimestamp(array) | Self::Date(array) => {
-                array.nulls()
-            }
+            Self::Integer(array)
+            | Self::Timestamp(array)
+            | Self::LocalTimestamp(array)
+            | Self::UnzonedInstant(array)
+            | Self::Date(array) => array.nulls(),
             Self::Float(array) => array.nulls(),
             Self::Decimal(array) => array.nulls(),
             Self::Boolean(array) => array.nulls(),

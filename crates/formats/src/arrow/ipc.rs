@@ -82,8 +82,11 @@ fn check_single_file(source: &Source) -> io::Result<()> {
     let footer = source.read_suffix(footer_length + TRAILER_BYTES)?;
     let Ok(footer) = arrow_ipc::root_as_footer(&footer) else { return Ok(()) };
     let blocks = footer.dictionaries().into_iter().chain(footer.recordBatches()).flatten();
-    let blocks_end = blocks.map(|block| (block.offset() as u64).saturating_add(block.bodyLength() as u64)).max();
-    source.check_single_file(blocks_end.unwrap_or(0)..source.get_byte_count(), FILE_MAGIC)
+    let get_end = |block: &arrow_ipc::Block| {
+        block.offset().saturating_add(block.metaDataLength().into()).saturating_add(block.bodyLength())
+    };
+    let footer_start = source.get_byte_count().saturating_sub((footer_length + TRAILER_BYTES) as u64);
+    source.check_single_file(blocks.map(get_end).max().map_or(0, i64::unsigned_abs)..footer_start, FILE_MAGIC)
 }
 
 /// The batches of a stream, and of those that follow its end marker.

@@ -12,15 +12,15 @@ use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMeta
 use parquet::file::reader::ChunkReader;
 
 use super::flatten::{flatten_batch, flatten_schema};
-use super::get_dictionary_type;
 use super::page_limit::{check_pages, count_page_bytes};
 use super::panic_guard::run_decoder;
+use super::{INT96_ZONE, get_dictionary_type};
 use crate::limits::MAX_BODY_BYTES;
 use crate::source::Source;
 use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"PAR1";
-/// The key of the metadata that Spark writes.
+/// The key of the metadata that Spark writes. Its INT96 timestamps are instants.
 const SPARK_KEY: &str = "org.apache.spark.sql.parquet.row.metadata";
 
 /// A Parquet file whose footer has been read. Clones share it.
@@ -32,11 +32,10 @@ pub(crate) struct ParquetFile {
 }
 
 impl ParquetFile {
-    /// `has_timezone` is whether local times will be read in a zone other than UTC.
-    pub(crate) fn open(input: &str, source: Source, has_timezone: bool) -> Result<Self> {
+    pub(crate) fn open(input: &str, source: Source) -> Result<Self> {
         let metadata = run_decoder(|| match &source {
-            Source::File(file) => read_footer(&file.open()?, has_timezone),
-            Source::Memory(bytes) => read_footer(bytes, has_timezone),
+            Source::File(file) => read_footer(&file.open()?),
+            Source::Memory(bytes) => read_footer(bytes),
         });
         let metadata = metadata.map_err(|cause| match source.ends_with(MAGIC) {
             Ok(true) => Error::from_input(input, format!("cannot read the Parquet footer: {cause}")),
@@ -45,13 +44,7 @@ impl ParquetFile {
             }
             Err(cause) => Error::from_read(input, cause),
         })?;
-        let chunks = metadata.metadata().row_groups().iter().flat_map(RowGroupMetaData::columns);
-        let get_end = |chunk: &ColumnChunkMetaData| {
-            let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
-            start.unsigned_abs().saturating_add(chunk.compressed_size().unsigned_abs())
-        };
-        let remainder = chunks.map(get_end).max().unwrap_or(0)..source.get_byte_count();
-        source.check_single_file(remainder, MAGIC).map_err(|cause| Error::from_read(input, cause))?;
+        check_single_file(&source, metadata.metadata()).map_err(|cause| Error::from_read(input, cause))?;
         Ok(Self { input: input.into(), source, metadata })
     }
 
@@ -135,6 +128,21 @@ impl ParquetFile {
     }
 }
 
+/// Fails if another file ends between the footer and all that it refers to. No value lies there.
+fn check_single_file(source: &Source, metadata: &ParquetMetaData) -> std::io::Result<()> {
+    let list_ranges = |chunk: &ColumnChunkMetaData| {
+        [
+            (chunk.dictionary_page_offset().or(Some(chunk.data_page_offset())), Some(chunk.compressed_size())),
+            (chunk.column_index_offset(), chunk.column_index_length().map(i64::from)),
+        ]
+    };
+    let ranges = metadata.row_groups().iter().flat_map(RowGroupMetaData::columns).flat_map(list_ranges);
+    let end = ranges.filter_map(|(offset, length)| offset?.checked_add(length?)).max().unwrap_or(0);
+    let trailer = source.read_suffix(size_of::<u32>() + MAGIC.len())?;
+    let footer_length = trailer.first_chunk().map_or(0, |length| u32::from_le_bytes(*length)) as usize + trailer.len();
+    source.check_single_file(end.unsigned_abs()..source.get_byte_count().saturating_sub(footer_length as u64), MAGIC)
+}
+
 /// Some writers understate the size in the footer.
 fn get_max_page_bytes(row_group: &RowGroupMetaData) -> u64 {
     count_footer_bytes(row_group).saturating_mul(2).max(MAX_BODY_BYTES)
@@ -144,10 +152,9 @@ fn count_footer_bytes(row_group: &RowGroupMetaData) -> u64 {
     row_group.columns().iter().map(|chunk| chunk.uncompressed_size().unsigned_abs()).fold(0, u64::saturating_add)
 }
 
-fn read_footer(reader: &impl ChunkReader, has_timezone: bool) -> Result<ArrowReaderMetadata, ParquetError> {
+fn read_footer(reader: &impl ChunkReader) -> Result<ArrowReaderMetadata, ParquetError> {
     let default = ArrowReaderMetadata::load(reader, ArrowReaderOptions::new())?;
-    // Spark's INT96 is an instant. Without a time zone a local time is the same, and a midnight keeps its spelling as a date.
-    let is_int96_utc = has_timezone && default.schema().metadata().contains_key(SPARK_KEY);
+    let is_int96_utc = default.schema().metadata().contains_key(SPARK_KEY);
     let choose = |field: &Arc<Field>| choose_type(field, field.name(), default.metadata(), is_int96_utc);
     let fields: Vec<Field> = default.schema().fields().iter().map(choose).collect();
     let schema = Schema::new_with_metadata(fields, default.schema().metadata().clone());
@@ -167,7 +174,7 @@ fn choose_type(field: &Field, path: &str, metadata: &ParquetMetaData, is_int96_u
         }
         // Nanoseconds would wrap around outside the years 1677 to 2262.
         (DataType::Timestamp(_, zone), Some(chunk)) if chunk.column_type() == parquet::basic::Type::INT96 => {
-            DataType::Timestamp(TimeUnit::Microsecond, zone.clone().or_else(|| is_int96_utc.then(|| "UTC".into())))
+            DataType::Timestamp(TimeUnit::Microsecond, zone.clone().or_else(|| is_int96_utc.then(|| INT96_ZONE.into())))
         }
         (DataType::Dictionary(_, value_type), Some(chunk)) if value_type.is_string() => choose_string_type(chunk),
         (data_type, Some(chunk)) if data_type.is_string() => choose_string_type(chunk),

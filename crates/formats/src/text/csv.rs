@@ -84,7 +84,7 @@ pub(super) fn visit_records(
     let (mut rest, mut line) = (&chunk.bytes[..], chunk.first_line);
     let mut splitter = RowSplitter::new(dialect);
     let is_fully_named = header.iter().all(|name| !name.is_empty());
-    let min_field_count = LazyCell::new(|| count_min_fields(&chunk.bytes, dialect, header.len()));
+    let usual_field_count = LazyCell::new(|| find_usual_field_count(&chunk.bytes, dialect));
     // One long validation is several times faster than one for each row.
     let chunk_text = str::from_utf8(&chunk.bytes).ok();
     while !rest.is_empty() {
@@ -123,8 +123,8 @@ pub(super) fn visit_records(
                     if !is_fully_named || field_count != header.len() {
                         splitter.keep_named_fields(header, text)?;
                     }
-                    // Unless every row ends with a delimiter, an unquoted one may have moved an empty last field.
-                    if field_count > header.len() && field_count > *min_field_count {
+                    // Unless most rows end with a delimiter, an unquoted one may have moved an empty last field.
+                    if field_count > header.len() && field_count > *usual_field_count {
                         return Err(RowProblem::new(None, Some(text), Problem::UnnamedField(field_count)));
                     }
                     Ok(text)
@@ -137,16 +137,15 @@ pub(super) fn visit_records(
     Ok(())
 }
 
-/// Returns the lowest number of fields among the rows of `bytes` that have at least `column_count`.
-fn count_min_fields(mut bytes: &[u8], dialect: Dialect, column_count: usize) -> usize {
-    let (mut splitter, mut min_count) = (RowSplitter::new(dialect), usize::MAX);
+/// Returns the lower median of the numbers of fields in the rows of `bytes`.
+fn find_usual_field_count(mut bytes: &[u8], dialect: Dialect) -> usize {
+    let (mut splitter, mut field_counts) = (RowSplitter::new(dialect), Vec::new());
     while !bytes.is_empty() {
         bytes = &bytes[skip_line_end(bytes, splitter.split_row(bytes).len())..];
-        if splitter.has_value() && splitter.fields.fields.len() >= column_count {
-            min_count = min_count.min(splitter.fields.fields.len());
-        }
+        field_counts.extend(splitter.has_value().then_some(splitter.fields.fields.len()));
     }
-    min_count
+    let index = (field_counts.len() - 1) / 2;
+    *field_counts.select_nth_unstable(index).1
 }
 
 /// Returns the fields of the first row of `line`, with their padding and whether each is quoted, or `None` if it is malformed.

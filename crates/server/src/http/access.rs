@@ -165,16 +165,17 @@ impl DatasetAccess {
     }
 }
 
-impl<S: Send + Sync> FromRequestParts<S> for DatasetAccess {
+impl FromRequestParts<Arc<Api>> for DatasetAccess {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<Api>) -> ApiResult<Self> {
         #[derive(Deserialize)]
         struct DatasetPath {
             dataset: String,
         }
         let Path(DatasetPath { dataset }) = Path::from_request_parts(parts, state).await?;
         let principal = parts.extensions.get::<Arc<Principal>>().expect("API routes are behind authentication");
-        Ok(Self { name: dataset, principal: Arc::clone(principal) })
+        let resolved = state.node.catalog().get_state().resolve_namespace(principal, Some(&dataset));
+        Ok(Self { name: dataset, principal: resolved.map_or_else(|| Arc::clone(principal), Arc::new) })
     }
 }

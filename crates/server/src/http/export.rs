@@ -146,8 +146,8 @@ pub(super) struct PinPath {
 
 async fn describe_pin(api: &Api, dataset: &str, sequence: Sequence) -> ApiResult<Json<Pin>> {
     let dataset = api.node.get_dataset(dataset).await?;
-    let has_key = !dataset.identity.key.is_empty() && dataset.key_sequence <= sequence;
-    Ok(Json(Pin { snapshot: sequence.0, has_key }))
+    let precedes_key = sequence < dataset.key_sequence;
+    Ok(Json(Pin { snapshot: sequence.0, precedes_key }))
 }
 
 /// Keeps a snapshot readable by exports of its parts. The client chooses a random `pin_id`.

@@ -64,6 +64,8 @@ pub(crate) struct Api {
     writes: Arc<WriteService>,
     sql: Arc<SqlService>,
     advertised_host: String,
+    /// That of the cluster secret, if there is one.
+    secret_id: Option<u64>,
     objects: ObjectReader,
     outputs: OutputWriter,
     /// Bounds the objects that are downloaded or parsed at one time.
@@ -75,18 +77,24 @@ pub(crate) struct Api {
 type ApiState = axum::extract::State<Arc<Api>>;
 
 impl Api {
+    /// Returns whether the secret has been replaced since a link or a schedule recorded `secret_id`.
+    fn is_secret_replaced(&self, secret_id: Option<u64>) -> bool {
+        self.secret_id.zip(secret_id).is_some_and(|(current_id, recorded_id)| current_id != recorded_id)
+    }
+
     pub fn new(
         environment: Environment,
         node: Node,
         config: &NodeConfig,
         Services { authenticator, queries, writes }: Services,
         sql: Arc<SqlService>,
-        advertised_host: &str,
+        (advertised_host, secret_id): (&str, Option<u64>),
         (objects, outputs): (ObjectReader, OutputWriter),
     ) -> Arc<Self> {
         let max_object_count =
             config.memory_limit.map_or(usize::MAX, |limit| (limit / MEMORY_BYTES_PER_OBJECT) as usize);
         Arc::new(Self {
+            secret_id,
             environment,
             node,
             authenticator,

@@ -55,6 +55,7 @@ fn is_link_active(api: &Api, link: &ReportLink) -> bool {
     let now = api.node.get_corrected_time();
     link.expires_at.is_none_or(|expires_at| now < expires_at)
         && !api.authenticator.revocations().is_revoked(&link.creator)
+        && !api.is_secret_replaced(link.secret_id)
 }
 
 fn describe_report(api: &Api, name: &str, report: &Report) -> userseq_api::Report {
@@ -179,11 +180,19 @@ pub(super) async fn get_report(
     Ok(Json(describe_bound_report(&api, &name, &report, &arguments)?))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SaveParameters {
+    /// Revokes the link of the replaced report in the same change, so that it never serves the new query.
+    #[serde(default)]
+    revoke_link: bool,
+}
+
 /// Creates a report that the caller owns, or changes its query. With `If-None-Match: *`, a change is a `conflict`.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/reports/{report}",
-    params(("Idempotency-Key" = Option<String>, Header), ("If-None-Match" = Option<String>, Header)),
+    params(SaveParameters, ("Idempotency-Key" = Option<String>, Header), ("If-None-Match" = Option<String>, Header)),
     request_body = ReportDefinition,
     responses((status = OK, body = userseq_api::Report))
 )]
@@ -193,6 +202,7 @@ pub(super) async fn put_report(
     access: DatasetAccess,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
     RequestKey(key): RequestKey,
+    QueryString(SaveParameters { revoke_link }): QueryString<SaveParameters>,
     JsonBody(ReportDefinition { query, view, parameters, owner, is_unchecked }): JsonBody<ReportDefinition>,
 ) -> ApiResult<Json<userseq_api::Report>> {
     let content = (query.get(), view.as_deref().map(RawValue::get), &owner, is_create_only);
@@ -221,7 +231,7 @@ pub(super) async fn put_report(
         view_json: view.map(|view| view.get().to_owned()),
         parameters,
         saved_at: now,
-        link: previous.as_ref().and_then(|report| report.link.clone()),
+        link: previous.as_ref().filter(|_| !revoke_link).and_then(|report| report.link.clone()),
         version: previous.as_ref().map_or(0, |report| report.version),
     };
     let change = create_change(&api, dataset_id, &stored_name, report.clone(), previous.is_some());
@@ -292,7 +302,8 @@ pub(super) async fn create_link(
         .map_err(|_| Error::new(ErrorCode::Internal, "cannot draw a random token"))?;
     let token = URL_SAFE_NO_PAD.encode(random_bytes);
     let Principal { name: creator, expires_at, row_filter, .. } = Principal::clone(&access.principal);
-    let link = ReportLink { token_digest: compute_digest(&token), creator, expires_at, row_filter };
+    let link =
+        ReportLink { token_digest: compute_digest(&token), creator, expires_at, row_filter, secret_id: api.secret_id };
     let is_protected = |previous: &ReportLink| is_create_only && is_link_active(&api, previous);
     let dataset_id = store_link(&api, &access, &key, &name, Some(link.clone()), is_protected).await?;
     if api.node.catalog().get_state().get_report(dataset_id, &name)?.link != Some(link) {

@@ -134,6 +134,10 @@ fn is_transient(error: &Error) -> bool {
 
 /// Fails unless, after every acknowledged change, the run is pending and its token is valid.
 async fn check_run(api: &Api, DueRun { run, schedule, .. }: &DueRun) -> Result<()> {
+    if api.is_secret_replaced(schedule.secret_id) {
+        let message = "the cluster secret has been replaced; save the schedule again with a new token";
+        return Err(Error::new(ErrorCode::Unauthorized, message));
+    }
     let refresh = async { api.node.catalog().read_linearizable().await?.get_pending_schedule(run).map(drop) };
     api.authenticator.check_validity(&schedule.principal, refresh).await
 }

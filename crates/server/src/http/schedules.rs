@@ -150,7 +150,15 @@ pub(super) async fn put_schedule(
     };
     let (next_due_at, version) =
         (timetable.find_next_due_time(now - MICROS_PER_SECOND), api.environment.generate_random());
-    let schedule = Arc::new(Schedule { principal, task, timetable, next_due_at, last_run: None, version });
+    let schedule = Arc::new(Schedule {
+        principal,
+        secret_id: api.secret_id,
+        task,
+        timetable,
+        next_due_at,
+        last_run: None,
+        version,
+    });
     let replaced_version = previous.map(|schedule| schedule.version);
     let command = ChangeSchedule {
         dataset_id: dataset.id,

@@ -37,6 +37,7 @@ pub(super) async fn run_sql(
         return Err(Error::new(ErrorCode::TooLarge, message).into());
     }
     let parameters = parameters.into_iter().map(|json| Parameter::from_json(&json)).collect::<Result<Arc<[_]>>>()?;
+    let principal = api.node.catalog().get_state().resolve_namespace(&principal, None).map_or(principal, Into::into);
     let (session, mut outcome) = (api.sql.open_session(), None);
     variables.iter().try_for_each(|(name, value)| session.set_variable(name, value))?;
     for statement in session.parse_statements(&principal, sql).await? {

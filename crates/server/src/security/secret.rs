@@ -80,6 +80,12 @@ impl ClusterSecret {
         self.authority.pem()
     }
 
+    /// Returns a number that tells this secret from another, and discloses nothing of it.
+    pub(crate) fn get_id(&self) -> u64 {
+        let tag = hmac::sign(&self.token_key, b"userseq secret id 1");
+        u64::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 32 bytes"))
+    }
+
     /// Returns the claims of the token `text`, if this secret signed it. It may be expired or revoked.
     pub(crate) fn verify_token(&self, text: &str) -> userseq_model::Result<Principal> {
         let refuse = |message: String| Error::new(ErrorCode::Unauthorized, message);

@@ -138,7 +138,9 @@ impl QueryService {
 
 fn select_columns(schema: &Schema, columns: &[String]) -> Result<Schema> {
     let mut selected = Schema { properties: Vec::new(), ..schema.clone() };
-    for name in columns.iter().filter(|name| !RESERVED_COLUMNS.contains(&name.as_str())) {
+    for name in
+        columns.iter().filter(|name| !RESERVED_COLUMNS.contains(&name.as_str()) || schema.find_property(name).is_some())
+    {
         let name = schema.get_stored_name(name);
         selected.add_property(name, schema.require_property(name)?.1)?;
     }

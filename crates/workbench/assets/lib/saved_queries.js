@@ -9,10 +9,19 @@ export async function listReports(dataset, signal) {
   return (await callApi(`datasets/${dataset.name}/reports`, { signal })).reports;
 }
 
+function formatSavePath(dataset, name, revokesLink) {
+  return formatItemPath(dataset, "reports", name) + (revokesLink ? "?revoke_link=true" : "");
+}
+
 /** Unless `isCreateOnly`, replaces the report with the same name. `query` and `view` are JSON text. */
-export function saveReport(dataset, { name, query, view }, { signal, isCreateOnly, isUnchecked = false }) {
+export function saveReport(dataset, { name, query, view }, { signal, isCreateOnly, isUnchecked = false, revokesLink }) {
   const body = { query: parseJson(query), view: view && parseJson(view), is_unchecked: isUnchecked };
-  return callApi(formatItemPath(dataset, "reports", name), { method: "PUT", body, signal, isCreateOnly });
+  return callApi(formatSavePath(dataset, name, revokesLink && !isCreateOnly), {
+    method: "PUT",
+    body,
+    signal,
+    isCreateOnly,
+  });
 }
 
 /** Copies `report` to `name`, and deletes the original with its link. Only its owner or an admin can save the copy. */
@@ -20,7 +29,7 @@ export async function renameReport(dataset, report, { name, signal, isCreateOnly
   if (name === report.name) return;
   const { query, view, parameters, owner } = report;
   const body = { query, view, parameters, owner, is_unchecked: true };
-  await callApi(formatItemPath(dataset, "reports", name), { method: "PUT", body, signal, isCreateOnly });
+  await callApi(formatSavePath(dataset, name, !isCreateOnly), { method: "PUT", body, signal, isCreateOnly });
   await callApi(formatItemPath(dataset, "reports", report.name), { method: "DELETE", signal });
 }
 

@@ -27,21 +27,19 @@ const DOWNLOAD_REMEDIES = { too_large: "Open the query, set its limit under Limi
  * Asks before the report `name` is replaced, if anything depends on it. With `isOtherQuery`, the new one is no edit of it,
  * so its link is revoked: whoever has that must not get the rows of another query.
  */
-async function prepareReplacement(dataset, { name, isCreateOnly, signal }, isOtherQuery) {
+async function confirmReportReplacement(dataset, { name, isCreateOnly, signal }, isOtherQuery) {
   const report = !isCreateOnly && (await listReports(dataset, signal)).find((other) => other.name === name);
   if (!report) return;
   const { schedules = [] } = isOtherQuery && (await callApi(`datasets/${dataset.name}/schedules`, { signal }));
-  const revokesLink = isOtherQuery && report.has_link;
   const effects = [
     // The pointers of parameters may mean other values in another query, so they do not outlast theirs.
     report.parameters && `Replacing “${name}” removes its parameters. Links and schedules that set them will fail.`,
-    revokesLink && `The CSV link of “${name}” is revoked.`,
+    isOtherQuery && report.has_link && `The CSV link of “${name}” is revoked.`,
     ...schedules
       .filter(({ definition }) => definition.output?.report === name)
       .map((schedule) => `The schedule “${schedule.name}” will write the rows of this query.`),
   ].filter(Boolean);
   if (effects.length > 0 && !confirm(effects.join("\n"))) throw new Error("Choose another name.");
-  if (revokesLink) await callApi(`${formatItemPath(dataset, "reports", name)}/link`, { method: "DELETE", signal });
 }
 
 /** Asks for the name of `entry`, saves it, and passes the name to `onSave`. `reports` are those that exist. */
@@ -52,8 +50,8 @@ export function openSaveDialog(dataset, reports, entry, onSave) {
     nameInput: createNameInput(entry.name),
     knownNames: reports.map(({ name }) => name),
     submit: async ({ name, ...options }) => {
-      await prepareReplacement(dataset, { name, ...options }, name !== entry.name);
-      return saveReport(dataset, { ...entry, name }, options);
+      await confirmReportReplacement(dataset, { name, ...options }, name !== entry.name);
+      return saveReport(dataset, { ...entry, name }, { ...options, revokesLink: name !== entry.name });
     },
     onSuccess: ({ name }) => onSave(name),
   });
@@ -75,7 +73,7 @@ export function createSavedPage({ dataset, signal }) {
     const submit = async (options) => {
       const report = (await listReports(dataset, options.signal)).find((other) => other.name === name);
       if (!report) throw new Error(`“${name}” no longer exists`);
-      if (options.name !== name) await prepareReplacement(dataset, options, true);
+      if (options.name !== name) await confirmReportReplacement(dataset, options, true);
       await renameReport(dataset, report, options);
     };
     openPrompt({
