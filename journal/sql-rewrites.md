@@ -30,6 +30,7 @@ operator that spans stages. A superset of the values, without the `LIMIT`, would
 
 - The first version copied the whole outer plan, with its earlier subqueries. A statement of 2,200 characters had 716 lines of plan, and timed out in a debug build,
   since each node plans the statement again for each stage. The copy now omits the left joins and windows that its columns do not need.
+- That copy also lacked the `WHERE` above a `LATERAL` join, so "the last click before each purchase" was computed for every event. Those conditions now move first.
 - We took "Conflicting ordering requirements" for a limit of `array_agg`. It also came from `(array_agg(...))[1]`, which DataFusion plans as `nth_value`.
 
 ## Costs

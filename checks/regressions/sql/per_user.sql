@@ -66,3 +66,17 @@ SELECT campaign, channel, median(bid), percentile_cont(0.9) WITHIN GROUP (ORDER 
 SELECT sum(revenue * 1.19), sum(revenue) / count(revenue), sum(revenue * bid), round(avg(revenue), 4), sum(bid * 2 + 1) % 7 FROM ads;
 -- no_rows
 SELECT count(*), count(DISTINCT user_id), sum(bid) FROM ads WHERE event_type = 'absent';
+
+-- last_click_before_purchase
+SELECT c.campaign, count(*) FROM ads p, LATERAL (
+  SELECT campaign FROM ads c WHERE c.user_id = p.user_id AND c.event_type = 'click' AND c.timestamp < p.timestamp
+  ORDER BY c.timestamp DESC, c.event_id LIMIT 1) c
+WHERE p.event_type = 'purchase' GROUP BY 1;
+
+-- clicks_before_purchase
+SELECT sum((SELECT count(*) FROM ads c WHERE c.user_id = p.user_id AND c.event_type = 'click' AND c.timestamp < p.timestamp))
+FROM ads p WHERE event_type = 'purchase';
+
+-- same_day_clicks
+SELECT count(*) FROM ads p WHERE event_type = 'purchase' AND EXISTS (
+  SELECT 1 FROM ads c WHERE c.user_id = p.user_id AND c.timestamp::date = p.timestamp::date GROUP BY channel HAVING count(*) > 1);

@@ -636,6 +636,8 @@ SELECT step, count(*) FROM (SELECT array_agg(event_type) AS steps FROM ads GROUP
 SELECT count(*) FROM (SELECT bid FROM ads WHERE bid > 0 LIMIT 5) some_events, LATERAL (SELECT DISTINCT 1 FROM campaigns WHERE budget > bid) matches
 SELECT campaign, (SELECT count(*) FROM ads WHERE bid > budget / 20) FROM (SELECT * FROM campaigns ORDER BY budget DESC) largest LIMIT 3
 SELECT half / 3 FROM (SELECT 1 AS half UNION ALL SELECT 2.5) halves
+SELECT (SELECT user_id FROM crm WHERE tier = 'none') IS NULL, coalesce((SELECT 1 FROM crm WHERE tier = 'none'), 2)
+SELECT (SELECT user_id FROM crm WHERE tier = 'none'), count((SELECT 1 FROM crm WHERE tier = 'none')) FROM ads GROUP BY 1
 -- Aggregates
 SELECT sum((bid + 1) * 2), sum(bid + 1 * 2), min(timestamp::date), min(timestamp) FROM ads
 SELECT channel, string_agg(event_id, ',' ORDER BY timestamp, event_id), array_agg(bid ORDER BY bid) FROM ads WHERE bid > 87 GROUP BY 1
@@ -649,5 +651,13 @@ SELECT count(*) FROM ads WHERE (bid + 1, upper(channel)) >= (5, 'SOCIAL')
 -- Outputs with the name of an input
 SELECT timestamp::date AS timestamp, event_id FROM ads WHERE bid = 3 ORDER BY ads.timestamp DESC, event_id LIMIT 5
 SELECT timestamp::date, unnest(ARRAY[bid, 1]) AS bid FROM ads WHERE bid = 3 UNION ALL SELECT timestamp::date, unnest(ARRAY[2]) FROM ads WHERE bid = 4
+SELECT (SELECT count(*) FROM campaigns c, (SELECT * FROM crm, LATERAL (SELECT c.user_id AS id) ids) x WHERE id = user_id) FROM (SELECT user_id FROM crm WHERE user_id < '2') c
+SELECT (SELECT count(*) FROM campaigns c, (SELECT * FROM crm, LATERAL (SELECT c.budget AS amount) amounts) x WHERE amount = 1) FROM (VALUES (1), (2)) c(budget)
+-- Positions, set operations and arrays
+SELECT count(*) FROM (SELECT DISTINCT ON (1) channel, bid FROM ads) first_rows
+SELECT DISTINCT ON (1) channel, bid FROM ads ORDER BY 1, 2
+SELECT amount / 8 FROM (SELECT budget AS amount FROM campaigns INTERSECT SELECT 300.0) amounts
+SELECT bid < ANY (ARRAY[3, NULL]), bid <> ANY ('{3,4}'), bid >= ALL ('{1,NULL}'::int[]), bid = ALL ('{}'::int[]) FROM ads WHERE bid < 5
+SELECT '{a}'::text[] || '{b,c}', ARRAY[1, 2] = '{1,2}', '{}'::text[], '{1.5,NULL}'::numeric[]
 -- Text as a date
 SELECT '2025-03-05T23:00:00-08:00'::date, '2025-03-05 +00'::date, '2025-03-05 -05:30'::timestamp, '2025-03-05 -05:30'::timestamptz

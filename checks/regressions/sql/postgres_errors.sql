@@ -51,5 +51,6 @@ SELECT (SELECT count(*) FROM campaigns WHERE budget < bid) FROM ads WHERE random
 SELECT count(*) FROM campaigns, LATERAL (SELECT * FROM crm LIMIT budget) first_users
 -- Numbers and text that Arrow would take for dates and arrays
 SELECT 20261102::date
+SELECT 20261102::timestamp
 SELECT count(*) FROM ads WHERE bid = timestamp::date
 SELECT campaign::text[] FROM campaigns

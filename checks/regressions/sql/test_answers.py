@@ -13,6 +13,9 @@ import pytest
 from support.harness import Cluster, wait_until
 from support.sql_oracle import assert_same_rows, connect, write_history
 
+# They take too long, or too much memory, for a large bot.
+COSTLY_CASES = ("purchases_after_click", "ordered_aggregate", "last_click_before_purchase", "clicks_before_purchase")
+
 
 def read_cases(file_name):
     cases = re.findall(r"-- (\w+)\n(.*?);", Path(__file__).with_name(file_name).read_text(), re.DOTALL)
@@ -82,7 +85,7 @@ def test_generated_statements_over_many_batches():
     with Cluster(1) as cluster, connect(cluster) as connection:
         oracle = write_history(cluster, scale=25)
         for case in read_cases("per_user.sql"):
-            if case.id not in ("purchases_after_click", "ordered_aggregate"):
+            if case.id not in COSTLY_CASES:
                 assert_same_rows(connection, oracle, *case.values)
         for seed in range(1000, 1030):
             relation = generate_relation(random.Random(seed), 1)

@@ -7,12 +7,13 @@ use datafusion::arrow::compute::kernels::numeric;
 use datafusion::arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Float64Type, TimeUnit};
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{Column, DFSchema};
+use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
+use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, Projection, ScalarFunctionArgs, ScalarUDF,
-    ScalarUDFImpl, Signature, Volatility, cast,
+    ScalarUDFImpl, Signature, Volatility, cast, lit,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_expr_common::datum;
@@ -25,6 +26,7 @@ use super::rewrite::rewrite_expressions;
 use super::rounding::divide_decimals;
 use crate::error::Result;
 use crate::relations::stored::DECIMAL_TYPE;
+use crate::statement::arrays::parse_array;
 
 /// A sum of these has 38 digits.
 const WIDE_INTEGER_TYPE: DataType = DataType::Decimal128(28, 0);
@@ -66,6 +68,12 @@ impl ExprPlanner for OperandTypes {
             let is_untyped =
                 own_type.is_string() && operand.as_literal().is_some() && raw.op != BinaryOperator::StringConcat;
             match (own_type, other_type) {
+                (_, DataType::List(_))
+                    if let Some(items) = operand.as_literal().and_then(|text| parse_array(text.try_as_str()??)) =>
+                {
+                    let items = items.into_iter().map(|item| lit(ScalarValue::Utf8(item))).collect();
+                    *operand = cast(make_array(items), other_type.clone());
+                }
                 (_, DataType::Interval(_) | DataType::Duration(_)) if is_untyped => {
                     *operand = cast(operand.clone(), INTERVAL_TYPE)
                 }

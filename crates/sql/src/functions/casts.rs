@@ -145,8 +145,10 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
             return not_impl_err!("computed text as an array; use string_to_array");
         }
         // Arrow counts days since 1970, so 20261102 would lie in the year 57443.
-        (Ok(source_type), DataType::Date32 | DataType::Date64) if source_type.is_numeric() => {
-            return not_impl_err!("a number as a date; use to_date(number::text, 'YYYYMMDD'), or add it to a date");
+        (Ok(source_type), DataType::Date32 | DataType::Date64 | DataType::Timestamp(..))
+            if source_type.is_numeric() =>
+        {
+            return not_impl_err!("a number as a date or time; use to_date(number::text, 'YYYYMMDD') or to_timestamp");
         }
         (Ok(source_type), DataType::Timestamp(_, zone)) if source_type.is_string() && is_strict_cast => {
             parse_timestamp(operand.clone(), zone.clone())

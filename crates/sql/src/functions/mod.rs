@@ -10,7 +10,7 @@ mod date_part;
 mod intervals;
 pub(crate) mod kernel;
 pub(crate) mod labels;
-mod optimizer_guards;
+pub(crate) mod optimizer_guards;
 mod percentiles;
 mod regexp_match;
 pub(crate) mod rewrite;

@@ -5,13 +5,16 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue, not_impl_err};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, WindowFrameUnits, binary_expr, cast, lit,
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility, WindowFrameBound, WindowFrameUnits, binary_expr, cast, lit,
 };
 
 use super::aggregates::correct_aggregate;
 use super::kernel::apply_kernel;
 use super::rounding::unify_zeros;
 use crate::error::Result;
+
+pub(crate) const NULLABLE_FUNCTION_NAME: &str = "nullable";
 
 pub(super) fn guard_expression(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
@@ -61,6 +64,32 @@ pub(super) fn guard_expression(mut expression: Expr, schema: &DFSchema) -> Resul
         _ => return Ok(Transformed::new_transformed(expression, is_changed)),
     }
     Ok(Transformed::yes(expression))
+}
+
+/// Returns `value`, which the optimizer and the executor then take for nullable.
+pub(crate) fn declare_nullable(value: Expr) -> Expr {
+    ScalarUDF::from(Nullable(Signature::any(1, Volatility::Immutable))).call(vec![value])
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Nullable(Signature);
+
+impl ScalarUDFImpl for Nullable {
+    fn name(&self) -> &str {
+        NULLABLE_FUNCTION_NAME
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
+        Ok(argument_types[0].clone())
+    }
+
+    fn invoke_with_args(&self, mut arguments: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        Ok(arguments.args.remove(0))
+    }
 }
 
 fn find_text(constant: &Expr) -> Option<&str> {

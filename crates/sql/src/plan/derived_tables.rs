@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchema, FunctionalDependencies, JoinConstraint, Spans};
+use datafusion::common::{DFSchema, FunctionalDependencies, JoinConstraint, NullEquality, Spans, TableReference};
 use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning};
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Subquery};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection, Subquery, cast};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableFactor};
 
 use super::operators::{add_projection, list_columns};
 use crate::error::Result;
+use crate::relations::stored::DECIMAL_TYPE;
 
 /// Marks the item that DataFusion is to plan itself. It offers that item to the planners again, and no statement has this name.
 const MARKER_NAME: &str = "\0";
@@ -42,7 +44,7 @@ impl RelationPlanner for DerivedTables {
         if is_join && !plan.using_columns()?.is_empty() {
             plan = add_projection(plan.clone(), list_join_columns(&plan))?;
         }
-        plan = correct_schema(plan, context)?;
+        plan = correct_schema(widen_set_operation(plan)?, context)?;
         // DataFusion adds this operator only if it finds an outer column, and does not search the subqueries of expressions.
         if is_lateral {
             let outer_ref_columns = plan.all_out_ref_exprs();
@@ -68,6 +70,28 @@ fn correct_schema(plan: LogicalPlan, context: &dyn RelationPlannerContext) -> Re
     let schema = has_mixed_union.then(coerce).flatten().map_or(plan.schema().clone(), |plan| plan.schema().clone());
     let schema = DFSchema::clone(&schema).with_functional_dependencies(FunctionalDependencies::empty())?;
     Projection::try_new_with_schema(list_columns(&plan), Arc::new(plan), schema.into()).map(LogicalPlan::Projection)
+}
+
+/// Converts the integers of `INTERSECT` or `EXCEPT` to the type of the fractions in its other operand.
+fn widen_set_operation(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut operator = &plan;
+    while matches!(operator, LogicalPlan::SubqueryAlias(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_)) {
+        operator = operator.inputs()[0];
+    }
+    let LogicalPlan::Join(join @ Join { null_equality: NullEquality::NullEqualsNull, .. }) = operator else {
+        return Ok(plan);
+    };
+    let widen = |((table, field), other_field): ((Option<&TableReference>, &FieldRef), &FieldRef)| {
+        let column = Expr::from((table, field));
+        let wide_type = match other_field.data_type() {
+            DataType::Decimal128(_, 1..) if field.data_type().is_integer() => DECIMAL_TYPE,
+            DataType::Float64 if field.data_type().is_integer() => DataType::Float64,
+            _ => return column,
+        };
+        cast(column, wide_type).alias_qualified(table.cloned(), field.name())
+    };
+    let columns = Vec::from_iter(plan.schema().iter().zip(join.right.schema().fields()).map(widen));
+    add_projection(plan, columns)
 }
 
 /// Returns the columns of `plan` in the order of `*`, in which those of `USING` come first.

@@ -8,6 +8,7 @@ mod dependent_join;
 mod derived_tables;
 mod divisions;
 mod keys;
+mod lateral_joins;
 mod normalize;
 mod operand_types;
 mod operators;

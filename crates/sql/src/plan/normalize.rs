@@ -23,6 +23,7 @@ use datafusion::logical_expr::{
 
 use super::dependent_join::DependentJoin;
 use super::divisions::guard_divisors;
+use super::lateral_joins::{filter_outer_rows, is_lateral};
 use super::operators::{add_projection, add_sort, append_columns, create_union, has_subquery};
 use crate::error::Result;
 use crate::functions::labels::LABEL_FUNCTION_NAME;
@@ -163,13 +164,14 @@ impl Normalizer {
             LogicalPlan::TableScan(_) | LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) => {
                 self.project(plan.clone(), plan.schema().columns().into_iter().map(Expr::Column))
             }
-            LogicalPlan::SubqueryAlias(alias) => self.normalize(&alias.input),
+            LogicalPlan::SubqueryAlias(alias) if is_lateral(plan) => self.normalize(&alias.input),
+            LogicalPlan::SubqueryAlias(alias) => self.normalize_subquery(&alias.input, &[]),
             LogicalPlan::Subquery(lateral) => {
                 self.normalize_subquery(&lateral.subquery, &self.lateral_namespaces.clone())
             }
             LogicalPlan::Projection(projection) => self.normalize_projection(&projection.input, &projection.expr),
             LogicalPlan::Filter(filter) => {
-                let mut input = self.normalize_input(&filter.input)?;
+                let mut input = self.normalize_input(&filter_outer_rows(filter)?)?;
                 let condition = self.resolve_columns(&filter.predicate, &[&input.namespace])?;
                 self.filter_input(&mut input, condition)?;
                 Ok(Relation { plan: input.plan, columns: input.namespace.columns, order: input.order })
@@ -182,8 +184,8 @@ impl Normalizer {
                 Ok(Relation { plan: append_columns(input.plan, definitions)?, columns: input.namespace.columns, order })
             }
             LogicalPlan::Limit(limit) => {
-                if plan.contains_outer_reference() {
-                    return not_impl_err!("a column in LIMIT or OFFSET; filter on row_number()");
+                if plan.contains_outer_reference() || has_subquery(&plan.expressions()) {
+                    return not_impl_err!("a column or a subquery in LIMIT or OFFSET; filter on row_number()");
                 }
                 let relation = self.normalize(&limit.input)?;
                 let input = add_sort(relation.plan, relation.order.clone())?.into();

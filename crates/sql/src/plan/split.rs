@@ -14,6 +14,7 @@ use super::operators::has_subquery;
 use super::stage::{Fragment, Merge, Stage, create_output_scan, find_provider, list_sources};
 use crate::error::Result;
 use crate::functions::count_users::create_count_users;
+use crate::functions::optimizer_guards::NULLABLE_FUNCTION_NAME;
 use crate::relations::analysis::AnalysisRelation;
 use crate::relations::stored::{Column, StoredRelation};
 
@@ -213,12 +214,12 @@ fn count_users_per_unit(mut aggregate: Aggregate, keys: &[Key]) -> Result<Aggreg
     Ok(aggregate)
 }
 
-/// Returns `input` with a column for each subquery of `aggregate`, which then reads that. A merge can read no other stage.
+/// Returns `input` with a column for each subquery of `aggregate` with its wrapper, which then reads that. A merge can read no other stage.
 fn project_subqueries(aggregate: &mut Aggregate, input: LogicalPlan) -> Result<LogicalPlan> {
     let mut subqueries = Vec::new();
     for expression in aggregate.group_expr.iter_mut().chain(&mut aggregate.aggr_expr) {
         let replace_subquery = |operand| match operand {
-            Expr::ScalarSubquery(_) => {
+            Expr::ScalarFunction(ref call) if call.name() == NULLABLE_FUNCTION_NAME => {
                 let name = format!("__subquery_{}", subqueries.len());
                 subqueries.push(operand.alias(&name));
                 Ok(Transformed::yes(ident(name)))

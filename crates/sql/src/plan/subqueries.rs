@@ -21,6 +21,7 @@ use super::operators::{add_filter, add_projection, has_subquery, is_subquery, li
 use super::repeatable::make_repeatable;
 use crate::error::Result;
 use crate::functions::kernel::apply_kernel;
+use crate::functions::optimizer_guards::declare_nullable;
 
 /// `value operator ANY (subquery)`, or its negation.
 struct Quantified<'a> {
@@ -130,7 +131,9 @@ impl Normalizer {
         let value = Expr::Column(relation.columns[0].clone());
         if list_free_columns(&relation.plan).is_empty() {
             let subquery = Arc::new(add_projection(relation.plan, [value])?);
-            return Ok(Expr::ScalarSubquery(Subquery { subquery, outer_ref_columns: Vec::new(), spans: Spans::new() }));
+            let subquery = Subquery { subquery, outer_ref_columns: Vec::new(), spans: Spans::new() };
+            // DataFusion forgets that a subquery without rows is null.
+            return Ok(declare_nullable(Expr::ScalarSubquery(subquery)));
         }
         if has_at_most_one_row(&relation.plan) {
             self.join_input(input, relation.plan, JoinType::Left, None)?;

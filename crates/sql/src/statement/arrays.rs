@@ -6,7 +6,12 @@ use std::sync::LazyLock;
 use datafusion::sql::sqlparser::ast::{Array, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, Expr, Value};
 use regex::Regex;
 
+use super::calls::fill_template;
 use super::dialect::Flow;
+use super::row_comparisons::can_copy;
+
+/// A comparison other than `= ANY` and `<> ALL` nests once for each item.
+const MAX_ITEM_COUNT: usize = 100;
 
 pub(super) fn translate_arrays(expression: &mut Expr) -> Flow {
     let is_all = matches!(expression, Expr::AllOp { .. });
@@ -28,7 +33,18 @@ pub(super) fn translate_arrays(expression: &mut Expr) -> Flow {
                 Some(list) if list.is_empty() => *expression = Expr::value(Value::Boolean(is_all)),
                 // DataFusion's `ANY` of an array yields false for null.
                 Some(list) if is_membership => *expression = Expr::InList { expr: left.clone(), list, negated: is_all },
-                _ => {}
+                Some(list) if list.len() > MAX_ITEM_COUNT || !can_copy(left) => {
+                    return Flow::Break("ANY or ALL with this operator and a long operand or array; use min or max");
+                }
+                Some(list) => {
+                    let compare =
+                        |item: Expr| Expr::BinaryOp { left: left.clone(), op: compare_op.clone(), right: item.into() };
+                    let template = if is_all { "$1 AND $2" } else { "$1 OR $2" };
+                    let tests =
+                        list.into_iter().map(compare).reduce(|tests, test| fill_template(template, &[tests, test]));
+                    *expression = Expr::Nested(tests.expect("the list has an item").into());
+                }
+                None => {}
             }
         }
         _ => {}
@@ -41,9 +57,13 @@ fn convert_text(array: &mut Expr) -> Flow {
     match array {
         Expr::Nested(array) => return convert_text(array),
         Expr::Value(constant) if let Some(text) = constant.clone().into_string() => {
-            let Some(elem) = parse_array(text.trim()) else {
+            let Some(items) = parse_array(text.trim()) else {
                 return Flow::Break("this text as an array; write ARRAY[...]");
             };
+            let elem = items
+                .into_iter()
+                .map(|item| Expr::value(item.map_or(Value::Null, Value::SingleQuotedString)))
+                .collect();
             *array = Expr::Array(Array { elem, named: true });
         }
         _ => {}
@@ -71,7 +91,7 @@ fn list_items(array: &Expr) -> Option<Vec<Expr>> {
 }
 
 /// Returns the items of an array such as `{a,"b c",NULL}`.
-fn parse_array(text: &str) -> Option<Vec<Expr>> {
+pub(crate) fn parse_array(text: &str) -> Option<Vec<Option<String>>> {
     static ITEM: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r#"^\s*(?s:"((?:[^"\\]|\\.)*)"|([^"\\{},]+?))\s*(?:,|$)"#).expect("the pattern is valid")
     });
@@ -81,11 +101,7 @@ fn parse_array(text: &str) -> Option<Vec<Expr>> {
         let mut characters = captures.get(1).or(captures.get(2))?.as_str().chars();
         let unescape = || characters.next().and_then(|it| if it == '\\' { characters.next() } else { Some(it) });
         let is_null = captures.get(2).is_some_and(|word| word.as_str().eq_ignore_ascii_case("null"));
-        items.push(Expr::value(if is_null {
-            Value::Null
-        } else {
-            Value::SingleQuotedString(from_fn(unescape).collect())
-        }));
+        items.push((!is_null).then(|| from_fn(unescape).collect()));
         rest = &rest[captures[0].len()..];
     }
     Some(items)

@@ -31,7 +31,7 @@ const DEFINITIONS: [(&str, usize, &str); 7] = [
     ("log", 1, "log10(check_logarithm($1::float8))"),
     ("mod", 2, "$1 % $2"),
     ("regexp_substr", 2, "(regexp_match($1, '(' || $2 || ')'))[1]"),
-    ("to_timestamp", 1, "timezone('UTC', ($1::float8 * 1000000)::bigint::timestamp)"),
+    ("to_timestamp", 1, "timezone('UTC', arrow_cast(($1::float8 * 1000000)::bigint, 'Timestamp(Microsecond, None)'))"),
 ];
 
 /// Returns the expression `template` with `arguments` in place of `$1`, `$2` and so on.

@@ -15,7 +15,7 @@ use super::hidden_columns::rename_hiding_outputs;
 use super::labels::label_expressions;
 use super::normalize_name;
 use super::row_comparisons::expand_row_comparison;
-use super::select_list::{name_columns, resolve_set_positions, resolve_sort_names};
+use super::select_list::{name_columns, resolve_positions, resolve_sort_names};
 use super::type_modifiers::apply_type_modifier;
 use super::using_filters::{nest_using_joins, qualify_using_columns};
 use super::windows::expand_windows;
@@ -54,7 +54,7 @@ impl VisitorMut for Translator {
     fn pre_visit_select(&mut self, select: &mut Select) -> Flow {
         name_columns(select);
         qualify_using_columns(select);
-        resolve_set_positions(select)
+        resolve_positions(select)
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> Flow {

@@ -1,6 +1,6 @@
 //! Parses statements.
 
-mod arrays;
+pub(crate) mod arrays;
 mod calls;
 mod dialect;
 mod hidden_columns;

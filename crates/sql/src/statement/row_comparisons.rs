@@ -10,7 +10,7 @@ const MAX_COLUMN_COUNT: usize = 32;
 /// And once for each row of `NOT IN`.
 const MAX_ROW_COUNT: usize = 100;
 /// A value is copied, so nested comparisons would otherwise grow exponentially.
-const MAX_EXPRESSION_BYTES: usize = 200;
+const MAX_EXPRESSION_BYTES: usize = 500;
 
 pub(super) fn expand_row_comparison(expression: &mut Expr) -> Flow {
     *expression = match &*expression {
@@ -32,16 +32,18 @@ pub(super) fn expand_row_comparison(expression: &mut Expr) -> Flow {
     Flow::Continue(())
 }
 
+/// Returns whether a rewritten expression may have several copies of `value`.
+pub(super) fn can_copy(value: &Expr) -> bool {
+    let text = value.to_string().to_ascii_lowercase();
+    matches!(value, Expr::Value(_))
+        || (text.len() <= MAX_EXPRESSION_BYTES && !text.contains("random(") && !text.contains("uuid("))
+}
+
 fn compare_rows(left: &Expr, operator: &BinaryOperator, right: &Expr) -> Flow<Expr> {
-    let is_simple = |value: &Expr| {
-        let text = value.to_string().to_ascii_lowercase();
-        matches!(value, Expr::Value(_))
-            || (text.len() <= MAX_EXPRESSION_BYTES && !text.contains("random(") && !text.contains("uuid("))
-    };
     let (Expr::Tuple(left), Expr::Tuple(right)) = (left, right) else { return Flow::Break("this comparison of a row") };
     if left.len() != right.len()
         || !(1..=MAX_COLUMN_COUNT).contains(&left.len())
-        || !left.iter().chain(right).all(is_simple)
+        || !left.iter().chain(right).all(can_copy)
     {
         return Flow::Break("comparing rows, unless both have the same number of short expressions");
     }

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value, ValueWithSpan,
-    visit_expressions, visit_expressions_mut,
+    Distinct, Expr, GroupByExpr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value,
+    ValueWithSpan, Visit, Visitor, visit_expressions, visit_expressions_mut,
 };
 
 use super::dialect::Flow;
@@ -55,25 +55,45 @@ pub(super) fn name_columns(select: &mut Select) {
     }
 }
 
-/// Replaces each position in `ROLLUP`, `CUBE` and `GROUPING SETS` by that item of the select list.
-pub(super) fn resolve_set_positions(select: &mut Select) -> Flow {
-    let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return Flow::Continue(()) };
+/// Replaces each position in `ROLLUP`, `CUBE`, `GROUPING SETS` and `DISTINCT ON` by that item of the select list.
+pub(super) fn resolve_positions(select: &mut Select) -> Flow {
+    let mut keys = Vec::new();
+    if let GroupByExpr::Expressions(groups, _) = &mut select.group_by {
+        for group in groups {
+            if let Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) = group {
+                keys.extend(sets.iter_mut().flatten());
+            }
+        }
+    }
+    if let Some(Distinct::On(distinct_keys)) = &mut select.distinct {
+        keys.extend(distinct_keys);
+    }
     for key in keys {
-        let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = key else { continue };
-        for key in sets.iter_mut().flatten() {
-            let Expr::Value(ValueWithSpan { value: Value::Number(position, _), .. }) = key else { continue };
-            let items = position.parse().ok().and_then(|position| select.projection.get(..position));
-            let expressions = items.into_iter().flatten().map(|item| match item {
-                SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-                _ => None,
-            });
-            let Some(expression) = expressions.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) else {
-                return Flow::Break("a position in a grouping set that follows * or is not in the select list");
-            };
-            *key = expression.clone();
+        let Expr::Value(ValueWithSpan { value: Value::Number(position, _), .. }) = key else { continue };
+        let items = position.parse().ok().and_then(|position| select.projection.get(..position));
+        let expressions = items.into_iter().flatten().map(|item| match item {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+            _ => None,
+        });
+        match expressions.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) {
+            // Nested copies of a subquery would grow exponentially.
+            Some(expression) if !has_subquery(expression) => *key = expression.clone(),
+            _ => return Flow::Break("this position in a grouping set or DISTINCT ON; write the name of the column"),
         }
     }
     Flow::Continue(())
+}
+
+fn has_subquery(expression: &Expr) -> bool {
+    struct Finder;
+    impl Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+            ControlFlow::Break(())
+        }
+    }
+    expression.visit(&mut Finder).is_break()
 }
 
 /// Only a bare name in `ORDER BY` means a column of the output. DataFusion would also prefer it within an expression.
