@@ -129,6 +129,13 @@ impl Node {
         self.context.read_corrected_time().await
     }
 
+    /// Returns the corrected time, unless other members are up and none of their clocks has been read.
+    pub fn find_confirmed_time(&self) -> Option<Timestamp> {
+        let has_reading = !self.context.peer_clocks.readings.lock().is_empty();
+        let is_confirmed = has_reading || choose_peers(&self.catalog().get_state(), self.context.node_id()).is_empty();
+        is_confirmed.then(|| self.get_corrected_time())
+    }
+
     /// Like [`Self::read_corrected_time`], but also uncorrected for up to a second after the node became ready.
     pub fn get_corrected_time(&self) -> Timestamp {
         self.context.get_corrected_time()

@@ -32,7 +32,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A file is one request, and is held in memory meanwhile.
 const MAX_FILE_BYTES: usize = 256 << 20;
 
-/// The version of a schedule, and a due time.
+/// The version of a schedule, and its oldest unfinished due time. Skipping to a later one does not restart the retries.
 type RunKey = (u64, Timestamp);
 
 /// A run that is due, with what it needs.
@@ -44,7 +44,7 @@ struct DueRun {
 
 impl DueRun {
     fn get_key(&self) -> RunKey {
-        (self.run.version, self.run.due_at)
+        (self.run.version, self.schedule.next_due_at)
     }
 }
 
@@ -94,7 +94,9 @@ fn list_due_runs(api: &Api, state: &CatalogState) -> Vec<DueRun> {
     let Some(own_index) = node_ids.iter().position(|node_id| **node_id == api.node.catalog().node_id()) else {
         return Vec::new();
     };
-    let (now, mut due_runs) = (api.node.get_corrected_time(), Vec::new());
+    // A run at a wrong time would postpone its schedule for good.
+    let Some(now) = api.node.find_confirmed_time() else { return Vec::new() };
+    let mut due_runs = Vec::new();
     for dataset in state.iter_event_datasets() {
         for (name, schedule) in state.iter_schedules(dataset.id) {
             let Schedule { timetable, next_due_at, version, .. } = &**schedule;
