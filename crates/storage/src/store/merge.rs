@@ -3,7 +3,7 @@
 //! A merge claims its inputs, builds its outputs without a lock, and publishes them in one step. Retained snapshots
 //! survive in one of two ways. A merge of unflushed layers, or into the cache, records in each row the sequence from
 //! which it is visible, and drops its inputs. Any other merge keeps its inputs, as retired layers, until the floor
-//! passes them.
+//! passes them. A retired layer is never cached: its files take its place, so that retention costs no memory.
 
 use parking_lot::MutexGuard;
 use userseq_model::{HashRange, Sequence};
@@ -232,15 +232,30 @@ impl<'a> Merge<'a> {
         if has_sealed_output {
             state.mark_old_windows(&self.store.options.window_layout);
         }
-        let expired_layers = state.remove_expired_layers();
+        let mut expired_layers = state.remove_expired_layers();
+        expired_layers.extend(evict_retired_layers(&mut state));
         drop(state);
         drop(expired_layers);
         Ok(())
     }
 }
 
+/// Replaces each retired, cached layer by its backing layers, and returns the former.
+fn evict_retired_layers(state: &mut State) -> Vec<Layer> {
+    let mut evicted_layers = Vec::new();
+    while let Some(index) = state.layers.iter().position(|layer| !layer.is_current() && layer.is_cached()) {
+        let mut backing_layers = state.layers[index].backing_layers.to_vec();
+        for backing in &mut backing_layers {
+            (backing.id, backing.is_claimed) = (state.allocate_layer_id(), false);
+            backing.retired_at = state.layers[index].retired_at;
+        }
+        evicted_layers.extend(state.layers.splice(index..=index, backing_layers));
+    }
+    evicted_layers
+}
+
 impl Store {
-    /// Limits the size of a layer that is merged in memory only. Larger merges go to disk, and are rarer.
+    /// Limits the size of all layers that are merged in memory only. Larger merges go to disk, and are rarer.
     pub fn set_cache_byte_limit(&self, byte_limit: usize) {
         self.state.lock().cache_byte_limit = Some(byte_limit);
     }

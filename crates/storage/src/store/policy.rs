@@ -164,7 +164,9 @@ pub(super) fn choose_disk_merge(state: &State, options: &StoreOptions) -> Option
     }
     let max_cached_rows = (store_rows / CACHED_STORE_DIVISOR).max(options.min_cached_rows);
     let is_cacheable = |tier: &[&Layer]| {
-        let byte_count: usize = tier.iter().flat_map(|layer| &layer.runs).map(|run| run.run.byte_count()).sum();
+        let is_counted = |layer: &&Layer| layer.is_cached() || tier.iter().any(|input| input.id == layer.id);
+        let runs = state.layers.iter().filter(is_counted).flat_map(|layer| &layer.runs);
+        let byte_count: usize = runs.map(|run| run.run.byte_count()).sum();
         count_rows(tier.iter().copied()) <= max_cached_rows
             && state.cache_byte_limit.is_none_or(|byte_limit| byte_count <= byte_limit)
             && tier.iter().all(|layer| layer.has_static_masks(floor))

@@ -118,7 +118,7 @@ pub(super) struct State {
     pub expiry_cutoff: Option<Timestamp>,
     /// The snapshots that were taken since the layers' scan overhead was last updated.
     pub uncharged_scan_count: usize,
-    /// The most bytes of a cached layer, if there is a limit.
+    /// The most bytes of all cached layers, if there is a limit.
     pub cache_byte_limit: Option<usize>,
     /// Whether the floor has passed a layer since the last flush, which would delete its files.
     pub has_expired_layers: bool,

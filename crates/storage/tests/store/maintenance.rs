@@ -243,3 +243,28 @@ fn derive_rejects_gaps_and_unequal_sequences() -> Result<()> {
     assert!(matches!(store.apply_load(Sequence(1000), foreign_load), Err(StorageError::Invalid(_))));
     Ok(())
 }
+
+#[test]
+fn a_retired_cached_layer_leaves_memory_and_its_snapshots_stay_readable() -> Result<()> {
+    let ((disk, store), schema) = (create_store_with_base(100_000, 50)?, Schema::default());
+    for sequence in 2..7 {
+        let event_ids = sequence * 100_000..sequence * 100_000 + 100;
+        store.apply_live(Sequence(sequence), &schema, &create_slices(event_ids, 50)?)?;
+        store.flush()?;
+        while store.merge_disk_layers()? {}
+    }
+    let cached_run = store.snapshot(Sequence(6))?.runs().last().expect("the store has a delta").downgrade();
+    store.apply_load(Sequence(7), store.prepare_load(&schema, &create_slices(300_090..300_110, 50)?)?)?;
+    store.compact()?;
+    assert!(!cached_run.is_run_alive());
+    store.flush()?;
+    let recovered_store = open_store(&disk.fork().lose_power(), DIRECTORY)?;
+    for (sequence, event_count) in [(1, 100_000), (4, 100_300), (6, 100_500), (7, 100_510)] {
+        assert_eq!(store.snapshot(Sequence(sequence))?.count_events()?, event_count);
+        assert_eq!(recovered_store.snapshot(Sequence(sequence))?.count_events()?, event_count);
+    }
+    store.set_floor(Sequence(7));
+    store.flush()?;
+    assert_eq!(disk.list_all_files().len(), 2);
+    Ok(())
+}
