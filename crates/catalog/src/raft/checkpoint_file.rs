@@ -4,7 +4,6 @@
 //! only once. The frame then ends with a list of those times.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,7 +29,7 @@ pub(crate) struct Content {
 }
 
 impl Content {
-    /// Returns the form that is sent to another voter, which has all keys.
+    /// Returns the form that is sent to another voter, with the keys that it still has.
     pub fn encode(&self) -> Bytes {
         Encoding::Tagged.encode(VERSION, self).into()
     }
@@ -49,8 +48,7 @@ impl Content {
         for sealed_at in sealing_times {
             let path = format!("{DIRECTORY}/{}", format_key_file_name(sealed_at));
             let bytes = read_file(disk, &path)?;
-            let generation: Generation = frame::decode(&bytes).map_err(|error| to_io_error(&path, error))?;
-            content.keys.sealed.push_back(Arc::new(generation));
+            content.keys.sealed.push_back(Generation::decode(&bytes).map_err(|error| to_io_error(&path, error))?);
         }
         Ok(Some(content))
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+use userseq_runtime::frame::{self, FrameError};
 
 use crate::state::is_key_used;
 use crate::{CommitKey, CommitSegments, IdempotencyKey, Sequence};
@@ -29,6 +30,15 @@ pub(super) struct KeyTable {
 pub(super) struct Generation {
     pub sealed_at: Duration,
     sorted_keys: Vec<(IdempotencyKey, Sequence)>,
+}
+
+impl Generation {
+    /// Decodes a compact frame.
+    pub fn decode(bytes: &[u8]) -> Result<Arc<Self>, FrameError> {
+        let mut generation: Self = frame::decode(bytes)?;
+        generation.sorted_keys.shrink_to_fit();
+        Ok(Arc::new(generation))
+    }
 }
 
 impl KeyTable {

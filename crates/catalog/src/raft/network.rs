@@ -20,14 +20,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_model::Timestamp;
-use userseq_runtime::{Peer, Request};
+use userseq_runtime::{Peer, Request, frame};
 
 use super::checkpoint_file::Content;
 use super::elections::Elections;
 use super::generations::{Generation, Generations, save_generations};
 use super::log_store::LogStore;
 use super::machine::Checkpoint;
-use super::{RaftNode, RunningVoter, Types, Vote, sole_voter};
+use super::{RaftNode, RunningVoter, Types, Vote, keys, sole_voter};
 use crate::context::Context;
 use crate::{VoterId, Voters};
 
@@ -143,9 +143,34 @@ impl Message for RequestVote {
     }
 }
 
+/// One sealed generation of the idempotency keys of the next [`InstallCheckpoint`]. One message with all of them would need
+/// several copies of the largest part of a voter's memory.
+#[derive(Serialize, Deserialize)]
+struct StoreKeys {
+    /// The number of generations before it.
+    index: usize,
+    bytes: Bytes,
+}
+
+impl Message for StoreKeys {
+    const SERVICE: &'static str = "install_checkpoint.keys";
+    const IS_REPEATABLE: bool = false;
+    type Reply = ();
+
+    async fn deliver(self, voter: &RunningVoter) -> Result<(), String> {
+        voter.received_keys.lock().truncate(self.index);
+        let generation = voter.environment.run_blocking(move || keys::Generation::decode(&self.bytes)).await;
+        let generation = generation.map_err(|error| format!("the leader's keys are unreadable: {error}"))?;
+        voter.received_keys.lock().push_back(generation);
+        Ok(())
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct InstallCheckpoint {
     vote: Vote,
+    /// Those of the generations of keys that were sent before, and that `bytes` lacks.
+    sealing_times: Vec<Duration>,
     bytes: Bytes,
 }
 
@@ -157,7 +182,12 @@ impl Message for InstallCheckpoint {
 
     async fn deliver(self, voter: &RunningVoter) -> Result<Self::Reply, String> {
         let content = voter.environment.run_blocking(move || Content::decode(&self.bytes)).await;
-        let content = content.map_err(|error| format!("the leader's checkpoint is unreadable: {error}"))?;
+        let mut content = content.map_err(|error| format!("the leader's checkpoint is unreadable: {error}"))?;
+        content.keys.sealed = std::mem::take(&mut *voter.received_keys.lock());
+        content.keys.sealed.truncate(self.sealing_times.len());
+        if !content.keys.sealed.iter().map(|generation| generation.sealed_at).eq(self.sealing_times) {
+            return Err("the keys of the leader's checkpoint have not all arrived".to_owned());
+        }
         // If the log conflicts with the checkpoint's last entry, openraft deletes every entry after its commit index before
         // the checkpoint is durable. That index is not saved, so after a restart those include committed entries. An empty
         // append deletes only the entries from the conflict on. The installation repeats its check of `vote`.
@@ -183,6 +213,7 @@ pub(super) fn register_services(context: &Arc<Context>) {
     context.serve(receive::<AppendEntriesRequest<Types>>);
     context.serve(receive::<Ping>);
     context.serve(receive::<RequestVote>);
+    context.serve(receive::<StoreKeys>);
     context.serve(receive::<InstallCheckpoint>);
     context.serve(receive::<TransferLeaderRequest<Types>>);
 }
@@ -255,6 +286,30 @@ impl Connection {
                 result => return result.map_err(|refusal| Unreachable::new(&refusal)),
             }
         }
+    }
+
+    async fn send_checkpoint(
+        &self,
+        vote: Vote,
+        mut content: Content,
+    ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
+        let environment = self.network.context.environment();
+        // At least 1 MB/s is expected. A fixed, long timeout would delay the retry of a small, lost checkpoint.
+        let get_timeout = |byte_count: usize| {
+            (self.network.timeout + Duration::from_micros(byte_count as u64)).min(CHECKPOINT_TIMEOUT)
+        };
+        let (mut sealing_times, mut key_bytes) = (Vec::new(), 0);
+        for (index, generation) in std::mem::take(&mut content.keys.sealed).into_iter().enumerate() {
+            sealing_times.push(generation.sealed_at);
+            let bytes = Bytes::from(environment.run_blocking(move || frame::encode(&generation)).await);
+            key_bytes += bytes.len();
+            let timeout = get_timeout(bytes.len());
+            self.send(StoreKeys { index, bytes }, timeout).await?;
+        }
+        let bytes = environment.run_blocking(move || content.encode()).await;
+        // The recipient writes the keys only now.
+        let timeout = get_timeout(key_bytes + bytes.len());
+        self.send(InstallCheckpoint { vote, sealing_times, bytes }, timeout).await
     }
 
     async fn send<M: Message>(&self, message: M, timeout: Duration) -> Result<M::Reply, Unreachable<Types>> {
@@ -341,14 +396,10 @@ impl RaftNetworkV2<Types> for Connection {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let bytes = self.network.context.environment().run_blocking(move || checkpoint.snapshot.encode()).await;
-        // At least 1 MB/s is expected. A fixed, long timeout would delay the retry of a small, lost checkpoint.
-        let timeout = (self.network.timeout + Duration::from_micros(bytes.len() as u64)).min(CHECKPOINT_TIMEOUT);
-        let message = InstallCheckpoint { vote, bytes };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            reply = self.send(message, timeout) => Ok(reply?),
+            reply = self.send_checkpoint(vote, checkpoint.snapshot) => Ok(reply?),
         }
     }
 

@@ -1,5 +1,6 @@
 //! A started Raft instance.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use super::generations::Generation;
 use super::log_store::LogStore;
 use super::machine::StateMachine;
 use super::network::{Network, Observation, Observations};
-use super::{LogId, Outcome, Raft, runtime, to_position};
+use super::{LogId, Outcome, Raft, keys, runtime, to_position};
 use crate::context::Context;
 use crate::{CatalogConfig, Command, CommitKey, Position, Sequence, VoterId};
 
@@ -41,6 +42,8 @@ pub(crate) struct RunningVoter {
     pub(super) elections: Arc<Elections>,
     /// The oldest last entry that a candidate may have. It stands in for entries that this disk may have lost.
     min_candidate_log_id: Mutex<Option<LogId>>,
+    /// The sealed keys of the checkpoint that the leader is sending.
+    pub(super) received_keys: Mutex<VecDeque<Arc<keys::Generation>>>,
     observations: Observations,
     last_leader_contact: Mutex<Option<Instant>>,
 }
@@ -81,6 +84,7 @@ impl RunningVoter {
             elections,
             min_candidate_log_id,
             observations,
+            received_keys: Mutex::default(),
             last_leader_contact: Mutex::default(),
         })
     }

@@ -31,6 +31,7 @@ mod losses;
 mod members;
 pub(crate) mod migration;
 mod namespaces;
+mod offset_history;
 mod offsets;
 mod overrides;
 mod parse_settings;
@@ -170,6 +171,7 @@ pub struct CatalogState {
     /// How far each dataset has consumed its streams. Read them with [`Self::get_offsets`].
     offsets: OrdMap<DatasetId, SourceOffsets>,
     /// `offsets` as of each readable or unpublished epoch after which they changed, by the epoch's sequence.
+    #[serde(with = "offset_history")]
     earlier_offsets: OrdMap<Sequence, OrdMap<DatasetId, SourceOffsets>>,
     /// The names of the tokens that nodes refuse. It only grows.
     pub revoked_token_names: OrdSet<String>,

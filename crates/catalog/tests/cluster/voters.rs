@@ -25,6 +25,23 @@ async fn commits_resume_soon_after_the_leader_is_killed_paused_or_cut_off() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn new_voters_receive_the_sealed_idempotency_keys() {
+    let mut cluster = Cluster::start(3, 5).await;
+    let mut sequences = Vec::new();
+    for key in ["a", "b", "c"] {
+        sequences.push(cluster.commit(0, key).await.unwrap());
+        sleep(from_seconds(300)).await;
+    }
+    for index in 0..3 {
+        cluster.restart_with_disk(index, MemoryDisk::new()).await;
+        cluster.wait_until_settled().await;
+    }
+    for (key, sequence) in ["a", "b", "c"].into_iter().zip(sequences) {
+        assert_eq!(cluster.commit(0, key).await, Ok(sequence));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn whole_cluster_recovers_from_power_loss() {
     for (seed, node_count) in [(0, 2), (1, 3), (2, 3), (3, 18)] {
         let mut cluster = Cluster::start(node_count, seed).await;
