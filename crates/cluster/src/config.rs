@@ -31,6 +31,10 @@ const EXPORT_JOB_PAGE_COUNT: u64 = 3;
 const MIN_EVENT_TYPE_LIMIT: u64 = 10_000;
 /// Each block of each store keeps 1 to 2 KB in memory for every event type that it has.
 const MEMORY_BYTES_PER_EVENT_TYPE: u64 = 500_000;
+/// The datasets that a cluster may have under any memory limit.
+const MIN_DATASET_LIMIT: usize = 64;
+/// The memory of an open store and its tasks, however few events it has.
+const STORE_BYTES: u64 = 32_000;
 
 /// Everything that [`crate::Node::start`] needs besides its network endpoint and disk.
 #[derive(Clone, Debug, Default)]
@@ -132,6 +136,13 @@ impl NodeConfig {
     /// Returns the number of event types beyond which this node adds none to a dataset.
     pub(crate) fn get_event_type_limit(&self) -> usize {
         self.memory_limit.map_or(0, |limit| limit / MEMORY_BYTES_PER_EVENT_TYPE).max(MIN_EVENT_TYPE_LIMIT) as usize
+    }
+
+    /// Returns the number of datasets whose stores fit half of the memory, if each has `store_count` on this node.
+    pub(crate) fn get_dataset_limit(&self, store_count: usize) -> usize {
+        self.memory_limit.map_or(usize::MAX, |limit| {
+            ((limit / 2 / STORE_BYTES) as usize / store_count.max(1)).max(MIN_DATASET_LIMIT)
+        })
     }
 
     /// Returns the number of background jobs of one kind that may run at a time.

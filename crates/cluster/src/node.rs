@@ -208,8 +208,27 @@ impl Node {
         event_order: Option<Vec<String>>,
     ) -> Result<Arc<Dataset>> {
         self.catalog().check_ready()?;
+        self.check_dataset_limit(name)?;
         let definition = PutDataset { name: name.to_owned(), properties, event_order };
         Ok(self.catalog().propose(ExtendDataset::from(definition)).await?)
+    }
+
+    /// Fails with `too_large` if no dataset has `name`, and the stores of another one would not fit a node's memory.
+    pub fn check_dataset_limit(&self, name: &str) -> Result<()> {
+        let state = self.catalog().get_state();
+        if state.datasets.contains_key(name) {
+            return Ok(());
+        }
+        let replica_count: usize = state.placement.partitions.iter().map(|partition| partition.replicas.len()).sum();
+        let limit =
+            self.context.config.get_dataset_limit(replica_count.div_ceil(state.iter_active_members().count().max(1)));
+        if state.iter_event_datasets().count() >= limit {
+            let message = format!(
+                "cannot create dataset {name:?}: the limit is {limit} datasets; drop one, or raise --memory-limit on every node"
+            );
+            return Err(Error::new(ErrorCode::TooLarge, message));
+        }
+        Ok(())
     }
 
     /// Returns a dataset. It exists if any node has acknowledged it, but may lack the newest properties.

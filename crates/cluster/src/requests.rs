@@ -49,6 +49,7 @@ impl Node {
         command: ExtendDataset,
     ) -> std::result::Result<Arc<Dataset>, CatalogError> {
         let name = command.definition.name.clone();
+        self.check_dataset_limit(&name).map_err(|error| CatalogError::Rejected(error.into()))?;
         match key {
             None => self.catalog().propose(command).await,
             key => self.change_dataset_once(&name, key, RequestedChange::ExtendDataset(command)).await,

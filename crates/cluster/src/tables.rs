@@ -22,8 +22,6 @@ use crate::load::create_key_conflict;
 use crate::query::UserListing;
 use crate::{CommitOptions, LoadHandle, LoadReceipt, Node, SliceAddress};
 
-/// The users that an audience gathers before it stages them.
-const SLICE_USER_COUNT: usize = 1 << 20;
 /// A list of tables waits for its snapshot as long as a query does by default.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -197,12 +195,15 @@ impl Node {
 
     async fn stage_users(&self, load_id: u64, listing: &UserListing) -> Result<LoadPart> {
         let (mut part, mut batches) = (LoadPart { attempt: 0, slice_count: 0, event_count: 0 }, Vec::new());
-        let mut rounds = pin!(listing.read_pages());
+        let (mut rounds, mut byte_count) = (pin!(listing.read_pages()), 0);
         while let Some(pages) = rounds.try_next().await? {
-            let encode_pages = move || Vec::from_iter(pages.iter().map(|users| encode_users(users)));
-            batches.extend(self.context.environment().run_blocking(encode_pages).await);
-            if batches.iter().map(EventBatch::len).sum::<usize>() >= SLICE_USER_COUNT {
-                self.stage_rows(load_id, &mut part, std::mem::take(&mut batches)).await?;
+            for page in pages {
+                if byte_count > 0 && byte_count + page.byte_count > listing.slice_bytes {
+                    self.stage_rows(load_id, &mut part, std::mem::take(&mut batches)).await?;
+                    byte_count = 0;
+                }
+                byte_count += page.byte_count;
+                batches.push(page.batch);
             }
         }
         self.stage_rows(load_id, &mut part, batches).await.map(|()| part)
@@ -309,7 +310,7 @@ impl Node {
 }
 
 /// Returns the stored rows of an audience.
-fn encode_users(users: &[UserRow]) -> EventBatch {
+pub(crate) fn encode_users(users: &[UserRow]) -> EventBatch {
     let mut batch = EventBatch {
         timestamps: vec![TABLE_ROW_TIMESTAMP; users.len()],
         event_types: DictionaryColumn {

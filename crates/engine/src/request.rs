@@ -235,7 +235,13 @@ impl ScanRequest {
         self.parse_query().is_ok_and(|query| !query.derived_fields.is_empty())
     }
 
-    pub(crate) fn parse_query(&self) -> Result<&Query> {
+    /// Returns the text of the query.
+    pub fn query_json(&self) -> &str {
+        &self.query_json
+    }
+
+    /// Returns the query, which the first call on a decoded request parses.
+    pub fn parse_query(&self) -> Result<&Query> {
         let parse = || {
             let scope = Scope { schema: &self.schema, tables: &self.tables, now: self.now };
             let query = Query::parse_in_scope(&self.query_json, scope)?.push_down_user_conditions();

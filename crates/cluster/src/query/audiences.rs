@@ -1,6 +1,7 @@
 //! Lists all the users that a query selects, in pages of a bounded size.
 //!
-//! Invariant: the pages tile the hash space, and all read one snapshot.
+//! Invariants: the pages tile the hash space, and all read one snapshot. A sample gives the bytes of the selected users,
+//! and the pages, rounds and slices are sized to fit the memory that the listing has reserved.
 
 use std::sync::Arc;
 
@@ -8,11 +9,12 @@ use futures::future::try_join_all;
 use futures::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_engine::{Outcome, ScanRequest};
 use userseq_model::query::QueryType;
-use userseq_model::{Error, ErrorCode, HashRange, Principal, Query, QueryResult, Result, UserRow};
+use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Principal, Query, QueryResult, Result};
 
 use super::admission::Grant;
 use super::costs::QueryProfile;
@@ -22,6 +24,7 @@ use super::scan_slots::Priority;
 use super::{Coordinator, describe_timeout};
 use crate::error::ClusterError;
 use crate::pins::PinGuard;
+use crate::tables::encode_users;
 
 /// The users of the dataset in one page. Finding those behind a cell runs the analysis on each of them.
 const PAGE_USER_COUNT: u64 = 100_000;
@@ -29,6 +32,21 @@ const SAMPLE_PAGE_USER_COUNT: u64 = 10_000;
 /// The pages that are scanned at a time, for each node and in all.
 const PAGES_PER_NODE: usize = 2;
 const MAX_CONCURRENT_PAGES: usize = 64;
+/// The users of the dataset from which the size of a listing is estimated. A smaller dataset needs no estimate.
+const ESTIMATE_USER_COUNT: u64 = 4_096;
+/// The memory of a user in a batch, besides the text of its id.
+const BATCH_BYTES_PER_USER: usize = 64;
+/// A page while it is scanned, and a slice while it is built, take up to this multiple of the memory of their batches.
+const GROWTH_FACTOR: usize = 4;
+/// The most memory of the batches of one round, and of those of one slice.
+const MAX_ROUND_BYTES: usize = 256 << 20;
+const MAX_SLICE_BYTES: usize = 64 << 20;
+
+/// The selected users of a part of the hash space.
+pub(crate) struct UserPage {
+    pub batch: EventBatch,
+    pub byte_count: usize,
+}
 
 /// The users that a query selects in one snapshot, which the replicas retain meanwhile.
 pub(crate) struct UserListing {
@@ -38,9 +56,13 @@ pub(crate) struct UserListing {
     pub sequence: Sequence,
     request: Arc<ScanRequest>,
     page_count: u64,
+    max_concurrent_page_count: usize,
+    /// The [`UserPage::byte_count`] from which pages are staged as a slice.
+    pub slice_bytes: usize,
     /// The end of the timeout, if the query names one.
     deadline: Option<Instant>,
     _pin: PinGuard,
+    permits: Vec<OwnedSemaphorePermit>,
 }
 
 #[derive(Deserialize)]
@@ -68,6 +90,7 @@ impl Coordinator {
         query_json: &str,
     ) -> Result<UserListing> {
         let start = Instant::now();
+        let permits = vec![self.reserve_query_memory(query_json).await?];
         let pinned = self.pin_query(principal, dataset, query_json, start).await?;
         let (dataset_id, sequence, query) = (pinned.dataset_id, pinned.snapshot.sequence, pinned.first_request.query());
         if query.query_type() != QueryType::Users {
@@ -80,33 +103,68 @@ impl Coordinator {
         let count_json = format!(r#"{{"type": "count", "snapshot": {sequence}, "timeout": "1h"}}"#);
         let count = run_with_timeout(query, deadline, self.query(principal, dataset, &count_json)).await?;
         let QueryResult::Count { rows, .. } = &count.result else { unreachable!("the query is a count") };
-        let page_count =
-            rows[0].users.div_ceil(if query.sample.is_some() { SAMPLE_PAGE_USER_COUNT } else { PAGE_USER_COUNT });
         let request = Arc::new(ScanRequest::clone(&pinned.first_request).with_all_users());
-        let (coordinator, principal) = (self.clone(), pinned.principal.clone());
-        Ok(UserListing { coordinator, principal, dataset_id, sequence, request, page_count, deadline, _pin: pin })
+        let mut listing = UserListing {
+            coordinator: self.clone(),
+            principal: pinned.principal.clone(),
+            dataset_id,
+            sequence,
+            request,
+            page_count: rows[0].users.min(1),
+            max_concurrent_page_count: 1,
+            slice_bytes: MAX_SLICE_BYTES,
+            deadline,
+            _pin: pin,
+            permits,
+        };
+        if rows[0].users > ESTIMATE_USER_COUNT {
+            listing.divide_users(rows[0].users).await?;
+        }
+        Ok(listing)
     }
 }
 
 impl UserListing {
-    /// Returns the users of all pages, a round of pages at a time. Each round waits for admission like a query.
-    pub fn read_pages(&self) -> impl Stream<Item = Result<Vec<Vec<UserRow>>>> + Send {
+    /// Chooses the sizes for a dataset of `user_count` users, and waits for their memory.
+    async fn divide_users(&mut self, user_count: u64) -> Result<()> {
+        self.page_count = user_count.div_ceil(ESTIMATE_USER_COUNT);
+        let total_bytes = self.read_round(std::iter::once(0)).await?[0].byte_count * self.page_count as usize;
+        let budget = &self.coordinator.audience_budget;
+        // Half is for the batches of a round, and half for the building of a slice.
+        let round_bytes = (budget.get_max_reservation_bytes() / 2).min(MAX_ROUND_BYTES);
+        self.slice_bytes = (budget.get_max_reservation_bytes() / 2 / GROWTH_FACTOR).min(MAX_SLICE_BYTES);
+        let page_user_count =
+            if self.request.query().sample.is_some() { SAMPLE_PAGE_USER_COUNT } else { PAGE_USER_COUNT };
+        self.page_count = user_count.div_ceil(page_user_count).max(total_bytes.div_ceil(self.slice_bytes) as u64);
+        let page_bytes = total_bytes.div_ceil(self.page_count as usize).max(1);
         let node_count = self.coordinator.context.catalog.get_state().members.len();
-        let round_count = self.page_count.div_ceil((node_count * PAGES_PER_NODE).clamp(1, MAX_CONCURRENT_PAGES) as u64);
-        stream::iter(0..round_count).then(move |round| {
-            // The pages of a round lie far apart, and so on different nodes.
-            let pages = (round..self.page_count).step_by(round_count as usize);
-            let profile = QueryProfile::new(self.dataset_id, "audience", "", 0);
-            let permit = self.coordinator.executor.admission.create_permit(&self.principal, profile, None, false);
-            let pages = permit.run_when_admitted(move |grant| async move {
-                try_join_all(pages.map(|page| self.read_page(page, &grant))).await
-            });
-            run_with_timeout(self.request.query(), self.deadline, pages)
-        })
+        self.max_concurrent_page_count =
+            (node_count * PAGES_PER_NODE).min(round_bytes / page_bytes).clamp(1, MAX_CONCURRENT_PAGES);
+        let held_bytes = page_bytes * self.max_concurrent_page_count + self.slice_bytes * GROWTH_FACTOR;
+        self.permits.push(budget.reserve(held_bytes.min(total_bytes * (1 + GROWTH_FACTOR))).await?);
+        Ok(())
+    }
+
+    /// Returns all pages, a round at a time.
+    pub fn read_pages(&self) -> impl Stream<Item = Result<Vec<UserPage>>> + Send {
+        let round_count = self.page_count.div_ceil(self.max_concurrent_page_count as u64);
+        // The pages of a round lie far apart, and so on different nodes.
+        stream::iter(0..round_count)
+            .then(move |round| self.read_round((round..self.page_count).step_by(round_count as usize)))
+    }
+
+    /// Waits for admission like a query, and reads `pages` at once.
+    async fn read_round(&self, pages: impl Iterator<Item = u64> + Send) -> Result<Vec<UserPage>> {
+        let profile = QueryProfile::new(self.dataset_id, "audience", "", 0);
+        let permit = self.coordinator.executor.admission.create_permit(&self.principal, profile, None, false);
+        let pages = permit.run_when_admitted(move |grant| async move {
+            try_join_all(pages.map(|page| self.read_page(page, &grant))).await
+        });
+        run_with_timeout(self.request.query(), self.deadline, pages).await
     }
 
     /// Reads a page with the current types of the properties, and again if they widen meanwhile.
-    async fn read_page(&self, page: u64, grant: &Grant) -> Result<Vec<UserRow>> {
+    async fn read_page(&self, page: u64, grant: &Grant) -> Result<UserPage> {
         let (coordinator, mut request) = (&self.coordinator, self.request.clone());
         loop {
             if let Some(dataset) = coordinator.find_widened_dataset(self.dataset_id, &request)? {
@@ -124,7 +182,7 @@ impl UserListing {
         }
     }
 
-    async fn scan_page(&self, page: u64, grant: &Grant, request: Arc<ScanRequest>) -> Result<Vec<UserRow>> {
+    async fn scan_page(&self, page: u64, grant: &Grant, request: Arc<ScanRequest>) -> Result<UserPage> {
         let (context, range) =
             (&self.coordinator.context, HashRange::FULL.get_part(page.into(), self.page_count.into()));
         let state = context.catalog.get_state();
@@ -151,9 +209,14 @@ impl UserListing {
         let shares = shares.collect::<Result<Vec<_>>>()?;
         let (partial, cost) = self.coordinator.executor.tree.gather_range(&round, &shares, range).await?;
         grant.record_cost(&cost);
-        match context.environment().run_blocking(move || request.finish(partial, 0)).await? {
-            Outcome::Done { result: QueryResult::Users { rows, .. }, .. } => Ok(rows),
+        // The rows are charged to the memory of queries until they are encoded.
+        let encode_page = move || match request.finish(partial, 0)? {
+            Outcome::Done { result: QueryResult::Users { rows, .. }, memory: _memory, .. } => {
+                let byte_count = rows.iter().map(|row| BATCH_BYTES_PER_USER + row.user_id.len()).sum();
+                Ok(UserPage { batch: encode_users(&rows), byte_count })
+            }
             _ => unreachable!("a query for users takes one round"),
-        }
+        };
+        context.environment().run_blocking(encode_page).await
     }
 }

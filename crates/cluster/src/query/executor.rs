@@ -158,6 +158,7 @@ impl Executor {
         ForwardedQuery { pinned, age }: ForwardedQuery,
     ) -> Result<EncodedAnswer> {
         self.context.catalog.check_ready()?;
+        let _memory = self.tree.parse_remote_request(&pinned.first_request).await?;
         // Parses the query, which its key needs, off the asynchronous threads.
         let request = Arc::clone(&pinned.first_request);
         self.context.environment().run_blocking(move || request.query().query_type()).await;

@@ -12,12 +12,14 @@ mod admission_queue;
 mod answer;
 mod audiences;
 mod balancer;
+mod budget;
 mod calls;
 mod costs;
 mod earlier_events;
 mod executor;
 mod health;
 mod helping;
+mod parsing;
 mod plan;
 mod planner;
 mod programs;
@@ -50,6 +52,7 @@ use userseq_model::{
 pub use self::answer::Answer;
 pub(crate) use self::audiences::UserListing;
 pub(crate) use self::balancer::{predict_scanned_ranges, predict_share};
+use self::budget::MemoryBudget;
 use self::executor::{Executor, PinnedQuery, get_snapshot};
 pub(crate) use self::health::HealthMonitor;
 pub(crate) use self::plan::{intersect_ranges, list_preferred_ranges, list_segment_ranges, subtract_ranges};
@@ -67,6 +70,9 @@ use crate::replica::Replicas;
 const RESTART_DELAYS: [Duration; 2] = [Duration::from_millis(200), Duration::from_millis(1000)];
 /// Until a query is this old, a restart also waits for the newest placement. It outlasts a change of catalog parent.
 const PLACEMENT_REFRESH_PERIOD: Duration = Duration::from_secs(4);
+/// How long a large query waits for the memory to be parsed, and an audience for that to be saved.
+const PARSING_TIMEOUT: Duration = Duration::from_secs(5);
+const AUDIENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Coordinates the queries that this node receives, and serves its part of those of other nodes.
 pub(crate) struct Coordinator {
@@ -74,6 +80,8 @@ pub(crate) struct Coordinator {
     executor: Arc<Executor>,
     executions: SharedExecutions,
     retainer: SnapshotRetainer,
+    parsing_budget: MemoryBudget,
+    audience_budget: MemoryBudget,
     /// A query does not join an execution whose snapshot is older than this. It starts at the published snapshot, which
     /// bounds those that earlier boots returned.
     newest_returned: Mutex<Option<PublishedSnapshot>>,
@@ -86,7 +94,10 @@ impl Coordinator {
         let executor = Executor::start(context.clone(), tree);
         context.environment().spawn(executor.admission.clone().report_warm_up(replicas));
         let retainer = SnapshotRetainer::start(&context);
+        let budget_bytes = context.config.get_scan_byte_limit() as usize / 2;
         Arc::new(Self {
+            parsing_budget: MemoryBudget::new(budget_bytes, "large queries", PARSING_TIMEOUT),
+            audience_budget: MemoryBudget::new(budget_bytes, "the audiences that are being saved", AUDIENCE_TIMEOUT),
             context,
             executor,
             retainer,
@@ -113,6 +124,7 @@ impl Coordinator {
         query_json: &str,
         start: Instant,
     ) -> Result<Arc<Answer>> {
+        let _memory = self.reserve_query_memory(query_json).await?;
         let pinned = self.pin_query(principal, dataset, query_json, start).await?;
         let request = Arc::clone(&pinned.first_request);
         let query = request.query();

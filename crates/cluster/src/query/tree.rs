@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::Instant;
-use userseq_engine::Partial;
+use userseq_engine::{Partial, Reservation};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{Peer, Request};
 
@@ -76,14 +76,21 @@ impl Tree {
     async fn serve_request(self: Arc<Self>, request: Gather) -> <Gather as Request>::Response {
         request.round.dataset_size.inspect(|size| self.planner.record_dataset_size(request.round.dataset_id, *size));
         let start = Instant::now();
+        let _memory = self.parse_work(&request.round).await?;
         let aggregate = self.execute_request(request).await?;
         Ok(self.encode_aggregate(aggregate, start).await)
     }
 
     async fn serve_takeover(self: Arc<Self>, request: TakeOver) -> <TakeOver as Request>::Response {
         let start = Instant::now();
+        let _memory = self.parse_work(&request.round).await?;
         let Some(aggregate) = self.take_over(request).await? else { return Ok(None) };
         Ok(Some(self.encode_aggregate(aggregate, start).await))
+    }
+
+    async fn parse_work(&self, round: &Round) -> std::result::Result<Reservation, Failure> {
+        let Work::Analysis(request) = &round.work else { return Ok(Reservation::default()) };
+        self.parse_remote_request(request).await.map_err(Failure::Node)
     }
 
     /// `start` is the time at which the request arrived.

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::regex::estimate_parsed_bytes;
 pub use attribution::{Attribution, AttributionModel, CreditMeasure, MAX_MARKOV_GROUPS, Touch};
 pub use derived::{Derivation, DerivedField, FIRST_DERIVED_INDEX};
 pub use funnel::{Attempts, Exclusion, Funnel, HoldConstant, StepOrder};

@@ -1,6 +1,6 @@
 //! Compiles the regexes of a query within limits on all of them together.
 //!
-//! Compilation runs outside the query's memory budget. The library limits only the size of one finished program, and
+//! A node charges a query by its text, before it compiles anything. The library limits only the size of one finished program, and
 //! it first expands every class of the pattern, at several kilobytes for each `\w`.
 
 use std::cell::Cell;
@@ -10,6 +10,17 @@ use regex::{Regex, RegexBuilder};
 const MAX_REGEX_COUNT: usize = 64;
 const MAX_TOTAL_PATTERN_BYTES: usize = 4 << 10;
 const MAX_COMPILED_REGEX_BYTES: usize = 1 << 20;
+
+/// The memory of a parsed list for each byte of its JSON, at the peak.
+const PARSED_BYTES_PER_JSON_BYTE: usize = 24;
+
+/// Returns about the most memory that parsing `query_json` takes, without parsing it.
+pub fn estimate_parsed_bytes(query_json: &str) -> usize {
+    // An escaped letter may be part of either name.
+    let counts = [r#""regex""#, r#""extract""#, r"\u006", r"\u007"].map(|text| query_json.matches(text).count());
+    query_json.len() * PARSED_BYTES_PER_JSON_BYTE
+        + counts.iter().sum::<usize>().min(MAX_REGEX_COUNT) * MAX_COMPILED_REGEX_BYTES
+}
 
 /// The regexes of a query so far.
 #[derive(Clone, Copy, Default)]

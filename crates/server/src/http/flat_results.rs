@@ -54,7 +54,7 @@ impl Encoder {
 }
 
 /// Returns `answer`, that to `query_json`, as a file. Fails if a limit that the query does not name has removed rows.
-pub(super) fn send_flat_result(
+pub(super) async fn send_flat_result(
     api: &Api,
     principal: &Principal,
     dataset: &str,
@@ -68,10 +68,14 @@ pub(super) fn send_flat_result(
     let tables =
         state.select_tables_in(&principal.get_namespace(), dataset.id, snapshot, create_table_name_filter(query_json));
     let now = Some(api.node.get_corrected_time());
-    let query = Query::parse_in_scope(query_json, Scope { schema: &dataset.schema, tables: &tables, now })?;
-    let warning = describe_losses(&state, dataset.id);
-    let (layout, output) =
-        (FlatLayout::new(&query, &dataset.schema, has_own_limit, warning.is_some()), PendingOutput::default());
+    let (warning, parsed_dataset) = (describe_losses(&state, dataset.id), dataset.clone());
+    let has_warning = warning.is_some();
+    let create_layout = move |query_json: &str| {
+        let schema = &parsed_dataset.schema;
+        let query = Query::parse_in_scope(query_json, Scope { schema, tables: &tables, now });
+        query.map(|query| FlatLayout::new(&query, schema, has_own_limit, has_warning))
+    };
+    let (layout, output) = (api.node.run_query_parser(query_json, create_layout).await??, PendingOutput::default());
     let writer = Some(RowWriter::new(output.clone(), format, layout.columns.clone())?);
     let headers =
         [(WATERMARK_HEADER, format_timestamp(answer.watermark)), (LAG_HEADER, answer.lag_seconds.to_string())];

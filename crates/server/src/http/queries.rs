@@ -66,7 +66,7 @@ pub(super) async fn answer_query(
     let response = api.queries.run_query(principal, dataset, query_json).await?;
     api.metrics.record_query(&response, start.elapsed().as_secs_f64());
     if let Some(format) = format {
-        return send_flat_result(api, principal, dataset, query_json, response, format);
+        return send_flat_result(api, principal, dataset, query_json, response, format).await;
     }
     let pool = response.get_memory_pool().clone();
     let json = api.environment.run_blocking(move || response.encode_json()).await?;

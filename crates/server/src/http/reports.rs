@@ -220,8 +220,8 @@ pub(super) async fn put_report(
     check_parameters(&query_json, &parameters)?;
     if !is_unchecked {
         let dataset = describe_dataset(&api.node, &access.principal, &*api.node.get_dataset(&dataset).await?);
-        let parse = move || dataset.parse_query(query.get(), now).map(drop);
-        api.environment.run_blocking(parse).await.map_err(|error| error.with_context("query"))?;
+        let parse = move |query_json: &str| dataset.parse_query(query_json, now).map(drop);
+        api.node.run_query_parser(&query_json, parse).await?.map_err(|error| error.with_context("query"))?;
     }
     let report = Report {
         owner: owner

@@ -61,8 +61,8 @@ async fn parse_query_type(
     query_json: String,
 ) -> Result<QueryType> {
     let (dataset, now) = (describe_dataset(&api.node, principal, dataset), api.node.get_corrected_time());
-    let parse = move || dataset.parse_query(&query_json, now).map(|query| query.query_type());
-    api.environment.run_blocking(parse).await.map_err(|error| error.with_context("query"))
+    let parse = move |query_json: &str| dataset.parse_query(query_json, now).map(|query| query.query_type());
+    api.node.run_query_parser(&query_json, parse).await?.map_err(|error| error.with_context("query"))
 }
 
 async fn create_audience_task(

@@ -7,7 +7,6 @@ use serde_json::value::RawValue;
 use userseq_cluster::Node;
 use userseq_model::query::Scope;
 use userseq_model::{Principal, Query, Result, create_table_name_filter};
-use userseq_runtime::Environment;
 
 use crate::AUDIT_TARGET;
 
@@ -27,22 +26,21 @@ pub(super) fn audit_statement(caller: &str, dataset: &str, id: Option<&str>, tex
 /// Writes a query to the audit log, and awaits `execution`. The text of an invalid query is omitted, since any part of it
 /// may be a user id.
 pub(crate) async fn run_audited_query<T>(
-    environment: &Environment,
     node: &Node,
     (principal, dataset, id): (&Principal, &str, Option<&str>),
     query_json: &str,
     execution: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let (state, now) = (node.catalog().get_state(), Some(node.get_corrected_time()));
-    let (dataset_name, text) = (dataset.to_owned(), query_json.to_owned());
+    let dataset_name = dataset.to_owned();
     let (caller, namespace) = (principal.name.as_str(), principal.get_namespace());
-    let parse_query = move || {
+    let parse_query = move |text: &str| {
         let dataset = state.get_dataset(&dataset_name)?;
         let tables =
-            state.select_tables_in(&namespace, dataset.id, state.last_sequence, create_table_name_filter(&text));
-        Query::parse_in_scope(&text, Scope { schema: &dataset.schema, tables: &tables, now }).map(drop)
+            state.select_tables_in(&namespace, dataset.id, state.last_sequence, create_table_name_filter(text));
+        Query::parse_in_scope(text, Scope { schema: &dataset.schema, tables: &tables, now }).map(drop)
     };
-    if environment.run_blocking(parse_query).await.is_ok() {
+    if node.run_query_parser(query_json, parse_query).await?.is_ok() {
         audit_query(caller, dataset, id, query_json);
         return execution.await;
     }

@@ -67,7 +67,7 @@ impl QueryService {
         let registration = self.register_query(principal, vec![dataset.to_owned()], query_json);
         let execution = registration.run_until_cancelled(self.node.query_as(principal, dataset, query_json));
         let subject = (principal, dataset, Some(registration.id()));
-        run_audited_query(&self.environment, &self.node, subject, query_json, execution).await
+        run_audited_query(&self.node, subject, query_json, execution).await
     }
 
     pub(super) fn register_query(&self, principal: &Principal, datasets: Vec<String>, text: &str) -> Registration<'_> {

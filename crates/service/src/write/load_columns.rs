@@ -20,6 +20,7 @@ impl WriteService {
         loop {
             let state = catalog.read_linearizable().await?;
             let dataset = state.datasets.get(&definition.definition.name).cloned();
+            self.node.check_dataset_limit(&definition.definition.name)?;
             let command = self.build_extension(dataset.clone(), definition.clone()).await?;
             let command = ExtendDataset { is_provisional: true, ..command };
             let outcome = match dataset {

@@ -245,7 +245,7 @@ impl WriteService {
     ) -> Result<LoadReceipt> {
         self.check_reader_space(principal, dataset).await?;
         let execution = self.node.save_audience(principal, dataset, table, query_json, options);
-        run_audited_query(&self.environment, &self.node, (principal, dataset, None), query_json, execution).await
+        run_audited_query(&self.node, (principal, dataset, None), query_json, execution).await
     }
 
     /// Removes a table or an audience, in one commit.
