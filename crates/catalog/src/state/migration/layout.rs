@@ -149,6 +149,14 @@ mod tests {
                 elements.iter().zip(released).for_each(|(current, released)| assert_contains(current, released))
             }
             (Value::Array(_), Value::Binary(bytes)) => assert_eq!(*current, Value::from_iter(bytes.iter().copied())),
+            // The offsets of earlier epochs are now encoded as changes.
+            (Value::Array(_), Value::Map(_)) => {
+                let [current, released] = [current, released].map(|offsets| {
+                    let state = Value::Map(vec![("earlier_offsets".into(), offsets.clone())]);
+                    convert_value::<CatalogState>(Reader(&[]), &state).unwrap()
+                });
+                assert!(current == released && released != CatalogState::default());
+            }
             _ => assert_eq!(current, released),
         }
     }
