@@ -9,6 +9,8 @@
 **Fix.** Each generation of keys, three minutes of the feed, travels in a message of its own before the checkpoint. Decoded keys no longer keep spare
 capacity.
 
+The same test found a Raft log of 474 MiB at 10,000 batches a second, since only its entries were counted. It is now also truncated after 32 MiB.
+
 **Cost.** Up to 21 more round trips for a checkpoint. The keys themselves are still outside every budget.
 
 **Tests.** `resources/test_voter_replacement_exceeds_memory.py`, and `new_voters_receive_the_sealed_idempotency_keys`.

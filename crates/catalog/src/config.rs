@@ -53,6 +53,8 @@ pub struct CatalogConfig {
     pub disk_stall_timeout: Duration,
     /// The state is saved and the Raft log truncated after this many entries, and up to half as many more.
     pub checkpoint_entry_count: u64,
+    /// The same happens once this many bytes were appended to the log, all of which a voter also holds in memory.
+    pub checkpoint_log_bytes: usize,
 }
 
 impl CatalogConfig {
@@ -85,6 +87,7 @@ impl Default for CatalogConfig {
             proposal_timeout: Duration::from_secs(10),
             disk_stall_timeout: Duration::from_secs(60),
             checkpoint_entry_count: 20_000,
+            checkpoint_log_bytes: 32 << 20,
         }
     }
 }

@@ -141,9 +141,10 @@ fn replace_file(disk: &dyn Disk, path: &str, frame: &[u8]) -> io::Result<Box<dyn
     Ok(file)
 }
 
-/// Durably appends one record.
-pub(super) fn append(file: &mut dyn DiskFile, operations: &[Operation]) -> io::Result<()> {
-    append_record(file, &Encoding::Tagged.encode(VERSION, operations))
+/// Durably appends one record, and returns its size.
+pub(super) fn append(file: &mut dyn DiskFile, operations: &[Operation]) -> io::Result<usize> {
+    let frame = Encoding::Tagged.encode(VERSION, operations);
+    append_record(file, &frame).map(|()| frame.len())
 }
 
 fn append_record(file: &mut dyn DiskFile, frame: &[u8]) -> io::Result<()> {

@@ -45,6 +45,7 @@ struct State {
     membership: Option<(LogId, Membership)>,
     /// The last entry that has left the file.
     durably_purged: Option<LogId>,
+    appended_bytes: usize,
     is_saving_vote: bool,
     vote_save_time: Option<Instant>,
 }
@@ -60,6 +61,8 @@ struct OpenFiles {
     log: Box<dyn DiskFile>,
     /// The file of [`log_file::write_end`].
     end: Option<Box<dyn DiskFile>>,
+    /// What `log` has gained since it was rewritten.
+    appended_bytes: usize,
 }
 
 /// One write of the file.
@@ -98,6 +101,11 @@ impl LogStore {
     /// Returns the last entry that has left the file.
     pub fn get_durably_purged(&self) -> Option<LogId> {
         self.state.lock().durably_purged
+    }
+
+    /// Returns the bytes that the file has gained since the last purge or start.
+    pub fn get_appended_bytes(&self) -> usize {
+        self.state.lock().appended_bytes
     }
 
     /// Returns whether Raft is saving a vote for another candidate or term, or has finished that within `duration`.
@@ -180,8 +188,11 @@ impl LogStore {
             let disk = disk.clone();
             let write = move || {
                 let mut files = match open_files? {
-                    Some(mut files) => log_file::append(&mut *files.log, &operations).map(|()| files)?,
-                    None => OpenFiles { log: log_file::replace(&*disk, &operations)?, end: None },
+                    Some(mut files) => {
+                        files.appended_bytes += log_file::append(&mut *files.log, &operations)?;
+                        files
+                    }
+                    None => OpenFiles { log: log_file::replace(&*disk, &operations)?, end: None, appended_bytes: 0 },
                 };
                 if is_sole_voter {
                     files.end = Some(log_file::write_end(&*disk, files.end, position.last_log_id)?);
@@ -189,8 +200,9 @@ impl LogStore {
                 record.map_or(Ok(()), |(record, lineage)| record.write(lineage, position)).map(|()| Some(files))
             };
             open_files = environment.run_blocking_at(JobPriority::Log, write).await;
-            if open_files.is_ok() {
-                self.state.lock().durably_purged = last_purged;
+            if let Ok(Some(files)) = &open_files {
+                let mut state = self.state.lock();
+                (state.durably_purged, state.appended_bytes) = (last_purged, files.appended_bytes);
             }
             for callback in callbacks {
                 callback(

@@ -42,6 +42,20 @@ async fn new_voters_receive_the_sealed_idempotency_keys() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_log_is_truncated_by_its_bytes_before_it_has_enough_entries() {
+    let config = CatalogConfig { checkpoint_log_bytes: 20_000, ..CatalogConfig::default() };
+    let cluster = Cluster::start_with(3, 6, config).await;
+    for index in 0..300 {
+        cluster.commit(0, &index.to_string()).await.unwrap();
+        sleep(from_seconds(1)).await;
+        for node in &cluster.nodes {
+            let byte_count = node.disk.read("catalog/raft/log").unwrap().len();
+            assert!(byte_count < 60_000, "the log has {byte_count} bytes after {index} commits");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn whole_cluster_recovers_from_power_loss() {
     for (seed, node_count) in [(0, 2), (1, 3), (2, 3), (3, 18)] {
         let mut cluster = Cluster::start(node_count, seed).await;
