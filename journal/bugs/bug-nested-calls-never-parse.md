@@ -10,4 +10,4 @@
 
 **Cost.** A statement on the system catalog still uses the library's dialect, so it is refused from about 15 nested calls.
 
-**Test.** `test_nested_calls_are_answered`, `test_deep_expression_is_answered`.
+**Test.** `test_nested_calls_are_answered`, `test_large_expression_is_answered`.

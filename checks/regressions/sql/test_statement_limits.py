@@ -19,6 +19,7 @@ OPERANDS = " UNION ALL ".join(["SELECT bid FROM {0}"] * 160)
 ANSWERED_EXPRESSIONS = {
     "calls": nest_calls("abs({})", "bid", 250),
     "parentheses": nest_calls("({})", "bid", 250),
+    "pattern": "CASE WHEN repeat('a.', 12) ~ repeat('(\\w+)\\.', 4 * bid) THEN bid + levenshtein(user_id, 'ana') END",
     "casts": nest_calls("CAST({} AS bigint)", "bid", 250),
     "subqueries": "(" + nest_calls("SELECT bid FROM ({}) t", "SELECT bid FROM ads", 100) + ")",
 }
@@ -32,6 +33,9 @@ REFUSED_STATEMENTS = {
     "fields": ("SELECT (bid)" + ".a" * 50_000 + " FROM ads", "recursion limit"),
     "arrow_type": ("SELECT arrow_cast(NULL, '" + "List(" * 40_000 + "')", "at most 256 bytes"),
     "nested_arrays": ("SELECT " + nest_calls("ARRAY[{}]", "1", 200), "levels"),
+    "pattern": ("SELECT repeat('a', 3000000) ~ (repeat('(a|b)*a', 3000) || 'c')", "3000 groups"),
+    "computed_pattern": ("SELECT regexp_count(user_id, repeat('(a|b)*a', 1000 * bid)) FROM ads", "3000 groups"),
+    "edit_distance": ("SELECT levenshtein(repeat('a', 300000), repeat('b', 300000))", "memory budget"),
     "columns": ("SELECT 1" + ",1" * 20_000, "1664 columns"),
     "statements": ("SELECT 1;" * 20_000, "1000 statements"),
     "reused_list": (
@@ -56,7 +60,7 @@ def small_cluster():
 
 
 @pytest.mark.parametrize("name", ANSWERED_EXPRESSIONS)
-def test_deep_expression_is_answered(small_cluster, name):
+def test_large_expression_is_answered(small_cluster, name):
     with connect(small_cluster) as connection:
         assert connection.execute(f"SELECT {ANSWERED_EXPRESSIONS[name]} FROM ads").fetchall() == [(3,)]
 

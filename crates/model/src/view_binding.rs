@@ -1,6 +1,6 @@
 //! What the text of an SQL view meant when it was saved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -10,8 +10,20 @@ use serde::{Deserialize, Serialize};
 pub struct ViewBinding {
     /// The zone of its `timestamptz` constants that have no offset.
     pub time_zone: String,
+    /// The datasets that it reads other than through views.
+    #[serde(default)]
+    pub datasets: BTreeSet<String>,
     /// Each dataset, table and view that it names, by `SCHEMA.NAME`.
     pub relations: BTreeMap<String, BoundRelation>,
+}
+
+impl ViewBinding {
+    /// Returns the name and the owner of each view among the relations.
+    pub fn iter_views(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.relations
+            .iter()
+            .filter_map(|(key, relation)| Some((key.split_once('.')?.1, relation.view_owner.as_deref()?)))
+    }
 }
 
 /// A relation as a view found it.

@@ -23,6 +23,9 @@ pub(crate) struct Scope {
     /// In that scope: the columns of each relation that the statement itself names, and its owner if it is a view.
     #[serde(skip)]
     pub relations: BTreeMap<String, (SchemaRef, Option<String>)>,
+    /// In that scope: the datasets that it reads other than through views.
+    #[serde(skip)]
+    pub own_datasets: BTreeSet<String>,
     /// Whether the names are those of the root namespace, in which the objects of the others have a suffix.
     pub is_root: bool,
     pub now: Timestamp,

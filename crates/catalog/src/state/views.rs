@@ -2,7 +2,7 @@
 //!
 //! Invariant: every change names the version that it replaces, so a delayed or repeated command undoes no later one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ pub struct View {
     pub owner: String,
     /// Its `CREATE VIEW` statement.
     pub definition: String,
-    /// The datasets that it read when it was saved. Only their readers see it.
+    /// The datasets that it reads, also through other views. Only their readers see it.
     pub dataset_names: Vec<String>,
     /// The dataset of each table that it names without one.
     #[serde(default)]
@@ -46,6 +46,20 @@ impl View {
     /// Returns false if the definition cannot refer to the column or relation `name`, except through `*`.
     pub fn may_use_name(&self, name: &str) -> bool {
         may_use_column(&self.definition, name)
+    }
+
+    /// Returns whether this view, stored as `name`, may read the view that is stored as `inner_name`.
+    pub fn may_read_view(&self, name: &str, inner_name: &str) -> bool {
+        Namespace::split_name(name).1.find_local_name(inner_name).is_some_and(|local_name| match &self.binding {
+            Some(binding) => binding.iter_views().any(|(other_name, _)| other_name == local_name),
+            None => self.may_use_name(local_name),
+        })
+    }
+
+    /// Returns whether it reads `inner_view` in place of a view of that name that had `saved_owner`. A restore may have
+    /// given both views one new owner.
+    pub fn accepts_owner(&self, saved_owner: &str, inner_view: &Self) -> bool {
+        inner_view.owner == saved_owner || inner_view.owner == self.owner
     }
 
     fn count_bytes(&self) -> usize {
@@ -77,6 +91,48 @@ impl CatalogState {
             return Ok(());
         };
         Err(Error::new(ErrorCode::TooLarge, message))
+    }
+
+    /// Updates the datasets of the view `name` and of those that read it, by which backups, renames and readers find them.
+    fn update_view_datasets(&mut self, name: &str) {
+        let (mut pending, mut names) = (vec![name.to_owned()], BTreeSet::from([name.to_owned()]));
+        while let Some(inner_name) = pending.pop() {
+            for (outer_name, outer_view) in &self.views {
+                // Without a binding, the name may only resemble a word of the definition.
+                let is_certain = outer_view.binding.is_some() || outer_view.owner == self.views[&inner_name].owner;
+                if is_certain && outer_view.may_read_view(outer_name, &inner_name) && names.insert(outer_name.clone()) {
+                    pending.push(outer_name.clone());
+                }
+            }
+        }
+        let added_names = self.collect_view_datasets(name);
+        for name in names {
+            let (view, mut dataset_names) = (&self.views[&name], self.collect_view_datasets(&name));
+            dataset_names.extend(added_names.iter().filter(|_| view.binding.is_none()).cloned());
+            let view = View { dataset_names: dataset_names.into_iter().collect(), ..View::clone(view) };
+            self.views.insert(name, view.into());
+        }
+    }
+
+    /// A view keeps its recorded datasets if it has no binding, or while a view that it reads is missing.
+    fn collect_view_datasets(&self, name: &str) -> BTreeSet<String> {
+        let (mut pending, mut visited_names, mut dataset_names) =
+            (vec![name.to_owned()], BTreeSet::new(), BTreeSet::new());
+        while let Some(name) = pending.pop() {
+            let (view, namespace) = (&self.views[&name], Namespace::split_name(&name).1);
+            let mut is_resolved = view.binding.is_some();
+            for (inner_name, owner) in view.binding.iter().flat_map(ViewBinding::iter_views) {
+                let inner_name = namespace.qualify_name(inner_name);
+                if !self.views.get(&inner_name).is_some_and(|inner| view.accepts_owner(owner, inner)) {
+                    is_resolved = false;
+                } else if visited_names.insert(inner_name.clone()) {
+                    pending.push(inner_name);
+                }
+            }
+            dataset_names.extend(view.binding.iter().flat_map(|binding| &binding.datasets).cloned());
+            dataset_names.extend(view.dataset_names.iter().filter(|_| !is_resolved).cloned());
+        }
+        dataset_names
     }
 }
 
@@ -122,6 +178,10 @@ impl Proposal for PutView {
             .into());
         }
         state.views = views;
+        // The commands of earlier releases have no binding, and so keep their effect.
+        if self.view.as_ref().is_some_and(|view| view.binding.is_some()) {
+            state.update_view_datasets(&self.name);
+        }
         Ok(())
     }
 }

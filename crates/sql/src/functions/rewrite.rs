@@ -7,6 +7,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
 use crate::error::Result;
+use crate::memory::ledger::check_cancellation;
 
 /// Applies `rewrite` to each subexpression of the operator `plan`, whose columns keep their names.
 pub(crate) fn rewrite_expressions(
@@ -16,7 +17,8 @@ pub(crate) fn rewrite_expressions(
     let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
     plan.map_expressions(|expression| {
         let name = names.save(&expression);
-        let rewritten = expression.transform_up(|expression| rewrite(expression, &schema))?;
+        let rewritten =
+            expression.transform_up(|expression| check_cancellation().and_then(|()| rewrite(expression, &schema)))?;
         Ok(rewritten.update_data(|expression| name.restore(expression)))
     })
 }

@@ -16,6 +16,7 @@ use datafusion::optimizer::AnalyzerRule;
 
 use super::extent::{Extent, has_variable_size};
 use super::ledger::update_ledger;
+use super::patterns::guard_pattern;
 use super::window_aggregates::charge_window_aggregate;
 use crate::error::Result;
 use crate::functions::kernel::create_kernel;
@@ -49,6 +50,14 @@ fn add_charge(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Exp
         charge_window_aggregate(&mut call.fun);
         return Ok(Transformed::yes(expression));
     }
+    // Its time is the product of the lengths, so the same bound on them lets it be refused or cancelled.
+    if let Expr::ScalarFunction(call) = &mut expression
+        && call.name() == "levenshtein"
+    {
+        call.func = Arc::new(ChargedFunction(call.func.clone()).into());
+        return Ok(Transformed::yes(expression));
+    }
+    let is_guarded = guard_pattern(&mut expression, schema)?;
     let may_grow = match &expression {
         Expr::ScalarFunction(call) => !SELECTING_FUNCTIONS.contains(&call.name()),
         Expr::WindowFunction(call) => matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_)),
@@ -56,7 +65,9 @@ fn add_charge(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Exp
         _ => false,
     };
     let data_type = may_grow.then(|| expression.get_type(schema).ok()).flatten();
-    let Some(data_type) = data_type.filter(has_variable_size) else { return Ok(Transformed::no(expression)) };
+    let Some(data_type) = data_type.filter(has_variable_size) else {
+        return Ok(Transformed::new_transformed(expression, is_guarded));
+    };
     match &mut expression {
         Expr::ScalarFunction(call) => call.func = Arc::new(ChargedFunction(call.func.clone()).into()),
         Expr::WindowFunction(call) => charge_window_aggregate(&mut call.fun),
@@ -136,7 +147,8 @@ fn estimate_result_bytes(name: &str, arguments: &[ColumnarValue], row_count: usi
     };
     let added_bytes = match name {
         // Each byte or item of the first argument may be replaced by the others, or be copied for each group of a pattern.
-        "replace" | "regexp_replace" | "regexp_match" | "array_to_string" | "array_replace_n" | "array_replace_all" => {
+        "replace" | "regexp_replace" | "regexp_match" | "array_to_string" | "array_replace_n" | "array_replace_all"
+        | "levenshtein" => {
             extents[0].total_bytes.saturating_mul(extents[1..].iter().copied().sum::<Extent>().max_row_bytes)
         }
         "concat_ws" | "arrays_zip" => input_bytes.saturating_mul(arguments.len()),

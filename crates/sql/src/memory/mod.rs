@@ -10,4 +10,5 @@ pub(crate) mod functions;
 mod joins;
 pub(crate) mod ledger;
 pub(crate) mod operators;
+mod patterns;
 mod window_aggregates;

@@ -68,7 +68,9 @@ impl Names {
         let dataset =
             self.scope.datasets.get(name).ok_or_else(|| plan_datafusion_err!("dataset {name:?} not found"))?;
         let used_dataset = DatasetScope { id: dataset.id, schema: dataset.schema.clone(), tables: Default::default() };
-        self.used_scope.lock().datasets.entry(name.to_owned()).or_insert(used_dataset);
+        let mut used_scope = self.used_scope.lock();
+        used_scope.datasets.entry(name.to_owned()).or_insert(used_dataset);
+        used_scope.own_datasets.extend(self.view.is_none().then(|| name.to_owned()));
         Ok(dataset)
     }
 
@@ -263,8 +265,12 @@ impl SchemaProvider for Namespace {
         else {
             return Ok(None);
         };
-        // A restore may give both views one new owner.
-        if view_owner != saved.view_owner && view_owner.as_ref() != Some(&outer_view.owner) {
+        if saved
+            .view_owner
+            .as_ref()
+            .zip(self.find_view(name))
+            .is_some_and(|(owner, view)| !outer_view.accepts_owner(owner, view))
+        {
             return plan_err!(
                 "view {name:?} has another owner than when a view that reads it was saved; replace that view"
             );

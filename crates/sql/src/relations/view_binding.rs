@@ -20,7 +20,7 @@ use crate::functions::rewrite::rewrite_expressions;
 use crate::functions::text::parse_iso_timestamp;
 use crate::scope::Scope;
 
-pub(crate) fn format_relation_key(schema_name: &str, name: &str) -> String {
+pub(super) fn format_relation_key(schema_name: &str, name: &str) -> String {
     format!("{schema_name}.{name}")
 }
 
@@ -30,7 +30,11 @@ pub(crate) fn create_binding(scope: &Scope) -> ViewBinding {
         let columns = schema.fields().iter().map(|field| field.name().clone()).collect();
         (key.clone(), BoundRelation { columns, view_owner: view_owner.clone() })
     });
-    ViewBinding { time_zone: scope.time_zone.to_string(), relations: relations.collect() }
+    ViewBinding {
+        time_zone: scope.time_zone.to_string(),
+        datasets: scope.own_datasets.clone(),
+        relations: relations.collect(),
+    }
 }
 
 /// Returns `relation` with the columns that it had when `view` was saved. A new one could capture a name of an outer

@@ -12,23 +12,11 @@ use userseq_service::AUDIT_TARGET;
 
 use super::SqlService;
 use super::command::Command;
-use crate::relations::names::DEFAULT_SCHEMA_NAME;
-use crate::relations::view_binding::{create_binding, format_relation_key};
+use crate::relations::view_binding::create_binding;
 use crate::scope::Scope;
 
 pub(super) fn covers_datasets(principal: &Principal, view: &View) -> bool {
     view.dataset_names.iter().all(|name| principal.authorize_filtered_access(name).is_ok())
-}
-
-/// Returns whether the definition of a view may name the view `inner_name`. Both names are the stored ones.
-fn reads_view((name, view): (&str, &View), inner_name: &str) -> bool {
-    Namespace::split_name(name).1.find_local_name(inner_name).is_some_and(|local_name| match &view.binding {
-        Some(binding) => {
-            let relation = binding.relations.get(&format_relation_key(DEFAULT_SCHEMA_NAME, local_name));
-            relation.is_some_and(|relation| relation.view_owner.is_some())
-        }
-        None => view.may_use_name(local_name),
-    })
 }
 
 /// Returns whether a table that `principal` cannot see has the stored `name`. A new view must neither disclose nor hide it.
@@ -90,7 +78,7 @@ impl SqlService {
         let mut constant_views = Vec::from_iter(state.views.iter().filter(|(_, view)| view.dataset_names.is_empty()));
         let mut views = BTreeMap::new();
         while let Some((name, view)) = pending.pop() {
-            pending.extend(constant_views.extract_if(.., |(inner_name, _)| reads_view((name, view), inner_name)));
+            pending.extend(constant_views.extract_if(.., |(inner_name, _)| view.may_read_view(name, inner_name)));
             views.insert(name, view);
         }
         let views = views.into_iter().map(|(name, view)| userseq_api::View {
@@ -136,7 +124,7 @@ impl SqlService {
         // In the name of its former owner, it could supply the rows of a view of other datasets.
         let mut other_views = state.views.iter().filter(|(_, other)| !covers_datasets(principal, other));
         let keeps_owner = principal.role == Role::Admin
-            && !other_views.any(|(other_name, other)| reads_view((other_name, other), &name));
+            && !other_views.any(|(other_name, other)| other.may_read_view(other_name, &name));
         let view = View {
             owner: if keeps_owner { owner } else { principal.name.clone() },
             definition,
