@@ -34,6 +34,22 @@ splitting a plan, from deltas, expiry or a lost node, except an internal error f
 Superset 6.1 could not add a table, because SQLAlchemy 1.4 asks for keys and indexes in other words than 2.0. It now draws charts, whose totals for five
 time grains equalled DuckDB's. Its SQL Lab was not tested.
 
+## Generated statements
+
+Correcting single cases did not end the wrong answers, so we [replaced the rewrites](sql-rewrites.md) that caused most. `python -m support.sql_check --seed 4 --count 2000`
+ran the same statements before and after, on three nodes and in three time zones. That seed was not used for any fix. PostgreSQL itself refused 30 of them, and one had too many rows.
+
+| of 1,969 statements | 0.5.0 | after |
+|---|---|---|
+| Right | 1,070 (54.3%) | 1,967 (99.9%) |
+| Refused with "not supported" | 530 (26.9%) | 2 (0.1%) |
+| Another error | 354 (18.0%) | 0 |
+| Wrong | 15 (0.8%) | 0 |
+
+The 2,600 statements of seeds 1 to 3 ran during the work. None was wrong, and 81 ended in errors that led to fixes, apart from a limit of the parser, which the generator now avoids.
+Ten timed out in a debug build, after which statements were limited to about 1,500 characters. The generator has the author of the planner, and about 90 statements written
+by hand then found four more wrong answers, so it has blind spots: it has few functions, no intervals as values, and floats only in the result.
+
 ## Memory outside the budget
 
 DataFusion reserves memory for sorts, joins and aggregates, but not for expressions, for the batches between operators or for windows. We had
