@@ -18,7 +18,7 @@ use serde_json::value::RawValue;
 use userseq_api::{Empty, ReportDefinition, ReportList, bind_arguments, check_parameters};
 use userseq_catalog::{CatalogState, ChangeReport, DatasetId, IdempotencyKey, Report, ReportLink, RequestedChange};
 use userseq_model::query::QueryType;
-use userseq_model::{Error, ErrorCode, Result, format_timestamp};
+use userseq_model::{Error, ErrorCode, Namespace, Result, format_timestamp};
 use userseq_service::{authorize_filtered_access, describe_dataset, read_dataset, read_dataset_with_quorum};
 use utoipa::IntoParams;
 
@@ -219,7 +219,11 @@ pub(super) async fn put_report(
     check_query_kind(&query_json)?;
     check_parameters(&query_json, &parameters)?;
     if !is_unchecked {
-        let dataset = describe_dataset(&api.node, &access.principal, &*api.node.get_dataset(&dataset).await?);
+        let mut dataset = describe_dataset(&api.node, &access.principal, &*api.node.get_dataset(&dataset).await?);
+        // A report that is handed to a namespace reads the tables of that namespace.
+        let (state, namespace) = (api.node.catalog().get_state(), Namespace::split_name(&stored_name).1);
+        let tables = state.list_tables_in(&namespace, dataset_id, state.last_sequence);
+        dataset.tables = tables.iter().map(|table| (&**table).into()).collect();
         let parse = move |query_json: &str| dataset.parse_query(query_json, now).map(drop);
         api.node.run_query_parser(&query_json, parse).await?.map_err(|error| error.with_context("query"))?;
     }
