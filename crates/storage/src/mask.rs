@@ -48,6 +48,26 @@ impl SectionMask {
     }
 }
 
+/// Rows of one run, in a few bytes each however many rows the run has. It is the postcard form of [`SparseSections`].
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct MaskDifference(#[serde(with = "serde_bytes")] Box<[u8]>);
+
+/// For each (block index, type code): the bytes of its bitmap that are not 0, each with its distance from the previous one.
+type SparseSections = Vec<((usize, u32), Vec<(usize, u8)>)>;
+
+impl MaskDifference {
+    /// Returns the key of the section, the index and the value of each byte that is not 0.
+    fn decode_bytes(&self) -> Option<impl Iterator<Item = ((usize, u32), usize, u8)>> {
+        let sections: SparseSections = postcard::from_bytes(&self.0).ok()?;
+        Some(sections.into_iter().flat_map(|(key, bytes)| {
+            bytes.into_iter().scan(0_usize, move |index, (distance, byte)| {
+                *index = index.saturating_add(distance);
+                Some((key, *index, byte))
+            })
+        }))
+    }
+}
+
 fn count_bitmap_bytes(row_count: usize) -> usize {
     row_count.div_ceil(8) + PADDING_BYTES
 }
@@ -121,6 +141,45 @@ impl Mask {
                 *byte &= !other_byte;
             }
         }
+    }
+
+    /// Returns the hidden rows that `other`, a mask of the same run, does not hide.
+    pub fn compute_difference(&self, other: &Self) -> MaskDifference {
+        let list_bytes = |(key, mask): (&(usize, u32), &SectionMask)| {
+            let other_bitmap = other.sections.get(key).map_or(&[][..], |mask| &mask.bitmap);
+            let (mut bytes, mut previous_index) = (Vec::new(), 0);
+            for (index, byte) in mask.bitmap.iter().enumerate().filter(|(_, byte)| **byte != 0) {
+                let byte = byte & !other_bitmap.get(index).unwrap_or(&0);
+                if byte != 0 {
+                    bytes.push((index - std::mem::replace(&mut previous_index, index), byte));
+                }
+            }
+            (!bytes.is_empty()).then_some((*key, bytes))
+        };
+        let sections: SparseSections = self.sections.iter().filter_map(list_bytes).collect();
+        MaskDifference(postcard::to_vec(&sections).expect("integers are serializable").into())
+    }
+
+    /// Returns whether `difference` is well-formed, and has only rows that this mask hides.
+    pub fn includes(&self, difference: &MaskDifference) -> bool {
+        let is_hidden = |(key, index, byte): ((usize, u32), usize, u8)| {
+            self.sections.get(&key).and_then(|mask| mask.bitmap.get(index)).is_some_and(|hidden| byte & !hidden == 0)
+        };
+        difference.decode_bytes().is_some_and(|mut bytes| bytes.all(is_hidden))
+    }
+
+    /// Shows the rows of `difference`, which this mask [includes](Self::includes).
+    pub fn subtract_difference(&mut self, difference: &MaskDifference) {
+        for (key, index, byte) in difference.decode_bytes().expect("the difference is well-formed") {
+            let hidden = &mut self.sections.get_mut(&key).expect("the mask includes the rows").edit_bitmap(0)[index];
+            self.hidden_count -= (*hidden & byte).count_ones() as usize;
+            *hidden &= !byte;
+        }
+    }
+
+    /// Drops the bitmaps that hide no row, so that scans need not read them.
+    pub fn remove_empty_sections(&mut self) {
+        self.sections.retain(|_, mask| mask.bitmap.iter().any(|byte| *byte != 0));
     }
 
     /// Returns the block index, the type code and the row of the first hidden row.

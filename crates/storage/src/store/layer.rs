@@ -7,13 +7,11 @@ use parking_lot::Mutex;
 use userseq_model::{DeclaredKey, HashRange, Sequence};
 
 use super::RunFile;
+use super::mask_history::{MaskHistory, VersionedMask};
 use super::windows::Window;
 use crate::duplicates::find_copies;
 use crate::mask::Mask;
 use crate::{Result, Run, RunView};
-
-/// The hidden rows of a run from a sequence on.
-pub(super) type VersionedMask = (Sequence, Arc<Mask>);
 
 #[derive(Clone, Debug)]
 pub(super) struct LayerRun {
@@ -21,21 +19,25 @@ pub(super) struct LayerRun {
     pub hash_range: HashRange,
     /// Absent while the run is only in memory.
     pub file: Option<Arc<RunFile>>,
-    /// Ascending by sequence. Each mask includes the previous one.
-    pub masks: Vec<VersionedMask>,
+    pub masks: MaskHistory,
     /// The mask that was last computed for a snapshot older than some of the run's rows.
     pub history_cache: Arc<Mutex<Option<VersionedMask>>>,
 }
 
 impl LayerRun {
     pub fn new((view, file): (RunView, Option<Arc<RunFile>>)) -> Self {
-        Self { run: view.run, hash_range: view.hash_range, file, masks: Vec::new(), history_cache: Arc::default() }
+        Self {
+            run: view.run,
+            hash_range: view.hash_range,
+            file,
+            masks: MaskHistory::default(),
+            history_cache: Arc::default(),
+        }
     }
 
     /// Returns the run with the rows hidden that were replaced or are duplicates at `sequence`.
     pub fn get_view(&self, sequence: Sequence) -> RunView {
-        let mask = self.masks.iter().rfind(|(first_sequence, _)| *first_sequence <= sequence);
-        let mask = mask.map(|(_, mask)| mask.clone());
+        let mask = self.masks.find_mask(sequence);
         RunView { run: self.run.clone(), hash_range: self.hash_range, mask, is_sealed: false }
     }
 
@@ -55,7 +57,7 @@ impl LayerRun {
     /// Estimates the number of (all, hidden) rows in the run's valid range.
     fn estimate_rows(&self) -> (usize, usize) {
         let row_count = self.run.estimate_rows(self.hash_range);
-        let hidden_count = self.masks.last().map_or(0, |(_, mask)| mask.hidden_count());
+        let hidden_count = self.masks.count_hidden_rows();
         (row_count, (hidden_count as u128 * row_count as u128 / self.run.event_count().max(1) as u128) as usize)
     }
 }
@@ -116,8 +118,9 @@ impl Layer {
 
     /// Returns whether a rewrite of the layer alone would only repeat it.
     pub fn is_compact(&self) -> bool {
-        let is_compact =
-            |run: &LayerRun| run.masks.is_empty() && run.run.estimate_rows(run.hash_range) == run.run.event_count();
+        let is_compact = |run: &LayerRun| {
+            run.masks.get_latest_mask().is_none() && run.run.estimate_rows(run.hash_range) == run.run.event_count()
+        };
         !self.is_cached() && !self.has_legacy_runs() && self.runs.iter().all(is_compact)
     }
 
@@ -147,7 +150,7 @@ impl Layer {
 
     /// Returns the sequences at which rows were hidden.
     pub fn iter_mask_sequences(&self) -> impl Iterator<Item = Sequence> {
-        self.runs.iter().flat_map(|run| &run.masks).map(|(sequence, _)| *sequence)
+        self.runs.iter().flat_map(|run| run.masks.iter_sequences())
     }
 
     /// Returns the last sequence at which the layer's visible rows changed.
@@ -222,31 +225,26 @@ impl Layer {
     pub fn hide_rows(&mut self, sequence: Sequence, masks: Vec<Mask>) {
         let backing_runs = Arc::make_mut(&mut self.backing_layers).iter_mut().flat_map(|layer| &mut layer.runs);
         let runs = self.runs.iter_mut().chain(backing_runs);
-        for (run, mut mask) in runs.zip(masks).filter(|(_, mask)| mask.hidden_count() > 0) {
-            if let Some((_, previous)) = run.masks.last() {
-                mask.extend(previous);
-            }
-            run.masks.push((sequence, Arc::new(mask)));
+        for (run, mask) in runs.zip(masks).filter(|(_, mask)| mask.hidden_count() > 0) {
+            run.masks.hide_rows(sequence, mask);
         }
     }
 
     /// Removes the runs whose rows are all hidden. No snapshot may have read the layer yet.
     pub fn remove_hidden_runs(&mut self) {
-        self.runs.retain(|run| run.masks.last().is_none_or(|(_, mask)| mask.hidden_count() < run.run.event_count()));
+        self.runs.retain(|run| {
+            run.masks.get_latest_mask().is_none_or(|(_, mask)| mask.hidden_count() < run.run.event_count())
+        });
     }
 
     /// Drops the masks and cached data that no snapshot from `floor` on reads.
     pub fn release_history(&mut self, floor: Sequence) {
-        if self.backing_layers.iter().flat_map(|layer| &layer.runs).any(|run| run.masks.len() > 1) {
+        if self.backing_layers.iter().flat_map(|layer| &layer.runs).any(|run| !run.masks.get_earlier_masks().is_empty())
+        {
             Arc::make_mut(&mut self.backing_layers).iter_mut().for_each(|layer| layer.release_history(floor));
         }
         for run in &mut self.runs {
-            let superseded_count = run.masks.partition_point(|(sequence, _)| *sequence <= floor).saturating_sub(1);
-            // A purge must still find the first sequence that hid a row.
-            if superseded_count > 0 {
-                run.masks[superseded_count].0 = run.masks[0].0;
-            }
-            run.masks.drain(..superseded_count);
+            run.masks.release_masks(floor);
             if let Some(mut cache) = run.history_cache.try_lock() {
                 cache.take_if(|(sequence, _)| *sequence < floor);
             }

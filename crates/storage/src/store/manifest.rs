@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{HashRange, LiveDuplicates, Sequence};
 
 use super::Directory;
-use super::layer::{Layer, LayerRun, VersionedMask};
+use super::layer::{Layer, LayerRun};
+use super::mask_history::{EarlierMask, MaskHistory, VersionedMask};
 use super::state::{RetainedSequences, State};
 use super::windows::Window;
 use crate::format::{ContainerWriter, Magic, StoredContainer, TAGGED_VERSION};
@@ -48,7 +49,10 @@ pub(super) struct RunEntry {
     /// The footer checksum of the file.
     pub checksum: u32,
     hash_range: HashRange,
+    /// The latest mask, if there is one. Before format 6, all masks.
     masks: Vec<VersionedMask>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_masks: Vec<(Sequence, Arc<EarlierMask>)>,
     /// See [`Run::property_order`](crate::Run::property_order).
     property_order: Option<Arc<Vec<String>>>,
 }
@@ -64,7 +68,8 @@ impl Manifest {
             file_number: run.file.as_ref().expect("the layer is on disk").number,
             checksum: run.run.stored.trailer.checksum,
             hash_range: run.hash_range,
-            masks: run.masks.clone(),
+            masks: Vec::from_iter(run.masks.get_latest_mask().cloned()),
+            earlier_masks: run.masks.get_earlier_masks().to_vec(),
             property_order: run.run.property_order.clone(),
         };
         let describe_layer = |layer: &Layer| LayerEntry {
@@ -128,9 +133,9 @@ impl Manifest {
             if let Some(names) = &entry.property_order {
                 run = run.reorder_properties(names.clone())?;
             }
-            run.stored
-                .require(entry.masks.iter().all(|(_, mask)| mask.matches_run(&run)), "a mask does not match it")?;
-            let (hash_range, masks) = (entry.hash_range, entry.masks.clone());
+            let masks = MaskHistory::restore(&entry.earlier_masks, &entry.masks, &run);
+            run.stored.require(masks.is_some(), "a mask does not match it")?;
+            let (hash_range, masks) = (entry.hash_range, masks.unwrap_or_default());
             Ok(LayerRun { run: Arc::new(run), hash_range, file: Some(file), masks, history_cache: Arc::default() })
         };
         let mut state = State {

@@ -17,6 +17,7 @@ mod kept_columns;
 mod layer;
 mod load;
 mod manifest;
+mod mask_history;
 mod merge;
 mod policy;
 mod preview;

@@ -65,15 +65,15 @@ impl Layer {
         self.narrowed_at = self.narrowed_at.map(|narrowed_at| narrowed_at.min(sequence));
         let kept_origin_count = self.sequences.partition_point(|&first_sequence| first_sequence <= sequence);
         for run in &mut self.runs {
-            run.masks.retain(|(first_sequence, _)| *first_sequence <= sequence);
-            if kept_origin_count == self.sequences.len() {
-                continue;
+            let all_masks = std::mem::take(&mut run.masks);
+            if kept_origin_count < self.sequences.len() {
+                let mut later_rows = Mask::default();
+                later_rows.hide_origins(&run.run, kept_origin_count)?;
+                run.masks.hide_rows(all_masks.iter_sequences().fold(self.sequences[0], Sequence::min), later_rows);
             }
-            let mut later_rows = Mask::default();
-            later_rows.hide_origins(&run.run, kept_origin_count)?;
-            run.masks.iter_mut().for_each(|(_, mask)| Arc::make_mut(mask).extend(&later_rows));
-            if run.masks.first().is_none_or(|(first_sequence, _)| *first_sequence > self.sequences[0]) {
-                run.masks.insert(0, (self.sequences[0], Arc::new(later_rows)));
+            for first_sequence in all_masks.iter_sequences().filter(|first_sequence| *first_sequence <= sequence) {
+                let mask = all_masks.find_mask(first_sequence).expect("the sequence has a mask");
+                run.masks.hide_rows(first_sequence, Arc::unwrap_or_clone(mask));
             }
         }
         // The hidden rows keep their origins, which must stay valid indexes.
@@ -87,7 +87,9 @@ impl Layer {
         self.sequences.fill(Sequence::ZERO);
         self.narrowed_at = self.narrowed_at.map(|_| Sequence::ZERO);
         for run in &mut self.runs {
-            run.masks = Vec::from_iter(run.masks.pop().map(|(_, mask)| (Sequence::ZERO, mask)));
+            if let Some(mask) = std::mem::take(&mut run.masks).find_mask(Sequence::MAX) {
+                run.masks.hide_rows(Sequence::ZERO, Arc::unwrap_or_clone(mask));
+            }
         }
     }
 }

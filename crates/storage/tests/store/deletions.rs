@@ -1,5 +1,6 @@
 //! Deleted events leave the files, with their strings.
 
+use std::io::Read;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -10,6 +11,7 @@ use userseq_storage::{Disk, MemoryDisk, Slice, Store};
 
 use crate::model::{DIRECTORY, create_rng, create_schema, open_store};
 
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
 const ERASED_USER: &str = "secret-user";
 
 /// Returns one event of the erased user, all of whose strings contain `secret`, among those of other users.
@@ -53,6 +55,47 @@ fn purge_removes_the_bytes_once_older_snapshots_expire() -> Result<()> {
     store.flush()?;
     assert!(store.purged_sequence() == Sequence(3) && !contains_secret(&disk));
     assert_eq!(open_store(&disk.lose_power(), DIRECTORY)?.purged_sequence(), Sequence(3));
+    Ok(())
+}
+
+/// The manifest encodes the masks as the store holds them.
+#[test]
+fn many_erasures_keep_every_snapshot_in_less_than_a_bitmap_each() -> Result<()> {
+    const USER_COUNT: u64 = 20_000;
+    const ERASURE_COUNT: u64 = 200;
+    let disk = MemoryDisk::new();
+    let (store, schema) =
+        (Store::open(Arc::new(disk.clone()), DIRECTORY, HashRange::FULL, Default::default())?, create_schema(0));
+    let create_event = |user| Event {
+        user_id: OwnedId::Integer(user),
+        timestamp: 0,
+        event_type: "click".into(),
+        event_id: OwnedId::Integer(0),
+        properties: Default::default(),
+    };
+    let batch = EventBatch::from_events(&schema, &Vec::from_iter((0..USER_COUNT).map(create_event)));
+    store.apply_load(Sequence(1), store.prepare_load(&schema, &[Slice::from_batches(&[batch])?])?)?;
+    for index in 1..=ERASURE_COUNT {
+        // Each also repeats the previous user.
+        let user_ids = [index.max(2) - 1, index].map(|user| user.to_string());
+        store.apply_deletion(Sequence(1 + index), &Arc::new(DeletionFilter::Users(user_ids.into())))?;
+    }
+    store.flush()?;
+    let manifest = disk.read(&format!("{DIRECTORY}/manifest"))?;
+    let frame_start = manifest.windows(4).position(|bytes| bytes == ZSTD_MAGIC).expect("the footer is compressed");
+    let mut encoded = Vec::new();
+    zstd::Decoder::new(&manifest[frame_start..])?.single_frame().read_to_end(&mut encoded)?;
+    assert!((encoded.len() as u64) < ERASURE_COUNT * USER_COUNT / 8 / 10, "{} bytes", encoded.len());
+
+    for store in [store, open_store(&disk.lose_power(), DIRECTORY)?] {
+        for floor in [0, 1, 150, ERASURE_COUNT] {
+            store.set_floor(Sequence(1 + floor));
+            for index in floor..=ERASURE_COUNT {
+                assert_eq!(store.snapshot(Sequence(1 + index))?.count_events()?, USER_COUNT - index);
+            }
+            assert!(store.needs_purge(Sequence(2)));
+        }
+    }
     Ok(())
 }
 
