@@ -12,8 +12,6 @@ A mismatch is an error only if both offsets still hold a record, so compaction a
 **Cost.** Each start reads up to 255 offsets again. A partition whose linked message was compacted takes two short-lived clients. One in 256
 checksums of messages begins with the tag. If the offset that it seems to link is gone, only the id shows a marker in that message's place.
 
-**Open** (`kafka_compaction_hides_truncated_partition`). Only the id is compared if the message is gone, if it is over 255 offsets before the
-marker, or if the marker was stored without a link. Leader epochs would cover these. They were not built: `rdkafka` 0.40 has no safe
-interface to them, and the test broker has none.
+[Leader epochs](bug-kafka-truncation-without-last-message.md) cover a message that is gone, or is over 255 offsets before the marker.
 
 **Test.** `kafka_marker_hides_truncated_partition`.

@@ -55,15 +55,11 @@ def append_events(broker, user_ids):
         broker.append_messages("events", 0, [{"user_id": user_id, "timestamp": "2026-11-01", "event_type": "click"}])
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A truncated partition goes undetected if compaction has emptied the offset of the last consumed message",
-)
 def test_truncation_of_compacted_partition_is_detected():
     """A truncation of a compacted partition is detected.
 
-    Steps: `consume --until-end` reads offsets 0 to 9. The partition is truncated to offset 5 and gets six other
-    messages. Compaction removes offset 9, and `consume --until-end` runs again.
+    Steps: `consume --until-end` reads offsets 0 to 9. The partition is truncated to offset 5 by an election and gets six
+    other messages. Compaction removes offset 9, and `consume --until-end` runs again.
     """
     with Cluster(1) as cluster, KafkaBroker({"events": 1}) as broker:
         assert cluster.request("PUT", "/v1/datasets/ads", {"properties": {}})[0] == 200
@@ -72,6 +68,7 @@ def test_truncation_of_compacted_partition_is_detected():
         append_events(broker, range(5, 10))
         consume_until_end(cluster, broker.address).check_returncode()
         broker.topics["events"] = [partition]
+        partition.elect_leader()
         append_events(broker, range(10, 16))
         del partition.batches[9], partition.batch_end_offsets[9]
         result = consume_until_end(cluster, broker.address)

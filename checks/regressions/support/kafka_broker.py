@@ -1,7 +1,9 @@
 """A single Kafka broker on loopback for the reproduction scripts. Standard library only.
 
-It serves ApiVersions, Metadata 4, ListOffsets 2, Fetch 4, Produce 3 and FindCoordinator 0, with uncompressed record
-batches of format 2. Unlike librdkafka's mock cluster, it can add partitions and delete the oldest offsets.
+It serves ApiVersions, Metadata 4, ListOffsets 2, Fetch 4, Produce 3, FindCoordinator 0 and OffsetForLeaderEpoch 2, with
+uncompressed record batches of format 2.
+
+Unlike librdkafka's mock cluster, it can add partitions and delete the oldest offsets.
 """
 
 import bisect
@@ -24,6 +26,7 @@ LIST_OFFSETS = 2
 METADATA = 3
 FIND_COORDINATOR = 10
 API_VERSIONS = 18
+OFFSET_FOR_LEADER_EPOCH = 23
 VERSION_RANGES = {
     PRODUCE: (3, 3),
     FETCH: (4, 4),
@@ -31,6 +34,7 @@ VERSION_RANGES = {
     METADATA: (4, 4),
     FIND_COORDINATOR: (0, 0),
     API_VERSIONS: (0, 3),
+    OFFSET_FOR_LEADER_EPOCH: (2, 2),
 }
 OFFSET_OUT_OF_RANGE = 1
 UNKNOWN_TOPIC_OR_PARTITION = 3
@@ -114,9 +118,21 @@ class Partition:
     batches: list = field(default_factory=list)
     # (producer id, first offset, offset of the marker) of each aborted transaction.
     aborted_transactions: list = field(default_factory=list)
+    # The first offset of each leader epoch.
+    epoch_start_offsets: list = field(default_factory=lambda: [0])
+
+    def elect_leader(self) -> None:
+        """Begin a leader epoch. A partition loses messages only through an election."""
+        self.epoch_start_offsets.append(self.end_offset)
+
+    def find_epoch_end(self, epoch: int) -> tuple[int, int]:
+        """Return `epoch` and the offset after it, or (-1, -1) for an epoch that has not begun."""
+        end_offsets = [*self.epoch_start_offsets[1:], self.end_offset]
+        return (epoch, max(end_offsets[epoch], self.start_offset)) if epoch < len(end_offsets) else (-1, -1)
 
     def append_batch(self, batch):
-        self.batches.append(struct.pack(">q", self.end_offset) + batch[8:])
+        epoch = struct.pack(">i", len(self.epoch_start_offsets) - 1)
+        self.batches.append(struct.pack(">q", self.end_offset) + batch[8:12] + epoch + batch[16:])
         self.end_offset += struct.unpack_from(">i", batch, 23)[0] + 1
         self.batch_end_offsets.append(self.end_offset)
 
@@ -213,6 +229,7 @@ class KafkaBroker:
             LIST_OFFSETS: self.handle_list_offsets,
             METADATA: self.handle_metadata,
             FIND_COORDINATOR: self.handle_find_coordinator,
+            OFFSET_FOR_LEADER_EPOCH: self.handle_offset_for_leader_epoch,
             API_VERSIONS: lambda _: self.handle_api_versions(version),
         }
         with self.condition:
@@ -259,6 +276,16 @@ class KafkaBroker:
                 partition = self.topics[name][index]
                 offset = partition.start_offset if timestamp == -2 else partition.end_offset
                 entries.append(struct.pack(">ihqq", index, 0, -1, offset))
+            topics.append(encode_string(name) + encode_array(entries))
+        return bytes(4) + encode_array(topics)
+
+    def handle_offset_for_leader_epoch(self, request: Decoder) -> bytes:
+        topics = []
+        for _ in range(request.read_struct("i")):
+            name, entries = request.read_string(), []
+            for _ in range(request.read_struct("i")):
+                index, _, epoch = request.read_struct("iii")
+                entries.append(struct.pack(">hiiq", 0, index, *self.topics[name][index].find_epoch_end(epoch)))
             topics.append(encode_string(name) + encode_array(entries))
         return bytes(4) + encode_array(topics)
 

@@ -274,6 +274,7 @@ async fn restore_offsets(client: &Client, dataset: &str, sources: &OffsetsBySour
             from: None,
             to,
             checksum: None,
+            leader_epoch: None,
         }));
         for partitions in ranges.chunks(OffsetUpdate::MAX_PARTITION_COUNT) {
             let update = OffsetUpdate { source: source.clone(), partitions: partitions.to_vec() };

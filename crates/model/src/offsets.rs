@@ -8,6 +8,7 @@ use crate::{Error, Result};
 
 const MAX_SOURCE_NAME_BYTES: usize = 512;
 const CHECKSUM_SOURCE_SUFFIX: &str = "#checksum";
+const LEADER_EPOCH_SOURCE_SUFFIX: &str = "#leader-epoch";
 const PARTITION_COUNT_SOURCE_SUFFIX: &str = "#partitions";
 
 /// A compare-and-set of a dataset's offsets, which commits atomically with a live batch.
@@ -33,6 +34,9 @@ pub struct OffsetRange {
     /// Identifies the message before `to`, by which a consumer can tell that the stream has reused its offsets.
     #[serde(default)]
     pub checksum: Option<u32>,
+    /// The leader epoch of that message, by which a Kafka broker can tell that its log was truncated.
+    #[serde(default)]
+    pub leader_epoch: Option<u32>,
 }
 
 impl OffsetUpdate {
@@ -44,6 +48,11 @@ impl OffsetUpdate {
         format!("{source}{CHECKSUM_SOURCE_SUFFIX}")
     }
 
+    /// Returns the source whose offsets are the leader epochs of `source`.
+    pub fn name_leader_epoch_source(source: &str) -> String {
+        format!("{source}{LEADER_EPOCH_SOURCE_SUFFIX}")
+    }
+
     /// Returns the source whose offsets are the partition counts that consumers of `source` have recorded.
     pub fn name_partition_count_source(source: &str) -> String {
         format!("{source}{PARTITION_COUNT_SOURCE_SUFFIX}")
@@ -52,7 +61,7 @@ impl OffsetUpdate {
     /// Checks the limits, and that each partition occurs once and advances.
     pub fn validate(&self) -> Result<()> {
         let refuse = |message: String| Err(Error::invalid_request(message));
-        let suffixes = [CHECKSUM_SOURCE_SUFFIX, PARTITION_COUNT_SOURCE_SUFFIX];
+        let suffixes = [CHECKSUM_SOURCE_SUFFIX, LEADER_EPOCH_SOURCE_SUFFIX, PARTITION_COUNT_SOURCE_SUFFIX];
         let name = suffixes.iter().find_map(|suffix| self.source.strip_suffix(suffix)).unwrap_or(&self.source);
         if !(1..=MAX_SOURCE_NAME_BYTES).contains(&name.len()) {
             return refuse(format!("source must be 1 to {MAX_SOURCE_NAME_BYTES} bytes"));

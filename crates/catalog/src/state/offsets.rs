@@ -4,7 +4,7 @@
 //! that the batch's consumer started at. Of two consumers that read the same messages, at most one commits them.
 
 use imbl::OrdMap;
-use userseq_model::{Error, ErrorCode, OffsetUpdate};
+use userseq_model::{Error, ErrorCode, OffsetRange, OffsetUpdate};
 
 use super::{CatalogState, DatasetId, Sequence, remove_through};
 
@@ -50,21 +50,28 @@ impl CatalogState {
         self.earlier_offsets.entry(self.closed_sequence).or_insert_with(|| self.offsets.clone());
         let sources = self.offsets.entry(dataset_id).or_default();
         sources.insert(update.source.clone(), offsets);
-        store_checksums(sources, update);
+        let (name, ranges) = (&update.source, &update.partitions);
+        store_values(sources, OffsetUpdate::name_checksum_source(name), ranges, |range| range.checksum);
+        store_values(sources, OffsetUpdate::name_leader_epoch_source(name), ranges, |range| range.leader_epoch);
         true
     }
 }
 
-fn store_checksums(sources: &mut SourceOffsets, update: &OffsetUpdate) {
-    let source = OffsetUpdate::name_checksum_source(&update.source);
-    let mut checksums = sources.remove(&source).unwrap_or_default();
-    for range in &update.partitions {
-        match range.checksum {
-            Some(checksum) => checksums.insert(range.partition, checksum.into()),
-            None => checksums.remove(&range.partition),
+/// Stores the value of each of `ranges`, or its absence, as the offset of its partition in `source`.
+fn store_values(
+    sources: &mut SourceOffsets,
+    source: String,
+    ranges: &[OffsetRange],
+    get_value: fn(&OffsetRange) -> Option<u32>,
+) {
+    let mut values = sources.remove(&source).unwrap_or_default();
+    for range in ranges {
+        match get_value(range) {
+            Some(value) => values.insert(range.partition, value.into()),
+            None => values.remove(&range.partition),
         };
     }
-    if !checksums.is_empty() {
-        sources.insert(source, checksums);
+    if !values.is_empty() {
+        sources.insert(source, values);
     }
 }

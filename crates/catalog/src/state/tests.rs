@@ -322,7 +322,7 @@ fn each_readable_snapshot_has_the_offsets_of_exactly_its_commits() {
     let advance_offset = |fixture: &mut Fixture, number, from, to| {
         let update = OffsetUpdate {
             source: "topic".into(),
-            partitions: vec![OffsetRange { partition: 0, from, to, checksum: None }],
+            partitions: vec![OffsetRange { partition: 0, from, to, checksum: None, leader_epoch: None }],
         };
         let mut command = fixture.create_commit(number, &[]);
         command.segments[0].batches.push(NewBatch::new(fixture.dataset_id, 1, None).with_offsets(Some(update)));

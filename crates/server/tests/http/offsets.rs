@@ -10,8 +10,10 @@ use crate::harness::{DATASET, EVENTS_PATH, Reply, TestCluster, create_client, cr
 
 /// Each range is a partition, its `from` and its `to`.
 async fn send_batch(client: &Client, csv: String, ranges: &[(u32, Option<u64>, u64)]) -> Result<Commit, ClientError> {
-    let partitions =
-        ranges.iter().map(|&(partition, from, to)| OffsetRange { partition, from, to, checksum: None }).collect();
+    let partitions = ranges
+        .iter()
+        .map(|&(partition, from, to)| OffsetRange { partition, from, to, checksum: None, leader_epoch: None })
+        .collect();
     let update = OffsetUpdate { source: "clicks".to_owned(), partitions };
     client.send_events_with_offsets(DATASET, "text/csv", csv.into(), &update).await
 }

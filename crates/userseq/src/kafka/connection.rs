@@ -9,9 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::StreamExt;
 use parking_lot::Mutex;
+use rdkafka::bindings::{rd_kafka_topic_partition_get_leader_epoch, rd_kafka_topic_partition_set_leader_epoch};
 use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
+use rdkafka::topic_partition_list::TopicPartitionListElem;
 use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
 
 use crate::inputs::read_text_file;
@@ -201,6 +203,27 @@ pub(super) fn read_offsets(list: &TopicPartitionList) -> BTreeMap<u32, u64> {
         _ => None,
     });
     entries.collect()
+}
+
+/// Returns the leader epochs of the entries of `list` that have one.
+pub(super) fn read_leader_epochs(list: &TopicPartitionList) -> BTreeMap<u32, u32> {
+    let read_entry = |(index, entry): (usize, &TopicPartitionListElem)| {
+        // SAFETY: `list` is borrowed, and has an element at `index`.
+        let epoch = unsafe { rd_kafka_topic_partition_get_leader_epoch((*list.ptr()).elems.add(index)) };
+        Some((entry.partition().cast_unsigned(), u32::try_from(epoch).ok()?))
+    };
+    list.elements().iter().enumerate().filter_map(read_entry).collect()
+}
+
+/// Gives each entry of `list` the leader epoch that `find_epoch` returns for its partition. librdkafka checks it against
+/// the partition's log (KIP-320) on a seek, and when the leader changes.
+pub(super) fn set_leader_epochs(list: &mut TopicPartitionList, find_epoch: impl Fn(u32) -> Option<u32>) {
+    let epochs = Vec::from_iter(list.elements().iter().map(|entry| find_epoch(entry.partition().cast_unsigned())));
+    for (index, epoch) in epochs.into_iter().enumerate() {
+        let epoch = epoch.map_or(-1, u32::cast_signed);
+        // SAFETY: `list` is borrowed mutably, and has an element at `index`.
+        unsafe { rd_kafka_topic_partition_set_leader_epoch((*list.ptr()).elems.add(index), epoch) };
+    }
 }
 
 #[cfg(all(test, feature = "kafka-tls"))]

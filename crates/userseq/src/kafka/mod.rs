@@ -170,7 +170,8 @@ impl Consumer {
             if let Some(&stored_count) = self.client.get_offsets(&self.dataset, &source).await?.get(&key) {
                 return Ok(u32::try_from(stored_count.max(1))?);
             }
-            let range = OffsetRange { partition: key, from: None, to: count as u64, checksum: None };
+            let range =
+                OffsetRange { partition: key, from: None, to: count as u64, checksum: None, leader_epoch: None };
             let update = OffsetUpdate { source: source.clone(), partitions: vec![range] };
             match self
                 .client
@@ -186,8 +187,10 @@ impl Consumer {
     async fn fetch_positions(&self) -> Result<Positions> {
         let mut sources = self.client.list_offsets(&self.dataset, None).await?;
         let checksums = sources.remove(&OffsetUpdate::name_checksum_source(&self.source)).unwrap_or_default();
+        let epochs = sources.remove(&OffsetUpdate::name_leader_epoch_source(&self.source)).unwrap_or_default();
         let positions = sources.remove(&self.source).into_iter().flatten().map(|(partition, next_offset)| {
-            (partition, Position { next_offset, checksum: checksums.get(&partition).map(|checksum| *checksum as u32) })
+            let [checksum, leader_epoch] = [&checksums, &epochs].map(|values| Some(*values.get(&partition)? as u32));
+            (partition, Position { next_offset, checksum, leader_epoch })
         });
         Ok(positions.collect())
     }

@@ -3,6 +3,7 @@
 //! A topic that was recreated or truncated reuses its offsets. So whenever reading starts or was interrupted, it starts
 //! one message early, and that message must have the checksum that was stored with the offset. If it is not
 //! delivered, compaction must have removed it. The checksum of a transaction marker refers to the last message before it.
+//! Where no message proves the position, the broker must confirm its leader epoch (KIP-320).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -17,8 +18,8 @@ use rdkafka::{Message, Offset};
 use userseq_model::OffsetUpdate;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::connection::{Topic, TopicConnection, read_offsets};
-use super::probe::is_offset_occupied;
+use super::connection::{Topic, TopicConnection, read_leader_epochs, read_offsets, set_leader_epochs};
+use super::probe::{is_offset_occupied, is_truncated};
 
 const BATCH_MESSAGE_COUNT: usize = 100_000;
 const BATCH_BYTE_COUNT: usize = 16 << 20;
@@ -38,6 +39,15 @@ pub(super) struct Position {
     pub next_offset: u64,
     /// The checksum of the previous offset, if it is known.
     pub checksum: Option<u32>,
+    /// The leader epoch of the previous offset, or a later one of the same log, if it is known.
+    pub leader_epoch: Option<u32>,
+}
+
+impl Position {
+    /// Returns a position before which nothing was read.
+    pub fn new(next_offset: u64) -> Self {
+        Self { next_offset, checksum: None, leader_epoch: None }
+    }
 }
 
 pub(super) type Positions = BTreeMap<u32, Position>;
@@ -52,6 +62,8 @@ pub(super) struct TopicReader {
     message_positions: Positions,
     /// The partitions in which the message before the position has been requested, and has not arrived.
     unverified_partitions: BTreeSet<u32>,
+    /// The partitions whose position has a leader epoch, and has not been reached since they were assigned.
+    unvalidated_partitions: BTreeSet<u32>,
     /// The partitions that have delivered the message that their marker refers to. None may follow it before the position.
     linked_partitions: BTreeSet<u32>,
     /// The partitions that have been read to their end since they were assigned.
@@ -70,7 +82,16 @@ fn hash_bytes(bytes: &[u8], seed: u64) -> u32 {
 }
 
 fn compute_position(message: &OwnedMessage) -> Position {
-    Position { next_offset: message.offset().cast_unsigned() + 1, checksum: Some(compute_checksum(message)) }
+    Position { checksum: Some(compute_checksum(message)), ..Position::new(message.offset().cast_unsigned() + 1) }
+}
+
+/// Returns the partition of `event` and the offset of its message, which the end of a partition lacks.
+fn locate_event(event: &KafkaResult<OwnedMessage>) -> Option<(u32, Option<u64>)> {
+    match event {
+        Ok(message) => Some((message.partition().cast_unsigned(), Some(message.offset().cast_unsigned()))),
+        Err(KafkaError::PartitionEOF(partition)) => Some((partition.cast_unsigned(), None)),
+        Err(_) => None,
+    }
 }
 
 /// Returns a checksum for the marker before `next_offset`: [`LINK_TAG`], its distance from the message before
@@ -106,6 +127,7 @@ impl TopicReader {
             positions,
             message_positions: Positions::new(),
             unverified_partitions: BTreeSet::new(),
+            unvalidated_partitions: BTreeSet::new(),
             linked_partitions: BTreeSet::new(),
             ended_partitions: BTreeSet::new(),
             last_poll_time: None,
@@ -123,7 +145,7 @@ impl TopicReader {
 
     /// Returns whether every checksum that the topic can confirm has been compared.
     pub fn has_verified_positions(&self) -> bool {
-        self.last_poll_time.is_some() && self.unverified_partitions.is_empty()
+        self.last_poll_time.is_some() && self.unverified_partitions.is_empty() && self.unvalidated_partitions.is_empty()
     }
 
     pub fn has_reached_end(&self) -> bool {
@@ -148,6 +170,7 @@ impl TopicReader {
         self.last_poll_time =
             self.last_poll_time.filter(|time| time.elapsed() < MAX_POLL_INTERVAL).map(|_| Instant::now());
         while let Some(event) = next_event.filter(|_| self.last_poll_time.is_some()) {
+            self.validate_leader_epoch(&event).await?;
             self.verify_position(&event).await?;
             match event {
                 _ if self.last_poll_time.is_none() => {}
@@ -165,7 +188,11 @@ impl TopicReader {
                 && batch_partitions.len() < OffsetUpdate::MAX_PARTITION_COUNT;
             next_event = has_capacity.then(|| self.receive().now_or_never()).flatten();
         }
-        let batch_positions = compute_positions(&messages);
+        let mut batch_positions = compute_positions(&messages);
+        let leader_epochs = read_leader_epochs(&self.connection.consumer.position()?);
+        for (partition, position) in &mut batch_positions {
+            position.leader_epoch = leader_epochs.get(partition).copied();
+        }
         self.message_positions.extend(&batch_positions);
         self.positions.extend(batch_positions);
         if self.connection.consumer.context().has_new_topic_id() {
@@ -181,17 +208,46 @@ impl TopicReader {
         Ok(self.connection.consumer.recv().await?.detach())
     }
 
+    /// Fails if `event` is the first to reach its partition's position, and the log has lost offsets before that position.
+    async fn validate_leader_epoch(&mut self, event: &KafkaResult<OwnedMessage>) -> Result<()> {
+        let location = locate_event(event).filter(|(partition, _)| self.unvalidated_partitions.contains(partition));
+        let Some((partition, delivered_offset)) = location else { return Ok(()) };
+        let Position { next_offset, leader_epoch, .. } = self.positions[&partition];
+        if delivered_offset.is_some_and(|offset| offset + 1 < next_offset) {
+            return Ok(());
+        }
+        self.unvalidated_partitions.remove(&partition);
+        // The message before the position is proved by its checksum.
+        let Some(epoch) = leader_epoch.filter(|_| delivered_offset != Some(next_offset - 1)) else { return Ok(()) };
+        let fetched = self.connection.consumer.position()?;
+        if read_offsets(&fetched).get(&partition) >= Some(&next_offset)
+            && read_leader_epochs(&fetched).get(&partition) == Some(&epoch)
+        {
+            return Ok(());
+        }
+        let start_time = Instant::now();
+        match is_truncated(&self.topic, partition, next_offset, epoch).await {
+            Ok(true) => {
+                let evidence = format!("it no longer has offset {} of leader epoch {epoch}", next_offset - 1);
+                return Err(self.describe_replacement(partition, evidence));
+            }
+            // Otherwise the probes of many idle partitions would look like a pause, and be repeated forever.
+            Ok(false) => self.last_poll_time = self.last_poll_time.map(|time| time + start_time.elapsed()),
+            Err(error) => {
+                eprintln!("warning: {error:#}; reconnecting");
+                self.last_poll_time = None;
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if `event` has skipped the message before its partition's position for another reason than compaction.
     async fn verify_position(&mut self, event: &KafkaResult<OwnedMessage>) -> Result<()> {
-        let (partition, delivered_offset) = match event {
-            Ok(message) => (message.partition().cast_unsigned(), Some(message.offset().cast_unsigned())),
-            Err(KafkaError::PartitionEOF(partition)) => (partition.cast_unsigned(), None),
-            Err(_) => return Ok(()),
-        };
+        let Some((partition, delivered_offset)) = locate_event(event) else { return Ok(()) };
         if !self.unverified_partitions.remove(&partition) {
             return Ok(());
         }
-        let position @ Position { next_offset, checksum } = self.positions[&partition];
+        let position @ Position { next_offset, checksum, .. } = self.positions[&partition];
         let offset = next_offset - 1;
         if let Ok(message) = event
             && delivered_offset < Some(offset)
@@ -218,7 +274,7 @@ impl TopicReader {
                     format!("offset {offset} holds a transaction marker or an aborted message, {difference}");
                 return Err(self.describe_replacement(partition, evidence));
             }
-            Ok(false) => drop(self.positions.insert(partition, Position { next_offset, checksum: None })),
+            Ok(false) => drop(self.positions.insert(partition, Position { checksum: None, ..position })),
             Err(error) => {
                 eprintln!("warning: {error:#}; reconnecting");
                 self.last_poll_time = None;
@@ -257,13 +313,18 @@ impl TopicReader {
 
     /// A marker takes an offset but is not delivered. An offset before it would look lost once Kafka has deleted it.
     fn pass_transaction_markers(&mut self) -> Result<()> {
-        for (partition, next_offset) in read_offsets(&self.connection.consumer.position()?) {
-            if self.positions[&partition].next_offset < next_offset && !self.unverified_partitions.contains(&partition)
+        let fetched = self.connection.consumer.position()?;
+        let leader_epochs = read_leader_epochs(&fetched);
+        for (partition, next_offset) in read_offsets(&fetched) {
+            if self.positions[&partition].next_offset < next_offset
+                && !self.unverified_partitions.contains(&partition)
+                && !self.unvalidated_partitions.contains(&partition)
             {
                 let link =
                     self.message_positions.get(&partition).and_then(|position| link_marker(next_offset, *position));
                 let checksum = Some(link.unwrap_or_else(|| self.compute_marker_checksum()));
-                self.positions.insert(partition, Position { next_offset, checksum });
+                let leader_epoch = leader_epochs.get(&partition).copied();
+                self.positions.insert(partition, Position { next_offset, checksum, leader_epoch });
             }
         }
         Ok(())
@@ -302,15 +363,21 @@ impl TopicReader {
         for (partition, range) in ranges {
             offsets.push((partition, Offset::Offset(self.choose_first_offset(partition, range)?.cast_signed())));
         }
-        self.connection.consumer.assign(&self.connection.list_offsets(offsets)?)?;
+        let mut offsets = self.connection.list_offsets(offsets)?;
+        let find_epoch = |partition| self.positions[&partition].leader_epoch;
+        set_leader_epochs(&mut offsets, find_epoch);
+        self.unvalidated_partitions =
+            self.partitions.iter().copied().filter(|&partition| find_epoch(partition).is_some()).collect();
+        self.connection.consumer.assign(&offsets)?;
         self.last_poll_time = Some(Instant::now());
         Ok(true)
     }
 
     /// Returns where to start in `partition`, which holds the offsets `range`.
     fn choose_first_offset(&mut self, partition: u32, range: Range<u64>) -> Result<u64> {
-        let first_position = Position { next_offset: range.start, checksum: None };
-        let position @ Position { next_offset, checksum } = *self.positions.entry(partition).or_insert(first_position);
+        let first_position = Position::new(range.start);
+        let position @ Position { next_offset, checksum, .. } =
+            *self.positions.entry(partition).or_insert(first_position);
         if next_offset > range.end {
             return Err(
                 self.describe_replacement(partition, format!("it ends at offset {}, before {next_offset}", range.end))

@@ -83,7 +83,7 @@ impl Worker {
     async fn copy_partitions(&self, stored_positions: &mut Positions) -> Result<bool> {
         let mut first_positions = stored_positions.clone();
         for &partition in self.partitions.range(self.initial_count..) {
-            first_positions.entry(partition).or_insert(Position { next_offset: 0, checksum: None });
+            first_positions.entry(partition).or_insert(Position::new(0));
         }
         let reader = TopicReader::open(&self.consumer.topic, self.partitions.clone(), first_positions)?;
         let ((sender, mut batches), mut reading) = (mpsc::channel(1), JoinSet::new());
@@ -127,6 +127,9 @@ impl Worker {
         let mut pending_groups = Vec::from_iter(Some(messages).filter(|messages| !messages.is_empty()));
         while let Some(group) = pending_groups.pop() {
             let mut group_positions = compute_positions(group);
+            for (partition, position) in &mut group_positions {
+                position.leader_epoch = positions[partition].leader_epoch;
+            }
             if pending_groups.is_empty() {
                 // The markers behind the last messages need no request of their own.
                 group_positions.iter_mut().for_each(|(partition, position)| *position = positions[partition]);
@@ -269,6 +272,7 @@ fn list_advances(stored_positions: &Positions, positions: &Positions) -> Vec<Off
         from: stored_positions.get(&partition).map(|position| position.next_offset),
         to: position.next_offset,
         checksum: position.checksum,
+        leader_epoch: position.leader_epoch,
     });
     ranges.filter(|range| range.from != Some(range.to)).collect()
 }

@@ -41,8 +41,13 @@ struct OffsetUpdateV2 {
 
 impl OffsetUpdateV2 {
     fn convert(&self) -> OffsetUpdate {
-        let ranges =
-            self.partitions.iter().map(|&(partition, from, to)| OffsetRange { partition, from, to, checksum: None });
+        let ranges = self.partitions.iter().map(|&(partition, from, to)| OffsetRange {
+            partition,
+            from,
+            to,
+            checksum: None,
+            leader_epoch: None,
+        });
         OffsetUpdate { source: self.source.clone(), partitions: ranges.collect() }
     }
 }
