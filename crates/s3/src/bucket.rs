@@ -14,9 +14,11 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{
-    GetOptions, GetRange, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, Result, RetryConfig, RetryError,
+    GetOptions, GetRange, ListResult, MultipartId, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, Result,
+    RetryConfig, RetryError,
 };
 use tokio::time::Instant;
 
@@ -26,6 +28,8 @@ use crate::transport::{RequestTimeout, build_client};
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// The progress of an upload is not observable, so it may take as long as this rate needs.
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 100_000;
+/// A larger object is uploaded in parts of this size. S3 takes 5 GiB in one request, and 10,000 parts.
+pub const UPLOAD_PART_BYTES: usize = 64 << 20;
 const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
     .with_min_delay(Duration::from_millis(100))
     .with_max_delay(Duration::from_secs(1))
@@ -41,7 +45,8 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    pub(crate) fn open(builder: AmazonS3Builder, retry_timeout: Duration) -> Result<Self> {
+    /// Creates a client from `builder`. See [`S3Url::open_bucket`](crate::S3Url::open_bucket).
+    pub fn open(builder: AmazonS3Builder, retry_timeout: Duration) -> Result<Self> {
         let builder = builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         let client = build_client(builder.clone(), RequestTimeout::PerRead(STALL_TIMEOUT))?;
         Ok(Self { builder: builder.with_credentials(client.credentials().clone()), client, retry_timeout })
@@ -114,7 +119,30 @@ impl Bucket {
 
     /// Creates or replaces an object.
     pub async fn write_object(&self, path: &Path, content: Bytes) -> Result<()> {
-        self.put_object(path, content, PutMode::Overwrite).await
+        if content.len() <= UPLOAD_PART_BYTES {
+            return self.put_object(path, content, PutMode::Overwrite).await;
+        }
+        let upload_id = self.retry_operation(|| self.client.create_multipart(path)).await?;
+        let outcome = self.upload_parts(path, &upload_id, &content).await;
+        if outcome.is_err() {
+            let _ = self.client.abort_multipart(path, &upload_id).await;
+        }
+        outcome
+    }
+
+    async fn upload_parts(&self, path: &Path, upload_id: &MultipartId, content: &Bytes) -> Result<()> {
+        let (client, mut parts) = (self.build_upload_client(UPLOAD_PART_BYTES)?, Vec::new());
+        for (index, part) in content.chunks(UPLOAD_PART_BYTES).enumerate() {
+            let put_part = || client.put_part(path, upload_id, index, content.slice_ref(part).into());
+            parts.push(self.retry_operation(put_part).await?);
+        }
+        self.retry_operation(|| client.complete_multipart(path, upload_id, parts.clone())).await.map(drop)
+    }
+
+    /// Returns a client whose requests have time to send `byte_count` bytes.
+    fn build_upload_client(&self, byte_count: usize) -> Result<AmazonS3> {
+        let timeout = STALL_TIMEOUT + Duration::from_secs(byte_count as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
+        build_client(self.builder.clone(), RequestTimeout::Total(timeout))
     }
 
     /// Creates an object, unless it exists.
@@ -126,8 +154,7 @@ impl Bucket {
     }
 
     async fn put_object(&self, path: &Path, content: Bytes, mode: PutMode) -> Result<()> {
-        let timeout = STALL_TIMEOUT + Duration::from_secs(content.len() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
-        let client = build_client(self.builder.clone(), RequestTimeout::Total(timeout))?;
+        let client = self.build_upload_client(content.len())?;
         self.retry_operation(|| client.put_opts(path, content.clone().into(), mode.clone().into())).await.map(drop)
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 
-pub use self::bucket::{Bucket, is_transient};
+pub use self::bucket::{Bucket, UPLOAD_PART_BYTES, is_transient};
 use self::transport::{escape_key, unescape_key};
 
 /// Each entry is a set of options that selects a source of credentials.

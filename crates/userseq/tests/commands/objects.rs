@@ -2,7 +2,9 @@
 
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
+use bytes::Bytes;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{ObjectStoreExt, RetryConfig};
 use serde_json::json;
@@ -28,6 +30,7 @@ const PORT_OPTIONS: [&str; 8] = [
 /// A SeaweedFS server on loopback with the bucket `logs`.
 struct ObjectServer {
     endpoint: String,
+    builder: AmazonS3Builder,
     bucket: AmazonS3,
     runtime: Runtime,
     _process: Background,
@@ -53,6 +56,7 @@ impl ObjectServer {
         let builder = AmazonS3Builder::new().with_endpoint(&endpoint).with_allow_http(true).with_bucket_name("logs");
         let builder = builder.with_access_key_id(ACCESS_KEY).with_secret_access_key(SECRET_KEY);
         let server = Self {
+            builder: builder.clone(),
             bucket: builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }).build().unwrap(),
             endpoint,
             runtime: Runtime::new().unwrap(),
@@ -129,6 +133,21 @@ fn nodes_load_a_prefix_like_local_files_and_a_backup_restores() {
     let expected_rows = shell.query_rows("local", query.clone());
     assert_eq!(shell.query_rows("ads", query.clone()), expected_rows);
     assert_eq!(shell.query_rows("restored", query), expected_rows);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_large_object_is_uploaded_in_parts() {
+    let server = ObjectServer::start();
+    let bucket = userseq_s3::Bucket::open(server.builder.clone(), Duration::from_secs(60)).unwrap();
+    let content = Bytes::from(Vec::from_iter(0..=250_u8).repeat(userseq_s3::UPLOAD_PART_BYTES / 250));
+    let path = "backups/large".into();
+    server.runtime.block_on(async {
+        bucket.write_object(&path, content.clone()).await.unwrap();
+        // The entity tag of a multipart upload ends in the number of its parts.
+        assert_contains(&bucket.read_metadata(&path).await.unwrap().e_tag.unwrap(), &["-2"]);
+        assert!(bucket.read_object(&path, None, None).await.unwrap().0 == content);
+    });
 }
 
 #[test]
