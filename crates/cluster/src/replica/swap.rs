@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use userseq_catalog::{CatalogState, DatasetId, LoadStatus};
-use userseq_model::{HashRange, Result};
+use userseq_model::{HashRange, Result, Sequence};
 use userseq_runtime::{JobPriority, Request};
 use userseq_storage::StorageError;
 
@@ -33,6 +33,8 @@ const UNSCANNED_DELAY_DIVISOR: u32 = 200;
 const MAX_SWAP_SPREAD: Duration = Duration::from_secs(2 * 3600);
 /// A replica stops waiting for its peers after this long, so that one with a hung disk cannot keep deleted events on it.
 const PEER_REWRITE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The ratio of all bytes of a store to those of its visible events from which it counts as having two bases.
+const SECOND_COPY_RATIO: f64 = 1.75;
 
 /// Asks whether the recipient is rewriting the base of a store that intersects `range`.
 #[derive(Serialize, Deserialize)]
@@ -109,8 +111,15 @@ impl Rewriter {
         }
     }
 
+    /// A pin or a replacement keeps the inputs of every rewrite, so a store rewrites its base at most once beside one.
     fn is_blocked(&self, state: &CatalogState, store: &OpenStore) -> bool {
-        is_purge_blocked(&self.replicas, state, store, get_deleted_sequence(state, store))
+        let is_retained_before = |sequence| is_purge_blocked(&self.replicas, state, store, sequence);
+        let has_second_copy = || {
+            let statistics = store.statistics();
+            statistics.disk_bytes as f64 > SECOND_COPY_RATIO * statistics.visible_bytes as f64
+        };
+        is_retained_before(get_deleted_sequence(state, store))
+            || (is_retained_before(Sequence::MAX) && has_second_copy())
     }
 
     /// With a time to live, the next expiry rewrites a base without windows within a day, so a load requests no swap.
