@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::layout::{Conflicts, Layout, NEIGHBOUR_COUNT};
+use super::moves::is_leaving;
 use crate::{Placement, REPLICA_COUNT};
 
 /// What sharing one partition with another member counts, in partitions of load.
@@ -37,7 +38,8 @@ impl Layout<'_> {
         if self.is_scattered { Placement::list_spread_indexes(count) } else { (0..count).collect() }
     }
 
-    /// Adds the missing members, and replaces those for which another node has fewer conflicts, or has the disk space.
+    /// Adds the missing members, and replaces those for which another node has fewer conflicts, has the disk space, or
+    /// can take the copy of a leaving replica now.
     pub fn complete_groups(&mut self) {
         let mut order = NodeOrder { positioned: Vec::new(), unpositioned: Vec::new() };
         for (index, node) in self.nodes.iter().enumerate() {
@@ -61,12 +63,22 @@ impl Layout<'_> {
     fn reconsider_member(&mut self, goal_index: usize, member: usize, order: &NodeOrder) {
         let others = Vec::from_iter(self.iter_others(goal_index, member));
         let defects = self.get_defects(goal_index, member, &others);
-        if defects > (self.find_min_conflicts(&others), false) {
+        let is_stalled = self.is_stalled_target(goal_index, member);
+        if is_stalled || defects > (self.find_min_conflicts(&others), false) {
             let node = self.choose_member(goal_index, &others, order);
-            if self.get_defects(goal_index, node, &others) < defects && self.nodes[node].is_up {
+            let new_defects = self.get_defects(goal_index, node, &others);
+            if (new_defects < defects || (is_stalled && new_defects == defects)) && self.nodes[node].is_up {
                 self.replace_member(goal_index, member, node);
             }
         }
+    }
+
+    /// Returns whether `node` is down, and a leaving replica would have to wait for its copy of the goal's partition.
+    fn is_stalled_target(&self, goal_index: usize, node: usize) -> bool {
+        let replicas = &self.goals[goal_index].partition.replicas;
+        !self.nodes[node].is_up
+            && !replicas.contains(&self.nodes[node].id)
+            && replicas.iter().any(|node_id| is_leaving(self.inputs, *node_id))
     }
 
     /// Returns the conflicts of `node` with `others`, and whether it lacks the disk space for the goal.
@@ -86,7 +98,8 @@ impl Layout<'_> {
     fn choose_member(&self, goal_index: usize, others: &[usize], order: &NodeOrder) -> usize {
         let get_cost = |node: usize| {
             let (conflicts, lacks_space) = self.get_defects(goal_index, node, others);
-            let rank = (conflicts, !self.is_stored(goal_index, node), !self.nodes[node].is_up, lacks_space);
+            let is_stored = self.is_stored(goal_index, node) && !self.is_stalled_target(goal_index, node);
+            let rank = (conflicts, !is_stored, !self.nodes[node].is_up, lacks_space);
             (rank, self.compute_score(goal_index, node, others))
         };
         let candidates = self.list_candidates(goal_index, others, order).into_iter().map(|node| (get_cost(node), node));

@@ -62,7 +62,7 @@ fn is_caught_up(Inputs { state, reports, .. }: Inputs, partition: &Partition, no
     })
 }
 
-fn is_leaving(inputs: Inputs, node_id: NodeId) -> bool {
+pub(super) fn is_leaving(inputs: Inputs, node_id: NodeId) -> bool {
     inputs.state.members.get(&node_id).is_none_or(|member| inputs.state.get_lifecycle(member) != Lifecycle::Active)
 }
 
