@@ -5,10 +5,17 @@
 
 **Cause.** A bound is read like a loaded value: a decimal is rounded to 12 places, and a time is cut to microseconds.
 
-**Fix.** A number that rounds to zero keeps its sign in a comparison.
+**First fix.** A number that rounds to zero keeps its sign in a comparison. We believed that no fix existed for other bounds, because an event does not keep the digits
+that its load dropped: one that was loaded as `.999999999` must match a `from` of its own timestamp, and `>= 0.30000000000000004` the value that was loaded from the same text.
 
-**No fix exists** for other bounds, because an event does not keep the digits that its load dropped. Rounding a time up is right for an
-event at `.999999`, but one that was loaded as `.999999999` is stored alike, and a `from` of its own timestamp would then miss it.
-Likewise `>= 0.30000000000000004` must match the value that was loaded from the same text.
+**Fix.** That holds only where values were shortened. An `integer` never is, and a dataset that has shortened a timestamp has the setting `timestamp_rounding`. Elsewhere
+the bound is now exact. Where values were shortened, a query shortens its bound in the same way (it used to truncate beside `round`), and a deletion is refused.
+A replacement always is, since its own rows may be shortened.
 
-**Tests.** `tiny_bound_selects_zero` passes, and `rounded_bound_selects_other_events` is expected to fail.
+**What cannot be known.** Nothing records that a decimal was rounded. The setting is stored only for half a microsecond or more, and not by releases before 0.5.0, so a dataset
+whose dropped digits were all smaller counts as exact: a `from` of such an event's own timestamp now misses it. The chance halves with each distinct nanosecond timestamp.
+The meaning of such a bound at one snapshot also changes when the setting first appears.
+
+**Cost.** A program that deletes with nanosecond times from a dataset of nanosecond events, or with a float of 17 digits, must shorten them.
+
+**Tests.** `test_bound_beyond_stored_precision_is_exact_or_refused` and `test_precise_bounds.py`.

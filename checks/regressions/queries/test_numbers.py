@@ -184,11 +184,6 @@ ben,2025-01-01T23:59:59.999999Z,click,1
 """
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    reason="A bound with more digits than the stored values is cut to their precision, which changes what it selects"
-    " or deletes",
-)
 def test_bound_beyond_stored_precision_is_exact_or_refused(cluster):
     """A bound beyond the stored precision is exact or refused.
 

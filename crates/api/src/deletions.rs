@@ -2,10 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use userseq_model::{DeletionFilter, Error, EventSelection, Schema, format_bounds, format_timestamp, parse_timestamp};
+use userseq_model::{
+    BoundRounding, DeletionFilter, Error, EventSelection, Schema, TimeBound, format_bounds, format_timestamp,
+};
 use utoipa::ToSchema;
 
-use super::parse_range;
+use super::parse_rounded_range;
 
 /// A user id. An integer equals its decimal spelling.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -66,15 +68,17 @@ impl DeletionRequest {
             UserId::Unsigned(value) => value.to_string(),
         };
         let has_selection = self.from.is_some() || self.to.is_some() || self.events.is_some();
+        let rounding = BoundRounding::choose_for_deletion(schema);
         match (self.user_ids, self.before, has_selection) {
             (Some(user_ids), None, false) => Ok(DeletionFilter::Users(user_ids.into_iter().map(spell_id).collect())),
             (None, Some(time), false) => {
-                parse_timestamp(&time).map(DeletionFilter::Before).map_err(|error| error.with_context("before"))
+                let cutoff = TimeBound::parse_rfc_3339(&time).and_then(|bound| bound.round(rounding));
+                cutoff.map(DeletionFilter::Before).map_err(|error| error.with_context("before"))
             }
             (None, None, true) => {
-                let range = parse_range(self.from.as_deref(), self.to.as_deref())?;
-                EventSelection::new(range, self.events.as_deref().map(RawValue::get), schema)
-                    .map(DeletionFilter::Events)
+                let range = parse_rounded_range(self.from.as_deref(), self.to.as_deref(), rounding)?;
+                let selection = EventSelection::new(range, self.events.as_deref().map(RawValue::get), schema)?;
+                selection.check_unambiguous().map(|()| DeletionFilter::Events(selection))
             }
             _ => Err(Error::invalid_request(
                 "a deletion must have either user_ids or before, or else any of from, to and events",

@@ -6,7 +6,9 @@ use indexmap::IndexMap;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use userseq_model::ParseSettings;
-use userseq_model::{ConflictPolicy, Error, PropertyType, Timestamp, build_range, format_timestamp, parse_instant};
+use userseq_model::{
+    BoundRounding, ConflictPolicy, Error, PropertyType, TimeBound, Timestamp, build_range, format_timestamp,
+};
 use utoipa::ToSchema;
 
 use super::{DatasetDefinition, TableDefinition};
@@ -56,9 +58,20 @@ impl From<&Range<Timestamp>> for TimeRange {
 }
 
 /// Parses the fields `from` and `to` of a request. Each is in RFC 3339 or a date in UTC, and unbounded if absent.
+/// A bound between two microseconds is an error.
 pub fn parse_range(from: Option<&str>, to: Option<&str>) -> Result<Range<Timestamp>, Error> {
+    parse_rounded_range(from, to, BoundRounding::Refuse)
+}
+
+/// Like [`parse_range`], with `rounding` for a bound between two microseconds.
+pub fn parse_rounded_range(
+    from: Option<&str>,
+    to: Option<&str>,
+    rounding: BoundRounding,
+) -> Result<Range<Timestamp>, Error> {
     let parse = |name, text: Option<&str>| {
-        text.map(|text| parse_instant(text, &TimeZone::UTC)).transpose().map_err(|error| error.with_context(name))
+        let bound = text.map(|text| TimeBound::parse(text, &TimeZone::UTC)?.round(rounding));
+        bound.transpose().map_err(|error| error.with_context(name))
     };
     build_range(parse("from", from)?, parse("to", to)?)
 }

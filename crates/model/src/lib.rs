@@ -21,6 +21,7 @@ mod identity_declaration;
 mod measure;
 mod namespace;
 mod offsets;
+mod operand_rounding;
 mod panic_guard;
 mod parse_settings;
 mod period;
@@ -40,6 +41,7 @@ mod standalone;
 mod table;
 mod tiles;
 mod time;
+mod time_bound;
 mod timetable;
 mod value;
 mod view_binding;
@@ -101,6 +103,7 @@ pub use time::{
     MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp, format_duration, format_timestamp,
     get_lag_seconds, parse_duration, parse_instant, parse_timestamp,
 };
+pub use time_bound::{BoundRounding, TimeBound};
 pub use timetable::Timetable;
 pub use value::Value;
 pub use view_binding::{BoundRelation, ViewBinding};

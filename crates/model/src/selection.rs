@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 
+use crate::operand_rounding::OperandRounding;
 use crate::query::{Matcher, UNBOUNDED_RANGE};
 use crate::{Error, Result, Schema, Timestamp, format_timestamp};
 
@@ -16,6 +17,8 @@ pub struct EventSelection {
     matcher_json: String,
     /// The schema under which the matcher was validated.
     schema: Schema,
+    #[serde(default)]
+    operand_rounding: OperandRounding,
     #[serde(skip)]
     matcher: OnceLock<Matcher>,
 }
@@ -25,7 +28,22 @@ impl EventSelection {
     pub fn new(range: Range<Timestamp>, matcher_json: Option<&str>, schema: &Schema) -> Result<Self> {
         let matcher_json = matcher_json.unwrap_or("{}").to_owned();
         let matcher = Matcher::parse(&matcher_json, schema)?.into();
-        Ok(Self { range, matcher_json, schema: schema.clone(), matcher })
+        Ok(Self { range, matcher_json, schema: schema.clone(), operand_rounding: OperandRounding::Exact, matcher })
+    }
+
+    /// Fails if the result of the matcher may depend on decimal places that events do not keep.
+    pub fn check_unambiguous(&self) -> Result<()> {
+        Matcher::parse_with_rounding(&self.matcher_json, &self.schema, OperandRounding::Refuse).map(drop)
+    }
+
+    /// Returns the selection as release 0.3.0 read it, unless it records how its operands are rounded.
+    pub fn assume_release_0_3(&self) -> Self {
+        match self.operand_rounding {
+            OperandRounding::KeepSign => {
+                Self { operand_rounding: OperandRounding::Nearest, matcher: OnceLock::new(), ..self.clone() }
+            }
+            _ => self.clone(),
+        }
     }
 
     /// Validates the same selection against `schema`, in which its properties may have other indexes.
@@ -50,14 +68,15 @@ impl EventSelection {
 
     /// Returns the matcher.
     pub fn matcher(&self) -> &Matcher {
-        let parse = || Matcher::parse(&self.matcher_json, &self.schema).expect("the constructor validated the matcher");
-        self.matcher.get_or_init(parse)
+        let parse = || Matcher::parse_with_rounding(&self.matcher_json, &self.schema, self.operand_rounding);
+        self.matcher.get_or_init(|| parse().expect("the constructor validated the matcher"))
     }
 }
 
 impl PartialEq for EventSelection {
     fn eq(&self, other: &Self) -> bool {
         (&self.range, &self.matcher_json, &self.schema) == (&other.range, &other.matcher_json, &other.schema)
+            && self.operand_rounding == other.operand_rounding
     }
 }
 

@@ -50,20 +50,27 @@ pub fn format_duration(micros: i64) -> String {
 
 /// Parses an RFC 3339 timestamp.
 pub fn parse_timestamp(text: &str) -> Result<Timestamp> {
+    parse_precise_timestamp(text).map(|timestamp| timestamp.as_microsecond())
+}
+
+pub(crate) fn parse_precise_timestamp(text: &str) -> Result<jiff::Timestamp> {
     text.parse::<jiff::Timestamp>()
-        .map(|timestamp| timestamp.as_microsecond())
         .map_err(|error| Error::invalid_request(format!("invalid timestamp {text:?}: {error}")))
 }
 
 /// Parses an RFC 3339 timestamp, or a date or local time in `timezone`. A date means its first instant.
 pub fn parse_instant(text: &str, timezone: &TimeZone) -> Result<Timestamp> {
+    parse_precise_instant(text, timezone).map(|instant| instant.as_microsecond())
+}
+
+pub(crate) fn parse_precise_instant(text: &str, timezone: &TimeZone) -> Result<jiff::Timestamp> {
     // A civil time would parse a zone in brackets and discard it.
     let instant = if text.contains('[') {
         text.parse::<jiff::Timestamp>().or_else(|_| text.parse::<jiff::ZonedDateTime>().map(|time| time.timestamp()))
     } else {
         text.parse::<jiff::Timestamp>().or_else(|_| timezone.to_timestamp(text.parse()?))
     };
-    instant.map(|instant| instant.as_microsecond()).map_err(|_| {
+    instant.map_err(|_| {
         Error::invalid_request(format!(
             "expected an RFC 3339 timestamp or a date such as \"2026-11-01\", found {text:?}"
         ))

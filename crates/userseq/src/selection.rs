@@ -8,7 +8,7 @@ use jiff::tz::TimeZone;
 use userseq_backup::count_events;
 use userseq_client::Client;
 use userseq_client::wire::ExportFilter;
-use userseq_model::{EventSelection, Schema, Timestamp, build_range, parse_instant};
+use userseq_model::{BoundRounding, EventSelection, Schema, TimeBound, Timestamp, build_range};
 
 /// A time range and a matcher, each optional.
 #[derive(Args)]
@@ -34,16 +34,21 @@ impl SelectionArguments {
     }
 
     /// Validates the options for a dataset with `schema`.
-    pub fn parse(&self, schema: &Schema) -> Result<EventSelection> {
-        let range = parse_range([("--from", &self.from), ("--to", &self.to)], self.timezone.as_ref())?;
+    pub fn parse(&self, schema: &Schema, rounding: BoundRounding) -> Result<EventSelection> {
+        let range = parse_range([("--from", &self.from), ("--to", &self.to)], self.timezone.as_ref(), rounding)?;
         Ok(EventSelection::new(range, self.events.as_deref(), schema)?)
     }
 }
 
 /// Parses the two `bounds` of a range, each given with the name of its option.
-pub fn parse_range(bounds: [(&str, &Option<String>); 2], timezone: Option<&TimeZone>) -> Result<Range<Timestamp>> {
+pub fn parse_range(
+    bounds: [(&str, &Option<String>); 2],
+    timezone: Option<&TimeZone>,
+    rounding: BoundRounding,
+) -> Result<Range<Timestamp>> {
     let [from, to] = bounds.map(|(option, text)| {
-        let instant = text.as_deref().map(|text| parse_instant(text, timezone.unwrap_or(&TimeZone::UTC)));
+        let instant =
+            text.as_deref().map(|text| TimeBound::parse(text, timezone.unwrap_or(&TimeZone::UTC))?.round(rounding));
         instant.transpose().with_context(|| format!("invalid {option}"))
     });
     Ok(build_range(from?, to?)?)

@@ -74,6 +74,7 @@ impl Content {
         let decoded = match bytes.first() {
             Some(..VERSION) => migration::decode_checkpoint(bytes).map(|(mut content, sealing_times): (Self, _)| {
                 content.state.initialize_purges();
+                content.state.migrate_deletions(crate::Sequence::ZERO);
                 (content, sealing_times)
             }),
             _ => Encoding::Tagged.decode(VERSION, bytes),

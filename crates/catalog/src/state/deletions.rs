@@ -155,6 +155,7 @@ impl CatalogState {
         filter.iter().for_each(|filter| self.remove_deleted_times(dataset.id, filter));
         let deletion = Deletion { dataset_id: dataset.id, kind, filter, committed_at: self.clock, key };
         self.record_deletion(sequence, dataset, deletion);
+        self.migrate_deletions(sequence);
         self.log.insert(sequence, LogRecord::Deletion(sequence));
         sequence
     }

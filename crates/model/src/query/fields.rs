@@ -11,11 +11,13 @@ use serde_json::value::RawValue;
 use super::json_types::{JsonObject, JsonType};
 use super::regex::RegexUsage;
 use super::{DerivedField, Field, Scope};
+use crate::operand_rounding::OperandRounding;
 use crate::{Error, PropertyType, Result};
 
 /// What all objects of one query share.
 pub(super) struct Context<'a> {
     pub scope: Scope<'a>,
+    pub operand_rounding: OperandRounding,
     pub regex_usage: Cell<RegexUsage>,
     /// Those that the query has defined or named so far.
     pub derived_fields: RefCell<Vec<DerivedField>>,
@@ -23,7 +25,12 @@ pub(super) struct Context<'a> {
 
 impl<'a> Context<'a> {
     pub fn new(scope: Scope<'a>) -> Self {
-        Self { scope, regex_usage: Cell::default(), derived_fields: RefCell::default() }
+        Self {
+            scope,
+            operand_rounding: OperandRounding::Exact,
+            regex_usage: Cell::default(),
+            derived_fields: RefCell::default(),
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use super::Field;
 use super::fields::Fields;
 use super::json_types::{Deferred, JsonType, Objects, OneOrMany, define_object};
 use super::regex::compile_regex;
+use crate::operand_rounding::{OperandRounding, find_rounding_sign};
 use crate::{Amount, PropertyType, Result, Value};
 
 const MAX_CONDITIONS: usize = 64;
@@ -154,16 +155,20 @@ define_object! {
 
 impl ConditionJson {
     fn resolve(self, fields: &Fields) -> Result<Condition> {
-        let read_operand = || check_operand(fields, &self.property, self.decode_value(fields)?);
-        let read_operands = || -> Result<Vec<Value>> {
-            let operands: Vec<Value> = fields.decode("value", self.require_value(fields)?)?;
-            operands.into_iter().map(|operand| check_operand(fields, &self.property, operand)).collect()
+        let read_operand = || match &self.value {
+            Some(raw) => self.read_operand(fields, raw),
+            None => check_operand(fields, &self.property, Value::Null),
         };
+        let read_operands = || -> Result<Vec<Value>> {
+            let operands: Vec<&RawValue> = fields.decode("value", self.require_value(fields)?)?;
+            operands.into_iter().map(|raw| self.read_operand(fields, raw)).collect()
+        };
+        let underflow = self.find_underflow(fields);
         let predicate = match self.op {
-            Operator::Ge if self.find_underflow() > 0 => Predicate::Greater(read_operand()?),
-            Operator::Lt if self.find_underflow() > 0 => Predicate::LessOrEqual(read_operand()?),
-            Operator::Le if self.find_underflow() < 0 => Predicate::Less(read_operand()?),
-            Operator::Gt if self.find_underflow() < 0 => Predicate::GreaterOrEqual(read_operand()?),
+            Operator::Ge if underflow > 0 => Predicate::Greater(read_operand()?),
+            Operator::Lt if underflow > 0 => Predicate::LessOrEqual(read_operand()?),
+            Operator::Le if underflow < 0 => Predicate::Less(read_operand()?),
+            Operator::Gt if underflow < 0 => Predicate::GreaterOrEqual(read_operand()?),
             Operator::Eq => Predicate::In(vec![read_operand()?]),
             Operator::Ne => Predicate::NotIn(vec![read_operand()?]),
             Operator::In => Predicate::In(read_operands()?),
@@ -184,12 +189,36 @@ impl ConditionJson {
         Ok(Condition { field: self.property, predicate })
     }
 
-    /// Returns the sign of `value` if it is a number that rounds to zero, such as `1e-15`, and otherwise 0.
-    fn find_underflow(&self) -> i8 {
+    /// Returns the sign of `value` if it is a bound that rounds to zero, such as `1e-15`, and otherwise 0.
+    fn find_underflow(&self, fields: &Fields) -> i8 {
         let text = self.value.as_deref().map_or("", RawValue::get);
-        let mut mantissa = text.bytes().take_while(|byte| !matches!(byte, b'e' | b'E'));
-        let is_underflow = Amount::parse(text) == Some(Amount(0)) && mantissa.any(|byte| matches!(byte, b'1'..=b'9'));
-        i8::from(is_underflow) * if text.starts_with('-') { -1 } else { 1 }
+        let is_underflow = matches!(self.op, Operator::Lt | Operator::Le | Operator::Gt | Operator::Ge)
+            && fields.context.operand_rounding != OperandRounding::Nearest
+            && Amount::parse(text) == Some(Amount(0));
+        if is_underflow { find_rounding_sign(text) } else { 0 }
+    }
+
+    fn read_operand(&self, fields: &Fields, raw: &RawValue) -> Result<Value> {
+        let operand = check_operand(fields, &self.property, fields.decode("value", raw)?)?;
+        let (rounding, sign) = (fields.context.operand_rounding, find_rounding_sign(raw.get()));
+        let Some(amount) = Amount::parse(raw.get()).filter(|_| sign != 0 && self.find_underflow(fields) == 0) else {
+            return Ok(operand);
+        };
+        match (rounding, self.property.property_type) {
+            (OperandRounding::Nearest | OperandRounding::KeepSign, _) => Ok(operand),
+            (_, PropertyType::Integer) if amount.to_integer().is_none() => Ok(operand),
+            // No integer lies between the number and the next decimal on its side.
+            (_, PropertyType::Integer) => Value::parse_decimal(&Amount(amount.0 + i128::from(sign)).to_string())
+                .ok_or_else(|| fields.reject("value", format!("{raw} has too many digits"))),
+            (OperandRounding::Exact, _) => Ok(operand),
+            (OperandRounding::Refuse, _) => Err(fields.reject(
+                "value",
+                format!(
+                    "{raw} has over 12 decimal places, which events do not keep, so it is unknown whether a stored \
+                     {amount} passes; write at most 12"
+                ),
+            )),
+        }
     }
 
     fn decode_value(&self, fields: &Fields) -> Result<Value> {

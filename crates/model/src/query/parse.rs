@@ -11,7 +11,8 @@ use super::lookup::{SampleJson, TimelineQuery, UsersQuery};
 use super::matcher::MatcherJson;
 use super::relative_dates::parse_bound;
 use super::*;
-use crate::{MICROS_PER_DAY, Result, Schema, Sequence, Value};
+use crate::operand_rounding::OperandRounding;
+use crate::{BoundRounding, MICROS_PER_DAY, Result, Schema, Sequence, Value};
 
 pub(super) const DEFAULT_WINDOW: &str = "30d";
 const MAX_LIMIT: usize = 10_000_000;
@@ -72,7 +73,12 @@ impl Query {
 impl Matcher {
     /// Parses and validates the matcher `json`.
     pub fn parse(json: &str, schema: &Schema) -> Result<Self> {
-        Fields::parse(json, &Context::new(schema.into()), "matcher")?.read_as::<MatcherJson>()
+        Self::parse_with_rounding(json, schema, OperandRounding::Exact)
+    }
+
+    pub(crate) fn parse_with_rounding(json: &str, schema: &Schema, operand_rounding: OperandRounding) -> Result<Self> {
+        let context = Context { operand_rounding, ..Context::new(schema.into()) };
+        Fields::parse(json, &context, "matcher")?.read_as::<MatcherJson>()
     }
 }
 
@@ -172,8 +178,10 @@ pub(super) fn exclude_earlier_users(fields: &Fields, mut query: Query, matcher: 
 }
 
 fn resolve_range(fields: &Fields, [from, to]: [Option<String>; 2], timezone: &TimeZone) -> Result<Range<Timestamp>> {
+    let Scope { schema, now, .. } = fields.context.scope;
     let resolve_bound = |name: &str, text: Option<String>, default: Timestamp| {
-        let bound = text.map_or(Ok(default), |text| parse_bound(&text, timezone, fields.context.scope.now));
+        let bound =
+            text.map_or(Ok(default), |text| parse_bound(&text, timezone, now, BoundRounding::choose_for_query(schema)));
         bound.map_err(|error| fields.reject(name, error))
     };
     let (from, to) =

@@ -4,15 +4,21 @@ use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use jiff::{Span, ToSpan};
 
-use crate::{Error, MAX_TIMESTAMP, MIN_TIMESTAMP, Result, Timestamp, parse_duration, parse_instant};
+use crate::{BoundRounding, Error, MAX_TIMESTAMP, MIN_TIMESTAMP, Result, TimeBound, Timestamp, parse_duration};
 
-/// Like [`parse_instant`], and also accepts a time relative to `now`.
-pub(super) fn parse_bound(text: &str, timezone: &TimeZone, now: Option<Timestamp>) -> Result<Timestamp> {
+/// Like [`TimeBound::parse`], and also accepts a time relative to `now`.
+pub(super) fn parse_bound(
+    text: &str,
+    timezone: &TimeZone,
+    now: Option<Timestamp>,
+    rounding: BoundRounding,
+) -> Result<Timestamp> {
     let (anchor, offset) = text.split_at(text.find(['+', '-']).unwrap_or(text.len()));
     if !matches!(anchor, "now" | "today" | "this_week" | "this_month") {
-        return parse_instant(text, timezone).map_err(|error| {
+        let bound = TimeBound::parse(text, timezone).map_err(|error| {
             Error::invalid_request(format!("{error}; a relative time is like \"today-7d\" or \"now-12h\""))
         });
+        return bound?.round(rounding);
     }
     let now = now.ok_or_else(|| Error::invalid_request(format!("the relative time {text:?} is not allowed here")))?;
     let (sign, offset) = (if offset.starts_with('-') { -1 } else { 1 }, offset.get(1..));
@@ -69,12 +75,16 @@ mod tests {
             ("this_week-1w", "2026-03-22T23:00:00Z"),
             ("this_month-1mo", "2026-01-31T23:00:00Z"),
         ] {
-            assert_eq!(parse_bound(text, &timezone, now).map(format_timestamp).as_deref(), Ok(expected), "{text}");
+            assert_eq!(
+                parse_bound(text, &timezone, now, BoundRounding::Up).map(format_timestamp).as_deref(),
+                Ok(expected),
+                "{text}"
+            );
         }
         for text in
             ["today-", "today-7", "today-7h", "today--7d", "today-99999999d", "now-9999999d", "now-1w", "yesterday"]
         {
-            assert!(parse_bound(text, &timezone, now).is_err(), "{text}");
+            assert!(parse_bound(text, &timezone, now, BoundRounding::Up).is_err(), "{text}");
         }
     }
 }

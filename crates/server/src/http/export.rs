@@ -7,10 +7,10 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
-use userseq_api::{Pin, PinRenewal, PinRequest, TileList, TileSelection, parse_range};
+use userseq_api::{Pin, PinRenewal, PinRequest, TileList, TileSelection, parse_rounded_range};
 use userseq_cluster::ExportContent;
 use userseq_formats::{EventWriter, WriteOptions};
-use userseq_model::{DeclaredKey, Error, IdentityDeclaration, Sequence};
+use userseq_model::{BoundRounding, DeclaredKey, Error, IdentityDeclaration, Sequence};
 use userseq_service::{AdmittedExport, ExportPart, ExportRequest};
 use utoipa::IntoParams;
 
@@ -124,7 +124,11 @@ async fn export_content(
         generated_ids,
     } = parameters;
     let format = parse_file_format(format.as_deref())?;
-    let range = (from.is_some() || to.is_some()).then(|| parse_range(from.as_deref(), to.as_deref())).transpose()?;
+    let mut range = None;
+    if from.is_some() || to.is_some() {
+        let rounding = BoundRounding::choose_for_query(&api.node.get_dataset(&access.name).await?.schema);
+        range = Some(parse_rounded_range(from.as_deref(), to.as_deref(), rounding)?);
+    }
     let part = ExportPart { snapshot: snapshot.map(Sequence), index: part, count: part_count };
     let columns = columns.map(|names| names.split(',').filter(|name| !name.is_empty()).map(str::to_owned).collect());
     let request = ExportRequest { part, property_count, rename_count, range, matcher_json: events, columns, content };

@@ -11,7 +11,9 @@ use serde_json::json;
 use userseq_client::Client;
 use userseq_client::wire::{DeletionCommit, PurgeStatus};
 use userseq_formats::is_float_spelling;
-use userseq_model::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES, Timestamp, parse_timestamp};
+use userseq_model::{
+    BoundRounding, DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES, TimeBound, Timestamp,
+};
 
 use crate::connection::{ClientArguments, wait_until_visible};
 use crate::inputs::read_text_file;
@@ -62,8 +64,8 @@ pub struct EraseArguments {
     #[arg(long, value_name = "FILE")]
     users_file: Option<PathBuf>,
     /// Delete the events of all users before this time, in RFC 3339
-    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
-    before: Option<Timestamp>,
+    #[arg(long, value_name = "TIME", value_parser = TimeBound::parse_rfc_3339)]
+    before: Option<TimeBound>,
     #[command(flatten)]
     selection: SelectionArguments,
     /// Only count the events that --from, --to and --events select
@@ -73,16 +75,30 @@ pub struct EraseArguments {
     confirmation: Confirmation,
 }
 
+/// Returns `bound` in microseconds. It reads the settings of `dataset` only for a bound between two of them.
+async fn round_cutoff(bound: TimeBound, dataset: &str, arguments: &ClientArguments) -> Result<Timestamp> {
+    if let Ok(cutoff) = bound.round(BoundRounding::Refuse) {
+        return Ok(cutoff);
+    }
+    let schema = arguments.create_reader()?.get_dataset(dataset).await?.to_schema();
+    bound.round(BoundRounding::choose_for_deletion(&schema)).context("invalid --before")
+}
+
 impl EraseArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let user_ids = match &self.users_file {
             Some(path) => read_user_ids(path)?,
             None => BTreeSet::from_iter(self.user_ids),
         };
-        let mut filter = self.before.map_or_else(|| DeletionFilter::Users(user_ids), DeletionFilter::Before);
+        let mut filter = match self.before {
+            Some(bound) => DeletionFilter::Before(round_cutoff(bound, &self.dataset, arguments).await?),
+            None => DeletionFilter::Users(user_ids),
+        };
         if self.selection.is_present() {
             let client = arguments.create_reader()?;
-            let selection = self.selection.parse(&client.get_dataset(&self.dataset).await?.to_schema())?;
+            let schema = client.get_dataset(&self.dataset).await?.to_schema();
+            let selection = self.selection.parse(&schema, BoundRounding::choose_for_deletion(&schema))?;
+            selection.check_unambiguous()?;
             if self.dry_run {
                 let event_count = count_selected_events(&client, &self.dataset, &selection).await?;
                 return print_json(&json!({"deleted_event_count": event_count}));

@@ -11,7 +11,7 @@ use userseq_backup::{
 };
 use userseq_client::Client;
 use userseq_client::wire::ExportFilter;
-use userseq_model::ConflictPolicy;
+use userseq_model::{BoundRounding, ConflictPolicy};
 
 use crate::connection::{ClientArguments, wait_until_visible};
 use crate::output::print_json;
@@ -89,7 +89,11 @@ pub struct ExportArguments {
 impl ExportArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let schema = arguments.create_reader()?.get_dataset(&self.snapshot.dataset).await?.to_schema();
-        let selection = self.selection.is_present().then(|| self.selection.parse(&schema)).transpose()?;
+        let selection = self
+            .selection
+            .is_present()
+            .then(|| self.selection.parse(&schema, BoundRounding::choose_for_query(&schema)))
+            .transpose()?;
         let mut filter = ExportFilter::new(selection.as_ref(), self.columns.as_deref());
         filter.generated_ids = self.generated_ids;
         self.snapshot.run_export(filter, arguments).await

@@ -8,7 +8,7 @@ use clap::Args;
 use tokio::task::JoinHandle;
 use userseq_client::wire::{Load, LoadRequest, TimeRange};
 use userseq_client::{Client, generate_idempotency_key};
-use userseq_model::{Timestamp, describe_range};
+use userseq_model::{BoundRounding, Timestamp, describe_range};
 
 use super::deletion::Confirmation;
 use crate::connection::find_schema;
@@ -37,7 +37,10 @@ impl ReplacementArguments {
     /// Returns the range to replace, if any.
     pub fn parse_range(&self, input: &InputArguments) -> Result<Option<Range<Timestamp>>> {
         let bounds = [("--replace-from", &self.replace_from), ("--replace-to", &self.replace_to)];
-        self.replace_from.as_ref().map(|_| parse_range(bounds, input.timezone.as_ref())).transpose()
+        self.replace_from
+            .as_ref()
+            .map(|_| parse_range(bounds, input.timezone.as_ref(), BoundRounding::Refuse))
+            .transpose()
     }
 
     /// Like [`Self::parse_range`], and fails unless the user agrees to delete the range from `dataset`.

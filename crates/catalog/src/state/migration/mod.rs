@@ -6,6 +6,7 @@
 //! voters have checkpoints at different positions. Any other change waits for [`CatalogState::end_migration`].
 
 mod commands;
+mod deletions;
 mod files;
 mod layout;
 mod precision;

@@ -11,7 +11,7 @@ use crate::{CatalogState, DatasetId, Load, LoadStatus, Proposal, Rejection, Sequ
 
 impl LegacyDataset {
     /// Returns whether it rounds everywhere, because no scan has found its ranges.
-    fn is_unscanned(&self) -> bool {
+    pub(super) fn is_unscanned(&self) -> bool {
         self.rounded_ranges.is_none() && self.has_events.is_none()
     }
 
