@@ -16,6 +16,7 @@ with old offsets can overwrite the evidence.
 no epoch until it advances.
 
 **Limits.** If retention has deleted everything up to the stored offset, the broker reports that the epoch ends there, whatever the log had.
+The broker of librdkafka even calls that epoch unknown, which a first version took for a truncation, so the question is now asked only if the next record has a lower epoch.
 A recreated topic on a broker without ids shows only if its epoch is lower than the stored one. At the same epoch, every reply equals that of an intact topic, so
 [no fix exists](bug-recreated-topic-without-id-is-unnoticed.md).
 

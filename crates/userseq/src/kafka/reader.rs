@@ -62,8 +62,9 @@ pub(super) struct TopicReader {
     message_positions: Positions,
     /// The partitions in which the message before the position has been requested, and has not arrived.
     unverified_partitions: BTreeSet<u32>,
-    /// The partitions whose position has a leader epoch, and has not been reached since they were assigned.
-    unvalidated_partitions: BTreeSet<u32>,
+    /// The partitions whose position has a leader epoch, and has not been reached since they were assigned, each with
+    /// its oldest offset.
+    unvalidated_partitions: BTreeMap<u32, u64>,
     /// The partitions that have delivered the message that their marker refers to. None may follow it before the position.
     linked_partitions: BTreeSet<u32>,
     /// The partitions that have been read to their end since they were assigned.
@@ -127,7 +128,7 @@ impl TopicReader {
             positions,
             message_positions: Positions::new(),
             unverified_partitions: BTreeSet::new(),
-            unvalidated_partitions: BTreeSet::new(),
+            unvalidated_partitions: BTreeMap::new(),
             linked_partitions: BTreeSet::new(),
             ended_partitions: BTreeSet::new(),
             last_poll_time: None,
@@ -210,19 +211,20 @@ impl TopicReader {
 
     /// Fails if `event` is the first to reach its partition's position, and the log has lost offsets before that position.
     async fn validate_leader_epoch(&mut self, event: &KafkaResult<OwnedMessage>) -> Result<()> {
-        let location = locate_event(event).filter(|(partition, _)| self.unvalidated_partitions.contains(partition));
+        let location = locate_event(event).filter(|(partition, _)| self.unvalidated_partitions.contains_key(partition));
         let Some((partition, delivered_offset)) = location else { return Ok(()) };
         let Position { next_offset, leader_epoch, .. } = self.positions[&partition];
         if delivered_offset.is_some_and(|offset| offset + 1 < next_offset) {
             return Ok(());
         }
-        self.unvalidated_partitions.remove(&partition);
+        let has_earlier_offsets = self.unvalidated_partitions.remove(&partition) < Some(next_offset);
         // The message before the position is proved by its checksum.
         let Some(epoch) = leader_epoch.filter(|_| delivered_offset != Some(next_offset - 1)) else { return Ok(()) };
         let fetched = self.connection.consumer.position()?;
-        if read_offsets(&fetched).get(&partition) >= Some(&next_offset)
-            && read_leader_epochs(&fetched).get(&partition) == Some(&epoch)
-        {
+        let has_fetched = read_offsets(&fetched).get(&partition) >= Some(&next_offset);
+        let fetched_epoch = read_leader_epochs(&fetched).remove(&partition).filter(|_| has_fetched);
+        // Without earlier offsets the end of an epoch proves nothing, and some brokers have forgotten the epoch.
+        if fetched_epoch == Some(epoch) || (!has_earlier_offsets && fetched_epoch.is_none_or(|other| other > epoch)) {
             return Ok(());
         }
         let start_time = Instant::now();
@@ -231,7 +233,7 @@ impl TopicReader {
                 let evidence = format!("it no longer has offset {} of leader epoch {epoch}", next_offset - 1);
                 return Err(self.describe_replacement(partition, evidence));
             }
-            // Otherwise the probes of many idle partitions would look like a pause, and be repeated forever.
+            // Otherwise the probes of many partitions would look like a pause, and be repeated forever.
             Ok(false) => self.last_poll_time = self.last_poll_time.map(|time| time + start_time.elapsed()),
             Err(error) => {
                 eprintln!("warning: {error:#}; reconnecting");
@@ -318,7 +320,7 @@ impl TopicReader {
         for (partition, next_offset) in read_offsets(&fetched) {
             if self.positions[&partition].next_offset < next_offset
                 && !self.unverified_partitions.contains(&partition)
-                && !self.unvalidated_partitions.contains(&partition)
+                && !self.unvalidated_partitions.contains_key(&partition)
             {
                 let link =
                     self.message_positions.get(&partition).and_then(|position| link_marker(next_offset, *position));
@@ -360,14 +362,14 @@ impl TopicReader {
             return Ok(false);
         };
         let mut offsets = Vec::new();
-        for (partition, range) in ranges {
+        for (partition, range) in ranges.clone() {
             offsets.push((partition, Offset::Offset(self.choose_first_offset(partition, range)?.cast_signed())));
         }
         let mut offsets = self.connection.list_offsets(offsets)?;
         let find_epoch = |partition| self.positions[&partition].leader_epoch;
         set_leader_epochs(&mut offsets, find_epoch);
-        self.unvalidated_partitions =
-            self.partitions.iter().copied().filter(|&partition| find_epoch(partition).is_some()).collect();
+        let start_offsets = ranges.into_iter().map(|(partition, range)| (partition, range.start));
+        self.unvalidated_partitions = start_offsets.filter(|(partition, _)| find_epoch(*partition).is_some()).collect();
         self.connection.consumer.assign(&offsets)?;
         self.last_poll_time = Some(Instant::now());
         Ok(true)
