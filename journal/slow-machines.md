@@ -18,9 +18,9 @@ Only the last was built. The others were rejected by reasoning, and have no numb
 - Raft's core task no longer awaits a purge, or the record that the candidate of its vote has won. Neither needs to be durable. So a heartbeat takes no sync, and an election takes
   three in turn: the candidate's vote, a voter's vote, and the first entry.
 - A voter that has not synced a message after a second answers `InProgress`, and the sender repeats it. Appends and votes are idempotent, so the repeat only waits for the same sync.
-- A voter neither sends nor grants a pre-vote while it saves a vote, for 450 ms afterwards, or while it awaits votes. This stretches the election timeout by exactly the time of the syncs.
+- A voter neither sends nor grants a pre-vote while it saves a vote, or for 450 ms afterwards. This stretches the election timeout by exactly the time of the syncs.
 - A leader that can send but not receive must fall silent. openraft does that whenever the lease lapses, for 3 s, which made a pause of one second an election. Now the leader stops only while
-  the calls to a majority fail, and pings them meanwhile.
+  the calls to a majority fail, or their heartbeats take over 0.6 s, and pings them meanwhile. A ping needs neither Raft nor a disk.
 - The leader tells a polling node the age of its oldest request. A request that is no older is in progress, and is neither repeated nor failed, for up to a minute.
 
 ## Numbers
@@ -34,6 +34,13 @@ In simulated time, from `voters.rs` and `slow_machines.rs` of the catalog's test
 | The same, 1.5 s | | 5.8 to 6.6 s |
 | The same, 4 s | | 13.4 to 13.6 s |
 
+## Wrong guesses
+
+An independent test of the first version found both.
+
+- A candidate also refused pre-votes while it awaited votes. One hung disk then blocked two healthy voters for a minute. The rule was never needed: a rival needs the pre-vote of the same slow voter.
+- The leader fell silent only when calls failed. With round trips of 0.9 to 1.35 s it had no lease, yet its heartbeats prevented every election.
+
 ## What remains
 
-A leader accepts commands only while a majority has answered a heartbeat that it sent within the last 0.9 s. Voters whose network or cores take longer than that all the time cannot commit.
+A leader accepts commands only while a majority has answered a heartbeat that it sent within the last 0.9 s. It gives way once round trips exceed 0.6 s, so voters that are all so far apart keep no leader.

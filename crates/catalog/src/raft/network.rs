@@ -64,6 +64,11 @@ trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
     const IS_REPEATABLE: bool = true;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
+    /// Returns whether the reply usually waits for the recipient's disk.
+    fn needs_sync(&self) -> bool {
+        true
+    }
+
     fn deliver(self, voter: &RunningVoter) -> impl Future<Output = Result<Self::Reply, String>> + Send;
 }
 
@@ -97,6 +102,10 @@ impl Message for AppendEntriesRequest<Types> {
     const SERVICE: &'static str = "catalog.append";
     type Reply = StreamAppendResult<Types>;
 
+    fn needs_sync(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
     async fn deliver(self, voter: &RunningVoter) -> Result<Self::Reply, String> {
         let reply = voter.raft.append_entries(self).await.map_err(|error| error.to_string())?;
         if reply.is_ok() {
@@ -113,6 +122,10 @@ struct Ping;
 impl Message for Ping {
     const SERVICE: &'static str = "catalog.ping";
     type Reply = ();
+
+    fn needs_sync(&self) -> bool {
+        false
+    }
 
     async fn deliver(self, _: &RunningVoter) -> Result<(), String> {
         Ok(())
@@ -328,9 +341,11 @@ impl Connection {
             message,
         };
         let peer = context.addresses.resolve(&self.peer);
+        let send_time = Instant::now();
         let response = context.rpc.call(&peer, &envelope, timeout).await;
         context.addresses.record_outcome(&peer, response.is_ok());
-        self.network.elections.record_outcome(self.recipient, matches!(response, Ok(Ok(_) | Err(Refusal::InProgress))));
+        let latency = matches!(response, Ok(Ok(_) | Err(Refusal::InProgress))).then(|| send_time.elapsed());
+        self.network.elections.record_call(self.recipient, latency, envelope.message.needs_sync());
         let observe = |observation| self.network.observations.lock().insert(self.recipient, observation);
         match response.map_err(|error| Refusal::Unavailable(error.to_string()))? {
             Ok(response) if context.voter.generations.is_superseded(self.recipient, response.generation) => {
@@ -360,7 +375,7 @@ impl RaftNetworkV2<Types> for Connection {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        // A leader that can send but not receive must fall silent, or its followers would never campaign.
+        // A leader that can send, but receives nothing in time, must fall silent, or its followers would never campaign.
         if self.network.elections.is_cut_off() {
             self.send(Ping, self.network.timeout).await?;
             if self.network.elections.is_cut_off() {
@@ -376,7 +391,7 @@ impl RaftNetworkV2<Types> for Connection {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let (vote, _token) = (request.vote, self.network.elections.track_vote_request());
+        let vote = request.vote;
         Ok(self.send_until_synced(RequestVote { request, is_pre_vote: false }, vote).await?)
     }
 

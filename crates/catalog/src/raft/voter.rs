@@ -58,8 +58,10 @@ impl RunningVoter {
         min_candidate_log_id: Option<LogId>,
     ) -> io::Result<Self> {
         let observations = Observations::default();
-        let elections =
-            Elections::new(id, log.clone(), context.config.heartbeat_interval * MIN_ELECTION_TIMEOUT_FACTOR);
+        let elections = {
+            let interval = context.config.heartbeat_interval;
+            Elections::new(log.clone(), interval * MIN_ELECTION_TIMEOUT_FACTOR, interval * LEASE_FACTOR)
+        };
         let network = Network {
             context: context.clone(),
             voter_id: id,

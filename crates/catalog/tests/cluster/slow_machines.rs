@@ -104,3 +104,31 @@ async fn a_change_of_leader_evicts_no_overloaded_node() {
     }
     assert!(!cluster.get_state().is_up(cluster.get_id(leader)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_with_a_slow_network_is_replaced() {
+    for round_trip_millis in [700, 900, 1_100, 1_300] {
+        let cluster = Cluster::start(3, round_trip_millis).await;
+        let leader = cluster.find_leader();
+        cluster.network.set_delay(&get_address(leader), Duration::from_millis(round_trip_millis / 2));
+        sleep(from_seconds(5)).await;
+        assert_ne!(cluster.find_leader(), leader, "round trip of {round_trip_millis} ms");
+        cluster.commit((leader + 1) % 3, "a").await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hung_disk_does_not_delay_the_election_of_the_other_voters() {
+    for seed in 0..8 {
+        let cluster = Cluster::start(3, seed).await;
+        let leader = cluster.find_leader();
+        let hung_index = (leader + 1 + seed as usize % 2) % 3;
+        cluster.nodes[hung_index].host.set_log_job_delay(from_seconds(3_600));
+        cluster.isolate(leader);
+        sleep(from_seconds(5)).await;
+        cluster.network.unblock_links();
+        let start = Instant::now();
+        cluster.commit(3 - leader - hung_index, "a").await.unwrap();
+        assert!(start.elapsed() < from_seconds(6), "seed {seed}: {:?}", start.elapsed());
+    }
+}
