@@ -36,9 +36,10 @@ In simulated time, from `voters.rs` and `slow_machines.rs` of the catalog's test
 
 ## Wrong guesses
 
-An independent test of the first version found both.
+An independent test of the first version found all three.
 
 - A candidate also refused pre-votes while it awaited votes. One hung disk then blocked two healthy voters for a minute. The rule was never needed: a rival needs the pre-vote of the same slow voter.
+- A segment waited a minute for a hung disk after its write to a restarting node had failed. It now waits only while no write has failed and the members are unchanged.
 - The leader fell silent only when calls failed. With round trips of 0.9 to 1.35 s it had no lease, yet its heartbeats prevented every election.
 
 ## What remains

@@ -62,10 +62,11 @@ pub(super) async fn replicate_segment(
     let transfer_time = Duration::from_secs_f64(request.content.len() as f64 / MIN_BYTES_PER_SECOND);
     let (request, timeout) = (Arc::new(request), settings.rpc_timeout + transfer_time);
     let mut replication = Replication::new(context, &state);
-    let (mut writes, caller) = (FuturesUnordered::new(), Arc::new(()));
+    let (mut writes, token) = (FuturesUnordered::new(), Arc::new(()));
+    let (caller, mut token) = (Arc::downgrade(&token), Some(token));
     while replication.holders.len() < REPLICA_COUNT {
         while let Some(node_id) = replication.take_next_node() {
-            let write = HolderWrite { node_id, request: request.clone(), timeout, caller: Arc::downgrade(&caller) };
+            let write = HolderWrite { node_id, request: request.clone(), timeout, caller: caller.clone() };
             let (task_context, files) = (context.clone(), files.clone());
             // A write outlives this call, so that a node that was only slow clears its suspicion.
             writes.push(context.environment().spawn(async move { (node_id, write.run(&task_context, &files).await) }));
@@ -74,7 +75,11 @@ pub(super) async fn replicate_segment(
             break;
         }
         match tokio::time::timeout(settings.fallback_delay + transfer_time, writes.next()).await {
-            Ok(Some(Ok((node_id, result)))) => replication.record_result(node_id, result),
+            Ok(Some(Ok((node_id, result)))) => {
+                // The node that has failed may return long before a hung disk does, and only a new attempt would use it.
+                token.take_if(|_| result.is_err());
+                replication.record_result(node_id, result);
+            }
             Ok(Some(Err(_)) | None) => break,
             // If nobody has answered, this node is the likelier cause.
             Err(_) if replication.holders.is_empty() => replication.awaited_nodes.clear(),
@@ -93,20 +98,22 @@ struct HolderWrite {
     request: Arc<WriteFile>,
     /// That of one attempt.
     timeout: Duration,
-    /// Is gone once the segment has enough copies.
+    /// Is gone once the segment has enough copies, or another write has failed.
     caller: Weak<()>,
 }
 
 impl HolderWrite {
     /// Repeats an attempt that has timed out while the segment needs the copy and the node answers probes, because then
     /// only its disk is slow. An attempt succeeds at once if an earlier one has synced the file meanwhile.
+    /// After a change of the members, a new segment may find a better holder.
     async fn run(self, context: &Context, files: &Arc<SliceFiles>) -> Result<()> {
         let deadline = Instant::now() + context.config.catalog.disk_stall_timeout;
-        let mut start_time = Instant::now();
+        let (mut start_time, member_version) = (Instant::now(), context.catalog.get_state().member_version);
         let mut result = files.write_on(self.node_id, &self.request, self.timeout).await;
         while result.is_err()
             && (start_time + self.timeout..deadline).contains(&Instant::now())
             && self.caller.strong_count() > 0
+            && context.catalog.get_state().member_version == member_version
         {
             start_time = Instant::now();
             result = tokio::select! {
