@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_repeated_definition_changes.py`.
+**Test.** `test_repeated_definition_changes.py`, `test_python_parse_settings_key.py`.

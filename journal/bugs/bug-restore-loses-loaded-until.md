@@ -6,8 +6,8 @@
 
 **Cause.** The time before which replicas compare such rows was in no backup.
 
-**Fix.** The write history of a backup has that time. For an older backup, it is the end of the rows that the saved history lacks.
+**Fix.** The write history of a backup has that time. It is raised to the end of the hours that the saved history lacks, which covers older backups. A first version took the deleted part of an hour for such rows.
 
 **Cost.** None.
 
-**Test.** `test_restore_upgraded_dataset.py`.
+**Test.** `test_restore_upgraded_dataset.py`, `test_restore_after_partial_hour.py`.

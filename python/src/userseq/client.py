@@ -119,7 +119,7 @@ class Client:
     def update_parse_settings(self, dataset: str, changes: Mapping[str, Any], *, allow_reread: bool = False) -> Dataset:
         """Merge `changes` into `Dataset.parse_settings`; `None` removes a setting. Stored events do not change."""
         path = _get_path(dataset, "parsing") + _format_query_string({"allow_reread": allow_reread})
-        self._request("PATCH", path, json.dumps(changes).encode())
+        self._request("PATCH", path, json.dumps(changes).encode(), headers=_build_key_header(None))
         return self.get_dataset(dataset)
 
     def query(self, dataset: str, query: Query | Mapping[str, Any]) -> Result:

@@ -11,7 +11,7 @@ use userseq_model::{
 };
 
 use super::write_histories::{MAX_LATENESS, describe_respelling};
-use super::{CatalogState, Dataset, DatasetId, Sequence};
+use super::{CatalogState, Dataset, DatasetId, Load, Sequence};
 
 /// The reply for a batch that is void because [`CatalogState::check_live_rows`] fails. No commit has this sequence.
 pub const AMBIGUOUS_ROWS: Sequence = Sequence(u64::MAX - 1);
@@ -161,6 +161,33 @@ impl CatalogState {
         match self.find_loaded_overlap_end(self.get_dataset_by_id(dataset_id)?, coverage) {
             None => Ok(()),
             overlap_end => self.update_identity_rules(dataset_id, overlap_end),
+        }
+    }
+
+    /// Makes the replicas compare the live batches of `userseq ingest FILE` with the rows of other files, which no probe does. `load`
+    /// is about to commit with `coverage`. The batches themselves cannot tell those rows from their own file's.
+    pub(super) fn compare_file_batches(
+        &mut self,
+        dataset: &Dataset,
+        load: &Load,
+        coverage: &Coverage,
+        precedes_batches: bool,
+    ) -> Result<(), Error> {
+        if precedes_batches {
+            let sent_at = self.dataset_records[&dataset.id].writes.file_sent_at.replace(self.clock);
+            // A series of such files is a feed, of which only the first is refused for its times.
+            if load.count_events() == 0 && sent_at.is_none_or(|time| self.clock > time + FEED_IDLE_TIMEOUT) {
+                self.check_first_batch(dataset, ("file", coverage), [])?;
+            }
+            self.raise_loaded_until(dataset.id, &coverage.select_identified_rows())?;
+        }
+        let earlier_loads =
+            self.loads.values().filter(|other| other.dataset_id == dataset.id && other.precedes_batches);
+        let overlap_ends =
+            earlier_loads.map(|other| coverage.find_overlap_end(&other.coverage.select_identified_rows()));
+        match overlap_ends.max().flatten().filter(|_| !dataset.identity.append) {
+            None => Ok(()),
+            overlap_end => self.update_identity_rules(dataset.id, overlap_end),
         }
     }
 

@@ -67,6 +67,9 @@ pub struct Load {
     /// repeat one of its rows. Releases up to 0.5.0 recorded none, and hid no row.
     #[serde(default)]
     pub probed_sequence: Option<Sequence>,
+    /// Once it is committed: see [`WriteHistory::precedes_batches`].
+    #[serde(default)]
+    pub(super) precedes_batches: bool,
     /// The key that its commit declares.
     #[serde(default)]
     pub declared_key: Option<DeclaredKey>,
@@ -228,6 +231,7 @@ impl Proposal for BeginLoad {
             part_histories: OrdMap::new(),
             coverage: Arc::default(),
             probed_sequence: None,
+            precedes_batches: false,
             declared_key: None,
             append: None,
         });

@@ -33,6 +33,9 @@ pub(super) struct DatasetWrites {
     pub history: Arc<WriteHistory>,
     /// The catalog's clock at the last commit of the feed, or up to an hour earlier.
     pub feed_extended_at: Option<Duration>,
+    /// The catalog's clock at the last commit of a load that [precedes batches](WriteHistory::precedes_batches).
+    #[serde(default)]
+    pub file_sent_at: Option<Duration>,
     /// Whether [`WriteHistory::respelled_until`] is the time of an upgrade, because no query has found that of the last event.
     #[serde(default)]
     has_upgrade_bound: bool,
@@ -144,7 +147,8 @@ impl CatalogState {
 
     /// Fails as stale if a commit since the probe of `load`, which has `coverage`, may have changed the outcome of that.
     fn check_probe(&self, load: &Load, coverage: &Coverage, check: &OverlapCheck) -> Result<(), Rejection> {
-        let IdentityDeclaration { key, append } = &self.get_dataset_by_id(load.dataset_id)?.identity;
+        let dataset = self.get_dataset_by_id(load.dataset_id)?;
+        let IdentityDeclaration { key, append } = &dataset.identity;
         let create_rejection = |cause| Err(Rejection::Stale(format!("load {} was probed before {cause}", load.id)));
         if check.probe.as_ref().is_some_and(|probe| probe.append != *append) {
             return create_rejection("a change of append".to_owned());
@@ -171,8 +175,17 @@ impl CatalogState {
             }
             _ => false,
         };
+        let may_have_tied_copies = || {
+            let history = self.get_write_history(dataset.id);
+            let has_overlap =
+                [&history.loaded, &history.live].iter().any(|rows| rows.find_overlap_end(coverage).is_some());
+            load.report.as_ref().is_none_or(|report| report.replaced_count > 0)
+                && (has_overlap || dataset.get_loaded_until().is_some())
+        };
         match self.deletions.range(check.probed_sequence.next()..).find(may_delete_copy) {
-            Some((sequence, _)) if check.probe.is_some() => create_rejection(format!("the deletion {sequence}")),
+            Some((sequence, _)) if check.probe.is_some() && may_have_tied_copies() => {
+                create_rejection(format!("the deletion {sequence}"))
+            }
             _ => Ok(()),
         }
     }
@@ -194,11 +207,8 @@ impl CatalogState {
         }
         self.check_loaded_rows(&load, &history, check)?;
         self.check_probe(&load, &history.loaded, check)?;
-        if check.probe.is_some() && load.count_events() == 0 && load.replacement.is_none() {
-            // The rows of `userseq ingest` follow as live batches, so the replicas have not compared them with other files.
-            self.check_first_batch(&dataset, ("file", &history.loaded), [])?;
-            self.raise_loaded_until(dataset.id, &history.loaded)?;
-        }
+        let precedes_batches = std::mem::take(&mut history.precedes_batches);
+        self.compare_file_batches(&dataset, &load, &history.loaded, precedes_batches)?;
         if let Some(Replacement { range, base_sequence, later_writes }) = &load.replacement {
             // The events of the base are found by their identities, which such a load may have changed with the key's values.
             if dataset.key_sequence > *base_sequence && later_writes.loaded.overlaps_range(range) {
@@ -231,6 +241,7 @@ impl CatalogState {
         }
         let load = self.get_load_mut(load_id)?;
         (load.part_histories, load.coverage) = (Default::default(), Arc::new(history.loaded));
+        load.precedes_batches = precedes_batches;
         load.probed_sequence = check.probe.is_some().then_some(check.probed_sequence);
         load.replacement.iter_mut().for_each(|replacement| replacement.later_writes = Arc::default());
         Ok(())

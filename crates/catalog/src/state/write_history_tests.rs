@@ -190,11 +190,12 @@ fn a_restored_feed_runs_although_a_replacement_has_removed_its_hours() {
 fn a_commit_is_stale_after_a_change_of_append_or_a_deletion_of_its_times() {
     let is_stale_after = |change: fn(&mut Fixture)| {
         let mut fixture = Fixture::new();
+        fixture.commit_load(create_file_history([0, 2]), None);
         fixture.declare_append(true);
         let stale_command = fixture.probe_load(create_file_history([0]), None);
         fixture.declare_append(false);
         assert!(matches!(fixture.state.apply(&stale_command), Err(Rejection::Stale(_))));
-        let command = fixture.probe_load(create_file_history([0]), None);
+        let command = fixture.probe_load(create_file_history([0, 2]), None);
         change(&mut fixture);
         matches!(fixture.state.apply(&command), Err(Rejection::Stale(_)))
     };

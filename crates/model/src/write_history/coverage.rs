@@ -128,6 +128,13 @@ impl Coverage {
             .any(|entry| [IdKind::Generated, IdKind::Assumed].iter().any(|kind| !entry.0[*kind as usize].is_empty()))
     }
 
+    /// Returns the rows that have an `event_id` or a key.
+    pub fn select_identified_rows(&self) -> Self {
+        let mut coverage = self.clone();
+        coverage.0.values_mut().for_each(|entry| entry.0[IdKind::Generated as usize] = TimeIntervals::default());
+        coverage
+    }
+
     /// Adds the rows of `other`.
     pub fn merge(&mut self, other: &Self) {
         other.0.iter().for_each(|(type_hash, entry)| self.merge_type(*type_hash, entry));
@@ -161,7 +168,9 @@ impl Coverage {
         let find_end = |(&type_hash, other): (&u64, &TypeCoverage)| {
             let mut uncovered_times = other.0.clone();
             for times in self.iter_entries_of(type_hash).flat_map(|entry| &entry.0) {
-                uncovered_times.iter_mut().for_each(|uncovered| *uncovered = uncovered.extract_difference(times));
+                // A deletion may have left a part of an hour.
+                let hours = times.round_outwards(RESOLUTION);
+                uncovered_times.iter_mut().for_each(|uncovered| *uncovered = uncovered.extract_difference(&hours));
             }
             uncovered_times.iter().filter_map(TimeIntervals::get_end).max()
         };

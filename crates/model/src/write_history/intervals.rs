@@ -47,6 +47,14 @@ impl TimeIntervals {
         *self = Vec::from_iter(self.0.iter().flat_map(split)).into();
     }
 
+    /// Returns the set with its bounds rounded outwards to multiples of `resolution`.
+    pub fn round_outwards(&self, resolution: i64) -> Self {
+        let round = |&Range { start, end }: &Range<Timestamp>| {
+            (start - start.rem_euclid(resolution), end + (-end).rem_euclid(resolution))
+        };
+        Vec::from_iter(self.0.iter().map(round)).into()
+    }
+
     /// Removes the times that `other` lacks, and returns them.
     pub fn extract_difference(&mut self, other: &Self) -> Self {
         let mut difference = self.clone();

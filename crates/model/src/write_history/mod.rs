@@ -39,6 +39,9 @@ pub struct WriteHistory {
     /// Only in an uncommitted load: whether some of `loaded` was computed while the dataset had no key.
     #[serde(default)]
     pub precedes_key: bool,
+    /// Only in an uncommitted load: whether the rows of `loaded` that have an id or a key will follow it as live batches.
+    #[serde(default)]
+    pub precedes_batches: bool,
     /// Only in a backup and its restore: see [`IdentityRules::loaded_until`](crate::IdentityRules::loaded_until).
     #[serde(default)]
     pub loaded_until: Option<Timestamp>,
@@ -83,6 +86,7 @@ impl WriteHistory {
         self.respelled_until = self.respelled_until.max(other.respelled_until);
         self.loaded_until = self.loaded_until.max(other.loaded_until);
         self.precedes_key |= other.precedes_key;
+        self.precedes_batches |= other.precedes_batches;
         self.has_running_feed = self.has_running_feed.max(other.has_running_feed);
         self.first_float_id_time = self.first_float_id_time.into_iter().chain(other.first_float_id_time).min();
         if self.files.len() > MAX_FILE_COUNT {

@@ -20,7 +20,7 @@ pub(crate) struct LateRows<'a> {
 }
 
 /// Returns views of the remaining rows that a live commit would have dropped if it had followed the load. A row of the load that
-/// has a stored copy is left out, since the remaining rows were already compared with that.
+/// has a stored copy is matched only by its `event_id`, since the values of the remaining rows were already compared with that copy.
 pub(crate) fn find_late_repeats(
     LateRows { remaining_views, load_views, replaced_views }: LateRows,
     rules: &IdentityRules,
@@ -39,7 +39,11 @@ pub(crate) fn find_late_repeats(
     let plan = BuildPlan::for_runs(tied_views.iter().map(|view| (view, &[][..])));
     let late_views = Vec::from_iter(plan.build_runs(hash_range, options, None)?.into_iter().map(|(view, _)| view));
     let repeat_rules = RepeatRules { append: false, loaded_until: Some(Timestamp::MAX), compares_new_rows: false };
-    let repeats = find_repeats(&late_views, &added_views, &rules.key, (!rules.append).then_some(repeat_rules))?;
+    let mut repeats = find_repeats(&late_views, load_views, &rules.key, None)?;
+    if !rules.append {
+        let value_repeats = find_repeats(&late_views, &added_views, &rules.key, Some(repeat_rules))?;
+        repeats.iter_mut().zip(&value_repeats).for_each(|(mask, other)| mask.extend(other));
+    }
     select_rows(&late_views, repeats.into_iter().map(Ok))
 }
 

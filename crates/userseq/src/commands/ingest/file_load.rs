@@ -61,6 +61,7 @@ impl FileLoad<'_> {
             before_commit()?;
             let (history, total_row_count) = take_totals();
             (staged_part.history, row_count) = (history.finish(), total_row_count);
+            staged_part.history.precedes_batches = staged_part.totals.event_count < row_count;
             loader.finish_part(0, &staged_part).await?;
             Ok(rounded_value_count)
         };
