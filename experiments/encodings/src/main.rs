@@ -104,7 +104,8 @@ fn create_state(node_ids: &[NodeId]) -> CatalogState {
 fn main() {
     let node_ids = Vec::from_iter((0..300).map(|_| NodeId(random())));
     let batches = vec![NewBatch::new(DatasetId(1), 1000, None).with_latest_timestamp(Some(TIMESTAMP))];
-    let segment = NewSegment { number: 100_000, holders: node_ids[..3].to_vec(), byte_count: 40_000, batches, rows: Vec::new() };
+    let segment =
+        NewSegment { number: 100_000, holders: node_ids[..3].to_vec(), byte_count: 40_000, batches, rows: Vec::new() };
     compare_encodings("commit", &Command::from(CommitSegments { lease_id: LeaseId(9), segments: vec![segment] }));
     let commit = ProstCommit {
         lease_id: 9,
