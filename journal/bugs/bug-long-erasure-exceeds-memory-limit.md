@@ -10,6 +10,8 @@ encoded all of them. That is one bit per stored row and commit. Loads that repla
 (`MaskHistory`), in memory and in the manifest. The bitmaps of the previous mask and of the one last computed stay cached, so a run has at most three,
 besides those of running queries.
 
+**Measured.** The same case now peaks at 299 MB (debug build, one run).
+
 **Not chosen.** Sharing unchanged sections between masks gains nothing when each commit has 4,096 users, who touch most sections. Dropping the masks
 inside an epoch leaves one copy per epoch, without a bound under a pin.
 

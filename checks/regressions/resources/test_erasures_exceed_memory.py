@@ -40,7 +40,7 @@ def test_long_erasure_stays_within_memory_limit(has_trigger):
         absent_numbers = range(USER_COUNT, USER_COUNT + LISTED_USER_COUNT - ERASED_USER_COUNT)
         numbers = [*range(ERASED_USER_COUNT), *(absent_numbers if has_trigger else [])]
         users_path = cluster.write_file("users.txt", "\n".join(map(format_user_id, numbers)))
-        cluster.run_command("erase", "ads", "--users-file", users_path, "--yes", "--retry-timeout", "1s")
+        result = cluster.run_command("erase", "ads", "--users-file", users_path, "--yes", "--retry-timeout", "1s")
         if wait_for_exits(cluster, 30):
             cluster.restart_nodes(0)
             time.sleep(30)
@@ -48,3 +48,5 @@ def test_long_erasure_stays_within_memory_limit(has_trigger):
                 f"expected at most {watchdog.max_bytes:.0f} bytes, actual {watchdog.peak_bytes}; "
                 f"killed again after a restart: {bool(list_exited_nodes(cluster))}"
             )
+        assert result.returncode == 0, result.stderr
+        print(f"peak: {watchdog.peak_bytes} bytes")
