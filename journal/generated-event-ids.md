@@ -48,6 +48,24 @@ occurrence, so ids are equal exactly if the old identities were. Nothing is rewr
 
 The first version hashed integers as millionths in exports, but not in probes. Loading each sample's export back found it.
 
+## Changing a stored function
+
+In 0.5.0 four sources depended on something other than the input: a stream's on `append`, a batch's on the types of its properties, a frame's on
+bytes that Arrow leaves undefined, and a message's on too little, the name of its topic. Each correction changes ids, so an input of 0.5.0 would count twice.
+
+| Migration | Outcome |
+|---|---|
+| None: keep the old source as a prefix, and let the replicas compare values | Two keyed batches have no rule, and a feed without ids would compare all its ties. |
+| A version for each dataset, fixed at its creation | It has no gap, but a dataset of 0.5.0 would lose events for good. |
+| For Kafka, the first topic id of a name keeps the old source | The first consumer after an upgrade may be of the second cluster. |
+| **Rows before the end of the dataset's recorded hours keep the old functions** | Chosen. The first registration of a newer node fixes the bound, and a backup carries or implies it. |
+
+Backfills before the bound keep the old bugs, and one event with a wrong clock raises it. An export has no bound, so a dataset that is created from one does
+not recognise the frames and messages of 0.5.0. The same registration records the last commit under the old rules of repeats, since one replica may have flushed a commit that another replays.
+
+Null words could not be decided from the input alone. Hashing the word even where it is read as null makes R's CSV differ from the same rows in Parquet. Ignoring
+only bare CSV fields makes `none` and null one value in every CSV feed. The catalog therefore records which `string` properties were `unknown`.
+
 ## The main job, with ids and with a key
 
 Three local nodes, each with two threads and 1.5 GB, ran these steps once with ids and once with `--declared-key`:

@@ -64,6 +64,11 @@ def encode_array(items):
     return struct.pack(">i", len(items)) + b"".join(items)
 
 
+def encode_compact(items):
+    """Encode a string or an array of under 127 items for a flexible version of a response."""
+    return bytes([len(items) + 1]) + (items.encode() if isinstance(items, str) else b"".join(items))
+
+
 def add_checksum(batch):
     return batch[:17] + struct.pack(">I", google_crc32c.value(batch[21:])) + batch[21:]
 
@@ -138,9 +143,10 @@ class Partition:
 
 
 class KafkaBroker:
-    """Context manager. `topics` maps each name to its number of partitions."""
+    """Context manager. `topics` maps each name to its number of partitions. Each has `topic_id`, if that is given."""
 
-    def __init__(self, topics, max_batch_bytes=1048588):
+    def __init__(self, topics, max_batch_bytes=1048588, topic_id=None):
+        self.topic_id = topic_id
         self.topics = {name: [Partition() for _ in range(count)] for name, count in topics.items()}
         self.max_batch_bytes, self.condition, self.connections = max_batch_bytes, threading.Condition(), set()
 
@@ -227,7 +233,7 @@ class KafkaBroker:
             PRODUCE: self.handle_produce,
             FETCH: self.handle_fetch,
             LIST_OFFSETS: self.handle_list_offsets,
-            METADATA: self.handle_metadata,
+            METADATA: self.handle_metadata_with_ids if self.topic_id else self.handle_metadata,
             FIND_COORDINATOR: self.handle_find_coordinator,
             OFFSET_FOR_LEADER_EPOCH: self.handle_offset_for_leader_epoch,
             API_VERSIONS: lambda _: self.handle_api_versions(version),
@@ -236,7 +242,8 @@ class KafkaBroker:
             return struct.pack(">i", correlation_id) + handlers[api_key](request)
 
     def handle_api_versions(self, version):
-        entries = [struct.pack(">hhh", key, *versions) for key, versions in VERSION_RANGES.items()]
+        version_ranges = VERSION_RANGES | ({METADATA: (10, 10)} if self.topic_id else {})
+        entries = [struct.pack(">hhh", key, *versions) for key, versions in version_ranges.items()]
         if version == 3:
             return b"\0\0" + bytes([len(entries) + 1]) + b"".join(entry + b"\0" for entry in entries) + bytes(5)
         return b"\0\0" + encode_array(entries) + bytes(4 if version else 0)
@@ -265,6 +272,24 @@ class KafkaBroker:
             + struct.pack(">i", BROKER_ID)
             + encode_array(topics)
         )
+
+    def handle_metadata_with_ids(self, request):
+        """Answer version 10, in which the headers and every structure end with an empty list of tags."""
+        names = []
+        for _ in range(request.read_struct("xB") - 1):
+            names.append(request.read_bytes(request.read_struct("16xB") - 1).decode())
+            request.read_bytes(1)
+        replicas, topics = encode_compact([struct.pack(">i", BROKER_ID)]), []
+        for name in names:
+            partitions = [
+                struct.pack(">hiii", 0, index, BROKER_ID, -1) + replicas * 2 + encode_compact([]) + b"\0"
+                for index in range(len(self.topics[name]))
+            ]
+            topic_id = self.topic_id.to_bytes(16, "big")
+            topics.append(bytes(2) + encode_compact(name) + topic_id + b"\0" + encode_compact(partitions) + bytes(5))
+        broker = struct.pack(">i", BROKER_ID) + encode_compact("127.0.0.1") + struct.pack(">i", self.port) + bytes(2)
+        cluster = encode_compact([broker]) + encode_compact("cluster") + struct.pack(">i", BROKER_ID)
+        return bytes(5) + cluster + encode_compact(topics) + bytes(5)
 
     def handle_list_offsets(self, request):
         request.read_struct("ib")

@@ -108,7 +108,9 @@ impl PartReader<'_> {
             saved if table.is_none() && part == 0 => saved.clone(),
             _ => WriteHistory::default(),
         };
-        history.loaded_until = self.manifest.plan.write_history.infer_loaded_until(&own_history.loaded);
+        let (saved, append) = (&self.manifest.plan.write_history, self.manifest.plan.dataset.identity.append);
+        history.loaded_until = saved.infer_loaded_until(&own_history.loaded);
+        history.id_scheme = table.is_none().then(|| saved.infer_id_scheme(append));
         Ok(loader.finish_part(part, &StagedPart { totals, history }).await?)
     }
 }

@@ -232,6 +232,7 @@ async fn register(context: &Context) -> Result<(), CatalogError> {
         previous_boot_id: context.feed.get_state().members.get(&context.node_id).map(|member| member.boot_id),
         initial_node_count: context.identity.get().initial_node_count,
         ends_migration: true,
+        upgrades_ids: true,
     };
     let admission = AdmitMember(registration);
     match context.voter.had_data.get().filter(|_| context.identity.get().address.is_none()) {

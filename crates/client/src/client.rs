@@ -227,6 +227,11 @@ impl Client {
         self.fetch((Method::GET, &["datasets", dataset, "write-history"]), identity).await
     }
 
+    /// Returns the constants on which the generated ids of `dataset` depend.
+    pub async fn get_id_scheme(&self, dataset: &str) -> Result<userseq_model::IdScheme> {
+        Ok(*self.get_write_history(dataset).await?.id_scheme.unwrap_or_default())
+    }
+
     /// Begins a bulk load, or returns the one that was begun with `idempotency_key`.
     pub async fn begin_load(&self, dataset: &str, idempotency_key: Option<&str>) -> Result<Load> {
         self.begin_load_with(dataset, idempotency_key, &LoadRequest::default()).await

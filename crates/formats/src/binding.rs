@@ -149,6 +149,16 @@ impl Binding {
         Arc::new(self.bound_properties.lock().iter().map(get_name).collect())
     }
 
+    /// Records that `batch` has the `rows` of the input, if others may be rejected.
+    #[inline]
+    pub(crate) fn record_row_numbers(&self, batch: &mut EventBatch, rows: std::ops::Range<u64>) {
+        if self.conventions.options.rejected_rows.is_some() {
+            let checksum = batch.row_number_checksum.get_or_insert(0);
+            *checksum =
+                rows.map(|row| xxhash_rust::xxh3::xxh3_64(&row.to_le_bytes())).fold(*checksum, u64::wrapping_add);
+        }
+    }
+
     /// Fails with `problem`, unless the options collect rejected rows.
     pub(crate) fn reject_row(&self, problem: RowProblem, row: u64, record: &str) -> Result<()> {
         match (problem.locate(&self.input, row), &self.conventions.options.rejected_rows) {

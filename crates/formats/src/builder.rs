@@ -83,10 +83,11 @@ impl<'a> BatchBuilder<'a> {
         self.batch.len() * self.used_property_count
     }
 
-    /// Appends a row given as (index in `header`, value) pairs. Between calls `header` may only grow.
+    /// Appends the row `row_number`, given as (index in `header`, value) pairs. Between calls `header` may only grow.
     #[inline]
     pub(crate) fn push_row<'r>(
         &mut self,
+        row_number: u64,
         header: &'r [String],
         cells: impl Iterator<Item = (usize, Cell<'r>)>,
     ) -> Result<(), Box<RowProblem>> {
@@ -99,7 +100,7 @@ impl<'a> BatchBuilder<'a> {
                 self.binding.stream_types.lock().insert(index, builder.numbers.property_type);
             }
         }
-        outcome
+        outcome.map(|()| self.binding.record_row_numbers(&mut self.batch, row_number..row_number.saturating_add(1)))
     }
 
     #[inline]

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use unicode_normalization::UnicodeNormalization;
 use userseq_model::{
-    ConflictPolicy, Event, EventBatch, Property, PropertyType, Schema, Timestamp, TypeCounts, format_timestamp,
-    hash_identity,
+    ConflictPolicy, DeclaredKey, Event, EventBatch, Property, PropertyType, Schema, Timestamp, TypeCounts,
+    create_identity_hasher, format_timestamp,
 };
 
 use crate::conflicts::{ConflictFinder, HashedRows};
@@ -52,7 +52,12 @@ pub struct CheckReport {
 
 /// Reads `inputs` under `schema`, or under the one inferred from them, and goes on past invalid rows.
 /// It fails only if no schema can be inferred.
-pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>, on_conflict: ConflictPolicy) -> Result<CheckReport> {
+pub fn check_inputs(
+    inputs: &[Input],
+    schema: Option<&Schema>,
+    key: &DeclaredKey,
+    on_conflict: ConflictPolicy,
+) -> Result<CheckReport> {
     let (mut schema, mut notes) = match schema {
         Some(schema) => (schema.clone(), Vec::new()),
         None => infer_schema_with_notes(inputs, &Schema::default())?,
@@ -61,7 +66,7 @@ pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>, on_conflict: Conf
     let next_unit_number = AtomicU32::new(0);
     for input in inputs {
         let (outcome, rejected_rows) = visit_batches(input, &schema, &next_unit_number, |batch, unit_number| {
-            let rows = HashedRows::new(batch, unit_number);
+            let rows = HashedRows::new(batch, key, unit_number);
             totals.lock().add(batch, rows);
         });
         problem_count += rejected_rows.finish()? + u64::from(outcome.is_err());
@@ -70,7 +75,7 @@ pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>, on_conflict: Conf
     }
     let Totals { event_types, time_range, rounded_value_count, properties, conflicts } = totals.into_inner();
     notes.extend(conflicts.is_sampled().then(|| "duplicates and conflicts are estimated from a sample".to_owned()));
-    let counts = conflicts.finish(&event_types, |identity_hashes| find_events(inputs, &schema, identity_hashes));
+    let counts = conflicts.finish(&event_types, |identity_hashes| find_events(inputs, &schema, key, identity_hashes));
     let TypeCounts { duplicate_count, conflict_count, conflict, .. } = counts.sum_types();
     match counts.check_policy(on_conflict) {
         Ok(()) => {
@@ -118,16 +123,22 @@ pub(crate) fn visit_batches(
 
 /// Reads `inputs` again for some rows that have one of the ascending `identity_hashes`: of each unit, the first and one
 /// that differs from it. Returns them in input order, each with its hash and the name of its input.
-fn find_events(inputs: &[Input], schema: &Schema, identity_hashes: &[u64]) -> Vec<(u64, String, Event)> {
+fn find_events(
+    inputs: &[Input],
+    schema: &Schema,
+    key: &DeclaredKey,
+    identity_hashes: &[u64],
+) -> Vec<(u64, String, Event)> {
     let (events, next_unit_number) = (Mutex::new(BTreeMap::<_, Vec<(String, Event)>>::new()), AtomicU32::new(0));
     for input in inputs {
         // The first pass has reported the problems.
         let _ = visit_batches(input, schema, &next_unit_number, |batch, unit_number| {
-            let rows = (0..batch.len()).map(|row| (row, hash_identity(batch, row)));
+            let hash_identity = create_identity_hasher(batch, key);
+            let rows = (0..batch.len()).filter_map(|row| Some((row, hash_identity(row)?)));
             for (row, hash) in rows.filter(|(_, hash)| identity_hashes.binary_search(hash).is_ok()) {
                 let (event, mut events) = (batch.get_event(row), events.lock());
                 let unit_events = events.entry((unit_number, hash)).or_default();
-                if unit_events.len() < 2 && unit_events.iter().all(|(_, other)| *other != event) {
+                if unit_events.len() < 2 && unit_events.iter().all(|(_, other)| other.properties != event.properties) {
                     unit_events.push((input.name().to_owned(), event));
                 }
             }

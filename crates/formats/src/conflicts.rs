@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use userseq_model::{
-    DuplicateCounts, Event, EventBatch, Id, TypeCounts, describe_conflict, fingerprint_rows, hash_identity,
+    DeclaredKey, DuplicateCounts, Event, EventBatch, IdColumn, TypeCounts, create_identity_hasher, describe_conflict,
+    fingerprint_rows,
 };
 
-/// Beyond this many rows with an event id, only a sample of the identities is kept. A row takes 16 bytes.
+/// Beyond this many rows with an id or key, only a sample of the identities is kept. A row takes 16 bytes.
 const MAX_ROW_COUNT: usize = 16 << 20;
 
 #[derive(Clone, Copy)]
@@ -46,19 +47,25 @@ impl Sample {
     }
 }
 
-/// The rows of one batch that have an event id, with their type codes. It is computed without a lock.
+/// The rows of one batch that have an event id or the key, with their type codes. It is computed without a lock.
 pub(crate) struct HashedRows(Vec<(u32, Row)>);
 
 impl HashedRows {
-    pub fn new(batch: &EventBatch, unit_number: u32) -> Self {
-        let has_id = |row: usize| !matches!(batch.event_ids.get(row), Id::Generated(_));
-        if !(0..batch.len()).any(has_id) {
+    pub fn new(batch: &EventBatch, key: &DeclaredKey, unit_number: u32) -> Self {
+        let identity_hashes = Vec::from_iter((0..batch.len()).map(create_identity_hasher(batch, key)));
+        if identity_hashes.iter().all(Option::is_none) {
             return Self(Vec::new());
         }
-        let hash_row = |(row, fingerprint)| {
-            (batch.event_types.codes[row], Row { identity_hash: hash_identity(batch, row), unit_number, fingerprint })
+        // Rows of one key are duplicates even if their event ids differ.
+        let batch_without_ids = (!key.is_empty()).then(|| {
+            let event_ids = IdColumn { words: vec![IdColumn::GENERATED_TAG; batch.len()], ..IdColumn::default() };
+            EventBatch { event_ids, ..batch.clone() }
+        });
+        let rows = fingerprint_rows(batch_without_ids.as_ref().unwrap_or(batch)).zip(identity_hashes);
+        let create_row = |((fingerprint, identity_hash), &type_code): ((u32, Option<u64>), &u32)| {
+            Some((type_code, Row { identity_hash: identity_hash?, unit_number, fingerprint }))
         };
-        Self(fingerprint_rows(batch).enumerate().filter(|(row, _)| has_id(*row)).map(hash_row).collect())
+        Self(rows.zip(&batch.event_types.codes).filter_map(create_row).collect())
     }
 }
 
@@ -107,7 +114,7 @@ impl ConflictFinder {
         let describe = |identity_hash: u64| {
             let mut events = events.iter().filter(|(other_hash, ..)| *other_hash == identity_hash);
             let (_, first_file, first) = events.next()?;
-            let (_, later_file, later) = events.find(|(.., event)| event != first)?;
+            let (_, later_file, later) = events.find(|(.., event)| event.properties != first.properties)?;
             let files =
                 if first_file == later_file { first_file.clone() } else { format!("{first_file} and {later_file}") };
             Some(format!("in {files}, {}", describe_conflict(first, later)))

@@ -4,17 +4,23 @@
 //! |---|---|---|
 //! | of a file | its bytes and directory values | the position |
 //! | of a slice | its bytes, part and index | the position |
+//! | of a data frame | the fingerprint of its values | the position |
 //! | of a live batch | its rows in any format and order, and the client's key | the rank among ties, by the hash of the values |
-//! | of a stream, or with `_occurrence` | the row's own values | the index among identical rows |
+//! | of a stream, or with `_occurrence` | the row's own values, and the stream's first row | the index among identical rows |
+//!
+//! Besides the input, they depend only on the dataset's [`IdScheme`].
 
 use std::io;
+use std::str::FromStr;
 
 use userseq_model::{
-    EventBatch, GeneratedId, Id, IdentityDeclaration, RETRY_KEY_PREFIX, Schema, SourceId, hash_row_values,
+    EventBatch, GeneratedId, Id, IdScheme, IdentityDeclaration, RETRY_KEY_PREFIX, Schema, SourceId, Timestamp,
+    hash_row_values,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::arrow::IDENTITY_KEY;
+use crate::parse::{is_null_marker, is_null_name};
 use crate::{Batches, Body, Error, Input, Result};
 
 impl Input {
@@ -52,32 +58,83 @@ impl Input {
     }
 }
 
+/// Locates the rows of a slice in the data frame from which they were cut.
+#[derive(Clone, Copy, Debug)]
+pub struct FramePosition {
+    /// A hash of the values of the whole frame.
+    fingerprint: u64,
+    first_row: u64,
+}
+
+impl FromStr for FramePosition {
+    type Err = userseq_model::Error;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
+        let parse_position = || {
+            let (fingerprint, first_row) = text.split_once('-')?;
+            let first_row = first_row.parse().ok().filter(|&row: &u64| row < 1 << 60)?;
+            Some(Self { fingerprint: fingerprint.parse().ok()?, first_row })
+        };
+        parse_position().ok_or_else(|| {
+            Self::Err::invalid_request(format!(
+                "{text:?} is not the position of a frame, which is FINGERPRINT-FIRST_ROW"
+            ))
+        })
+    }
+}
+
+/// A dataset's scheme of ids, with the schema under which rows were read.
+pub type IdContext<'a> = (&'a IdScheme, &'a Schema);
+
 impl Body {
-    /// Generates the ids of the slice `slice_index` of `part`. Two equal slices of one load both count.
-    pub fn assign_slice_ids(&mut self, part: u32, slice_index: u32) {
+    /// Generates the ids of the slice `slice_index` of `part`, which may be of a `frame`. Two equal slices of one load both count.
+    pub fn assign_slice_ids(
+        &mut self,
+        (part, slice_index): (u32, u32),
+        frame: Option<FramePosition>,
+        scheme: &IdScheme,
+    ) {
         let (hash, address) = (self.hash_bytes().to_le_bytes(), [part, slice_index].map(u32::to_le_bytes));
-        let (source, mut position) = (SourceId::from_file_parts(&[b"slice", &hash, address.as_flattened()]), 0);
+        let (mut source, mut position) = (SourceId::from_file_parts(&[b"slice", &hash, address.as_flattened()]), 0);
+        let mut timestamps = self.batches.iter().flat_map(|batch| &batch.timestamps);
+        if let Some(FramePosition { fingerprint, first_row }) = frame
+            && timestamps.any(|&timestamp| !scheme.is_legacy(timestamp))
+        {
+            let (slice_source, mut first_position) = (source, 0);
+            let frame_source = SourceId::from_file_parts(&[b"frame", &fingerprint.to_le_bytes()]);
+            for EventBatch { event_ids, timestamps, .. } in &mut self.batches {
+                event_ids.take_occurrences();
+                event_ids.assign_missing(|row| match scheme.is_legacy(timestamps[row]) {
+                    true => GeneratedId::from_position(slice_source, first_position + row as u64),
+                    false => GeneratedId::from_position(frame_source, first_row + first_position + row as u64),
+                });
+                first_position += timestamps.len() as u64;
+            }
+            // The history has a digest for each slice, under this name.
+            let rows = [fingerprint, first_row, first_position].map(u64::to_le_bytes);
+            source = SourceId::from_file_parts(&[b"frame rows", rows.as_flattened()]);
+        }
         self.batches.iter_mut().for_each(|batch| batch.assign_source(source, &mut position));
     }
 
     /// Generates the ids of a live batch that has the idempotency `key`.
-    pub fn assign_live_ids(&mut self, key: Option<&str>) {
+    pub fn assign_live_ids(&mut self, key: Option<&str>, context: IdContext) {
         if !self.has_occurrence_column {
-            return assign_batch_ids(&mut self.batches, key);
+            return assign_batch_ids(&mut self.batches, key, context);
         }
         for batch in &mut self.batches {
             let mut occurrences = batch.event_ids.take_occurrences().into_iter();
-            let _ = assign_stream_ids(batch, |_| 0, |_| occurrences.next().ok_or(()));
+            let _ = assign_stream_ids(batch, context, |_, _| 0, |_| occurrences.next().ok_or(()));
         }
     }
 }
 
 /// Generates the ids of `batches`, which are one live batch with the idempotency `key`.
-pub fn assign_batch_ids(batches: &mut [EventBatch], key: Option<&str>) {
+pub fn assign_batch_ids(batches: &mut [EventBatch], key: Option<&str>, context: IdContext) {
     if !batches.iter().any(|batch| batch.event_ids.has_missing()) {
         return;
     }
-    let row_hashes = Vec::from_iter(batches.iter().map(hash_rows));
+    let row_hashes = Vec::from_iter(batches.iter().map(|batch| hash_rows(batch, context)));
     let fingerprint = row_hashes.iter().flatten().copied().fold(0, u128::wrapping_add);
     let source = SourceId::from_parts(&[b"batch", &fingerprint.to_le_bytes()]);
     let source = key.filter(|key| !key.starts_with(RETRY_KEY_PREFIX)).map_or(source, |key| source.with_batch_key(key));
@@ -108,10 +165,12 @@ fn rank_ties(batches: &[EventBatch], row_hashes: &[Vec<u128>]) -> Vec<Vec<u64>> 
 }
 
 /// Generates ids that do not depend on how a stream is cut into batches. Both functions get the hash of each row without
-/// an id. `get_salt` distinguishes the stream from others, and `count_row` returns the number of its earlier identical rows.
+/// an id. `get_salt`, which also gets its timestamp, distinguishes the stream from others, and `count_row`
+/// returns the number of its earlier identical rows.
 pub fn assign_stream_ids<E>(
     batch: &mut EventBatch,
-    mut get_salt: impl FnMut(u128) -> u128,
+    context: IdContext,
+    mut get_salt: impl FnMut(u128, Timestamp) -> u128,
     mut count_row: impl FnMut(u128) -> std::result::Result<u32, E>,
 ) -> std::result::Result<(), E> {
     if !batch.event_ids.has_missing() {
@@ -119,19 +178,28 @@ pub fn assign_stream_ids<E>(
     }
     let mut ids = vec![GeneratedId::MISSING; batch.len()];
     for (row, hash) in
-        hash_rows(batch).into_iter().enumerate().filter(|(row, _)| batch.event_ids.get(*row) == Id::MISSING)
+        hash_rows(batch, context).into_iter().enumerate().filter(|(row, _)| batch.event_ids.get(*row) == Id::MISSING)
     {
-        let source = SourceId::from_stream_parts(&[b"row", &hash.to_le_bytes(), &get_salt(hash).to_le_bytes()]);
+        let salt = get_salt(hash, batch.timestamps[row]);
+        let source = SourceId::from_stream_parts(&[b"row", &hash.to_le_bytes(), &salt.to_le_bytes()]);
         ids[row] = GeneratedId { source, number: count_row(hash)?.into() };
     }
     batch.event_ids.assign_missing(|row| ids[row]);
     Ok(())
 }
 
-/// Ignores the words that are null until their property becomes a `string`, so that a repeated body keeps its ids.
-fn hash_rows(batch: &EventBatch) -> Vec<u128> {
-    const NULL_WORDS: [&str; 5] = ["null", "nan", "<na>", "n/a", "#n/a"];
-    hash_row_values(batch, |text| (!NULL_WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))).then_some(text))
+/// Ignores the words that were null until their property became a `string`, so that a repeated body keeps its ids. Release 0.5.0
+/// ignored most of them in every property, and has stored no text in those that were still `unknown` at the upgrade.
+fn hash_rows(batch: &EventBatch, (scheme, schema): IdContext) -> Vec<u128> {
+    let names = batch.properties.iter().map(|(name, _)| name.as_str());
+    let untyped_names = foldhash::HashSet::from_iter(names.filter(|name| scheme.was_unknown(schema, name)));
+    let has_null_words = scheme.legacy.is_some() || !untyped_names.is_empty();
+    hash_row_values(batch, |name, row, text| {
+        has_null_words
+            && !text.is_empty()
+            && is_null_marker(text)
+            && (untyped_names.contains(name) || (scheme.is_legacy(batch.timestamps[row]) && !is_null_name(text)))
+    })
 }
 
 #[cfg(test)]
@@ -148,7 +216,7 @@ mod tests {
             let rows = String::from_iter(pages.map(|page| format!("ana,2026-11-01,view,{page}\n")));
             let csv = format!("user_id,timestamp,event_type,page\n{rows}");
             let mut body = read_body(csv.into(), Format::Csv, &schema).unwrap();
-            body.assign_live_ids(None);
+            body.assign_live_ids(None, (&IdScheme::default(), &schema));
             let get_number = |row| match body.batches[0].event_ids.get(row) {
                 Id::Generated(id) => id.number,
                 id => panic!("expected a generated id, found {id:?}"),
@@ -169,9 +237,10 @@ mod tests {
             "user_id,timestamp,event_type,event_id,page,cost\nana,2026-11-01,view,,/a,0.5\n7,2026-11-01,view,8,,\n";
         let input = Input::from_bytes("a.csv", csv.into(), None, &ReadOptions::default()).unwrap();
         let [mut slice, mut batch, mut stream] = [(); 3].map(|()| read_body(csv.into(), Format::Csv, &schema).unwrap());
-        slice.assign_slice_ids(1, 2);
-        batch.assign_live_ids(Some("monday"));
-        assign_stream_ids(&mut stream.batches[0], |_| 0, |_| Ok::<_, ()>(3)).unwrap();
+        let context = (&IdScheme::default(), &schema);
+        slice.assign_slice_ids((1, 2), None, context.0);
+        batch.assign_live_ids(Some("monday"), context);
+        assign_stream_ids(&mut stream.batches[0], context, |_, _| 0, |_| Ok::<_, ()>(3)).unwrap();
         let file = input.read_load_batches(&schema).unwrap().next().unwrap().unwrap();
         let batches = [&file, &slice.batches[0], &batch.batches[0], &stream.batches[0]];
         assert_eq!(

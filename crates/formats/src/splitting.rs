@@ -79,6 +79,7 @@ fn copy_values(batch: &EventBatch, rows: impl Iterator<Item = usize> + Clone) ->
 fn copy_rows(batch: &EventBatch, rows: Range<usize>) -> EventBatch {
     EventBatch {
         rounded_value_count: if rows.start == 0 { batch.rounded_value_count } else { 0 },
+        row_number_checksum: batch.row_number_checksum.filter(|_| rows.start == 0),
         parse_settings: batch.parse_settings.clone(),
         ..copy_values(batch, rows.clone())
     }

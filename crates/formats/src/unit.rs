@@ -200,7 +200,7 @@ fn convert_chunk(shared: &Shared, syntax: &Syntax, chunk: &Chunk) -> Vec<Result<
             let error = RowProblem::clone(problem).locate(&shared.binding.input, record.line);
             return Err(Error::from_input(&shared.binding.input, format!("{reason}, so no row is skipped: {error}")));
         }
-        let outcome = record.row.and_then(|row| builder.push_row(row.header, row.cells()));
+        let outcome = record.row.and_then(|row| builder.push_row(record.line, row.header, row.cells()));
         outcome
             .or_else(|problem| shared.binding.reject_row(*problem, record.line, &String::from_utf8_lossy(record.bytes)))
     });

@@ -37,6 +37,7 @@ impl Generator {
             event_types: build_dictionary(events.iter().map(|event| Some(get_type_rank(event.action))), format_type),
             event_ids,
             source_position: None,
+            row_number_checksum: None,
             rounded_value_count: 0,
             file_columns: Default::default(),
             parse_settings: Default::default(),

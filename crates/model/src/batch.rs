@@ -32,6 +32,9 @@ pub struct EventBatch {
     /// The file of a load that the rows were read from, and the position of the first one. See [`Self::assign_source`].
     #[serde(skip)]
     pub source_position: Option<(SourceId, u64)>,
+    /// If invalid rows are rejected: the sum of a hash of the number that each row has in its file, which shows which were read.
+    #[serde(skip)]
+    pub row_number_checksum: Option<u64>,
     /// The settings and aliases on which the values depend. The commit stores them, or fails if the dataset has others.
     #[serde(skip)]
     pub parse_settings: ParseSettings,

@@ -118,8 +118,8 @@ impl DuplicateCounts {
             {
                 let message = format!(
                     "{conflict_count} of {row_count} rows of event type {event_type:?} would be dropped, because an \
-                     earlier row has the same user_id, timestamp and event_id but other values; for example, {}. \
-                     Give each row an event_id of its own or none, or accept the loss with --on-conflict keep-first \
+                     earlier row has the same user_id, timestamp and event_id or key but other values; for example, \
+                     {}. Give each row an id of its own or none, or accept the loss with --on-conflict keep-first \
                      (on_conflict in HTTP and Python)",
                     conflict.as_deref().unwrap_or_default()
                 );
@@ -169,6 +169,8 @@ pub struct Overlaps {
     pub row_count: u64,
     /// One of them.
     pub example: Option<EventPosition>,
+    /// A row that has the file of such a stored event, or its generated id while only one of the two has the key.
+    pub own_source_example: Option<EventPosition>,
     /// A row that has the `event_id` of such a stored event or of another row, while only one of the two has the key.
     pub partial_key_example: Option<EventPosition>,
 }
@@ -178,6 +180,7 @@ impl Overlaps {
     pub fn add(&mut self, other: Self) {
         self.row_count += other.row_count;
         self.example = self.example.take().or(other.example);
+        self.own_source_example = self.own_source_example.take().or(other.own_source_example);
         self.partial_key_example = self.partial_key_example.take().or(other.partial_key_example);
     }
 }
@@ -224,8 +227,11 @@ pub fn describe_conflict(first: &Event, later: &Event) -> String {
     let subject = if (event_type.as_str(), first.timestamp) == (TABLE_ROW_TYPE, TABLE_ROW_TIMESTAMP) {
         format!("key {user_id:?}")
     } else {
-        let (timestamp, event_id) = (format_timestamp(first.timestamp), first.event_id.as_id().to_string());
-        format!("the {event_type:?} of user {user_id:?} at {timestamp} with event_id {event_id:?}")
+        let id_clause = match &first.event_id {
+            OwnedId::Generated(_) => String::new(),
+            event_id => format!(" with event_id {:?}", event_id.as_id().to_string()),
+        };
+        format!("the {event_type:?} of user {user_id:?} at {}{id_clause}", format_timestamp(first.timestamp))
     };
     format!("{subject} has {} in its first row and {} in a later one", list_values(first), list_values(later))
 }
@@ -243,20 +249,9 @@ pub fn count_conflicts(batches: &[EventBatch], key: &DeclaredKey) -> u64 {
     let mut conflict_count = 0;
     for batch in batches {
         first_rows.reserve(batch.len());
-        let (get_kind, key_columns) =
-            (batch.classify_ids(key), key.get_names().iter().filter_map(|name| batch.find_property(name)));
-        let key_columns = Vec::from_iter(key_columns);
+        let hash_identity = create_identity_hasher(batch, key);
         for row in 0..batch.len() {
-            let identity_hash = match get_kind(row) {
-                IdKind::Generated | IdKind::Assumed => continue,
-                IdKind::EventId => hash_identity(batch, row),
-                IdKind::Key => {
-                    let hasher = foldhash::quality::FixedState::default();
-                    let position =
-                        hasher.hash_one((batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row)));
-                    key_columns.iter().fold(position, |hash, column| hasher.hash_one((hash, column.get(row))))
-                }
-            };
+            let Some(identity_hash) = hash_identity(row) else { continue };
             match first_rows.entry(identity_hash) {
                 Entry::Vacant(entry) => _ = entry.insert((batch, row)),
                 Entry::Occupied(entry) => {
@@ -270,9 +265,23 @@ pub fn count_conflicts(batches: &[EventBatch], key: &DeclaredKey) -> u64 {
     conflict_count
 }
 
-/// Returns a hash of the identity of `row`, which has an event id.
-pub fn hash_identity(batch: &EventBatch, row: usize) -> u64 {
-    let identity =
-        (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), batch.event_ids.get(row));
-    foldhash::quality::FixedState::default().hash_one(identity)
+/// Returns a function that hashes the identity of a row of `batch`, unless the row has neither `key` nor an `event_id`.
+pub fn create_identity_hasher<'a>(batch: &'a EventBatch, key: &'a DeclaredKey) -> impl Fn(usize) -> Option<u64> + 'a {
+    let (get_kind, hasher) = (batch.classify_ids(key), foldhash::quality::FixedState::default());
+    let key_columns = Vec::from_iter(key.get_names().iter().filter_map(|name| batch.find_property(name)));
+    move |row| {
+        // An integer equals the decimal that it would be widened to.
+        let add_value = |hash: u64, value: Value| match value.to_amount() {
+            Some(amount) => hasher.hash_one((hash, amount.0)),
+            None => hasher.hash_one((hash, value)),
+        };
+        let get_position = || (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row));
+        match get_kind(row) {
+            IdKind::Generated | IdKind::Assumed => None,
+            IdKind::EventId => Some(hasher.hash_one((get_position(), batch.event_ids.get(row)))),
+            IdKind::Key => {
+                Some(key_columns.iter().map(|column| column.get(row)).fold(hasher.hash_one(get_position()), add_value))
+            }
+        }
+    }
 }

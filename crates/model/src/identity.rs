@@ -53,6 +53,8 @@ pub struct IdentityRules {
     pub append: bool,
     /// Before this time, a live row may repeat a loaded one although only one of the two has an id.
     pub loaded_until: Option<Timestamp>,
+    /// Whether release 0.5.0 or an earlier one made the commit. Some replicas have then applied it under their rules of repeats.
+    pub is_format_5: bool,
     /// Applies only to slices of formats 1 to 4.
     pub legacy_precision: PrecisionMap,
 }

@@ -16,6 +16,7 @@ pub mod formula;
 mod generated_id;
 mod hash_range;
 mod id;
+mod id_scheme;
 mod identity;
 mod identity_declaration;
 mod measure;
@@ -57,7 +58,7 @@ pub use deletion::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYT
 pub use dictionary_builder::DictionaryBuilder;
 pub use duplicates::{
     ConflictPolicy, DuplicateCounts, EventPosition, LoadReport, Overlaps, TypeCounts, count_conflicts,
-    describe_conflict, hash_identity,
+    create_identity_hasher, describe_conflict,
 };
 pub use error::{Error, ErrorCode, Result};
 pub use event::Event;
@@ -65,6 +66,7 @@ pub use flat_result::{FlatLayout, check_flat_limit, has_own_limit};
 pub use generated_id::{GENERATED_ID_COLUMN, GeneratedId, SourceId};
 pub use hash_range::HashRange;
 pub use id::{Id, IdColumn, OwnedId};
+pub use id_scheme::{IdScheme, LegacyIds};
 pub use identity::{DeclaredKey, IdentityRules, KeyCollision};
 pub use identity_declaration::{IdentityDeclaration, create_ambiguity_error, describe_ambiguity};
 pub use measure::Measure;

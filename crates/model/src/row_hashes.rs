@@ -12,12 +12,12 @@ const CHUNK_LEN: usize = 256;
 
 /// Returns a fingerprint of each event of `batch`, with its id and all its values.
 pub fn fingerprint_rows(batch: &EventBatch) -> impl Iterator<Item = u32> {
-    hash_row_values(batch, |text| Some(text)).into_iter().map(|hash| hash as u32)
+    hash_row_values(batch, |_, _, _| false).into_iter().map(|hash| hash as u32)
 }
 
 /// Hashes each row's user id, timestamp, type and event id, followed by its values in the order of their names.
-/// `normalize` returns what to hash of a string.
-pub fn hash_row_values(batch: &EventBatch, normalize: impl Fn(&str) -> Option<&str> + Copy) -> Vec<u128> {
+/// `is_null` gets the name, the row and the value of each string, and returns whether to hash it as null.
+pub fn hash_row_values(batch: &EventBatch, is_null: impl Fn(&str, usize, &str) -> bool) -> Vec<u128> {
     let mut properties = Vec::from_iter(&batch.properties);
     properties.sort_by_key(|(name, _)| name);
     let (mut encodings, mut hashes) = (vec![RowEncoding::default(); CHUNK_LEN.min(batch.len())], Vec::new());
@@ -30,13 +30,14 @@ pub fn hash_row_values(batch: &EventBatch, normalize: impl Fn(&str) -> Option<&s
                 .hash(encoding);
         }
         for (name, column) in &properties {
+            let is_null = |position: usize, text: &str| is_null(name, first_row + position, text);
             if let PropertyColumn::Sparse(column) = column {
                 let [start, end] =
                     [rows.start, rows.end].map(|end| column.rows.partition_point(|&row| row < end as u32));
                 let get_position = |index: usize| column.rows[index] as usize - first_row;
-                add_values(name, &column.values, start..end, get_position, encodings, normalize);
+                add_values(name, &column.values, start..end, get_position, encodings, is_null);
             } else {
-                add_values(name, column, rows.clone(), |row| row - first_row, encodings, normalize);
+                add_values(name, column, rows.clone(), |row| row - first_row, encodings, is_null);
             }
         }
         hashes.extend(encodings.iter().map(|encoding| xxh3_128(&encoding.0)));
@@ -51,7 +52,7 @@ fn add_values(
     indexes: Range<usize>,
     get_position: impl Fn(usize) -> usize,
     encodings: &mut [RowEncoding],
-    normalize: impl Fn(&str) -> Option<&str> + Copy,
+    is_null: impl Fn(usize, &str) -> bool,
 ) {
     if let PropertyColumn::String(DictionaryColumn { codes, dictionary }) = column
         && !dictionary.is_empty()
@@ -59,10 +60,13 @@ fn add_values(
         dictionary.load_into_cache(codes[indexes.clone()].iter().map(|code| code.saturating_sub(1) as usize));
     }
     for index in indexes {
-        let encoding = &mut encodings[get_position(index)];
+        let position = get_position(index);
+        let encoding = &mut encodings[position];
         let to_number = |decimal: StoredDecimal| decimal.to_amount().0;
         match column {
-            PropertyColumn::String(texts) => encoding.add_property(name, texts.get(index).and_then(normalize)),
+            PropertyColumn::String(texts) => {
+                encoding.add_property(name, texts.get(index).filter(|text| !is_null(position, text)))
+            }
             PropertyColumn::Decimal(numbers) => encoding.add_property(name, numbers.get_decimal(index).map(to_number)),
             PropertyColumn::Integer(numbers) | PropertyColumn::Boolean(numbers) => {
                 encoding.add_property(name, numbers.get(index).map(StoredDecimal::from_integer).map(to_number));

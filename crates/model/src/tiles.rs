@@ -42,7 +42,7 @@ pub struct TileChecksums(pub BTreeMap<Tile, (u64, u64)>);
 impl TileChecksums {
     /// Adds the events of `batch`.
     pub fn add_batch(&mut self, batch: &EventBatch) {
-        for (row, hash) in hash_row_values(batch, |text| Some(text)).into_iter().enumerate() {
+        for (row, hash) in hash_row_values(batch, |_, _, _| false).into_iter().enumerate() {
             self.add_tile(Tile::from_row(batch, row), (1, hash as u64));
         }
     }

@@ -27,7 +27,8 @@ pub use userseq_model::{Principal, Role};
 use userseq_runtime::Environment;
 use userseq_storage::Disk;
 pub use write::{
-    BatchRequest, ColumnStatistics, InferenceOptions, InferredSchema, RequestKey, TableRequest, WriteService,
+    BatchRequest, ColumnStatistics, InferenceOptions, InferredSchema, RequestKey, SliceOptions, TableRequest,
+    WriteService,
 };
 
 /// The tracing target of the audit log.

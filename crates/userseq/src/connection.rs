@@ -83,17 +83,13 @@ pub fn parse_duration(text: &str) -> userseq_model::Result<Duration> {
 
 /// Returns the schema of `dataset`, or `None` if the dataset does not exist.
 pub async fn find_schema(client: &Client, dataset: &str) -> Result<Option<Schema>> {
-    extract_schema(client.get_dataset(dataset).await)
+    Ok(ignore_not_found(client.get_dataset(dataset).await)?.map(|dataset| dataset.to_schema()))
 }
 
-/// Like [`find_schema`], but a node without a quorum returns its own, possibly stale, state.
-pub async fn find_schema_allowing_stale(client: &Client, dataset: &str) -> Result<Option<Schema>> {
-    extract_schema(client.get_dataset_allowing_stale(dataset).await)
-}
-
-fn extract_schema(reply: Result<userseq_client::wire::Dataset, userseq_client::ClientError>) -> Result<Option<Schema>> {
+/// Returns `None` in place of the error `not_found`.
+pub fn ignore_not_found<T>(reply: Result<T, userseq_client::ClientError>) -> Result<Option<T>> {
     match reply {
-        Ok(dataset) => Ok(Some(dataset.to_schema())),
+        Ok(value) => Ok(Some(value)),
         Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
         Err(error) => Err(error.into()),
     }

@@ -126,11 +126,12 @@ impl Part {
 /// What a load does with rows that contradict earlier rows.
 #[derive(Args, Clone, Copy)]
 pub struct ConflictArguments {
-    /// What to do if over 1% of an event type's rows have the user_id, timestamp and event_id of an earlier row but
-    /// other values: commit nothing, or drop them
+    /// What to do if over 1% of an event type's rows have the user_id, timestamp and event_id or key of an earlier
+    /// row but other values: commit nothing, or drop them
     #[arg(long, value_name = "fail|keep-first", default_value = "fail")]
     pub on_conflict: ConflictPolicy,
-    /// Commit a file that was loaded before as other users, timestamps or event types, and keep those events too
+    /// Commit a file that was loaded before as other users, timestamps or event types, and keep those events too.
+    /// If it has rows without an id or key, it must then replace no event
     #[arg(long)]
     allow_reread: bool,
 }

@@ -1,4 +1,7 @@
-"""Hashes the values of a frame, so that equal frames have one fingerprint however Arrow lays them out."""
+"""Hashes the values of a frame, so that equal frames have one fingerprint however Arrow lays them out.
+
+The generated ids of a loaded frame depend on the result, so it must never change.
+"""
 
 import hashlib
 from collections.abc import Iterator, Mapping

@@ -18,7 +18,7 @@ from urllib.parse import quote, urlencode
 import pyarrow as pa
 
 from userseq import _frames
-from userseq._fingerprints import fingerprint_load
+from userseq._fingerprints import fingerprint_load, fingerprint_values
 from userseq._frames import DataFrame
 from userseq._json import convert_to_fields, encode_json, list_items
 from userseq._transport import Transport
@@ -533,9 +533,13 @@ class Client:
         ]
         return self._request("POST", f"{path}/schema{query_string}", json.dumps(statistics).encode())
 
-    def _send_slice(self, method: str, path: str, rows: pa.Table, first_row: int) -> dict[str, Any]:
+    def _send_slice(
+        self, method: str, path: str, rows: pa.Table, first_row: int, fingerprint: int | None = None
+    ) -> dict[str, Any]:
         try:
             headers = {"Content-Type": _frames.ARROW_CONTENT_TYPE}
+            if fingerprint is not None:
+                headers["Userseq-Frame"] = f"{fingerprint}-{first_row}"
             return self._request(method, path, _frames.encode_table(rows), headers=headers)
         except RequestError as error:
             raise _renumber_row(error, first_row) from None
@@ -558,9 +562,11 @@ class Client:
     def _stage_attempt(self, dataset: str, load_path: str, table: pa.Table, options: Mapping[str, Any]) -> None:
         part_path, attempt = f"{load_path}/parts/0", secrets.randbits(63)
         slices, has_separator = list(_frames.split_table(table)), False
+        has_event_ids = table.column_names.count("event_id") == 1 and table["event_id"].null_count == 0
+        fingerprint = None if has_event_ids or not table.num_rows else fingerprint_values(table)
         for index, (first_row, rows) in enumerate(slices):
             path = f"{part_path}/attempts/{attempt}/slices/{index}{_format_query_string(options)}"
-            has_separator |= "decimal_separator" in self._send_slice("PUT", path, rows, first_row)
+            has_separator |= "decimal_separator" in self._send_slice("PUT", path, rows, first_row, fingerprint)
         if has_separator and len(slices) > 1 and not options.get("decimal_separator"):
             self._check_decimal_separator(dataset, table, options)
         part = {"attempt": attempt, "slice_count": len(slices), "event_count": table.num_rows}

@@ -33,10 +33,13 @@ pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scen
             rows.iter_mut().for_each(|row| drop(row.properties.remove(&property.name)));
         }
         earlier_events.extend(rows.iter().cloned());
-        // A load is refused if only one of two rows with the same `event_id` has the key.
-        for row in rows.iter_mut().filter(|row| !row.event_id.as_id().is_generated()) {
+        // A load is refused if only one of two rows with the same `event_id` or generated id has the key.
+        for row in &mut rows {
             if key.get_names().iter().any(|name| !row.properties.contains_key(name)) {
-                row.event_id = OwnedId::parse(&format!("keyless-{}", row.event_id.as_id()));
+                match &mut row.event_id {
+                    OwnedId::Generated(id) => id.source.0 ^= 1,
+                    event_id => *event_id = OwnedId::parse(&format!("keyless-{}", event_id.as_id())),
+                }
             }
         }
         operations.push(match replaced_range.take_if(|_| random.random_bool(0.5)) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, IdentityDeclaration, Property, Schema, Timestamp};
+use userseq_model::{Error, ErrorCode, IdScheme, IdentityDeclaration, Property, Schema, Timestamp};
 
 use super::{CatalogState, ExpiryPolicy, Loss, Proposal, Report, Sequence, define_id};
 use crate::Rejection;
@@ -41,6 +41,9 @@ pub struct Dataset {
     /// How its rows without an `event_id` are identified.
     #[serde(default)]
     pub identity: IdentityDeclaration,
+    /// How the ids of its rows are generated.
+    #[serde(default)]
+    pub id_scheme: IdScheme,
     /// The last commit to which its key does not apply. See [`CatalogState::get_identity_rules`].
     #[serde(default)]
     pub key_sequence: Sequence,
@@ -132,9 +135,21 @@ impl CatalogState {
             expiry: ExpiryPolicy::default(),
             is_provisional: true,
             identity: IdentityDeclaration::default(),
+            id_scheme: IdScheme::default(),
             key_sequence: Sequence::ZERO,
             rule_changes: Vec::new(),
         }
+    }
+
+    /// Replaces the dataset of its name by `dataset`, whose properties may have wider types.
+    pub(super) fn store_widened_dataset(&mut self, mut dataset: Dataset) -> Arc<Dataset> {
+        // A checkpoint of release 0.5.0 has no earlier types, so a replay of its log records none.
+        if let Some(previous) = self.datasets.get(&dataset.name).filter(|_| !self.is_format_5(Sequence::MAX)) {
+            dataset.id_scheme.record_widening(&previous.schema, &dataset.schema);
+        }
+        let dataset = Arc::new(dataset);
+        self.datasets.insert(dataset.name.clone(), dataset.clone());
+        dataset
     }
 
     /// Makes the dataset with `id` permanent. Every commit to a dataset calls this.
@@ -183,9 +198,7 @@ impl Proposal for WidenDataset {
     fn apply(&self, state: &mut CatalogState) -> Result<Arc<Dataset>, Rejection> {
         let mut dataset = Dataset::clone(state.get_dataset_by_id(self.dataset_id)?);
         dataset.schema.widen(self.properties.clone())?;
-        let dataset = Arc::new(dataset);
-        state.datasets.insert(dataset.name.clone(), dataset.clone());
-        Ok(dataset)
+        Ok(state.store_widened_dataset(dataset))
     }
 }
 

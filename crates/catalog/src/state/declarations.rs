@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Coverage, DeclaredKey, Error, ErrorCode, IdentityRules, Timestamp};
+use userseq_model::{Coverage, DeclaredKey, Error, ErrorCode, IdScheme, IdentityRules, Timestamp};
 
 use super::{CatalogState, Dataset, DatasetId, Load, LoadId, LoadStatus, OverlapCheck, Proposal, Sequence};
 use crate::Rejection;
@@ -45,7 +45,9 @@ impl CatalogState {
         let change = dataset.rule_changes.iter().rfind(|change| change.sequence < sequence);
         let RuleChange { append, loaded_until, .. } = change.copied().unwrap_or_default();
         let key = if sequence > dataset.key_sequence { dataset.identity.key.clone() } else { DeclaredKey::default() };
-        IdentityRules { key, append, loaded_until, legacy_precision: self.get_commit_precision(dataset.id, sequence) }
+        let (is_format_5, legacy_precision) =
+            (self.is_format_5(sequence), self.get_commit_precision(dataset.id, sequence));
+        IdentityRules { key, append, loaded_until, is_format_5, legacy_precision }
     }
 
     /// Makes the later commits of a dataset follow its `append`, and a [`IdentityRules::loaded_until`] of at least `time`.
@@ -64,6 +66,16 @@ impl CatalogState {
             let changes = &mut Arc::make_mut(&mut dataset).rule_changes;
             changes.drain(..changes.partition_point(|change| change.sequence <= self.log_floor).saturating_sub(1));
             changes.push(RuleChange { sequence, ..change });
+            self.datasets.insert(dataset.name.clone(), dataset);
+        }
+        Ok(())
+    }
+
+    /// Gives a dataset the `scheme` of a backup, unless that would change the ids of rows that it has.
+    pub(super) fn restore_id_scheme(&mut self, dataset_id: DatasetId, scheme: IdScheme) -> Result<(), Error> {
+        let (mut dataset, history) = (self.get_dataset_by_id(dataset_id)?.clone(), self.get_write_history(dataset_id));
+        if !history.loaded.has_generated_ids() && !history.live.has_generated_ids() {
+            Arc::make_mut(&mut dataset).id_scheme = scheme;
             self.datasets.insert(dataset.name.clone(), dataset);
         }
         Ok(())

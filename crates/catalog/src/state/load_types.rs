@@ -135,7 +135,7 @@ impl CatalogState {
         let dataset = self.get_extended_dataset(self.get_load(load_id)?)?;
         self.check_table_prefixes(&dataset, |_| false)
             .map_err(|error| create_schema_conflict(load_id, &error.message))?;
-        self.datasets.insert(dataset.name.clone(), dataset);
+        self.store_widened_dataset(Arc::unwrap_or_clone(dataset));
         self.get_load_mut(load_id)?.types = None;
         Ok(())
     }

@@ -224,6 +224,9 @@ pub struct RegisterMember {
     /// Set from release 0.5.0 on. A node takes no request before it has registered, so no write of such a release is earlier.
     #[serde(default)]
     pub(crate) ends_migration: bool,
+    /// Set by the releases after 0.5.0.
+    #[serde(default)]
+    pub(crate) upgrades_ids: bool,
 }
 
 impl Proposal for RegisterMember {
@@ -264,6 +267,9 @@ impl Proposal for RegisterMember {
         state.initial_node_count = self.initial_node_count.unwrap_or(state.initial_node_count);
         if self.ends_migration {
             state.end_migration();
+        }
+        if self.upgrades_ids {
+            state.upgrade_ids();
         }
         Ok(())
     }
@@ -459,6 +465,7 @@ mod tests {
             previous_boot_id: None,
             initial_node_count: None,
             ends_migration: true,
+            upgrades_ids: true,
         };
         AdmitMember(registration)
     }

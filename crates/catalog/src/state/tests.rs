@@ -14,6 +14,7 @@ pub(crate) fn create_registration(number: u64, zone: usize, machine: usize) -> R
         previous_boot_id: None,
         initial_node_count: None,
         ends_migration: true,
+        upgrades_ids: true,
     }
 }
 

@@ -50,6 +50,9 @@ pub struct OverlapCheck {
     pub adds_no_events: bool,
     /// Whether a known file may be read as other events.
     pub allows_reread: bool,
+    /// Whether some row replaces a stored event. Releases up to 0.5.0 did not set it.
+    #[serde(default)]
+    pub replaces_events: bool,
     /// A snapshot in which the key that the load declares merges no events.
     pub key_checked_sequence: Sequence,
     /// `None` only in a Raft log of a release up to 0.5.0.
@@ -105,7 +108,12 @@ impl CatalogState {
     pub fn export_write_history(&self, dataset: &Dataset) -> WriteHistory {
         let history = Arc::unwrap_or_clone(self.get_write_history(dataset.id));
         let has_running_feed = Some(self.has_running_feed(dataset.id));
-        WriteHistory { loaded_until: dataset.get_loaded_until(), has_running_feed, ..history }
+        WriteHistory {
+            id_scheme: Some(dataset.id_scheme.clone().into()),
+            loaded_until: dataset.get_loaded_until(),
+            has_running_feed,
+            ..history
+        }
     }
 
     /// Fails if `load`, which has `load_history`, may repeat the rows of a feed or of a known file.
@@ -117,15 +125,12 @@ impl CatalogState {
             history.remove_range(&replacement.range, None);
             history.merge(&replacement.later_writes);
         }
-        if let Some(digest) = history.find_changed_file(load_history).filter(|_| !check.allows_reread) {
-            let message = format!(
-                "a file of this load was loaded before with other settings, which gave it other users, timestamps or \
-                 event types. Its earlier events lie {}. Replace them with `userseq load {} FILE --replace-from TIME \
-                 --replace-to TIME`, or keep them beside the new ones with --allow-reread (allow_reread in HTTP)",
-                describe_range(&digest.range),
-                dataset.name
-            );
-            return Err(Error::new(ErrorCode::AmbiguousIdentity, message));
+        if let Some(digest) = history.find_changed_file(load_history) {
+            // A generated id is a rank among the ties that were read, so another reading may give it to another row.
+            let may_overwrite = check.replaces_events && load_history.loaded.has_generated_ids();
+            if may_overwrite || !check.allows_reread {
+                return Err(create_reread_error(&dataset.name, &digest.range, may_overwrite));
+            }
         }
         if dataset.identity.append || replacement.is_some() || check.adds_no_events {
             return Ok(());
@@ -226,6 +231,9 @@ impl CatalogState {
             history.loaded.remove_range(&(UNBOUNDED_RANGE.start..range.start), None);
             history.loaded.remove_range(&(range.end..UNBOUNDED_RANGE.end), None);
         }
+        if let Some(scheme) = history.id_scheme.take() {
+            self.restore_id_scheme(dataset.id, *scheme)?;
+        }
         if let Some(time) = history.loaded_until.take() {
             self.update_identity_rules(dataset.id, Some(time))?;
         }
@@ -324,6 +332,23 @@ impl CatalogState {
             load.part_histories.keys().for_each(|part| Arc::make_mut(&mut part_histories[part]).assume_ids());
         }
     }
+}
+
+/// Returns the refusal of a file whose earlier events lie in `range`. `may_overwrite` is whether they cannot be kept.
+fn create_reread_error(dataset: &str, range: &Range<Timestamp>, may_overwrite: bool) -> Error {
+    let alternative = match may_overwrite {
+        true => {
+            "load only the rows that the dataset lacks: rows without an event_id could overwrite the events of other rows"
+        }
+        false => "keep them beside the new ones with --allow-reread (allow_reread in HTTP)",
+    };
+    let message = format!(
+        "a file of this load was loaded before with other settings, which rejected other rows or gave them other users, \
+         timestamps or event types. Its earlier events lie {}. Replace them with `userseq load {dataset} FILE \
+         --replace-from TIME --replace-to TIME`, or {alternative}",
+        describe_range(range)
+    );
+    Error::new(ErrorCode::AmbiguousIdentity, message)
 }
 
 /// Describes rows that have [float ids](userseq_model::EventBatch::has_float_ids) and lie before [`WriteHistory::respelled_until`].

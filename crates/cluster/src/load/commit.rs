@@ -150,6 +150,7 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
         probed_sequence,
         adds_no_events: report.inserted_count == 0 && row_count > 0,
         allows_reread: options.allows_reread,
+        replaces_events: replaced_count > 0,
         key_checked_sequence,
         probe: Some(LoadProbe { append: dataset.identity.append, keyless_rows }),
     };
@@ -188,6 +189,16 @@ fn check_overlaps(dataset: &Dataset, summaries: &[&PreparationSummary]) -> Resul
              Give every row of the load that value. If the stored copy lacks it, replace that with `userseq load {} FILE \
              --replace-from TIME --replace-to TIME`",
             dataset.identity.key.get_names(),
+            dataset.name
+        );
+        return Err(Error::new(ErrorCode::AmbiguousIdentity, message));
+    }
+    if let Some(example) = overlaps.own_source_example {
+        let message = format!(
+            "{example} may count twice: a stored event of that user, timestamp and type came from the same file or row, \
+             and no row of the load has its identity. If the rows are from an export, include the columns of the dataset's \
+             key. If the file was written before, repeat the command and the options that wrote it, or replace its events \
+             with `userseq load {} FILE --replace-from TIME --replace-to TIME`",
             dataset.name
         );
         return Err(Error::new(ErrorCode::AmbiguousIdentity, message));

@@ -54,7 +54,10 @@ pub(crate) fn convert_record_batch(
     }
     let entries = EntryColumns::new(batch, &binding.names).map_err(|cause| describe(&cause))?;
     let converter = Converter { binding, targets, columns, entries, row_count: batch.num_rows() };
-    let events = converter.can_convert_by_column().then(|| converter.convert_by_column().ok()).flatten();
+    let mut events = converter.can_convert_by_column().then(|| converter.convert_by_column().ok()).flatten();
+    if let Some(events) = &mut events {
+        binding.record_row_numbers(events, first_row..first_row.saturating_add(batch.num_rows() as u64));
+    }
     let mut batches = events.map_or_else(|| converter.convert_by_row(batch, first_row), |events| Ok(vec![events]))?;
     rounding_reader.accept_claims().map_err(|problem| problem.locate(&binding.input, first_row))?;
     let settings = rounding_reader.into_settings();
@@ -135,7 +138,7 @@ impl Converter<'_> {
             let cells = self.columns.iter().map(|column| column.get_cell(row)).enumerate();
             let cells = cells.filter(|(column_index, _)| self.targets[*column_index] != Target::Dropped);
             let cells = cells.chain(entries.cells.iter().copied());
-            if let Err(problem) = builder.push_row(&entries.header, cells.clone()) {
+            if let Err(problem) = builder.push_row(first_row + row as u64, &entries.header, cells.clone()) {
                 let record: serde_json::Value =
                     cells.map(|(index, cell)| (entries.header[index].clone(), cell.format_value())).collect();
                 self.binding.reject_row(*problem, first_row + row as u64, &record.to_string())?;

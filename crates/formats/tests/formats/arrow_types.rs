@@ -100,7 +100,9 @@ fn errors_number_rows_across_row_groups() {
     let user_ids = StringArray::from(vec![Some("a"), Some("b"), Some("c"), None, Some("")]);
     assert_error(load_column("user_id", user_ids.clone()), &["events: row 4", "\"user_id\"", "required"]);
     let [parquet, _] = encode_column("user_id", user_ids);
-    let report = check_inputs(&[open_bytes(parquet, &ReadOptions::default())], None, Default::default()).unwrap();
+    let report =
+        check_inputs(&[open_bytes(parquet, &ReadOptions::default())], None, &Default::default(), Default::default())
+            .unwrap();
     assert_eq!((report.event_count, report.problem_count), (3, 2));
     let lists = ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1)])]);
     assert_error(load_column("value", lists), &["row 1", "\"value\"", "[1]", "flatten"]);

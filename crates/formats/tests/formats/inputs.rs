@@ -92,7 +92,7 @@ fn rejected_rows_go_to_a_file_only_on_request() {
 #[test]
 fn a_dry_run_reports_the_schema_and_every_problem() {
     let inputs = [open_bytes(TWO_BAD_ROWS, &ReadOptions::default())];
-    let report = check_inputs(&inputs, None, Default::default()).unwrap();
+    let report = check_inputs(&inputs, None, &Default::default(), Default::default()).unwrap();
     assert_eq!((report.event_count, report.problem_count, report.properties["value"]), (2, 2, PropertyType::String));
     let text = report.to_string();
     for part in
@@ -100,7 +100,7 @@ fn a_dry_run_reports_the_schema_and_every_problem() {
     {
         assert!(text.contains(part), "{text} lacks {part}");
     }
-    let report = check_inputs(&inputs, Some(&Schema::default()), Default::default()).unwrap();
+    let report = check_inputs(&inputs, Some(&Schema::default()), &Default::default(), Default::default()).unwrap();
     assert!(report.problem_count == 1 && report.problems[0].contains("unknown column"));
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::coverage::{AmbiguousRows, Coverage, IdKind, hash_event_type};
-use crate::{DeclaredKey, EventBatch, SourceId, Timestamp};
+use crate::{DeclaredKey, EventBatch, IdScheme, LegacyIds, SourceId, Timestamp};
 
 /// Beyond this number, the files with the oldest events are forgotten.
 const MAX_FILE_COUNT: usize = 10_000;
@@ -33,6 +33,9 @@ pub struct WriteHistory {
     /// The earliest time in the loaded batches that have [such ids](EventBatch::has_float_ids).
     #[serde(default)]
     pub first_float_id_time: Option<Timestamp>,
+    /// Only in a reply, a backup and its restore: that of the dataset. Releases up to 0.5.0 saved none.
+    #[serde(default)]
+    pub id_scheme: Option<Box<IdScheme>>,
     /// Only in an uncommitted load: each name that has a directory `name=NULL` or Hive's marker, and whether `NULL` is text.
     #[serde(default)]
     pub null_directories: BTreeSet<(String, bool)>,
@@ -55,6 +58,9 @@ pub struct WriteHistory {
 pub struct FileDigest {
     /// The sum of a hash of each row's user, timestamp and type.
     checksum: u64,
+    /// See [`EventBatch::row_number_checksum`]. A rejected row shifts the generated ids of its later ties.
+    #[serde(default)]
+    row_number_checksum: Option<u64>,
     /// The times of the rows.
     pub range: Range<Timestamp>,
 }
@@ -67,12 +73,21 @@ impl FileDigest {
             xxh3_64_with_seed(words.as_flattened(), type_hashes[batch.event_types.codes[row] as usize - 1])
         };
         let range = *batch.timestamps.iter().min()?..batch.timestamps.iter().max()? + 1;
-        Some(Self { checksum: (0..batch.len()).map(hash_row).fold(0, u64::wrapping_add), range })
+        let checksum = (0..batch.len()).map(hash_row).fold(0, u64::wrapping_add);
+        Some(Self { checksum, row_number_checksum: batch.row_number_checksum, range })
     }
 
-    fn add(&mut self, Self { checksum, range }: &Self) {
+    fn add(&mut self, Self { checksum, row_number_checksum, range }: &Self) {
+        self.row_number_checksum =
+            self.row_number_checksum.into_iter().chain(*row_number_checksum).reduce(u64::wrapping_add);
         self.checksum = self.checksum.wrapping_add(*checksum);
         self.range = self.range.start.min(range.start)..self.range.end.max(range.end);
+    }
+
+    /// Returns whether the two are of other rows, or of other users, times or types.
+    fn differs_from(&self, other: &Self) -> bool {
+        (self.checksum, &self.range) != (other.checksum, &other.range)
+            || self.row_number_checksum.zip(other.row_number_checksum).is_some_and(|(left, right)| left != right)
     }
 }
 
@@ -81,6 +96,7 @@ impl WriteHistory {
     pub fn merge(&mut self, other: &Self) {
         self.loaded.merge(&other.loaded);
         self.live.merge(&other.live);
+        other.id_scheme.iter().for_each(|scheme| self.id_scheme.get_or_insert_default().merge(scheme));
         self.files.extend(other.files.clone());
         self.null_directories.extend(other.null_directories.clone());
         self.respelled_until = self.respelled_until.max(other.respelled_until);
@@ -106,9 +122,18 @@ impl WriteHistory {
         }
     }
 
-    /// Returns the digest of a file that `other` has read as other users, times or types.
+    /// Returns the scheme of the dataset that has `append` and this history in its backup.
+    pub fn infer_id_scheme(&self, append: bool) -> Box<IdScheme> {
+        let until = self.loaded.get_end().max(self.live.get_end());
+        self.id_scheme.clone().unwrap_or_else(|| Box::new(until.map(|until| LegacyIds { until, append }).into()))
+    }
+
+    /// Returns the digest of a file that `other` has read as other rows, users, times or types.
     pub fn find_changed_file(&self, other: &Self) -> Option<&FileDigest> {
-        other.files.iter().find_map(|(source, digest)| self.files.get(source).filter(|known| *known != digest))
+        other
+            .files
+            .iter()
+            .find_map(|(source, digest)| self.files.get(source).filter(|known| known.differs_from(digest)))
     }
 
     /// Returns the `loaded_until` for a restored part that has the rows `restored`, if this is the history in its backup. The rows

@@ -5,7 +5,7 @@ use std::mem::take;
 use super::WriteHistory;
 use crate::split_map;
 
-/// A file takes up to 120 bytes of JSON, and an event type 7 kB.
+/// A file takes up to 170 bytes of JSON, and an event type 7 kB.
 const MAX_PIECE_FILE_COUNT: usize = 4_000;
 const MAX_PIECE_TYPE_COUNT: usize = 64;
 

@@ -101,10 +101,13 @@ pub(super) async fn begin_load(
 /// A slice can be sent again unchanged, even after a change of the schema. Other rows or another order at the same address
 /// are a `conflict` until the part is finished, and are ignored afterwards. The type `application/vnd.userseq.slice` is a
 /// slice that the loader has already sorted, as `crates/storage/README.md` describes.
+///
+/// With `Userseq-Frame: FINGERPRINT-FIRST_ROW`, a 64-bit hash of a data frame's values and the index of the slice's first row
+/// in it identify the rows without an `event_id`, in place of the slice's bytes.
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}/attempts/{attempt}/slices/{index}",
-    params(ParseOptions),
+    params(ParseOptions, ("Userseq-Frame" = Option<String>, Header)),
     request_body(content_type = "*/*"),
     responses((status = OK, body = ReadReport<StagedSlice>))
 )]
@@ -112,9 +115,13 @@ pub(super) async fn add_slice(
     State(api): ApiState,
     access: DatasetAccess,
     Path(SlicePath { load_id, part, attempt, index }): Path<SlicePath>,
-    QueryString(options): QueryString<ParseOptions>,
+    QueryString(parsing): QueryString<ParseOptions>,
+    headers: axum::http::HeaderMap,
     RequestBody(body): RequestBody,
 ) -> ApiResult<Json<ReadReport<StagedSlice>>> {
+    let frame =
+        headers.get("userseq-frame").map(|value| String::from_utf8_lossy(value.as_bytes()).parse()).transpose()?;
+    let options = userseq_service::SliceOptions { parsing, frame };
     let address = SliceAddress { part, attempt, slice_index: index };
     Ok(Json(api.writes.add_slice(&access.principal, &access.name, load_id, address, options, body).await?))
 }

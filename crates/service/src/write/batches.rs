@@ -112,14 +112,15 @@ impl WriteService {
         options: ParseOptions,
     ) -> Result<(Body, Option<BatchKey>, ReadReport<Commit>)> {
         let key = batch.request.idempotency_key.clone();
-        let declared_key = dataset.identity.key.clone();
+        let id_dataset = Arc::clone(&dataset);
         let finish = move |body: &mut Body| {
-            body.assign_live_ids(key.as_deref());
+            let Dataset { identity, id_scheme, schema, .. } = &*id_dataset;
+            body.assign_live_ids(key.as_deref(), (id_scheme, schema));
             let event_count = body.batches.iter().map(|batch| batch.len() as u64).sum();
             let outcome = Commit {
                 sequence: 0,
                 event_count,
-                conflict_count: count_conflicts(&body.batches, &declared_key),
+                conflict_count: count_conflicts(&body.batches, &identity.key),
                 identity_warning: None,
             };
             let reply = ReadReport { outcome, rounded_value_count: EventBatch::count_rounded_values(&body.batches) };

@@ -25,6 +25,7 @@ use userseq_runtime::Environment;
 
 pub use self::batches::BatchRequest;
 pub use self::inference::{ColumnStatistics, InferenceOptions, InferredSchema};
+pub use self::slices::SliceOptions;
 pub use self::tables::TableRequest;
 use crate::upload::UploadBudget;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use userseq_api::{ReadReport, SLICE_CONTENT_TYPE, StagedSlice};
 use userseq_catalog::{Dataset, LoadId, PartAttempt};
 use userseq_cluster::SliceAddress;
-use userseq_formats::{Body, BodyBudget, ReadOptions};
+use userseq_formats::{Body, BodyBudget, FramePosition, ReadOptions};
 use userseq_model::{
     DecimalSeparator, Error, ErrorCode, EventBatch, ParseOptions, PartHistory, Principal, PropertyType, Result,
     WriteHistory,
@@ -16,6 +16,20 @@ use userseq_storage::{Slice, StorageError};
 use super::WriteService;
 use crate::Upload;
 
+/// How a slice that is a file of events is read.
+pub struct SliceOptions {
+    /// The overrides of the dataset's settings.
+    pub parsing: ParseOptions,
+    /// The position of its rows in a data frame, which then identifies them in place of the slice's bytes.
+    pub frame: Option<FramePosition>,
+}
+
+impl From<ParseOptions> for SliceOptions {
+    fn from(parsing: ParseOptions) -> Self {
+        Self { parsing, frame: None }
+    }
+}
+
 impl WriteService {
     /// Stages `body`, which is an encoded [`Slice`] or a file of events, at `address` of a load of the dataset `name`.
     pub async fn add_slice(
@@ -24,10 +38,12 @@ impl WriteService {
         name: &str,
         load_id: u64,
         address: SliceAddress,
-        options: ParseOptions,
+        options: impl Into<SliceOptions>,
         body: Upload,
     ) -> Result<ReadReport<StagedSlice>> {
-        let key = self.authorize_load(principal, name, load_id).await?.identity.key.clone();
+        let SliceOptions { parsing: options, frame } = options.into();
+        let load_dataset = self.authorize_load(principal, name, load_id).await?;
+        let (key, id_scheme) = (load_dataset.identity.key.clone(), load_dataset.id_scheme.clone());
         self.check_reader_space(principal, name).await?;
         let format = (body.content_type != SLICE_CONTENT_TYPE).then(|| body.parse_format()).transpose()?;
         let (bytes, _reservation) = self.slice_uploads.read_body(body).await?;
@@ -38,7 +54,7 @@ impl WriteService {
         };
         let (SliceAddress { part, attempt, slice_index: index }, bytes) = (address, &bytes);
         let encode = &move |body: &mut Body| {
-            body.assign_slice_ids(part, index);
+            body.assign_slice_ids((part, index), frame, &id_scheme);
             Slice::from_load_batches(&body.batches).map(|slice| EncodedBody {
                 slice,
                 history: PartHistory::from_batches(&body.batches, &key).finish(),

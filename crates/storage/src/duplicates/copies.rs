@@ -1,24 +1,24 @@
 //! Pairs the ties of two lists of runs that have one identity.
 //!
-//! Ties are not sorted by identity, so they are joined on its hash. Those of a large user are joined once for all runs that
-//! they span, in a bounded number of passes. A join for each pair of runs would take quadratic time.
+//! Ties are sorted by their `event_id`, but by no other identity. A few are searched in an [index](super::tie_index) of many, and
+//! others are joined on its hash. Those of a large user are joined once for all runs that they span, in a bounded number of
+//! passes. A join for each pair of runs would take quadratic time.
 
-use std::cmp::Ordering;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use userseq_model::{DeclaredKey, OwnedId};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{Side, Span, visit_ties};
+use super::tie_index::{TieIndex, prefers_index};
+use super::{RunSpan, Side, visit_ties};
 use crate::build::sort_by_spread_key;
-use crate::identity::{IdentityReader, RowIdentity};
+use crate::identity::IdentityReader;
 use crate::mask::Mask;
 use crate::{Result, RunView};
 
-/// Rows with an `event_id` are searched one by one among this many times as many.
-const MIN_SEARCH_RATIO: usize = 32;
+/// Fewer ties are joined, even if they are sorted by identity.
+const MIN_SEARCHED_ROW_COUNT: usize = 4;
 
 /// A pass of a join keeps the hashes of at least this many spans, at 16 bytes for each row.
 const MIN_PASS_SPANS: usize = 2;
@@ -27,9 +27,6 @@ const MAX_PASS_COUNT: usize = 8;
 
 /// The (target row, other row) pairs of equal identity.
 pub(crate) type Matches = Vec<(usize, usize)>;
-
-/// A span, after the index of its run.
-type RunSpan = (usize, Span);
 
 /// Returns, for each of `targets`, its rows, hidden or not, whose identity is also that of a visible row of one of `others`.
 pub(crate) fn find_copies(targets: &[RunView], others: &[RunView], key: &DeclaredKey) -> Result<Vec<Mask>> {
@@ -73,7 +70,7 @@ pub(crate) fn visit_copies(
                 let mut matches = Matches::new();
                 for rows in ties {
                     tie_count += rows[0].len();
-                    if !(key.is_empty() && search_event_ids([side, other_side], rows, &mut matches)?) {
+                    if !search_rows([side, other_side], &readers, rows, key, &mut matches)? {
                         join.match_rows(&readers, rows, &mut matches)?;
                     }
                 }
@@ -110,30 +107,79 @@ fn read_group_key(Side { block, section, .. }: Side, row: usize) -> Result<(Owne
     Ok((block.user_ids()?.get(0).into(), event_type, section.timestamps()?.get(row)))
 }
 
-/// If one side has far fewer `rows`, and each has an `event_id`, appends their matches by binary search and returns `true`.
-fn search_event_ids(sides: [Side; 2], rows: &[Range<usize>; 2], matches: &mut Matches) -> Result<bool> {
+/// If the side with fewer `rows` can be searched in the other without reading all of that, appends the matches and returns `true`.
+#[inline]
+fn search_rows(
+    sides: [Side; 2],
+    readers: &[IdentityReader; 2],
+    rows: &[Range<usize>; 2],
+    key: &DeclaredKey,
+    matches: &mut Matches,
+) -> Result<bool> {
     let (small, large) = if rows[0].len() <= rows[1].len() { (0, 1) } else { (1, 0) };
-    // Generated ids come first.
-    if rows[small].len() * MIN_SEARCH_RATIO > rows[large].len()
-        || sides[small].section.read_event_id(rows[small].start)?.to_generated().is_some()
-    {
+    if rows[large].len() < MIN_SEARCHED_ROW_COUNT {
         return Ok(false);
     }
-    for row in rows[small].clone() {
-        let (event_id, mut candidates) = (sides[small].section.read_event_id(row)?, rows[large].clone());
-        while !candidates.is_empty() {
-            let middle = candidates.start.midpoint(candidates.end);
-            match event_id.cmp(&sides[large].section.read_event_id(middle)?) {
-                Ordering::Less => candidates.end = middle,
-                Ordering::Greater => candidates.start = middle + 1,
-                Ordering::Equal => {
-                    matches.push(if small == 0 { (row, middle) } else { (middle, row) });
-                    break;
+    let mut add_match = |row, found_row| matches.push(if small == 0 { (row, found_row) } else { (found_row, row) });
+    // Generated ids come first.
+    if !readers.iter().any(IdentityReader::may_have_keys)
+        && readers[small].read_event_id(rows[small].start)?.to_generated().is_none()
+    {
+        search_event_ids([small, large].map(|index| (&readers[index], rows[index].clone())), add_match)?;
+    } else if sides[0].view.is_probed_again(sides[1].view) && prefers_index(rows[small].len(), rows[large].len()) {
+        let index = TieIndex::load_identities(sides[large], &rows[large], key)?;
+        for row in rows[small].clone() {
+            let identity = readers[small].read(row)?;
+            for candidate in index.iter_candidates(identity) {
+                if readers[large].read(candidate)? == identity {
+                    add_match(row, candidate);
                 }
             }
         }
+    } else {
+        return Ok(false);
     }
     Ok(true)
+}
+
+/// Calls `add_match` with each of `rows`, which have an `event_id`, and each of `candidates` that has the same.
+fn search_event_ids(
+    [(reader, rows), (other_reader, mut candidates)]: [(&IdentityReader, Range<usize>); 2],
+    mut add_match: impl FnMut(usize, usize),
+) -> Result<()> {
+    // Ids often ascend with their arrival, so that those of two runs do not interleave.
+    let last_id = other_reader.read_event_id(candidates.end - 1)?;
+    if reader.read_event_id(rows.start)? > last_id
+        || reader.read_event_id(rows.end - 1)? < other_reader.read_event_id(candidates.start)?
+    {
+        return Ok(());
+    }
+    for row in rows.clone() {
+        let event_id = reader.read_event_id(row)?;
+        if event_id > last_id {
+            break;
+        }
+        // Steps of the mean distance between two rows bound the search, which then bisects the last step.
+        let step = candidates.len().div_ceil(rows.end - row);
+        let mut last_row = candidates.start + step - 1;
+        while other_reader.read_event_id(last_row)? < event_id {
+            (candidates.start, last_row) = (last_row + 1, (last_row + step).min(candidates.end - 1));
+        }
+        while candidates.start < last_row {
+            let middle = candidates.start.midpoint(last_row);
+            match other_reader.read_event_id(middle)? < event_id {
+                true => candidates.start = middle + 1,
+                false => last_row = middle,
+            }
+        }
+        for candidate in candidates.clone() {
+            if other_reader.read_event_id(candidate)? != event_id {
+                break;
+            }
+            add_match(row, candidate);
+        }
+    }
+    Ok(())
 }
 
 /// A 96-bit hash of a row's identity, and the row's index among those of its side.
@@ -235,12 +281,7 @@ impl Join {
 
 fn append_hashes(reader: &IdentityReader, rows: Range<usize>, output: &mut Vec<HashedRow>) -> Result<()> {
     for row in rows {
-        let (seed, words) = match reader.read(row)? {
-            RowIdentity::Key(words) => (0, words),
-            RowIdentity::Explicit(words) => (1, words),
-            RowIdentity::Generated(id) => (2, [id.source.0, id.number]),
-        };
-        let hash = xxh3_128_with_seed(words.map(u64::to_le_bytes).as_flattened(), seed);
+        let hash = reader.read(row)?.compute_hash();
         output.push(HashedRow { high_bits: (hash >> 64) as u64, low_bits: hash as u32, index: output.len() as u32 });
     }
     Ok(())

@@ -12,7 +12,7 @@ use crate::{Result, RunView};
 pub(crate) fn find_live_duplicates(
     targets: &[RunView],
     stored_views: &[RunView],
-    IdentityRules { key, append, loaded_until, .. }: &IdentityRules,
+    rules @ IdentityRules { key, .. }: &IdentityRules,
     max_compared_count: u64,
     counts: &mut LiveDuplicates,
 ) -> Result<(Vec<Mask>, bool)> {
@@ -25,8 +25,7 @@ pub(crate) fn find_live_duplicates(
     let tie_count = visit_copies(targets, stored_views, key, |_, _| true, count_matches)?;
     let tied_views = if tie_count > masks.iter().map(Mask::hidden_count).sum() { stored_views } else { &[] };
     let new_views = Vec::from_iter(targets.iter().zip(&masks).map(|(view, mask)| view.hide_rows(mask.clone())));
-    let rules = RepeatRules { append: *append, loaded_until: *loaded_until, compares_new_rows: true };
-    let repeats = find_repeats(&new_views, tied_views, key, Some(rules))?;
+    let repeats = find_repeats(&new_views, tied_views, key, Some(RepeatRules::new(rules)))?;
     masks.iter_mut().zip(&repeats).for_each(|(mask, repeats)| mask.extend(repeats));
     counts.row_count += masks.iter().map(|mask| mask.hidden_count() as u64).sum::<u64>();
     Ok((masks, repeats.iter().any(|mask| mask.hidden_count() > 0)))

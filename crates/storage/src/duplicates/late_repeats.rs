@@ -38,7 +38,8 @@ pub(crate) fn find_late_repeats(
     // One origin makes the rows choose in the order of their values.
     let plan = BuildPlan::for_runs(tied_views.iter().map(|view| (view, &[][..])));
     let late_views = Vec::from_iter(plan.build_runs(hash_range, options, None)?.into_iter().map(|(view, _)| view));
-    let repeat_rules = RepeatRules { append: false, loaded_until: Some(Timestamp::MAX), compares_new_rows: false };
+    let repeat_rules =
+        RepeatRules { append: false, loaded_until: Some(Timestamp::MAX), is_format_5: false, compares_new_rows: false };
     let mut repeats = find_repeats(&late_views, load_views, &rules.key, None)?;
     if !rules.append {
         let value_repeats = find_repeats(&late_views, &added_views, &rules.key, Some(repeat_rules))?;

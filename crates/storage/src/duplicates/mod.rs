@@ -15,10 +15,10 @@ mod overlaps;
 mod paged;
 mod repeated_ids;
 mod repeats;
+mod tie_index;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
 use userseq_model::{EventPosition, HashRange, OwnedId};
 
@@ -32,7 +32,9 @@ use self::filter::load_filter;
 pub(crate) use self::late_repeats::{LateRows, find_late_repeats};
 pub(crate) use self::overlaps::count_overlaps;
 use self::repeats::{RepeatRules, find_repeats};
-use crate::{Block, PackedColumn, Result, Run, RunView, Section};
+pub(crate) use self::tie_index::TieIndexes;
+use self::tie_index::prefers_index;
+use crate::{Block, PackedColumn, Result, RunReader, RunView, Section};
 
 /// The target is read in order unless it is this many times denser. A new layer's users mostly have only recent rows,
 /// which the other run's time range rules out at once; its own time range, widened by late events, rules out nothing.
@@ -41,13 +43,16 @@ const TARGET_PREFERENCE: usize = 4;
 const BYTES_PER_SEARCH: usize = 256 << 10;
 
 /// The ties of one user and timestamp in one section.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Span {
     block_index: usize,
     type_code: u32,
     first_row: usize,
     row_count: usize,
 }
+
+/// A span, after the index of its run.
+type RunSpan = (usize, Span);
 
 /// The spans of one user, timestamp and type in each of two runs.
 type TieGroup = [BTreeSet<Span>; 2];
@@ -63,10 +68,8 @@ impl Span {
     }
 
     /// Returns the span of `rows`, if there are several and more of their ties may be in an adjacent block.
-    fn from_divided_ties(side @ Side { block, section, .. }: Side, rows: &Range<usize>) -> Option<Self> {
-        let is_divided =
-            rows.len() > 1 && (rows.start == 0 || rows.end == section.row_count()) && block.info().user_count == 1;
-        is_divided.then(|| Self::new(side, rows))
+    fn from_divided_ties(side: Side, rows: &Range<usize>) -> Option<Self> {
+        (rows.len() > 1 && side.may_continue(rows)).then(|| Self::new(side, rows))
     }
 
     fn get_rows(self) -> Range<usize> {
@@ -75,16 +78,33 @@ impl Span {
 
     /// Calls `read` with the span's section in `view`.
     fn read<T>(self, view: &RunView, read: impl FnOnce(Side) -> Result<T>) -> Result<T> {
-        let reader = view.run.open_transient_reader();
+        read(self.open(view, &view.run.open_transient_reader())?)
+    }
+
+    /// Returns the span's section in `view`, whose run `reader` reads.
+    fn open<'a>(self, view: &'a RunView, reader: &'a RunReader) -> Result<Side<'a>> {
         let block = reader.read_block(self.block_index)?;
-        read(Side { view, block, section: block.find_section(self.type_code).expect("the span is of this run") })
+        Ok(Side { view, block, section: block.find_section(self.type_code).expect("the span is of this run") })
+    }
+}
+
+impl RunView {
+    /// The next live commit probes the same files again. Two files are probed against each other once, by a load.
+    fn is_probed_again(&self, other: &Self) -> bool {
+        self.run.is_in_memory() || other.run.is_in_memory()
+    }
+
+    /// Returns a reader for comparing the run with that of `other`.
+    fn open_probe_reader(&self, other: &Self) -> RunReader {
+        if self.is_probed_again(other) { self.run.open_reader() } else { self.run.open_transient_reader() }
     }
 }
 
 /// Calls `visit` with a section of `target`, one of `other`, and their ties of which `other` shows at least one. It skips the
 /// sections that fail `is_relevant`.
 ///
-/// Ties that span blocks on both sides are returned instead, because visiting each pair of blocks would take quadratic time.
+/// Ties that span blocks on both sides are returned instead, because visiting each pair of blocks would take quadratic time,
+/// unless one side has so few that they are searched in an [index](tie_index).
 fn visit_ties(
     target: &RunView,
     other: &RunView,
@@ -112,6 +132,10 @@ fn visit_ties(
             ties.retain(|[_, other_rows]| hidden.count_ones(other_rows.clone()) < other_rows.len());
         }
         let find_spans = |rows: &[Range<usize>; 2]| {
+            let (row_count, other_count) = (rows[0].len(), rows[1].len());
+            if pair.is_repeated && prefers_index(row_count.min(other_count), row_count.max(other_count)) {
+                return None;
+            }
             Some((Span::from_divided_ties(side, &rows[0])?, Span::from_divided_ties(other_side, &rows[1])?))
         };
         for (span, other_span) in
@@ -141,15 +165,13 @@ fn visit_section_pairs(
 ) -> Result<()> {
     let (outer, inner) = (&outer_view.run, &inner_view.run);
     let inner_codes: hashbrown::HashMap<&String, u32> = inner.event_types().iter().zip(0..).collect();
-    // The next live commit probes the same files again. Two files are probed against each other once, by a load.
-    let is_repeated = outer.is_in_memory() || inner.is_in_memory();
-    let open_reader = |run: &Arc<Run>| if is_repeated { run.open_reader() } else { run.open_transient_reader() };
+    let is_repeated = outer_view.is_probed_again(inner_view);
     for outer_index in outer.find_block_indexes(range) {
-        let outer_reader = open_reader(outer);
+        let outer_reader = outer_view.open_probe_reader(inner_view);
         let outer_block = outer_reader.read_block(outer_index)?;
         let Some(range) = outer_block.info().hash_range().intersect(range) else { continue };
         for inner_index in inner.find_block_indexes(range) {
-            let inner_reader = open_reader(inner);
+            let inner_reader = inner_view.open_probe_reader(outer_view);
             let inner_block = inner_reader.read_block(inner_index)?;
             let Some(range) = inner_block.info().hash_range().intersect(range) else { continue };
             let outer_users = outer_block.find_users(range)?;
@@ -188,6 +210,15 @@ impl<'a> Side<'a> {
     fn iter_visible_rows(&self, rows: Range<usize>) -> impl Iterator<Item = usize> + use<'a> {
         let hidden = self.get_hidden_rows();
         rows.filter(move |&row| hidden.is_none_or(|hidden| hidden.get_raw(row) == 0))
+    }
+
+    fn count_visible_rows(&self, rows: &Range<usize>) -> usize {
+        rows.len() - self.get_hidden_rows().map_or(0, |hidden| hidden.count_ones(rows.clone()))
+    }
+
+    /// Returns whether more ties of `rows` may be in an adjacent block.
+    fn may_continue(&self, rows: &Range<usize>) -> bool {
+        (rows.start == 0 || rows.end == self.section.row_count()) && self.block.info().user_count == 1
     }
 
     fn read_position(&self, row: usize) -> Result<EventPosition> {

@@ -1,8 +1,11 @@
 //! Finds the rows of a load that may repeat a stored event, although they do not have its identity.
+//!
+//! Invariant: a row has up to three ids, and a load adds none that may repeat a tie of its own source or `event_id`.
 
 use std::ops::Range;
 
-use userseq_model::{DeclaredKey, EventPosition, Overlaps};
+use hashbrown::HashMap;
+use userseq_model::{DeclaredKey, EventPosition, GeneratedId, Overlaps};
 
 use super::{Side, Span, find_copies, find_repeats, visit_ties};
 use crate::identity::{IdentityReader, RowIdentity};
@@ -22,33 +25,119 @@ fn get_kind(identity: RowIdentity) -> Kinds {
     }
 }
 
+/// The sources of a load's ties that are in memory together, unless one span has more.
+const MAX_SOURCE_COUNT: usize = 1 << 20;
+
 /// Counts the rows of `targets` that have no copy in `stored_views`, and are ties of a visible row of `remaining_views`. Two
 /// ties that both have a key, or both have only an `event_id`, are known to be distinct and do not count.
+/// `combined_views` have the rows of `targets` that keep values of a stored event, and so may have its `event_id`.
 pub(crate) fn count_overlaps(
     targets: &[RunView],
+    combined_views: &[RunView],
     remaining_views: &[RunView],
     stored_views: &[RunView],
     key: &DeclaredKey,
 ) -> Result<Overlaps> {
     let (mut tied_views, mut masks, mut overlaps) = (Vec::new(), Vec::new(), Overlaps::default());
     for target in targets {
-        let mask = find_ambiguous_ties(target, remaining_views, key)?;
-        if mask.hidden_count() > 0 {
+        let pair = [
+            find_ambiguous_ties(target, remaining_views, key)?,
+            find_ties_of_own_source(target, remaining_views, key)?,
+        ];
+        if pair.iter().any(|mask| mask.hidden_count() > 0) {
             tied_views.push(target.clone());
-            masks.push(mask);
+            masks.push(pair);
         }
     }
-    for ((view, mut mask), copies) in tied_views.iter().zip(masks).zip(find_copies(&tied_views, stored_views, key)?) {
-        mask.subtract(&copies);
-        let example = read_first_position(view, &mask)?;
-        overlaps.add(Overlaps { row_count: mask.hidden_count() as u64, example, partial_key_example: None });
+    for ((view, mut pair), copies) in tied_views.iter().zip(masks).zip(find_copies(&tied_views, stored_views, key)?) {
+        pair.iter_mut().for_each(|mask| mask.subtract(&copies));
+        overlaps.add(Overlaps {
+            row_count: pair[0].hidden_count() as u64,
+            example: read_first_position(view, &pair[0])?,
+            own_source_example: read_first_position(view, &pair[1])?,
+            partial_key_example: None,
+        });
     }
     if !key.is_empty() {
-        for (view, mask) in targets.iter().zip(find_repeats(targets, remaining_views, key, None)?) {
+        let other_views = [remaining_views, combined_views].concat();
+        for (view, mask) in targets.iter().zip(find_repeats(targets, &other_views, key, None)?) {
             overlaps.add(Overlaps { partial_key_example: read_first_position(view, &mask)?, ..Overlaps::default() });
         }
     }
     Ok(overlaps)
+}
+
+/// Returns the rows of `target` that have the file of a visible tie in `remaining_views`, or its generated id while only one
+/// of the two has the `key`.
+fn find_ties_of_own_source(target: &RunView, remaining_views: &[RunView], key: &DeclaredKey) -> Result<Mask> {
+    let (mut mask, mut sources) = (Mask::default(), HashMap::new());
+    let is_relevant = |side: Side, _: Side| side.section.descriptor.rows.event_ids.has_generated_ids();
+    // `sources` has those of some rows of `target`, each with whether a remaining row has it.
+    let add_sources = |side: Side, rows, sources: &mut HashMap<SourceMark, bool>| {
+        visit_sources(side, rows, (key, false), |_, source| _ = sources.insert(source, false))
+    };
+    let match_sources = |side: Side, rows, sources: &mut HashMap<SourceMark, bool>| {
+        visit_sources(side, rows, (key, true), |_, source| {
+            sources.get_mut(&source).into_iter().for_each(|is_stored| *is_stored = true)
+        })
+    };
+    let mut mark_rows = |side: Side, rows, sources: &HashMap<SourceMark, bool>| {
+        let mut marked_rows = Vec::new();
+        if sources.values().any(|is_stored| *is_stored) {
+            visit_sources(side, rows, (key, false), |row, source| marked_rows.extend(sources[&source].then_some(row)))?;
+        }
+        mask.hide_rows(side.block.index(), side.section, marked_rows.into_iter());
+        Ok(())
+    };
+    for other in remaining_views {
+        let divided_groups = visit_ties(target, other, is_relevant, |side, other_side, ties| {
+            ties.iter().try_for_each(|[rows, other_rows]| {
+                let mut sources = HashMap::new();
+                add_sources(side, rows.clone(), &mut sources)?;
+                match_sources(other_side, other_rows.clone(), &mut sources)?;
+                mark_rows(side, rows.clone(), &sources)
+            })
+        })?;
+        for [spans, other_spans] in divided_groups {
+            let (spans, mut first_index) = (Vec::from_iter(spans), 0);
+            for (index, span) in spans.iter().enumerate() {
+                span.read(target, |side| add_sources(side, span.get_rows(), &mut sources))?;
+                if sources.len() >= MAX_SOURCE_COUNT || index + 1 == spans.len() {
+                    for span in &other_spans {
+                        span.read(other, |side| match_sources(side, span.get_rows(), &mut sources))?;
+                    }
+                    for span in &spans[first_index..=index] {
+                        span.read(target, |side| mark_rows(side, span.get_rows(), &sources))?;
+                    }
+                    (sources, first_index) = (HashMap::new(), index + 1);
+                }
+            }
+        }
+    }
+    Ok(mask)
+}
+
+/// Equal for a loaded and a stored tie if one may repeat the other because of its generated id.
+type SourceMark = (GeneratedId, bool);
+
+/// Calls `visit` with each visible one of `rows` that has no `event_id`, and with its mark.
+fn visit_sources(
+    side: Side,
+    rows: Range<usize>,
+    (key, is_stored): (&DeclaredKey, bool),
+    mut visit: impl FnMut(usize, SourceMark),
+) -> Result<()> {
+    let reader = IdentityReader::new(side.section, key);
+    for row in side.iter_visible_rows(rows) {
+        // Generated ids come first.
+        let RowIdentity::Generated(id) = reader.convert_id(row, reader.read_event_id(row)?)? else { break };
+        match id.source.is_file() {
+            // A rank depends on which ties a load has read.
+            true => visit(row, (GeneratedId { number: 0, ..id }, false)),
+            false => visit(row, (id, reader.has_key(row)? != is_stored)),
+        }
+    }
+    Ok(())
 }
 
 /// Returns the rows of `target` that are ties of a visible row of `remaining_views`, and not known to be distinct from it.

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{DeclaredKey, GeneratedId, Id, IdentityPrecision, PrecisionMap, StoredDecimal};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128, xxh3_128_with_seed};
 
 pub(crate) use self::order::OrderKey;
 pub use self::order::compare_ties;
@@ -44,6 +44,17 @@ impl RowIdentity {
             Id::Integer(value) => Self::Explicit([value, 0]),
             Id::Text(text) => Self::Explicit(split_hash(xxh3_128(text.as_bytes()))),
         }
+    }
+
+    /// Returns a hash that differs between the variants too.
+    #[inline]
+    pub fn compute_hash(self) -> u128 {
+        let (seed, words) = match self {
+            Self::Key(words) => (0, words),
+            Self::Explicit(words) => (1, words),
+            Self::Generated(id) => (2, [id.source.0, id.number]),
+        };
+        xxh3_128_with_seed(words.map(u64::to_le_bytes).as_flattened(), seed)
     }
 }
 
@@ -201,14 +212,20 @@ impl<'a> IdentityReader<'a> {
         }
     }
 
+    /// Returns the stored id of `row`.
     #[inline]
-    fn read_event_id(&self, row: usize) -> Result<StoredId<'a>> {
+    pub fn read_event_id(&self, row: usize) -> Result<StoredId<'a>> {
         let mut last_page = self.last_page.borrow_mut();
         if last_page.as_ref().is_none_or(|(rows, _)| !rows.contains(&row)) {
             *last_page = Some(self.rows.columns.read_id_page(self.rows.container, row)?);
         }
         let (rows, ids) = last_page.as_ref().expect("the page was just read");
         Ok(ids.get(row - rows.start))
+    }
+
+    /// Returns `false` only if the key of every row is null.
+    pub fn may_have_keys(&self) -> bool {
+        !self.key_columns.is_empty()
     }
 
     /// Returns whether the key of `row` is not null.

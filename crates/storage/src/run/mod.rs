@@ -42,7 +42,7 @@ use userseq_model::{DECIMAL_SCALE, HashRange, PropertyType};
 pub use values::StoredValue;
 
 use crate::derived::DerivedColumns;
-use crate::duplicates::RecentFilters;
+use crate::duplicates::{RecentFilters, TieIndexes};
 use crate::format::{
     ColumnDescriptor, Dictionaries, IdsDescriptor, Magic, PropertyDescriptor, RowColumns, StoredContainer,
 };
@@ -115,6 +115,7 @@ pub struct Run {
     time_range: (i64, i64),
     event_count: usize,
     pub(crate) recent_filters: RecentFilters,
+    pub(crate) tie_indexes: TieIndexes,
     /// The number of entries of all sections.
     entry_count: usize,
     /// By property. Empty unless the run is of format 1 or 2.
@@ -168,6 +169,7 @@ impl Run {
             entry_count,
             legacy_orders,
             recent_filters: RecentFilters::default(),
+            tie_indexes: TieIndexes::default(),
             last_missed_block: usize::MAX.into(),
             link_slots: LinkSlots::default(),
             derived: DerivedColumns::default(),
@@ -184,6 +186,7 @@ impl Run {
             legacy_orders,
             derived,
             recent_filters: RecentFilters::default(),
+            tie_indexes: TieIndexes::default(),
             last_missed_block: usize::MAX.into(),
             link_slots: LinkSlots::default(),
             ..*self

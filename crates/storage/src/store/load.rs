@@ -238,12 +238,14 @@ impl Store {
         Ok(load.count_replaced_rows(self)?.iter().map(|(_, row_count)| *row_count as u64).sum())
     }
 
-    /// Returns the [`Overlaps`] of `load`, prepared by this store, with the newest snapshot.
+    /// Returns the [`Overlaps`] of `load`, prepared by this store, with the newest snapshot. It must follow
+    /// [`Self::update_load`].
     pub fn count_overlaps(&self, load: &mut PreparedLoad) -> Result<Overlaps> {
         let layers = load.probe_store(self)?;
         let stored_views = Vec::from_iter(layers.iter().flat_map(Layer::iter_latest_views));
         let remaining_views = load.list_remaining_views(&layers);
-        count_overlaps(&load.list_views(), &remaining_views, &stored_views, &load.key)
+        let combined_views = Vec::from_iter(load.kept_columns.layer.iter_latest_views());
+        count_overlaps(&load.list_views(), &combined_views, &remaining_views, &stored_views, &load.key)
     }
 
     /// Gives the properties of `load`, prepared by this store, their indexes in `schema`. It reads only the footers of the

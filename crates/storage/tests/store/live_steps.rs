@@ -84,6 +84,41 @@ fn every_grouping_of_commits_gives_the_same_events() -> Result<()> {
     Ok(())
 }
 
+/// A step finds the rows of earlier steps in indexes, and its own by reading them all.
+#[test]
+fn indexes_of_large_ties_give_the_same_events() -> Result<()> {
+    for seed in 0..40 {
+        let rng = &mut create_rng(seed);
+        let rules = IdentityRules {
+            key: DeclaredKey::new(rng.random_bool(0.5).then_some("page")),
+            append: rng.random_bool(0.2),
+            loaded_until: rng.random_bool(0.7).then_some(1),
+            is_format_5: rng.random_bool(0.2),
+            ..IdentityRules::default()
+        };
+        let (value_count, has_only_event_ids) = (*[2, 40, 3000].choose(rng).unwrap(), rng.random_bool(0.2));
+        let mut generate_tie = |_| {
+            let (mut event, number) = (generate_row(rng, 1), rng.random_range(0..1500));
+            event.event_id = match event.event_id {
+                OwnedId::Generated(id) if !has_only_event_ids => OwnedId::Generated(GeneratedId { number, ..id }),
+                _ => OwnedId::Integer(number),
+            };
+            event
+                .properties
+                .values_mut()
+                .for_each(|value| *value = (*rng.random_range(0..value_count).to_string()).into());
+            Event { timestamp: 0, ..event }
+        };
+        let commits = [2500, 1, 3, 20, 100, 600, 2].map(|row_count| (0..row_count).map(&mut generate_tie).collect());
+        let expected_events = apply_in_steps(&commits, &rules, StoreOptions::default(), |_| false)?;
+        for block_rows in [300, 1 << 20] {
+            let events = apply_in_steps(&commits, &rules, StoreOptions { block_rows, ..Default::default() }, |_| true)?;
+            assert!(events == expected_events, "seed {seed}, blocks of {block_rows} rows");
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn a_copy_of_a_repeat_is_added_if_it_repeats_nothing() -> Result<()> {
     let create_row = |event_id, values| create_event("ann", OwnedId::Integer(event_id), values);

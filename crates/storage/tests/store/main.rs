@@ -10,6 +10,7 @@ mod event_types;
 mod generated_ids;
 mod histories;
 mod kept_columns;
+mod large_ties;
 mod large_users;
 mod late_events;
 mod late_repeats;

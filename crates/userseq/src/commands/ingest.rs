@@ -19,7 +19,7 @@ use userseq_client::wire::{DatasetDefinition, ReadReport};
 use userseq_formats::{
     BatchGroup, Format, Units, assign_stream_ids, encode_live_body, open_inputs, read_stream, select_rows,
 };
-use userseq_model::{DeclaredKey, EventBatch, IdKind, IdentityDeclaration};
+use userseq_model::{DeclaredKey, EventBatch, IdKind, IdScheme, Schema};
 
 use self::file_load::{FileLoad, FirstPass};
 use super::export::print_warning;
@@ -81,14 +81,16 @@ impl IngestArguments {
         })?;
         let options = self.input.create_read_options()?.adapt_to_schema(&schema);
         let identity = client.get_dataset(&self.dataset).await?.identity;
-        let IdentityDeclaration { key, append } = identity.clone();
+        let key = identity.key.clone();
         let mut destination = Destination { client: &client, dataset: &self.dataset, is_from_file: false };
         let mut summary = Summary::default();
         let outcome = if self.file == Path::new("-") {
             ensure!(!self.add_columns, "--add-columns requires a file or a directory");
             let units = read_stream("standard input", Box::new(std::io::stdin()), &options, &schema)?;
             let progress = start_spinner("Sending");
-            let (mut assign_ids, mut unchecked_options) = (create_id_generator(append), Some(options.clone()));
+            let scheme = client.get_id_scheme(&self.dataset).await?;
+            let (mut assign_ids, mut unchecked_options) =
+                (create_id_generator(scheme, schema.clone()), Some(options.clone()));
             let (dataset, parse_options) = (self.dataset.clone(), options.parsing);
             let prepare_batch = move |batch| {
                 unchecked_options.take().inspect(|options| warn_of_absent_columns(options, "standard input"));
@@ -149,12 +151,16 @@ fn list_rows(batch: &EventBatch, key: &DeclaredKey, has_id: bool) -> Vec<usize> 
     (0..batch.len()).filter(|row| (get_kind(*row) != IdKind::Generated) == has_id).collect()
 }
 
-/// Returns the function that generates the missing ids of each batch of a stream. With `append`, a row equals one of
-/// another stream only if both streams begin with the same row.
-fn create_id_generator(append: bool) -> impl FnMut(EventBatch) -> Result<EventBatch> {
-    let (mut row_counts, mut salt) = (RowCounts::new(MAX_STREAM_MEMORY_ROW_COUNT), (!append).then_some(0));
+/// Returns the function that generates the missing ids of each batch of a stream. A row has the id of one of another stream
+/// only if both streams begin with the same row. Without `append`, the replicas compare the values of the others.
+fn create_id_generator(scheme: IdScheme, schema: Schema) -> impl FnMut(EventBatch) -> Result<EventBatch> {
+    let (mut row_counts, mut first_hash) = (RowCounts::new(MAX_STREAM_MEMORY_ROW_COUNT), None);
     move |mut batch| {
-        assign_stream_ids(&mut batch, |hash| *salt.get_or_insert(hash), |hash| row_counts.add_row(hash)).with_context(
+        let get_salt = |hash, timestamp| {
+            let salt = *first_hash.get_or_insert(hash);
+            if scheme.is_legacy(timestamp) && scheme.legacy.is_some_and(|legacy| !legacy.append) { 0 } else { salt }
+        };
+        assign_stream_ids(&mut batch, (&scheme, &schema), get_salt, |hash| row_counts.add_row(hash)).with_context(
             || format!("cannot count identical rows in a temporary file in {:?}; set TMPDIR", env::temp_dir()),
         )?;
         Ok(batch)

@@ -13,7 +13,7 @@ use userseq_model::{EventSelection, Schema, Timestamp};
 use super::export::print_warning;
 use super::load_objects::{ObjectLoad, find_object_urls};
 use super::replacement::{LoadOpener, ReplacementArguments};
-use crate::connection::{ClientArguments, find_schema, find_schema_allowing_stale, wait_until_visible};
+use crate::connection::{ClientArguments, find_schema, ignore_not_found, wait_until_visible};
 use crate::declaration::DeclarationArguments;
 use crate::fingerprint::fingerprint_inputs;
 use crate::inputs::{InputArguments, extend_schema, infer_schema};
@@ -141,16 +141,18 @@ impl LoadArguments {
         let replaced_range = self.replacement.parse_range(&self.input)?;
         let options = ReadOptions { replaced_range: replaced_range.clone(), ..self.input.create_read_options()? };
         let client = arguments.get_urls().is_ok().then(|| arguments.create_reader()).transpose()?;
-        let schema = match &client {
+        let dataset = match &client {
             // This moves the client to a node with a quorum, which then counts the replaced events.
-            Some(client) if replaced_range.is_some() => find_schema(client, &self.dataset).await?,
-            Some(client) => find_schema_allowing_stale(client, &self.dataset).await?,
+            Some(client) if replaced_range.is_some() => ignore_not_found(client.get_dataset(&self.dataset).await)?,
+            Some(client) => ignore_not_found(client.get_dataset_allowing_stale(&self.dataset).await)?,
             None => None,
         };
+        let schema = dataset.as_ref().map(|dataset| dataset.to_schema());
+        let key = self.declaration.to_change().key.or(dataset.map(|dataset| dataset.identity.key)).unwrap_or_default();
         let inputs = open_inputs(&self.source.files, &schema.iter().fold(options, ReadOptions::adapt_to_schema))?;
         let schema = schema.map(|schema| self.choose_schema(Some(schema), &inputs)).transpose()?;
         let spinner = start_spinner("Checking");
-        let mut report = check_inputs(&inputs, schema.as_ref(), self.conflicts.on_conflict)?;
+        let mut report = check_inputs(&inputs, schema.as_ref(), &key, self.conflicts.on_conflict)?;
         if let Some(range) = replaced_range {
             let (client, selection) = (
                 client.map_or_else(|| arguments.create_reader(), Ok)?,

@@ -12,7 +12,8 @@ use userseq_client::wire::{DatasetDefinition, DeletionRequest, TableDefinition};
 use userseq_formats::{Input, ReadOptions, assign_batch_ids, open_inputs};
 use userseq_model::query::Scope;
 use userseq_model::{
-    DeclaredKey, EventBatch, MIN_TIMESTAMP, Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp,
+    DeclaredKey, EventBatch, IdScheme, MIN_TIMESTAMP, Query, QueryResponse, QueryStats, Schema, Timestamp,
+    parse_timestamp,
 };
 use userseq_reference::{Commit, CommitKind, Dataset, TableContent, is_response_open};
 
@@ -185,7 +186,7 @@ fn read_commits(entries: &[CommitEntry], inputs: Vec<Vec<Input>>, schema: &Schem
             }
             _ => parse_inputs(entry_inputs, schema.clone(), count_cores(), progress.clone()).collect::<Result<_>>(),
         }?;
-        assign_batch_ids(&mut batches, entry.idempotency_key.as_deref());
+        assign_batch_ids(&mut batches, entry.idempotency_key.as_deref(), (&IdScheme::default(), schema));
         let kind = match (&entry.kind, entry.deletion.clone(), entry.files.is_empty()) {
             (EntryKind::Live, None, _) => CommitKind::Live,
             (EntryKind::Bulk, None, _) => CommitKind::Bulk,

@@ -14,7 +14,7 @@ use userseq_formats::{Format, encode_live_body};
 use userseq_model::{ErrorCode, EventBatch, IdentityDeclaration, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
 
 use super::Consumer;
-use super::decode::{InvalidMessage, decode_messages};
+use super::decode::{IdSource, InvalidMessage, decode_messages};
 use super::reader::{Position, Positions, TopicReader, compute_positions};
 
 /// A commit compares only the offsets that it advances, so all of them are compared at this interval.
@@ -89,14 +89,14 @@ impl Worker {
         let ((sender, mut batches), mut reading) = (mpsc::channel(1), JoinSet::new());
         reading.spawn(read_batches(reader, self.consumer.stops_at_end, sender));
         let mut last_check_time = Instant::now();
-        let mut stored_topic_id = None;
+        let (mut stored_topic_id, scheme) = (None, self.client.get_id_scheme(&self.consumer.dataset).await?);
         while let Some(MessageBatch { messages, positions, topic_id, is_verified }) = batches.recv().await {
             // At offset 0, a recreated topic has no messages to skip.
             let has_advanced = positions.values().any(|position| position.next_offset > 0);
             if let Some(topic_id) = topic_id.filter(|id| has_advanced && stored_topic_id != Some(*id)) {
                 stored_topic_id = self.consumer.check_topic_id(topic_id, is_verified).await?;
             }
-            self.commit_batch(&messages, &positions, stored_positions).await?;
+            self.commit_batch(&messages, IdSource { topic_id, scheme: &scheme }, &positions, stored_positions).await?;
             if last_check_time.elapsed() >= OFFSET_CHECK_INTERVAL {
                 match self.fetch_positions().await {
                     Ok(positions) if positions != *stored_positions => return Ok(false),
@@ -120,6 +120,7 @@ impl Worker {
     async fn commit_batch(
         &self,
         messages: &[OwnedMessage],
+        id_source: IdSource<'_>,
         positions: &Positions,
         stored_positions: &mut Positions,
     ) -> Result<()> {
@@ -135,7 +136,7 @@ impl Worker {
                 group_positions.iter_mut().for_each(|(partition, position)| *position = positions[partition]);
             }
             let ranges = list_advances(stored_positions, &group_positions);
-            if self.commit_messages(group, &ranges, &mut dead_letters).await? {
+            if self.commit_messages(group, id_source, &ranges, &mut dead_letters).await? {
                 stored_positions.extend(group_positions);
             } else {
                 let (first_half, second_half) = group.split_at(group.len() / 2);
@@ -153,6 +154,7 @@ impl Worker {
     async fn commit_messages(
         &self,
         messages: &[OwnedMessage],
+        id_source: IdSource<'_>,
         ranges: &[OffsetRange],
         dead_letters: &mut DeadLetters,
     ) -> Result<bool> {
@@ -160,8 +162,9 @@ impl Worker {
         let (mut schema, identity) = self.fetch_definition().await?;
         loop {
             let pending_messages = list_pending_messages(messages, dead_letters);
-            let (batches, invalid_messages) =
-                tokio::task::block_in_place(|| decode_messages(&pending_messages, &self.consumer.options, &schema));
+            let (batches, invalid_messages) = tokio::task::block_in_place(|| {
+                decode_messages(&pending_messages, &self.consumer.options, &schema, id_source)
+            });
             if messages.len() > 1 && count_cells(&batches) > MAX_CELL_COUNT {
                 return Ok(false);
             }

@@ -1,4 +1,4 @@
-//! Opens the catalogs of formats 1 to 4.
+//! Opens the catalogs of formats 1 to 5.
 //!
 //! `files` decodes them, and the other modules replay the commands that no node proposes any more.
 //!
@@ -8,6 +8,7 @@
 mod commands;
 mod deletions;
 mod files;
+mod format_5;
 mod layout;
 mod precision;
 mod source_columns;
@@ -33,6 +34,8 @@ pub(super) struct LegacyState {
     last_id: Option<u64>,
     /// The datasets that were created before that.
     pub datasets: OrdMap<DatasetId, LegacyDataset>,
+    /// The last commit that release 0.5.0 may have made, once a later one has started.
+    last_format_5_sequence: Option<Sequence>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -1,58 +1,59 @@
 //! Finds the *repeats* among new rows: ties that are one event with an earlier row, although their identities differ.
 //!
-//! [`Kind::find_rule`] has the rules. Rows are compared in the order of their origins, so the result does not depend on how many
-//! origins a store applies together.
+//! [`Kind::find_rule`](tie::Kind::find_rule) has the rules. Rows are compared in the order of their origins, so the result does
+//! not depend on how many origins a store applies together. The spans to which a rule may apply are listed first, and then the
+//! rows of one [group] at a time are read.
 
 mod earlier_rows;
+mod group;
 mod tie;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use hashbrown::HashSet;
-use userseq_model::{DeclaredKey, OwnedId, Timestamp};
+use userseq_model::{DeclaredKey, IdentityRules, OwnedId, Timestamp};
 
-use self::earlier_rows::EarlierRows;
-use self::tie::{Kind, Kinds, Tie};
-use super::{Side, Span, visit_ties};
+use self::group::{Group, SideRows};
+pub(super) use self::tie::Kinds;
+use super::{RunSpan, Side, Span, visit_ties};
 use crate::identity::IdentityReader;
 use crate::mask::Mask;
-use crate::{Result, RunView};
+use crate::{Result, RunReader, RunView};
 
-/// The fields of [`IdentityRules`](userseq_model::IdentityRules) that decide which live rows are compared by their values.
+/// The fields of [`IdentityRules`] that decide which live rows are compared by their values.
 #[derive(Clone, Copy)]
 pub(crate) struct RepeatRules {
     pub append: bool,
     pub loaded_until: Option<Timestamp>,
-    /// Whether the values of a new row are also compared with those of earlier new rows.
+    pub is_format_5: bool,
+    /// Whether the origins of the new rows are those of their commits. Otherwise each source is compared only with the stored rows.
     pub compares_new_rows: bool,
 }
 
-/// A new row: its origin, the index of its view, its span, its index in the section, and its content.
-struct NewRow {
-    origin: u32,
-    view_index: usize,
-    span: Span,
-    row: usize,
-    tie: Tie,
+impl RepeatRules {
+    pub fn new(&IdentityRules { append, loaded_until, is_format_5, .. }: &IdentityRules) -> Self {
+        Self { append, loaded_until, is_format_5, compares_new_rows: true }
+    }
 }
 
-/// The ties of one user, timestamp and type.
-#[derive(Default)]
-struct Group {
-    new_rows: Vec<NewRow>,
-    new_kinds: Kinds,
-    earlier_rows: EarlierRows,
-    /// Whether each span that was read is stored, and the index of its view.
-    read_spans: HashSet<(bool, usize, Span)>,
+/// A span of a group.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Member {
+    /// The first span of new rows, which identifies the group.
+    group: RunSpan,
+    /// The kinds of its rows, if they are stored.
+    stored_kinds: Option<Kinds>,
+    span: RunSpan,
 }
 
-/// Collects the groups in which a rule may apply.
+/// Lists the spans of the groups in which a rule may apply.
 struct RepeatFinder<'a> {
     key: &'a DeclaredKey,
     /// Without rules, only `event_id`s are compared.
     rules: Option<RepeatRules>,
-    groups: BTreeMap<(OwnedId, Timestamp, String), Group>,
+    members: Vec<Member>,
+    /// The groups whose new rows may be in several blocks.
+    divided_groups: BTreeMap<(OwnedId, Timestamp, String), RunSpan>,
 }
 
 /// Returns, for each of `new_views`, its visible rows that repeat a visible row of `stored_views` or an earlier one of
@@ -63,7 +64,7 @@ pub(crate) fn find_repeats(
     key: &DeclaredKey,
     rules: Option<RepeatRules>,
 ) -> Result<Vec<Mask>> {
-    let mut finder = RepeatFinder { key, rules, groups: BTreeMap::new() };
+    let mut finder = RepeatFinder { key, rules, members: Vec::new(), divided_groups: BTreeMap::new() };
     for (view_index, view) in new_views.iter().enumerate() {
         finder.add_own_ties(view_index, view)?;
     }
@@ -72,18 +73,12 @@ pub(crate) fn find_repeats(
             finder.add_stored_ties([view_index, stored_index], view, stored_view)?;
         }
     }
-    let mut repeats = BTreeMap::<_, (Span, Vec<usize>)>::new();
-    for ((_, timestamp, _), group) in finder.groups {
-        for NewRow { view_index, span, row, .. } in group.select_repeats(rules, timestamp) {
-            repeats.entry((view_index, span.block_index, span.type_code)).or_insert((span, Vec::new())).1.push(row);
-        }
-    }
+    finder.members.sort_unstable();
+    finder.members.dedup();
     let mut masks = vec![Mask::default(); new_views.len()];
-    for ((view_index, ..), (span, rows)) in repeats {
-        span.read(&new_views[view_index], |side| {
-            masks[view_index].hide_rows(span.block_index, side.section, rows.into_iter());
-            Ok(())
-        })?;
+    let get_block = |Member { group: (view_index, span), .. }: &Member| (*view_index, span.block_index);
+    for members in finder.members.chunk_by(|left, right| get_block(left) == get_block(right)) {
+        finder.hide_repeats(members, [new_views, stored_views], &mut masks)?;
     }
     Ok(masks)
 }
@@ -115,12 +110,14 @@ impl RepeatFinder<'_> {
                     let mut rows = user_rows.start..user_rows.start;
                     for ties in timestamps[user_rows].chunk_by(i64::eq) {
                         rows = rows.end..rows.end + ties.len();
-                        let may_continue =
-                            block.info().user_count == 1 && (rows.start == 0 || rows.end == timestamps.len());
-                        let kinds =
-                            if ties.len() > 1 { read_kinds(side, &identities, &rows)? } else { Kinds::default() };
-                        if may_continue || kinds.has_rule(kinds, self.rules, ties[0]) {
-                            self.add_new_rows(view_index, side, rows.clone())?;
+                        let kinds = match ties.len() {
+                            1 => Kinds::default(),
+                            _ => Kinds::read(side, &identities, &rows, self.key)?,
+                        };
+                        if side.may_continue(&rows) || kinds.has_rule(kinds, self.rules, ties[0]) {
+                            let group = self.find_group(view_index, side, &rows)?;
+                            let span = (view_index, Span::new(side, &rows));
+                            self.members.push(Member { group, stored_kinds: None, span });
                         }
                     }
                 }
@@ -137,117 +134,75 @@ impl RepeatFinder<'_> {
             let (readers, timestamps) =
                 ([side, stored_side].map(|side| IdentityReader::new(side.section, key)), side.section.timestamps()?);
             for [rows, stored_rows] in ties {
-                let kinds = read_kinds(side, &readers[0], rows)?;
-                if !kinds.is_empty()
-                    && kinds.has_rule(
-                        read_kinds(stored_side, &readers[1], stored_rows)?,
-                        rules,
-                        timestamps.get(rows.start),
-                    )
-                {
-                    let group = self.add_new_rows(indexes[0], side, rows.clone())?;
-                    group.add_stored_rows(indexes[1], stored_side, stored_rows.clone(), key, rules)?;
+                let kinds = Kinds::read(side, &readers[0], rows, key)?;
+                if kinds.is_empty() {
+                    continue;
+                }
+                let stored_kinds = Kinds::read(stored_side, &readers[1], stored_rows, key)?;
+                if kinds.has_rule(stored_kinds, rules, timestamps.get(rows.start)) {
+                    let group = self.find_group(indexes[0], side, rows)?;
+                    let span = (indexes[1], Span::new(stored_side, stored_rows));
+                    self.members.push(Member { group, stored_kinds: Some(stored_kinds), span });
                 }
             }
             Ok(())
         })?;
         for [spans, stored_spans] in divided_groups {
             let span = spans.first().expect("a group has a span on each side");
-            let position = span.read(view, |side| read_position(side, span.first_row))?;
-            let Some(group) = self.groups.get_mut(&position) else { continue };
+            let group = span.read(view, |side| self.find_group(indexes[0], side, &span.get_rows()))?;
             for span in stored_spans {
-                span.read(stored_view, |side| group.add_stored_rows(indexes[1], side, span.get_rows(), key, rules))?;
+                let read_kinds =
+                    |side: Side| Kinds::read(side, &IdentityReader::new(side.section, key), &span.get_rows(), key);
+                let stored_kinds = Some(span.read(stored_view, read_kinds)?);
+                self.members.push(Member { group, stored_kinds, span: (indexes[1], span) });
             }
         }
         Ok(())
     }
 
-    /// Adds the visible ones of `rows`, which are ties, to their group unless it has them.
-    fn add_new_rows(&mut self, view_index: usize, side: Side, rows: Range<usize>) -> Result<&mut Group> {
-        let position = read_position(side, rows.start)?;
-        let (span, timestamp, group) = (Span::new(side, &rows), position.1, self.groups.entry(position).or_default());
-        if group.read_spans.insert((false, view_index, span)) {
-            let reader = IdentityReader::new(side.section, self.key);
-            let origins = side.section.run.container.read_column(&side.section.descriptor.rows.origins)?;
-            for row in side.iter_visible_rows(rows) {
-                let kind = Kind::read(&reader, row)?;
-                // A row that can repeat nothing, such as one of an export, may still be repeated in a later origin.
-                if Kinds::from(kind).has_rule(Kinds::ALL, self.rules, timestamp)
-                    || Kinds::ALL.has_rule(kind.into(), self.rules, timestamp)
-                {
-                    let tie = Tie::read(&reader, row, kind, self.rules.is_some())?;
-                    group.new_kinds.insert(kind);
-                    group.earlier_rows.expect_row(&tie);
-                    group.new_rows.push(NewRow { origin: origins.get(row) as u32, view_index, span, row, tie });
-                }
-            }
+    /// Returns the group of the new ties `rows`.
+    fn find_group(&mut self, view_index: usize, side: Side, rows: &Range<usize>) -> Result<RunSpan> {
+        let span = (view_index, Span::new(side, rows));
+        if !side.may_continue(rows) {
+            return Ok(span);
         }
-        Ok(group)
+        let position = side.read_position(rows.start)?;
+        Ok(*self.divided_groups.entry((position.user_id, position.timestamp, position.event_type)).or_insert(span))
     }
-}
 
-impl Group {
-    /// Adds the visible ones of `rows` unless it has them. It must have all its new rows.
-    fn add_stored_rows(
-        &mut self,
-        view_index: usize,
-        side: Side,
-        rows: Range<usize>,
-        key: &DeclaredKey,
-        rules: Option<RepeatRules>,
+    /// Adds the repeats among `members`, which are whole groups that begin in one block, to `masks`.
+    fn hide_repeats(
+        &self,
+        members: &[Member],
+        [new_views, stored_views]: [&[RunView]; 2],
+        masks: &mut [Mask],
     ) -> Result<()> {
-        if !self.read_spans.insert((true, view_index, Span::new(side, &rows))) {
-            return Ok(());
-        }
-        let (reader, timestamp) = (IdentityReader::new(side.section, key), side.section.timestamps()?.get(rows.start));
-        for row in side.iter_visible_rows(rows) {
-            let kind = Kind::read(&reader, row)?;
-            if self.new_kinds.has_rule(kind.into(), rules, timestamp) {
-                let tie = Tie::read(&reader, row, kind, rules.is_some())?;
-                self.earlier_rows.add_event_id(&tie);
-                self.earlier_rows.add_values(&tie);
+        let new_readers = Vec::from_iter(new_views.iter().map(|view| view.run.open_transient_reader()));
+        // A reader keeps all that it has read, so each serves one block.
+        let mut stored_readers = Vec::from_iter(stored_views.iter().map(|_| None::<(usize, RunReader)>));
+        for members in members.chunk_by(|left, right| left.group == right.group) {
+            let first_span = members[0].group;
+            let other_members = members.iter().filter(|it| it.stored_kinds.is_none() && it.span != first_span);
+            let spans = Vec::from_iter([first_span].into_iter().chain(other_members.map(|member| member.span)));
+            let open_span = |&(index, span): &RunSpan| -> Result<SideRows> {
+                Ok((span.open(&new_views[index], &new_readers[index])?, span.get_rows()))
+            };
+            let sides = spans.iter().map(open_span).collect::<Result<Vec<_>>>()?;
+            let iter_stored_spans = || members.iter().filter_map(|member| Some((member.span, member.stored_kinds?)));
+            let stored_kinds = iter_stored_spans().flat_map(|(_, kinds)| kinds.iter()).collect();
+            let Some(mut group) = Group::read(&sides, stored_kinds, self.key, self.rules)? else { continue };
+            for ((index, span), kinds) in iter_stored_spans() {
+                let view = &stored_views[index];
+                stored_readers[index].take_if(|(block_index, _)| *block_index != span.block_index);
+                let open_reader = || (span.block_index, view.open_probe_reader(&new_views[first_span.0]));
+                let (_, reader) = stored_readers[index].get_or_insert_with(open_reader);
+                group.add_stored_rows(span.open(view, reader)?, &span.get_rows(), kinds)?;
+            }
+            for (span_index, row) in group.select_repeats()? {
+                let Side { block, section, .. } = sides[span_index].0;
+                masks[spans[span_index].0].hide_rows(block.index(), section, [row].into_iter());
             }
         }
         Ok(())
     }
-
-    fn select_repeats(mut self, rules: Option<RepeatRules>, timestamp: Timestamp) -> Vec<NewRow> {
-        self.new_rows.sort_by(|left, right| left.origin.cmp(&right.origin).then_with(|| left.tie.compare(&right.tie)));
-        let mut repeat_flags = Vec::new();
-        for origin_rows in self.new_rows.chunk_by(|left, right| left.origin == right.origin) {
-            // Rows with and without an id may be of one batch, and those never repeat each other.
-            let mut identified_ties = Vec::new();
-            for source_rows in origin_rows.chunk_by(|left, right| left.tie.source == right.tie.source) {
-                let (mut flags, mut kept_ties) = (vec![false; source_rows.len()], Vec::new());
-                if let Some(rules) = rules {
-                    let ties = source_rows.iter().map(|row| &row.tie);
-                    self.earlier_rows.match_source(ties, rules, timestamp, &mut flags);
-                }
-                for (NewRow { tie, .. }, is_repeat) in source_rows.iter().zip(&mut flags) {
-                    *is_repeat |= self.earlier_rows.has_event_id(tie);
-                    if !*is_repeat && rules.is_none_or(|rules| rules.compares_new_rows) {
-                        self.earlier_rows.add_event_id(tie);
-                        if tie.source.is_some() { kept_ties.push(tie) } else { identified_ties.push(tie) }
-                    }
-                }
-                repeat_flags.extend(flags);
-                kept_ties.into_iter().for_each(|tie| self.earlier_rows.add_values(tie));
-            }
-            identified_ties.into_iter().for_each(|tie| self.earlier_rows.add_values(tie));
-        }
-        self.new_rows.into_iter().zip(repeat_flags).filter_map(|(row, is_repeat)| is_repeat.then_some(row)).collect()
-    }
-}
-
-/// Returns the kinds of those of `rows` that are visible.
-fn read_kinds(side: Side, reader: &IdentityReader, rows: &Range<usize>) -> Result<Kinds> {
-    let mut kinds = Kinds::default();
-    for row in side.iter_visible_rows(rows.clone()) {
-        kinds.insert(Kind::read(reader, row)?);
-    }
-    Ok(kinds)
-}
-
-fn read_position(side: Side, row: usize) -> Result<(OwnedId, Timestamp, String)> {
-    side.read_position(row).map(|position| (position.user_id, position.timestamp, position.event_type))
 }
