@@ -28,7 +28,10 @@ impl CatalogState {
         if spellings.is_empty() || has_objects(own_filter) {
             return None;
         }
-        let row_filter = spellings.into_iter().find(has_objects)?;
+        let Some(row_filter) = spellings.into_iter().find(has_objects) else {
+            // SQL has one namespace for all datasets, so the first object of a dataset goes to that of the others.
+            return dataset_name.and_then(|_| self.resolve_namespace(principal, None));
+        };
         let datasets = datasets.iter().map(|dataset| dataset.name.clone()).collect();
         Some(Principal { row_filter, datasets, ..principal.clone() })
     }

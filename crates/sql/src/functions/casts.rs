@@ -144,6 +144,9 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
         (Ok(source_type), DataType::List(_)) if source_type.is_string() => {
             return not_impl_err!("computed text as an array; use string_to_array");
         }
+        (Ok(DataType::List(source)), DataType::List(target)) if is_inexact(source.data_type(), target.data_type()) => {
+            return not_impl_err!("this cast of a computed array; cast its items instead");
+        }
         // Arrow counts days since 1970, so 20261102 would lie in the year 57443.
         (Ok(source_type), DataType::Date32 | DataType::Date64 | DataType::Timestamp(..))
             if source_type.is_numeric() =>
@@ -174,6 +177,15 @@ fn rewrite_conversion(mut expression: Expr, schema: &DFSchema) -> Result<Transfo
         _ => return Ok(Transformed::no(expression)),
     };
     Ok(Transformed::yes(expression))
+}
+
+/// Returns whether Arrow's cast would ignore a time zone, or truncate where PostgreSQL rounds.
+fn is_inexact(source_type: &DataType, target_type: &DataType) -> bool {
+    match (source_type, target_type) {
+        (DataType::Timestamp(_, Some(zone)), DataType::Timestamp(_, None)) => &**zone != "UTC",
+        (&DataType::Decimal128(_, 1..), _) => target_type.is_integer(),
+        _ => source_type.is_floating() && target_type.is_integer(),
+    }
 }
 
 /// Rounds the significant digits of `value`, 15 for `float8` and 6 for `real`, where Arrow would round a binary product.

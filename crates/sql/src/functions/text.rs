@@ -27,6 +27,10 @@ use super::kernel::apply_kernel;
 use crate::error::Result;
 use crate::format_decimal;
 
+/// The period after which the dates and weekdays of the Gregorian calendar repeat.
+const CALENDAR_CYCLE_YEARS: i64 = 400;
+const CALENDAR_CYCLE_MICROS: i64 = 146_097 * MICROS_PER_DAY;
+
 type Formatter = fn(&dyn Array) -> Result<StringViewArray>;
 
 /// Returns the text of `value`, unless Arrow spells that type as PostgreSQL does.
@@ -90,13 +94,18 @@ fn find_zone(time_type: &DataType) -> Result<Option<TimeZone>> {
 
 fn format_timestamps(times: &dyn Array) -> Result<StringViewArray> {
     let zone = find_zone(times.data_type())?;
-    let format_time = |microseconds| {
-        let time = Timestamp::from_microsecond(microseconds).map_err(|error| exec_datafusion_err!("{error}"))?;
+    let format_time = |microseconds: i64| {
+        // `Timestamp` ends on 9999-12-30, so a later time is formatted as the same day of an earlier cycle.
+        let excess = microseconds.saturating_sub(Timestamp::MAX.as_microsecond()).max(0);
+        let cycle_count = excess.unsigned_abs().div_ceil(CALENDAR_CYCLE_MICROS.unsigned_abs()) as i64;
+        let time = Timestamp::from_microsecond(microseconds - cycle_count * CALENDAR_CYCLE_MICROS)
+            .map_err(|error| exec_datafusion_err!("{error}"))?;
         let offset = zone.as_ref().map(|zone| zone.to_offset(time));
         let local_time = offset.unwrap_or(Offset::UTC).to_datetime(time);
         Ok(format!(
-            "{} {}{}",
-            local_time.date(),
+            "{:04}-{} {}{}",
+            i64::from(local_time.year()) + cycle_count * CALENDAR_CYCLE_YEARS,
+            local_time.strftime("%m-%d"),
             local_time.time(),
             offset.map(|it| it.to_string()).unwrap_or_default()
         ))

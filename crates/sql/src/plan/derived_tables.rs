@@ -9,17 +9,21 @@ use datafusion::logical_expr::planner::{PlannedRelation, RelationPlanner, Relati
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection, Subquery, cast};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
-use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableFactor};
+use datafusion::sql::sqlparser::ast::{self, Ident, TableAlias, TableFactor};
 
 use super::operators::{add_projection, list_columns};
 use crate::error::Result;
 use crate::relations::stored::DECIMAL_TYPE;
+use crate::statement::using_filters::find_constraint;
 
 /// Marks the item that DataFusion is to plan itself. It offers that item to the planners again, and no statement has this name.
 const MARKER_NAME: &str = "\0";
 
 #[derive(Debug)]
-pub(super) struct DerivedTables;
+pub(super) struct DerivedTables {
+    /// Whether the columns of `USING` come first in `*`.
+    pub reorders_join_columns: bool,
+}
 
 impl RelationPlanner for DerivedTables {
     fn plan_relation(
@@ -28,7 +32,15 @@ impl RelationPlanner for DerivedTables {
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
         let is_lateral = matches!(relation, TableFactor::Derived { lateral: true, .. });
-        let is_join = matches!(relation, TableFactor::NestedJoin { .. });
+        let natural_flags = match &relation {
+            TableFactor::NestedJoin { table_with_joins, .. } => Some(Vec::from_iter(
+                table_with_joins
+                    .joins
+                    .iter()
+                    .map(|join| matches!(find_constraint(&join.join_operator), Some(ast::JoinConstraint::Natural))),
+            )),
+            _ => None,
+        };
         let (TableFactor::Table { alias, .. }
         | TableFactor::Derived { alias, .. }
         | TableFactor::NestedJoin { alias, .. }) = &mut relation
@@ -41,8 +53,11 @@ impl RelationPlanner for DerivedTables {
         let marker = TableAlias { explicit: false, name: Ident::new(MARKER_NAME), columns: Vec::new(), at: None };
         let alias = alias.replace(marker);
         let mut plan = context.plan(relation)?;
-        if is_join && !plan.using_columns()?.is_empty() {
-            plan = add_projection(plan.clone(), list_join_columns(&plan))?;
+        if let Some(natural_flags) = natural_flags
+            && self.reorders_join_columns
+            && !plan.using_columns()?.is_empty()
+        {
+            plan = add_projection(plan.clone(), list_join_columns(&plan, &natural_flags))?;
         }
         plan = correct_schema(widen_set_operation(plan)?, context)?;
         // DataFusion adds this operator only if it finds an outer column, and does not search the subqueries of expressions.
@@ -94,12 +109,18 @@ fn widen_set_operation(plan: LogicalPlan) -> Result<LogicalPlan> {
     add_projection(plan, columns)
 }
 
-/// Returns the columns of `plan` in the order of `*`, in which those of `USING` come first.
-fn list_join_columns(plan: &LogicalPlan) -> Vec<Expr> {
+/// Returns the columns of `plan` in the order of `*`, in which those of `USING` come first. `natural_flags` tells which of
+/// its joins are `NATURAL`, from left to right.
+fn list_join_columns(plan: &LogicalPlan, natural_flags: &[bool]) -> Vec<Expr> {
     let LogicalPlan::Join(join) = plan else { return list_columns(plan) };
-    let mut columns = [list_join_columns(&join.left), list_join_columns(&join.right)].concat();
+    let (&is_natural, left_flags) = natural_flags.split_last().unwrap_or((&false, &[]));
+    let mut columns = [list_join_columns(&join.left, left_flags), list_join_columns(&join.right, &[])].concat();
     if join.join_constraint == JoinConstraint::Using {
-        let key_names = Vec::from_iter(join.on.iter().map(|(left, _)| left.qualified_name().1));
+        let mut key_names = Vec::from_iter(join.on.iter().map(|(left, _)| left.qualified_name().1));
+        // DataFusion lists them in the order of the right operand.
+        if is_natural {
+            key_names.sort_by_key(|name| columns.iter().position(|column| column.qualified_name().1 == *name));
+        }
         columns.sort_by_key(|column| {
             key_names.iter().position(|name| *name == column.qualified_name().1).unwrap_or(usize::MAX)
         });

@@ -2,14 +2,16 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{DFSchema, not_impl_err};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
+use datafusion::common::{DFSchema, ScalarValue, not_impl_err};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast, lit};
 
 use crate::error::Result;
 use crate::functions::rewrite::rewrite_expressions;
 
 pub(super) fn resolve_mixed_types(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let resolve_operator = |plan| check_union(&plan).and_then(|()| rewrite_expressions(plan, compare_as_floats));
+    let resolve_operands =
+        |expression, schema: &DFSchema| compare_as_floats(expression, schema)?.transform_data(narrow_place_count);
+    let resolve_operator = |plan| check_union(&plan).and_then(|()| rewrite_expressions(plan, resolve_operands));
     Ok(plan.transform_up_with_subqueries(resolve_operator)?.data)
 }
 
@@ -25,6 +27,21 @@ fn check_union(plan: &LogicalPlan) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Gives the constant second argument of `round` the type of its parameter. Behind a cast, it would not determine the scale
+/// of the result.
+fn narrow_place_count(mut expression: Expr) -> Result<Transformed<Expr>> {
+    if let Expr::ScalarFunction(call) = &mut expression
+        && call.name() == "round"
+        && let [_, argument] = &mut call.args[..]
+        && let Some(&ScalarValue::Int64(Some(place_count))) = argument.as_literal()
+        && let Ok(place_count) = i32::try_from(place_count)
+    {
+        *argument = lit(place_count);
+        return Ok(Transformed::yes(expression));
+    }
+    Ok(Transformed::no(expression))
 }
 
 /// Beside a decimal, a float would be rounded to one.

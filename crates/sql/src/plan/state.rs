@@ -38,7 +38,6 @@ static BASE_STATE: LazyLock<SessionState> = LazyLock::new(|| {
     options.execution.skip_partial_aggregation_probe_rows_threshold = usize::MAX;
     options.optimizer.enable_dynamic_filter_pushdown = false;
     let builder = SessionStateBuilder::new_with_default_features()
-        .with_relation_planners(vec![Arc::new(DerivedTables)])
         .with_optimizer_rules(list_logical_rules())
         .with_physical_optimizer_rules(list_physical_rules());
     let context = SessionContext::new_with_state(builder.with_config(config).build());
@@ -60,7 +59,10 @@ pub(super) fn create_state(names: &Arc<Names>, system_catalog: Option<&SystemCat
     let builder = SessionStateBuilder::new_from_existing(BASE_STATE.clone());
     let type_names =
         TypeNames { time_zone: names.scope.time_zone.clone(), reads_system_catalog: system_catalog.is_some() };
-    let builder = builder.with_type_planner(Arc::new(type_names));
+    // A view from 0.5.0 may name or sort its columns by the positions that they had in that release.
+    let derived_tables = DerivedTables { reorders_join_columns: !names.is_in_unbound_view() };
+    let builder =
+        builder.with_type_planner(Arc::new(type_names)).with_relation_planners(vec![Arc::new(derived_tables)]);
     let mut state = builder.with_config(config).with_catalog_list(Arc::new(catalogs)).build();
     for function in BASE_STATE.scalar_functions().values() {
         if let Some(function) = function.inner().with_updated_config(state.config_options()) {

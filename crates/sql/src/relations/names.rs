@@ -113,6 +113,11 @@ impl Names {
         Ok(catalog)
     }
 
+    /// Returns whether the names occur in a view that was saved without a binding.
+    pub fn is_in_unbound_view(&self) -> bool {
+        self.view.as_ref().is_some_and(|view| view.binding.is_none())
+    }
+
     fn find_table(&self, dataset_name: &str, name: &str) -> Result<Option<StoredRelation>> {
         let name = self.view_namespace.qualify_name(name);
         let Some(entry @ (table, storage_schema)) = self.get_dataset(dataset_name)?.tables.get(&name) else {

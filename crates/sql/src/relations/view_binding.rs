@@ -1,5 +1,6 @@
 //! Gives the columns and the times in a view the meaning that they had when it was saved, as PostgreSQL does.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
@@ -9,16 +10,18 @@ use datafusion::common::{DFSchema, TableReference, plan_datafusion_err, plan_err
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, ident, lit};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use datafusion::sql::sqlparser::ast::{Select, SelectItem, TableFactor, Visit, Visitor};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use userseq_catalog::View;
 use userseq_model::{BoundRelation, ViewBinding};
 
 use super::stored::StoredRelation;
-use crate::error::Result;
+use crate::error::{Result, wrap_error};
 use crate::functions::rewrite::rewrite_expressions;
 use crate::functions::text::parse_iso_timestamp;
 use crate::scope::Scope;
+use crate::statement::Statement;
 
 pub(super) fn format_relation_key(schema_name: &str, name: &str) -> String {
     format!("{schema_name}.{name}")
@@ -53,14 +56,40 @@ pub(super) fn restore_columns(
         let current_name = dataset.map_or(column.as_str(), |dataset| dataset.storage_schema.get_current_name(column));
         if schema.index_of(column).is_ok() {
             columns.push(ident(column));
-        } else if view.may_use_name(column) {
-            return plan_err!("a view may use the column {column:?}, which {name:?} no longer has; replace the view");
-        } else if schema.index_of(current_name).is_ok() {
+        } else if schema.index_of(current_name).is_ok() && !view.may_use_name(column) {
             columns.push(ident(current_name).alias(column));
+        } else if view.may_use_name(column) || has_unnamed_columns(&view.definition)? {
+            return plan_err!("a view may use the column {column:?}, which {name:?} no longer has; replace the view");
         }
     }
     let scan = LogicalPlanBuilder::scan(TableReference::bare(name), provider_as_source(relation), None)?;
     Ok(Arc::new(ViewTable::new(scan.project(columns)?.build()?, None)))
+}
+
+/// Returns whether `definition` reads columns without their names: by a wildcard, or by an alias that renames them.
+fn has_unnamed_columns(definition: &str) -> Result<bool> {
+    struct Finder;
+    impl Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+            let is_wildcard = |item| matches!(item, &SelectItem::Wildcard(..) | &SelectItem::QualifiedWildcard(..));
+            if select.projection.iter().any(is_wildcard) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+
+        fn pre_visit_table_factor(&mut self, relation: &TableFactor) -> ControlFlow<()> {
+            match relation {
+                TableFactor::Table { alias: Some(alias), .. } | TableFactor::NestedJoin { alias: Some(alias), .. }
+                    if !alias.columns.is_empty() =>
+                {
+                    ControlFlow::Break(())
+                }
+                _ => ControlFlow::Continue(()),
+            }
+        }
+    }
+    let tree = Statement::parse_all(definition).and_then(|statements| statements[0].build_tree());
+    Ok(tree.map_err(wrap_error)?.visit(&mut Finder).is_break())
 }
 
 /// Reads each quoted constant of `plan` that becomes a `timestamptz` in the zone `zone_name`.

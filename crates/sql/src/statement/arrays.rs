@@ -16,7 +16,17 @@ const MAX_ITEM_COUNT: usize = 100;
 pub(super) fn translate_arrays(expression: &mut Expr) -> Flow {
     let is_all = matches!(expression, Expr::AllOp { .. });
     match expression {
-        Expr::Cast { expr, data_type: DataType::Array(_), .. } => convert_text(expr)?,
+        Expr::Cast { expr, data_type: DataType::Array(_), .. } => {
+            convert_text(expr)?;
+            // Only the casts of single values follow PostgreSQL.
+            let is_text = |item: &Expr| matches!(item, Expr::Value(it) if !matches!(it.value, Value::Number(..)));
+            let is_flat = |item: &Expr| !matches!(item, Expr::Array(_));
+            if matches!(&**expr, Expr::Array(array) if array.elem.iter().all(is_flat) && !array.elem.iter().all(is_text))
+                && let Some(elem) = list_items(expression)
+            {
+                *expression = Expr::Array(Array { elem, named: true });
+            }
+        }
         Expr::BinaryOp {
             left,
             op: BinaryOperator::AtArrow | BinaryOperator::ArrowAt | BinaryOperator::PGOverlap,

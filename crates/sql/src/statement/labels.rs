@@ -34,8 +34,13 @@ pub(super) fn label_expressions(tree: &mut Statement) {
                 add_subquery_label(expression);
             }
             Expr::BinaryOp { left, op, right } if let Some(precedence) = get_precedence(op) => {
+                // The type of a constant decides whether a division is one of integers.
+                let has_typed_constant = matches!(op, BinaryOperator::Multiply | BinaryOperator::Divide)
+                    && (has_column(left) || has_column(right));
                 for (operand, min_precedence) in [(left, precedence), (right, precedence + 1)] {
-                    if find_precedence(operand).is_some_and(|precedence| precedence < min_precedence) {
+                    if find_precedence(operand).is_some_and(|precedence| precedence < min_precedence)
+                        || has_typed_constant && is_numeric_cast(operand)
+                    {
                         add_label(operand);
                     }
                 }
@@ -44,6 +49,14 @@ pub(super) fn label_expressions(tree: &mut Statement) {
         }
         ControlFlow::<()>::Continue(())
     });
+}
+
+fn is_numeric_cast(expression: &Expr) -> bool {
+    match expression {
+        Expr::Nested(expression) => is_numeric_cast(expression),
+        Expr::Cast { expr, .. } => matches!(&**expr, Expr::Value(it) if matches!(it.value, Value::Number(..))),
+        _ => false,
+    }
 }
 
 fn is_first_item(access_chain: &[AccessExpr]) -> bool {

@@ -14,7 +14,7 @@ mod select_list;
 mod system_catalog;
 mod tree_size;
 mod type_modifiers;
-mod using_filters;
+pub(crate) mod using_filters;
 mod windows;
 
 use std::sync::Arc;

@@ -111,6 +111,7 @@ pub(super) fn resolve_sort_names(query: &mut Query) -> Flow {
         let mut definitions = definitions.iter().filter(|(_, alias)| normalize_name(alias) == name);
         definitions.any(|(expression, _)| !is_column(expression) && has_column(expression, name))
     };
+    keys.iter_mut().for_each(|key| unwrap_name(&mut key.expr));
     for key in keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_) | Expr::Value(_))) {
         if let Some((_, alias)) = definitions.iter().find(|(expression, _)| **expression == key.expr) {
             key.expr = Expr::Identifier((*alias).clone());
@@ -151,5 +152,15 @@ pub(super) fn find_table_name(relation: &TableFactor) -> Option<&Ident> {
         }
         TableFactor::Table { name, args: None, .. } => name.0.last()?.as_ident(),
         _ => None,
+    }
+}
+
+/// Removes the parentheses around `key` if it is a name, which then still means an output.
+fn unwrap_name(key: &mut Expr) {
+    if let Expr::Nested(operand) = key {
+        unwrap_name(operand);
+        if matches!(**operand, Expr::Identifier(_)) {
+            *key = Expr::clone(operand);
+        }
     }
 }

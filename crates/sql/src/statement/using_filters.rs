@@ -53,12 +53,15 @@ pub(super) fn nest_using_joins(select: &mut Select) {
 }
 
 fn has_merged_columns(operator: &JoinOperator) -> bool {
+    matches!(find_constraint(operator), Some(JoinConstraint::Using(_) | JoinConstraint::Natural))
+}
+
+pub(crate) fn find_constraint(operator: &JoinOperator) -> Option<&JoinConstraint> {
     use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
-    matches!(
-        operator,
-        Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) | Right(constraint) | RightOuter(constraint) | FullOuter(constraint)
-            if matches!(constraint, JoinConstraint::Using(_) | JoinConstraint::Natural)
-    )
+    match operator {
+        Join(it) | Inner(it) | Left(it) | LeftOuter(it) | Right(it) | RightOuter(it) | FullOuter(it) => Some(it),
+        _ => None,
+    }
 }
 
 struct Qualifier {

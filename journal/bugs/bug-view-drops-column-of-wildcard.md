@@ -1,0 +1,11 @@
+# A view silently lost a column that it read through `*`
+
+**Found by** an independent model's test of recent fixes.
+
+**How it showed.** After a table's column was renamed, `ORDER BY 2` sorted by the next one, and `DISTINCT *` had fewer rows.
+
+**Cause.** The binding of a view omitted a missing column unless the text had its name.
+
+**Fix.** A view with a wildcard or a list of column aliases fails if any saved column is gone. That includes a column of a relation that the wildcard does not cover.
+
+**Test.** `test_view_does_not_lose_column_silently`.
