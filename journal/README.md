@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options that were tried with their measurements, and what failed.
 Entries describe the code as it was when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) describes it today.
-[`bugs/`](bugs) has the cause and the fix of each bug that was found up to release 0.4.0.
+[`bugs/`](bugs) has the cause and the fix of each bug.
 
 ## Storage
 
@@ -31,6 +31,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Keeping the columns that a load's file lacks](kept-columns.md)
 - [The log of live batches](live-log.md)
 - [The identity of rows without an id](event-identity.md)
+- [Applying live rows beside millions of ties](large-ties.md)
 - [Services below HTTP](service-layer.md)
 - [Keys that are reused for other events](idempotency-keys.md)
 - [Exactly-once consumption, and loads from object storage](source-offsets.md)
@@ -53,6 +54,9 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [Tables, audiences and derived properties](tables.md)
 - [SQL execution](sql-execution.md)
 - [SQL against PostgreSQL](sql-against-postgresql.md)
+- [Which rewrites of SQL we trust](sql-rewrites.md)
+- [Bounding what a statement takes before it runs](sql-statement-bounds.md)
+- [What a view stores besides its text](view-binding.md)
 - [Reports and flat results](reports.md)
 - [The users behind a number](user-lookups.md)
 - [Pruning users before a scan](scan-pruning.md)
@@ -74,6 +78,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [The placement controller](catalog-placement.md)
 - [Carrying the catalog to every node](catalog-tree.md)
 - [Restarted voters](catalog-voter-recovery.md)
+- [Slow is not dead](slow-machines.md)
 - [A tagged encoding for the catalog](tagged-encoding.md)
 - [Restart, repair, moves and splits](replica-recovery.md)
 - [Query coordination: tree, routing and failover](query-coordination.md)
@@ -97,6 +102,7 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [A test suite that runs](test-suite.md)
 - [Generating billions of events without state](generator.md)
 - [Rehearsing a production day](production-day.md)
+- [Where the time goes: 0.5.0 on 300 machines](full-size-0.5.0.md)
 - [What a busy node spends beside its scans](night-and-overload.md)
 - [Shares that stay in memory](stable-shares.md)
 - [The baseline commit](baseline.md)
