@@ -19,7 +19,7 @@ sorts 26%. [Earlier corrections](sql-against-postgresql.md) had guarded one case
 |---|---|
 | `plan/normalize.rs` rebuilds the plan with a unique name for each column | Every confusion of names in the optimizer. |
 | `plan/dependent_join.rs` lifts correlated conditions, and joins the distinct outer values where they cannot pass | The three decorrelation rules. `user_id` stays a key of each join and aggregation, so the work stays in its hash range. |
-| `plan/rules.rs` keeps 9 of 25 logical rules, two of them behind guards | Functional dependencies, and the elimination of joins, empty inputs and common subexpressions. |
+| `plan/rules.rs` keeps 10 of 25 logical rules, three of them behind guards | Functional dependencies, and the removal of joins, empty inputs and common subexpressions. |
 | `execution/physical_rules.rs` keeps 3 of 21 physical rules, and adds the required sorts itself | Every movement of a sort or a limit, and the orderings that joins, unions and windows claim. |
 
 The distinct outer values come from a second run of the outer plan, and two runs can differ: `LIMIT` and `row_number` choose among ties. A row whose values the

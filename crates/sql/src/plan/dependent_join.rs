@@ -25,7 +25,7 @@ use super::operators::{
     add_filter, add_projection, append_columns, create_join, create_union, list_columns, list_free_columns,
     list_outer_columns,
 };
-use super::repeatable::{has_float_sums, make_repeatable};
+use super::repeatable::{check_exact_columns, make_repeatable};
 use crate::error::Result;
 
 /// The expression that has the value of each outer column.
@@ -114,9 +114,9 @@ impl<'a> DependentJoin<'a> {
     ) -> Result<LogicalPlan> {
         let mut columns = list_columns(&left);
         let (plan, has_row) = self.inline(left, right, bindings)?;
-        let is_match = match on {
-            Some(on) => Some(evaluate_if(&has_row, on)?),
-            None => has_row,
+        let (plan, is_match) = match on {
+            Some(on) => self.evaluate_once(plan, evaluate_if(&has_row, on)?)?,
+            None => (plan, has_row),
         };
         let is_true = is_match.clone().map_or(lit(true), Expr::is_true);
         match kind {
@@ -131,6 +131,15 @@ impl<'a> DependentJoin<'a> {
             }
         }
         add_projection(plan, columns)
+    }
+
+    /// Makes a volatile `condition` a column of `plan`, so that all its copies have the same value for a row.
+    fn evaluate_once(&mut self, plan: LogicalPlan, condition: Expr) -> Result<(LogicalPlan, Option<Expr>)> {
+        if !condition.is_volatile() {
+            return Ok((plan, Some(condition)));
+        }
+        let (mut columns, definitions) = self.normalizer.name_expressions([condition]);
+        Ok((append_columns(plan, definitions)?, columns.pop().map(Expr::Column)))
     }
 
     /// Applies the operators of `right` to `left`. Also returns the condition under which `right` has that row.
@@ -151,7 +160,7 @@ impl<'a> DependentJoin<'a> {
         };
         match right {
             LogicalPlan::Filter(filter) => {
-                Ok((plan, Some(evaluate_if(&has_row, substitute(filter.predicate.clone(), bindings)?)?)))
+                self.evaluate_once(plan, evaluate_if(&has_row, substitute(filter.predicate.clone(), bindings)?)?)
             }
             LogicalPlan::Unnest(unnest) => Ok((copy_unnest(unnest, add_filter(plan, has_row)?)?, None)),
             _ => {
@@ -288,9 +297,7 @@ impl<'a> DependentJoin<'a> {
     fn create_domain(&mut self, columns: BTreeSet<Column>) -> Result<(Lifted, Bindings)> {
         self.has_domain = true;
         let plan = add_projection(trim_plan(self.outer_plan, &columns)?, columns.iter().cloned().map(Expr::Column))?;
-        if plan.schema().fields().iter().any(|field| field.data_type().is_floating()) && has_float_sums(&plan)? {
-            return not_impl_err!("this subquery, which refers to a float8 beside a sum of floats; cast it to numeric");
-        }
+        check_exact_columns(&plan)?;
         let copy = self.normalizer.copy_plan(&make_repeatable(plan)?)?;
         let domain =
             self.normalizer.aggregate(copy.plan, copy.columns.into_iter().map(Expr::Column).collect(), Vec::new())?;

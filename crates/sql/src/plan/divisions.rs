@@ -27,7 +27,7 @@ pub(super) fn guard_divisors(mut expression: Expr) -> Result<Expr> {
 }
 
 /// `operand` has no effect if any `operator` term of `condition` decides the result of that operator.
-fn guard_operand(operand: &mut Expr, condition: &Expr, operator: Operator) -> Result<()> {
+pub(super) fn guard_operand(operand: &mut Expr, condition: &Expr, operator: Operator) -> Result<()> {
     let guard_division = |mut expression| {
         let Some(divisor) = find_divisor(&mut expression) else { return Ok(Transformed::no(expression)) };
         for term in split_binary(condition, operator).into_iter().rev().take(MAX_TERM_COUNT) {

@@ -22,6 +22,9 @@ mod subqueries;
 pub(crate) mod system_catalog;
 mod using;
 
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::SchemaRef;
@@ -32,7 +35,7 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::prelude::SQLOptions;
 use datafusion::sql::parser::Statement as DataFusionStatement;
-use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
 
 use self::stage::Stage;
 use self::state::create_state;
@@ -54,13 +57,15 @@ impl QueryPlan {
     pub async fn new(statement: &Statement, scope: Arc<Scope>, system_catalog: &SystemCatalog) -> Result<Self> {
         let names = Names::new(scope);
         let state = create_state(&names, statement.reads_system_catalog().then_some(system_catalog))?;
-        let plan = plan_query(&state, statement).await?;
+        let tree = statement.build_tree().map_err(wrap_error)?;
+        let cte_names = list_cte_names(&tree);
+        let plan = plan_query(&state, tree).await?;
         let used_scope = names.get_used_scope();
         // The rewrites that make the statements of clients plan would change other answers.
         if statement.reads_system_catalog() && !used_scope.datasets.is_empty() {
             return plan_err!("a statement that mentions pg_catalog or information_schema cannot read a dataset");
         }
-        Ok(Self { state, normalized_plan: normalize::normalize_plan(&plan)?, plan, used_scope })
+        Ok(Self { state, normalized_plan: normalize::normalize_plan(&plan, cte_names)?, plan, used_scope })
     }
 
     /// Returns the columns of the result.
@@ -85,11 +90,27 @@ impl QueryPlan {
 /// Plans the query of `definition`, a `CREATE VIEW` statement.
 pub(crate) async fn plan_view(names: &Arc<Names>, definition: &str) -> Result<LogicalPlan> {
     let statements = Statement::parse_all(definition).map_err(wrap_error)?;
-    plan_query(&create_state(names, None)?, &statements[0]).await
+    plan_query(&create_state(names, None)?, statements[0].build_tree().map_err(wrap_error)?).await
 }
 
-async fn plan_query(state: &SessionState, statement: &Statement) -> Result<LogicalPlan> {
-    let (query, column_names) = match statement.build_tree().map_err(wrap_error)? {
+fn list_cte_names(tree: &ast::Statement) -> HashSet<String> {
+    struct CteNames(HashSet<String>);
+    impl Visitor for CteNames {
+        type Break = Infallible;
+
+        fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Infallible> {
+            let tables = query.with.iter().flat_map(|with| &with.cte_tables);
+            self.0.extend(tables.map(|table| crate::statement::normalize_name(&table.alias.name)));
+            ControlFlow::Continue(())
+        }
+    }
+    let mut names = CteNames(HashSet::new());
+    let ControlFlow::Continue(()) = tree.visit(&mut names);
+    names.0
+}
+
+async fn plan_query(state: &SessionState, tree: ast::Statement) -> Result<LogicalPlan> {
+    let (query, column_names) = match tree {
         ast::Statement::CreateView(view) => (ast::Statement::Query(view.query), view.columns),
         ast::Statement::Explain { statement, .. } => (*statement, Vec::new()),
         query => (query, Vec::new()),

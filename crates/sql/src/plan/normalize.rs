@@ -31,9 +31,9 @@ use crate::functions::labels::LABEL_FUNCTION_NAME;
 /// A correlated subquery may copy its outer rows' plan, so each level of nesting can double the operators.
 const MAX_OPERATOR_COUNT: usize = 5000;
 
-/// Returns a plan with the columns and the rows of `plan`.
-pub(super) fn normalize_plan(plan: &LogicalPlan) -> Result<LogicalPlan> {
-    let relation = Normalizer::default().normalize(plan)?;
+/// Returns a plan with the columns and the rows of `plan`, whose `WITH` queries have `cte_names`.
+pub(super) fn normalize_plan(plan: &LogicalPlan, cte_names: HashSet<String>) -> Result<LogicalPlan> {
+    let relation = Normalizer { cte_names, ..Normalizer::default() }.normalize(plan)?;
     let columns = relation.columns.into_iter().zip(plan.schema().iter());
     let restore_name = |(column, (table, field)): (Column, (Option<&_>, &datafusion::arrow::datatypes::FieldRef))| {
         Expr::Column(column).alias_qualified(table.cloned(), field.name())
@@ -94,6 +94,9 @@ pub(super) struct Normalizer {
     /// The left operands of the enclosing joins, which only a `LATERAL` subquery can refer to.
     lateral_namespaces: Vec<Namespace>,
     is_copying: bool,
+    cte_names: HashSet<String>,
+    /// How many of `outer_namespaces` lie outside the current `WITH` query. The plan lacks which of them its definition sees.
+    cte_depth: usize,
 }
 
 impl Normalizer {
@@ -165,6 +168,12 @@ impl Normalizer {
                 self.project(plan.clone(), plan.schema().columns().into_iter().map(Expr::Column))
             }
             LogicalPlan::SubqueryAlias(alias) if is_lateral(plan) => self.normalize(&alias.input),
+            LogicalPlan::SubqueryAlias(alias) if self.cte_names.contains(alias.alias.table()) => {
+                let outer_depth = std::mem::replace(&mut self.cte_depth, self.outer_namespaces.len());
+                let relation = self.normalize_subquery(&alias.input, &[]);
+                self.cte_depth = outer_depth;
+                relation
+            }
             LogicalPlan::SubqueryAlias(alias) => self.normalize_subquery(&alias.input, &[]),
             LogicalPlan::Subquery(lateral) => {
                 self.normalize_subquery(&lateral.subquery, &self.lateral_namespaces.clone())
@@ -262,8 +271,15 @@ impl Normalizer {
     }
 
     fn resolve_outer_column(&self, original: &Column) -> Result<Expr> {
-        for namespace in self.outer_namespaces.iter().rev() {
+        for (depth, namespace) in self.outer_namespaces.iter().enumerate().rev() {
             if let Some(column) = namespace.find_column(original) {
+                if depth < self.cte_depth
+                    && self.outer_namespaces[..depth].iter().any(|it| it.find_column(original).is_some())
+                {
+                    return not_impl_err!(
+                        "a WITH query that refers to {original}, which two outer queries have; use different aliases"
+                    );
+                }
                 let field = namespace.schema.qualified_field_from_column(column)?.1;
                 return Ok(Expr::OuterReferenceColumn(field.clone(), column.clone()));
             }

@@ -1,7 +1,10 @@
 //! Makes a plan return the same rows each time that it runs on a snapshot, so that two copies of it agree.
 
-use datafusion::common::not_impl_err;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use std::collections::HashSet;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, not_impl_err};
 use datafusion::logical_expr::{
     Expr, ExprSchemable, Limit, LogicalPlan, SortExpr, Window, WindowFrame, WindowFrameUnits,
 };
@@ -18,21 +21,68 @@ pub(super) fn make_repeatable(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(plan.transform_up_with_subqueries(|operator| break_ties(operator).map(Transformed::yes))?.data)
 }
 
-/// Returns whether `plan` has floats whose last digits depend on the order in which rows arrive.
-pub(super) fn has_float_sums(plan: &LogicalPlan) -> Result<bool> {
-    plan.exists(|operator| {
-        let LogicalPlan::Aggregate(aggregate) = operator else { return Ok(false) };
-        let is_float = |value: &Expr| value.get_type(aggregate.input.schema()).is_ok_and(|it| it.is_floating());
-        Ok(aggregate.aggr_expr.iter().any(|call| match call.clone().unalias() {
-            Expr::AggregateFunction(call) if ["sum", "avg"].contains(&call.func.name()) => {
-                is_float(&call.params.args[0])
-            }
-            Expr::AggregateFunction(call) => {
-                STATISTIC_PREFIXES.iter().chain(&["approx"]).any(|it| call.func.name().starts_with(it))
-            }
-            _ => false,
-        }))
-    })
+/// Fails if a column of `plan` derives from a sum of floats, whose last digits depend on the order in which rows arrive.
+pub(super) fn check_exact_columns(plan: &LogicalPlan) -> Result<()> {
+    let mut inexact_columns = HashSet::new();
+    plan.clone().transform_up_with_subqueries(|operator| {
+        inexact_columns.extend(list_inexact_outputs(&operator, &inexact_columns));
+        Ok(Transformed::no(operator))
+    })?;
+    if plan.schema().columns().iter().any(|column| inexact_columns.contains(column)) {
+        return not_impl_err!(
+            "this subquery, which refers to a value from a sum of floats or a statistic such as stddev; \
+             cast the summed values to numeric, or write it as a join"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the columns that `operator` computes from a sum of floats or from the `inexact_columns` of its inputs.
+fn list_inexact_outputs(operator: &LogicalPlan, inexact_columns: &HashSet<Column>) -> Vec<Column> {
+    let mut columns = operator.schema().columns();
+    let expressions = match operator {
+        LogicalPlan::Projection(projection) => projection.expr.clone(),
+        LogicalPlan::Window(window) => window.window_expr.clone(),
+        // The keys of grouping sets are columns, which keep their names.
+        LogicalPlan::Aggregate(aggregate) if matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) => {
+            aggregate.aggr_expr.clone()
+        }
+        LogicalPlan::Aggregate(aggregate) => [&aggregate.group_expr[..], &aggregate.aggr_expr[..]].concat(),
+        LogicalPlan::Union(union) => {
+            let pairs = union.inputs.iter().flat_map(|input| input.schema().columns().into_iter().zip(&columns));
+            return pairs.filter(|(input, _)| inexact_columns.contains(input)).map(|it| it.1.clone()).collect();
+        }
+        LogicalPlan::Unnest(unnest) if unnest.exec_columns.iter().any(|it| inexact_columns.contains(it)) => {
+            columns.retain(|column| !unnest.input.schema().has_column(column));
+            return columns;
+        }
+        _ => return Vec::new(),
+    };
+    let (schema, outputs) = (operator.inputs()[0].schema(), columns.into_iter().rev().zip(expressions.iter().rev()));
+    outputs.filter(|(_, expression)| is_inexact(expression, schema, inexact_columns)).map(|it| it.0).collect()
+}
+
+/// A comparison, a count and an order are taken for exact, like a filter.
+fn is_inexact(expression: &Expr, schema: &DFSchema, inexact_columns: &HashSet<Column>) -> bool {
+    let is_inexact_call = |name: &str, arguments: &[Expr]| match name {
+        "count" => false,
+        "sum" | "avg" if arguments[0].get_type(schema).is_ok_and(|it| it.is_floating()) => true,
+        _ if STATISTIC_PREFIXES.iter().chain(&["approx"]).any(|prefix| name.starts_with(prefix)) => true,
+        _ => arguments.iter().any(|argument| is_inexact(argument, schema, inexact_columns)),
+    };
+    let mut result = false;
+    let outcome = expression.apply(|operand| {
+        result |= match operand {
+            Expr::Column(column) => inexact_columns.contains(column),
+            Expr::ScalarSubquery(scalar) => inexact_columns.contains(&scalar.subquery.schema().columns()[0]),
+            Expr::AggregateFunction(call) => is_inexact_call(call.func.name(), &call.params.args),
+            Expr::WindowFunction(call) => is_inexact_call(call.fun.name(), &call.params.args),
+            _ if matches!(operand.get_type(schema), Ok(DataType::Boolean)) => false,
+            _ => return Ok(TreeNodeRecursion::Continue),
+        };
+        Ok(TreeNodeRecursion::Jump)
+    });
+    outcome.map(|_| result).expect("the visitor does not fail")
 }
 
 fn break_ties(operator: LogicalPlan) -> Result<LogicalPlan> {

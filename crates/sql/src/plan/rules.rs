@@ -6,10 +6,11 @@ use std::sync::Arc;
 use datafusion::common::NullEquality;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Filter, LogicalPlan, binary_expr};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Filter, JoinType, LogicalPlan, Operator, binary_expr};
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::eliminate_filter::EliminateFilter;
 use datafusion::optimizer::eliminate_limit::EliminateLimit;
+use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
@@ -18,6 +19,7 @@ use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
+use super::divisions::guard_operand;
 use crate::error::Result;
 use crate::functions::rewrite::rewrite_expressions;
 
@@ -76,6 +78,9 @@ impl OptimizerRule for GuardedFilterPushdown {
     fn rewrite(&self, mut plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         let mut conditions = Vec::new();
         while let LogicalPlan::Filter(filter) = plan {
+            for condition in &mut conditions {
+                guard_operand(condition, &filter.predicate, Operator::And)?;
+            }
             conditions.splice(..0, split_conjunction_owned(filter.predicate).into_iter().map(move_constant_right));
             plan = Arc::unwrap_or_clone(filter.input);
         }
@@ -98,8 +103,17 @@ impl OptimizerRule for GuardedFilterPushdown {
             }
             _ => false,
         };
+        // The groups of a subquery stay an outer operand: a condition could fail for a group that no outer row has.
+        let can_reduce_join = matches!(&plan, LogicalPlan::Join(join)
+            if join.join_type != JoinType::Left || !matches!(*join.right, LogicalPlan::Aggregate(_)));
         let plan = LogicalPlan::Filter(Filter::try_new(condition, plan.into())?);
-        if must_stay { Ok(Transformed::yes(plan)) } else { PushDownFilter::new().rewrite(plan, config) }
+        if must_stay {
+            return Ok(Transformed::yes(plan));
+        }
+        // A condition that rejects the nulls of an outer join can pass it only as an inner join.
+        let plan =
+            if can_reduce_join { EliminateOuterJoin::new().rewrite(plan, config)? } else { Transformed::no(plan) };
+        plan.transform_data(|plan| PushDownFilter::new().rewrite(plan, config))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Replaces the subqueries of expressions by [dependent joins](super::dependent_join), with SQL's logic of nulls.
 
+use std::collections::BTreeSet;
 use std::slice::from_ref;
 use std::sync::Arc;
 
@@ -9,10 +10,10 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, JoinType, ScalarValue, Spans, exec_err, not_impl_err};
 use datafusion::functions_aggregate::expr_fn::{bool_or, count, first_value};
 use datafusion::logical_expr::expr::SetQuantifier;
-use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::utils::{split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, binary_expr, cast,
-    lit, not, when,
+    Distinct, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, TableSource,
+    binary_expr, cast, lit, not, when,
 };
 
 use super::dependent_join::{DependentJoin, has_at_most_one_row};
@@ -71,7 +72,9 @@ impl Normalizer {
     /// Returns `expression` with columns that `input` gains in place of its subqueries.
     pub(super) fn replace_subqueries(&mut self, expression: Expr, input: &mut Input) -> Result<Expr> {
         let replace_subquery = |operand: Expr| {
-            if let Some((_, value)) = input.subquery_values.iter().find(|(subquery, _)| *subquery == operand) {
+            if let Some((_, value)) =
+                input.subquery_values.iter().find(|(subquery, _)| is_same_subquery(subquery, &operand))
+            {
                 return Ok(Transformed::yes(value.clone()));
             }
             let value = match &operand {
@@ -122,7 +125,11 @@ impl Normalizer {
         kind: JoinType,
         on: Option<Expr>,
     ) -> Result<Option<Expr>> {
-        input.plan = DependentJoin::new(self, &input.base_plan).join(input.plan.clone(), plan, kind, on)?;
+        let mut columns = list_free_columns(&plan);
+        columns.extend(on.iter().flat_map(Expr::column_refs).cloned());
+        let plan = DependentJoin::new(self, &input.base_plan).join(input.plan.clone(), plan, kind, on)?;
+        // The optimizer transfers a condition on a join key to the other operand only from above the join.
+        input.plan = add_filter(plan, list_key_conditions(&input.base_plan, &columns))?;
         Ok(input.plan.schema().columns().pop().filter(|_| kind == JoinType::LeftMark).map(Expr::Column))
     }
 
@@ -199,6 +206,53 @@ impl Normalizer {
         let has_null = self.join_scalar(relation, input)?;
         when(value.is_null(), has_null.clone().is_not_null()).otherwise(has_null.is_true())
     }
+}
+
+/// The equality of plans compares only the names of tables, and all calls of a table function have one name.
+fn is_same_subquery(left: &Expr, right: &Expr) -> bool {
+    left == right && list_table_sources(left).iter().zip(&list_table_sources(right)).all(|it| Arc::ptr_eq(it.0, it.1))
+}
+
+fn list_table_sources(expression: &Expr) -> Vec<Arc<dyn TableSource>> {
+    let mut sources = Vec::new();
+    if let Some(subquery) = find_subquery(expression) {
+        let outcome = subquery.subquery.apply_with_subqueries(|operator| {
+            if let LogicalPlan::TableScan(scan) = operator {
+                sources.push(scan.source.clone());
+            }
+            Ok(TreeNodeRecursion::Continue)
+        });
+        outcome.expect("the visitor does not fail");
+    }
+    sources
+}
+
+/// Returns the conditions of the top filters of `plan` that compare one of `columns` with constants.
+fn list_key_conditions(mut plan: &LogicalPlan, columns: &BTreeSet<Column>) -> Vec<Expr> {
+    let mut conditions = Vec::new();
+    while let LogicalPlan::Filter(filter) = plan {
+        conditions.extend(split_conjunction(&filter.predicate));
+        plan = &filter.input;
+    }
+    conditions.retain(|condition| {
+        matches!(Vec::from_iter(condition.column_refs())[..], [column] if columns.contains(column))
+            && !condition.is_volatile()
+            && !condition.contains_outer()
+            && !has_subquery([*condition])
+            && is_infallible_comparison(condition)
+    });
+    conditions.into_iter().cloned().collect()
+}
+
+/// Returns whether `condition` only compares its columns, so that none of their values can cause an error.
+fn is_infallible_comparison(condition: &Expr) -> bool {
+    let can_fail = |operand: &Expr| match operand {
+        Expr::Column(_) | Expr::InList(_) | Expr::Between(_) | Expr::Like(_) => false,
+        Expr::BinaryExpr(binary) if binary.op.is_logic_operator() || binary.op.negate().is_some() => false,
+        Expr::ScalarFunction(call) if call.name() == "array_has" => false,
+        operand => operand.any_column_refs(),
+    };
+    !condition.exists(|operand| Ok(can_fail(operand))).expect("the test does not fail")
 }
 
 fn calls_volatile_function(expression: &Expr) -> Result<bool> {
