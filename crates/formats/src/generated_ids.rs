@@ -88,18 +88,19 @@ pub type IdContext<'a> = (&'a IdScheme, &'a Schema);
 
 impl Body {
     /// Generates the ids of the slice `slice_index` of `part`, which may be of a `frame`. Two equal slices of one load both count.
+    ///
+    /// Returns a second source under which the history must record the slice's digest: that of release 0.5.0 for a frame.
+    /// Neither source depends on the timestamps, whose change the digest detects.
     pub fn assign_slice_ids(
         &mut self,
         (part, slice_index): (u32, u32),
         frame: Option<FramePosition>,
         scheme: &IdScheme,
-    ) {
+    ) -> Option<SourceId> {
         let (hash, address) = (self.hash_bytes().to_le_bytes(), [part, slice_index].map(u32::to_le_bytes));
         let (mut source, mut position) = (SourceId::from_file_parts(&[b"slice", &hash, address.as_flattened()]), 0);
-        let mut timestamps = self.batches.iter().flat_map(|batch| &batch.timestamps);
-        if let Some(FramePosition { fingerprint, first_row }) = frame
-            && timestamps.any(|&timestamp| !scheme.is_legacy(timestamp))
-        {
+        let legacy_source = (frame.is_some() && scheme.legacy.is_some()).then_some(source);
+        if let Some(FramePosition { fingerprint, first_row }) = frame {
             let (slice_source, mut first_position) = (source, 0);
             let frame_source = SourceId::from_file_parts(&[b"frame", &fingerprint.to_le_bytes()]);
             for EventBatch { event_ids, timestamps, .. } in &mut self.batches {
@@ -115,6 +116,7 @@ impl Body {
             source = SourceId::from_file_parts(&[b"frame rows", rows.as_flattened()]);
         }
         self.batches.iter_mut().for_each(|batch| batch.assign_source(source, &mut position));
+        legacy_source
     }
 
     /// Generates the ids of a live batch that has the idempotency `key`.

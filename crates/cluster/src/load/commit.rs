@@ -134,7 +134,7 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
     let dataset = state.get_load_dataset(load)?;
     let mut probed_sequence = summaries.iter().map(|summary| summary.counted_sequence).min().unwrap_or_default();
     if !load.is_restore() || state.get_write_history(dataset.id) != Arc::default() {
-        check_overlaps(&dataset, &summaries)?;
+        check_overlaps(&dataset, &summaries, options.allows_reread)?;
     } else {
         probed_sequence = probed_sequence.min(state.last_sequence);
     }
@@ -180,7 +180,7 @@ async fn propose_commit<F: Future<Output = Result<()>>>(
 }
 
 /// Fails if the replicas have found rows of a load that may repeat stored events of `dataset`.
-fn check_overlaps(dataset: &Dataset, summaries: &[&PreparationSummary]) -> Result<()> {
+fn check_overlaps(dataset: &Dataset, summaries: &[&PreparationSummary], allows_reread: bool) -> Result<()> {
     let mut overlaps = Overlaps::default();
     summaries.iter().for_each(|summary| overlaps.add(summary.overlaps.clone()));
     if let Some(example) = overlaps.partial_key_example {
@@ -193,7 +193,10 @@ fn check_overlaps(dataset: &Dataset, summaries: &[&PreparationSummary]) -> Resul
         );
         return Err(Error::new(ErrorCode::AmbiguousIdentity, message));
     }
-    if let Some(example) = overlaps.own_source_example {
+    // Without a key, only a reading with another digest ranks a file's ties differently, and that needs `allows_reread`. Other
+    // ranks of one file are then distinct events, as in the parts of an export.
+    let may_change_ranks = allows_reread || !dataset.identity.key.is_empty();
+    if let Some(example) = overlaps.own_source_example.filter(|_| may_change_ranks) {
         let message = format!(
             "{example} may count twice: a stored event of that user, timestamp and type came from the same file or row, \
              and no row of the load has its identity. If the rows are from an export, include the columns of the dataset's \

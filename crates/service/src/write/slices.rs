@@ -54,10 +54,13 @@ impl WriteService {
         };
         let (SliceAddress { part, attempt, slice_index: index }, bytes) = (address, &bytes);
         let encode = &move |body: &mut Body| {
-            body.assign_slice_ids((part, index), frame, &id_scheme);
+            let legacy_source = body.assign_slice_ids((part, index), frame, &id_scheme);
+            let mut history = PartHistory::from_batches(&body.batches, &key).finish();
+            // A slice has at most one digest.
+            history.files.extend(legacy_source.zip(history.files.values().next().cloned()));
             Slice::from_load_batches(&body.batches).map(|slice| EncodedBody {
                 slice,
-                history: PartHistory::from_batches(&body.batches, &key).finish(),
+                history,
                 rounded_value_count: EventBatch::count_rounded_values(&body.batches),
                 decimal_separator: body.batches.iter().find_map(|batch| batch.parse_settings.decimal_separator),
             })

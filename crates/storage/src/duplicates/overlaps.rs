@@ -68,7 +68,7 @@ pub(crate) fn count_overlaps(
 }
 
 /// Returns the rows of `target` that have the file of a visible tie in `remaining_views`, or its generated id while only one
-/// of the two has the `key`.
+/// of the two has the `key`. Two ties of one file that both have the `key` must also have the same rank.
 fn find_ties_of_own_source(target: &RunView, remaining_views: &[RunView], key: &DeclaredKey) -> Result<Mask> {
     let (mut mask, mut sources) = (Mask::default(), HashMap::new());
     let is_relevant = |side: Side, _: Side| side.section.descriptor.rows.event_ids.has_generated_ids();
@@ -86,6 +86,7 @@ fn find_ties_of_own_source(target: &RunView, remaining_views: &[RunView], key: &
         if sources.values().any(|is_stored| *is_stored) {
             visit_sources(side, rows, (key, false), |row, source| marked_rows.extend(sources[&source].then_some(row)))?;
         }
+        marked_rows.dedup();
         mask.hide_rows(side.block.index(), side.section, marked_rows.into_iter());
         Ok(())
     };
@@ -117,10 +118,11 @@ fn find_ties_of_own_source(target: &RunView, remaining_views: &[RunView], key: &
     Ok(mask)
 }
 
-/// Equal for a loaded and a stored tie if one may repeat the other because of its generated id.
+/// Equal for a loaded and a stored tie if one may repeat the other because of its generated id. The flag is whether the stored
+/// one has the key if the id is of a file, and otherwise whether the loaded one has.
 type SourceMark = (GeneratedId, bool);
 
-/// Calls `visit` with each visible one of `rows` that has no `event_id`, and with its mark.
+/// Calls `visit` with each visible one of `rows` that has no `event_id`, and with each of its marks.
 fn visit_sources(
     side: Side,
     rows: Range<usize>,
@@ -131,10 +133,18 @@ fn visit_sources(
     for row in side.iter_visible_rows(rows) {
         // Generated ids come first.
         let RowIdentity::Generated(id) = reader.convert_id(row, reader.read_event_id(row)?)? else { break };
-        match id.source.is_file() {
-            // A rank depends on which ties a load has read.
-            true => visit(row, (GeneratedId { number: 0, ..id }, false)),
-            false => visit(row, (id, reader.has_key(row)? != is_stored)),
+        let has_key = reader.has_key(row)?;
+        if !id.source.is_file() {
+            visit(row, (id, has_key != is_stored));
+            continue;
+        }
+        // A rank depends on which ties a load has read, so it is ignored unless both rows have the key.
+        let unranked_id = GeneratedId { number: u64::MAX, ..id };
+        visit(row, (unranked_id, is_stored && has_key));
+        if has_key {
+            visit(row, (id, true));
+        } else if !is_stored {
+            visit(row, (unranked_id, true));
         }
     }
     Ok(())

@@ -8,6 +8,7 @@ use hashbrown::{HashMap, HashSet};
 use userseq_model::Timestamp;
 
 use super::RepeatRules;
+use super::stream_numbers::StreamNumbers;
 use super::tie::{Class, Kind, Kinds, Pairs, Rule, Tie, are_compatible};
 use crate::Result;
 use crate::identity::Fingerprint;
@@ -30,6 +31,7 @@ pub(super) struct EarlierRows {
     event_ids: HashSet<(Kind, Fingerprint)>,
     /// For each kind, the rows with the least [`Tie::rounded_hash`], which are the same on every replica.
     candidates: [BTreeMap<u64, Candidate>; Kind::ALL.len()],
+    pub stream_numbers: StreamNumbers,
 }
 
 /// Earlier rows of equal values that a row with other values may repeat.
@@ -76,15 +78,25 @@ impl Claims {
 impl EarlierRows {
     /// Prepares for the new rows `ties`, which have `new_kinds`, and stored rows of `stored_kinds`.
     pub fn new<'a>(
-        ties: impl Iterator<Item = &'a Tie>,
+        ties: impl Iterator<Item = &'a Tie> + Clone,
         [new_kinds, stored_kinds]: [Kinds; 2],
         rules: Option<RepeatRules>,
         timestamp: Timestamp,
     ) -> Self {
         let (classes, counts, expected_event_ids, event_ids, candidates) = Default::default();
-        let kinds = new_kinds | stored_kinds;
-        let mut rows =
-            Self { rules, timestamp, new_kinds, kinds, classes, counts, expected_event_ids, event_ids, candidates };
+        let (kinds, stream_numbers) = (new_kinds | stored_kinds, StreamNumbers::new(ties.clone()));
+        let mut rows = Self {
+            rules,
+            timestamp,
+            new_kinds,
+            kinds,
+            classes,
+            counts,
+            expected_event_ids,
+            event_ids,
+            candidates,
+            stream_numbers,
+        };
         for tie in ties {
             for (kind, rule) in rows.iter_rules(tie.kind) {
                 match rule {
@@ -228,16 +240,18 @@ impl EarlierRows {
     }
 
     /// The number of `tie` counts the identical rows before it, in any batching. The first ones repeat the `matches` of other
-    /// sources, and the stream's own earlier rows take no copy of it.
+    /// sources, and the stream's own earlier rows take no copy of it. Those with a higher number are not before it.
     fn match_stream_row(&self, tie: &Tie, mut matches: Vec<Match>, claims: &mut Claims) -> bool {
         let (number, mut own_count) = (tie.get_number(), 0);
         let stream_class = tie.get_class(Kind::Stream, Rule::Values);
         if let Some(Match { row_count, .. }) = matches.iter_mut().find(|matched| matched.class == stream_class) {
-            own_count = match self.rules {
-                Some(RepeatRules { is_format_5: true, .. }) => *row_count,
-                _ => tie.get_stream_class().map_or(0, |class| self.get_count(class)),
+            let count_rows = |class| (self.get_count(class), self.stream_numbers.count_higher_rows(class, number));
+            let (stream_count, higher_count) = match self.rules {
+                Some(RepeatRules { is_format_5: true, .. }) => (*row_count, 0),
+                _ => tie.get_stream_class().map_or((0, 0), count_rows),
             };
-            *row_count -= own_count;
+            *row_count -= stream_count;
+            own_count = stream_count - higher_count;
         }
         let other_count: u64 = matches.iter().map(|matched| matched.row_count).sum();
         if other_count == 0 || number >= own_count + other_count {

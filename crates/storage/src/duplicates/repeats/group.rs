@@ -103,6 +103,15 @@ impl<'a> Group<'a> {
                 return Ok(());
             }
             let tie = Tie::read(&reader, rows.start, kind, true)?;
+            if let Some(class) = tie.get_stream_class() {
+                // Identical rows are sorted by number, so a stream that arrives in order reads only the last one.
+                for row in rows.clone().rev().filter(|&row| side.count_visible_rows(&(row..row + 1)) > 0) {
+                    let number = Tie::read(&reader, row, kind, false)?.get_number();
+                    if !self.earlier_rows.stream_numbers.add_row(class, number) {
+                        break;
+                    }
+                }
+            }
             self.earlier_rows.add_values(&tie, row_count as u64, || read_pairs(&reader, rows.start))
         };
         match ranges {
@@ -168,6 +177,9 @@ impl<'a> Group<'a> {
                         repeats.push((row.span_index as usize, row.row as usize));
                     } else if compares_new_rows {
                         earlier_rows.add_event_id(tie);
+                        if let Some(class) = tie.get_stream_class() {
+                            earlier_rows.stream_numbers.add_row(class, tie.get_number());
+                        }
                         match tie.get_source() {
                             Some(_) => earlier_rows.add_values(tie, 1, || read_row_pairs(row))?,
                             // Rows with and without an id may be of one batch, and those never repeat each other.

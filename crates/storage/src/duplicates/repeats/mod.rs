@@ -6,6 +6,7 @@
 
 mod earlier_rows;
 mod group;
+mod stream_numbers;
 mod tie;
 
 use std::collections::BTreeMap;
