@@ -41,12 +41,12 @@ def test_time_bounds_are_exact_for_whole_microseconds(cluster):
             assert count_events(cluster, sequence, bounds) == 2, bounds
             status, export = cluster.request("GET", f"{PATH}/export?{urlencode({'format': 'csv', **bounds})}")
             assert (status, str(export).count("click")) == (200, 2), export
-    result = cluster.run_checked_command(
-        "erase", "ads", "--before", f"{SECOND}.000000001Z", "--yes", "--format", "json"
-    )
-    assert count_events(cluster, json.loads(result.stdout)["sequence"]) == 3
-    reply = cluster.request("POST", f"{PATH}/deletions", {"from": f"{SECOND}.000002001Z"})[1]
-    assert count_events(cluster, reply["sequence"]) == 2
+    result = cluster.run_command("erase", "ads", "--before", f"{SECOND}.000000001Z", "--yes")
+    assert "at most 6 decimal places" in result.stderr, result.stderr
+    status, reply = cluster.request("POST", f"{PATH}/deletions", {"from": f"{SECOND}.000002001Z"})
+    assert status == 400 and "at most 6 decimal places" in str(reply), reply
+    reply = cluster.request("POST", f"{PATH}/deletions", {"from": f"{SECOND}.000003000Z"})[1]
+    assert count_events(cluster, reply["sequence"]) == 3
 
 
 @pytest.mark.parametrize("rounding", ["truncate", "round"])

@@ -68,7 +68,8 @@ impl DeletionRequest {
             UserId::Unsigned(value) => value.to_string(),
         };
         let has_selection = self.from.is_some() || self.to.is_some() || self.events.is_some();
-        let rounding = BoundRounding::choose_for_deletion(schema);
+        // No dataset knows whether its events have lost digits.
+        let rounding = BoundRounding::Refuse;
         match (self.user_ids, self.before, has_selection) {
             (Some(user_ids), None, false) => Ok(DeletionFilter::Users(user_ids.into_iter().map(spell_id).collect())),
             (None, Some(time), false) => {

@@ -125,11 +125,6 @@ impl RowProblem {
         Box::new(Self { column: column.map(shorten_text), value: value.map(shorten_text), problem })
     }
 
-    /// Returns whether the end of a quoted field is in doubt.
-    pub(crate) fn is_about_quotes(&self) -> bool {
-        matches!(self.problem, Problem::UnclosedQuote | Problem::TextAfterQuote | Problem::QuotedRows)
-    }
-
     /// Returns an [`Error::Row`], unless the problem concerns other rows too.
     pub(crate) fn locate(self, input: &str, row: u64) -> Error {
         let Self { column, value, problem } = self;

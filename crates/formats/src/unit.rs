@@ -195,7 +195,7 @@ fn convert_chunk(shared: &Shared, syntax: &Syntax, chunk: &Chunk) -> Vec<Result<
         }
         if let Err(problem) = &record.row
             && shared.binding.conventions.options.rejected_rows.is_some()
-            && let Some(reason) = find_unskippable_reason(problem, record.bytes, chunk)
+            && let Some(reason) = find_unskippable_reason(record.bytes, chunk)
         {
             let error = RowProblem::clone(problem).locate(&shared.binding.input, record.line);
             return Err(Error::from_input(&shared.binding.input, format!("{reason}, so no row is skipped: {error}")));
@@ -209,9 +209,9 @@ fn convert_chunk(shared: &Shared, syntax: &Syntax, chunk: &Chunk) -> Vec<Result<
 }
 
 /// Returns why the malformed `record` of `chunk` may be more or less than one row. Skipping it could lose valid ones.
-fn find_unskippable_reason(problem: &RowProblem, record: &[u8], chunk: &Chunk) -> Option<&'static str> {
+fn find_unskippable_reason(record: &[u8], chunk: &Chunk) -> Option<&'static str> {
     let is_line_end = |byte: &u8| b"\r\n".contains(byte);
-    if problem.is_about_quotes() && record.trim_ascii_end().iter().any(is_line_end) {
+    if record.contains(&b'"') && record.trim_ascii_end().iter().any(is_line_end) {
         Some("a stray quote may enclose several rows")
     } else if record.as_ptr_range().end == chunk.bytes.as_ptr_range().end && !record.last().is_some_and(is_line_end) {
         Some("the last row is malformed and has no line end, as in a truncated file")

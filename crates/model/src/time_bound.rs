@@ -27,11 +27,6 @@ impl BoundRounding {
     pub fn choose_for_query(schema: &Schema) -> Self {
         schema.parsing.timestamp_rounding.map_or(Self::Up, Self::Like)
     }
-
-    /// Returns the rounding for a deletion from a dataset with `schema`.
-    pub fn choose_for_deletion(schema: &Schema) -> Self {
-        schema.parsing.timestamp_rounding.map_or(Self::Up, |_| Self::Refuse)
-    }
 }
 
 impl TimeBound {

@@ -122,8 +122,16 @@ impl Bucket {
         if content.len() <= UPLOAD_PART_BYTES {
             return self.put_object(path, content, PutMode::Overwrite).await;
         }
+        match self.upload_multipart(path, &content).await {
+            // The upload is unknown once a completion has succeeded, although its reply may have been lost.
+            Err(object_store::Error::NotFound { .. }) => self.upload_multipart(path, &content).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn upload_multipart(&self, path: &Path, content: &Bytes) -> Result<()> {
         let upload_id = self.retry_operation(|| self.client.create_multipart(path)).await?;
-        let outcome = self.upload_parts(path, &upload_id, &content).await;
+        let outcome = self.upload_parts(path, &upload_id, content).await;
         if outcome.is_err() {
             let _ = self.client.abort_multipart(path, &upload_id).await;
         }
@@ -176,6 +184,8 @@ impl Bucket {
 /// Returns whether the server was throttling, failing or unreachable, so that the same request may succeed later.
 pub fn is_transient(error: &object_store::Error) -> bool {
     let is_transient_response = |error: &RetryError| match error.status().map(|status| status.as_u16()) {
+        // The completion of a multipart upload has this status even if its body reports an internal error.
+        Some(200) => true,
         // How S3 reports a stalled upload.
         Some(400) => error.body().is_some_and(|body| body.contains("<Code>RequestTimeout</Code>")),
         // Another conditional write of the object was in progress, and this one has stored nothing.

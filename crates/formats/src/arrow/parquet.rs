@@ -172,6 +172,15 @@ fn choose_type(field: &Field, path: &str, metadata: &ParquetMetaData, is_int96_u
                 |member: &Arc<Field>| choose_type(member, &format!("{path}.{}", member.name()), metadata, is_int96_utc);
             DataType::Struct(members.iter().map(choose).collect())
         }
+        (DataType::Map(entries, is_sorted), _)
+            if let DataType::Struct(members) = entries.data_type()
+                && let [key, value] = &members[..]
+                && matches!(value.data_type(), DataType::Timestamp(..)) =>
+        {
+            let value_path = format!("{path}.{}.{}", entries.name(), value.name());
+            let members = vec![key.clone(), choose_type(value, &value_path, metadata, is_int96_utc).into()];
+            DataType::Map(Field::clone(entries).with_data_type(DataType::Struct(members.into())).into(), *is_sorted)
+        }
         // Nanoseconds would wrap around outside the years 1677 to 2262.
         (DataType::Timestamp(_, zone), Some(chunk)) if chunk.column_type() == parquet::basic::Type::INT96 => {
             DataType::Timestamp(TimeUnit::Microsecond, zone.clone().or_else(|| is_int96_utc.then(|| INT96_ZONE.into())))

@@ -95,9 +95,9 @@ fn describe_ambiguity(cause: &str, if_so: &str, if_not: &str) -> io::Error {
 /// What the lines of a tab-separated file show when they are split without regard to quotes.
 #[derive(Default)]
 struct LineEvidence {
-    /// A line that has not the header's number of fields, and one that starts or ends with a quote, as where a quoted field
-    /// holds a tab or a line end.
-    has_irregular_line: bool,
+    /// Whether a field starts, and whether one ends, with a quote in a line that has not the header's number of fields. A quoted
+    /// field that holds a tab or a line end has both.
+    irregular_quotes: (bool, bool),
     has_quoted_timestamp: bool,
     /// A field whose quotes a writer would have added: one that is empty or holds a quote or a comma.
     has_required_quotes: bool,
@@ -113,17 +113,21 @@ struct LineEvidence {
 
 impl LineEvidence {
     fn add_lines(&mut self, bytes: &[u8], dialect: Dialect, column_count: usize) {
-        let (mut start, mut field_index, mut has_outer_quote) = (0, 0, false);
+        let (mut start, mut field_index, mut outer_quotes) = (0, 0, (false, false));
         for end in memchr::memchr3_iter(dialect.delimiter, b'\n', b'\r', bytes).chain([bytes.len()]) {
             if end < bytes.len() && is_escaped(bytes, end) {
                 continue;
             }
             self.add_field(&bytes[start..end], dialect.timestamp_index == Some(field_index));
             field_index += 1;
-            has_outer_quote |= matches!(bytes[start..end].trim_ascii(), [b'"', ..] | [.., b'"']);
+            let field = bytes[start..end].trim_ascii();
+            outer_quotes = (outer_quotes.0 || field.starts_with(b"\""), outer_quotes.1 || field.ends_with(b"\""));
             if bytes.get(end) != Some(&dialect.delimiter) {
-                self.has_irregular_line |= field_index != column_count && has_outer_quote;
-                (field_index, has_outer_quote) = (0, false);
+                if field_index != column_count {
+                    self.irregular_quotes.0 |= outer_quotes.0;
+                    self.irregular_quotes.1 |= outer_quotes.1;
+                }
+                (field_index, outer_quotes) = (0, (false, false));
             }
             start = end + 1;
         }
@@ -153,7 +157,8 @@ impl LineEvidence {
     fn choose_unquoted(&self) -> io::Result<Option<Quoting>> {
         let has_escapes = self.has_typical_escape && !self.has_invalid_escape;
         let is_quoted = self.has_quoted_timestamp
-            || self.has_irregular_line
+            || (self.irregular_quotes.0 && self.irregular_quotes.1)
+            || ((self.irregular_quotes.0 || self.irregular_quotes.1) && !has_escapes)
             || (self.has_required_quotes && !self.has_stray_quote && !has_escapes);
         if is_quoted {
             Ok(None)

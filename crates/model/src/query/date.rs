@@ -78,7 +78,7 @@ impl<'a> Scanner<'a> {
         match self.take_number(4)? {
             (year, 4) => Some((year, 4)),
             // The hour of a time without a year, as in `Nov 13 09:15:00`. Apache's logs have a whole time after the colon.
-            (_, 2) if self.0.starts_with(':') && self.0.split(' ').next()?.matches(':').count() < 3 => None,
+            (_, 2) if self.0.starts_with(':') && self.0.split([' ', '+', '-']).next()?.matches(':').count() < 3 => None,
             (year, 2) => Some((year + if year < 69 { 2000 } else { 1900 }, 2)),
             _ => None,
         }

@@ -11,9 +11,7 @@ use serde_json::json;
 use userseq_client::Client;
 use userseq_client::wire::{DeletionCommit, PurgeStatus};
 use userseq_formats::is_float_spelling;
-use userseq_model::{
-    BoundRounding, DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES, TimeBound, Timestamp,
-};
+use userseq_model::{BoundRounding, DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES, TimeBound};
 
 use crate::connection::{ClientArguments, wait_until_visible};
 use crate::inputs::read_text_file;
@@ -75,15 +73,6 @@ pub struct EraseArguments {
     confirmation: Confirmation,
 }
 
-/// Returns `bound` in microseconds. It reads the settings of `dataset` only for a bound between two of them.
-async fn round_cutoff(bound: TimeBound, dataset: &str, arguments: &ClientArguments) -> Result<Timestamp> {
-    if let Ok(cutoff) = bound.round(BoundRounding::Refuse) {
-        return Ok(cutoff);
-    }
-    let schema = arguments.create_reader()?.get_dataset(dataset).await?.to_schema();
-    bound.round(BoundRounding::choose_for_deletion(&schema)).context("invalid --before")
-}
-
 impl EraseArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let user_ids = match &self.users_file {
@@ -91,13 +80,13 @@ impl EraseArguments {
             None => BTreeSet::from_iter(self.user_ids),
         };
         let mut filter = match self.before {
-            Some(bound) => DeletionFilter::Before(round_cutoff(bound, &self.dataset, arguments).await?),
+            Some(bound) => DeletionFilter::Before(bound.round(BoundRounding::Refuse).context("invalid --before")?),
             None => DeletionFilter::Users(user_ids),
         };
         if self.selection.is_present() {
             let client = arguments.create_reader()?;
             let schema = client.get_dataset(&self.dataset).await?.to_schema();
-            let selection = self.selection.parse(&schema, BoundRounding::choose_for_deletion(&schema))?;
+            let selection = self.selection.parse(&schema, BoundRounding::Refuse)?;
             selection.check_unambiguous()?;
             if self.dry_run {
                 let event_count = count_selected_events(&client, &self.dataset, &selection).await?;
