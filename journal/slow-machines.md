@@ -44,4 +44,4 @@ An independent test of the first version found all three.
 
 ## What remains
 
-A leader accepts commands only while a majority has answered a heartbeat that it sent within the last 0.9 s. It gives way once round trips exceed 0.6 s, so voters that are all so far apart keep no leader.
+A leader accepts commands only while a majority has answered a heartbeat that it sent within the last 0.9 s. It gives way once round trips exceed 0.6 s, unless the other voters that answer are no majority. So voters that are all up and so far apart keep no leader.

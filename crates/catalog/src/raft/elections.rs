@@ -8,7 +8,7 @@
 //!
 //! Both rules only drop messages, so safety never rests on them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,15 +21,22 @@ pub(super) struct Elections {
     log: LogStore,
     /// How long a candidate has to win after this voter has saved its vote.
     timeout: Duration,
-    /// With longer round trips, a leader's lease is lapsed most of the time.
-    max_round_trip: Duration,
+    lease: Duration,
     /// The voters whose last call failed or was late.
-    silent_ids: Mutex<BTreeSet<VoterId>>,
+    late_voters: Mutex<BTreeMap<VoterId, Lateness>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lateness {
+    /// The answer took over two thirds of the lease, which is then lapsed most of the time.
+    Slow,
+    /// The call failed, or took longer than the lease.
+    Silent,
 }
 
 impl Elections {
     pub fn new(log: LogStore, timeout: Duration, lease: Duration) -> Arc<Self> {
-        Arc::new(Self { log, timeout, max_round_trip: lease * 2 / 3, silent_ids: Mutex::default() })
+        Arc::new(Self { log, timeout, lease, late_voters: Mutex::default() })
     }
 
     /// Fails while this voter saves a vote, or has just saved one.
@@ -43,17 +50,26 @@ impl Elections {
     /// Records a call that was answered after `latency`, or that failed. A late answer to a message that `needs_sync`
     /// shows nothing.
     pub fn record_call(&self, voter_id: VoterId, latency: Option<Duration>, needs_sync: bool) {
+        let mut late_voters = self.late_voters.lock();
         match latency {
-            Some(latency) if latency <= self.max_round_trip => _ = self.silent_ids.lock().remove(&voter_id),
+            Some(latency) if latency <= self.lease * 2 / 3 => _ = late_voters.remove(&voter_id),
+            Some(latency) if latency <= self.lease && !needs_sync => _ = late_voters.insert(voter_id, Lateness::Slow),
             Some(_) if needs_sync => {}
-            _ => _ = self.silent_ids.lock().insert(voter_id),
+            _ => _ = late_voters.insert(voter_id, Lateness::Silent),
         }
     }
 
-    /// Returns whether the voters that answer this one in time are no quorum.
+    /// Returns whether the voters that answer this one in time are no quorum. A slow answer is in time unless the
+    /// other voters that answer could elect a leader without this one.
     pub fn is_cut_off(&self) -> bool {
-        let silent_ids = self.silent_ids.lock();
-        let lacks_majority = |ids: &BTreeSet<VoterId>| 2 * ids.difference(&silent_ids).count() <= ids.len();
-        !silent_ids.is_empty() && self.log.list_voter_sets().iter().any(lacks_majority)
+        let late_voters = self.late_voters.lock();
+        let lacks_majority = |ids: &BTreeSet<VoterId>| {
+            let count_voters = |lateness| ids.iter().filter(|id| late_voters.get(id).copied() == lateness).count();
+            let (timely_count, slow_count) = (count_voters(None), count_voters(Some(Lateness::Slow)));
+            let majority = ids.len() / 2 + 1;
+            // With exactly a majority of answering voters, every quorum includes this one.
+            timely_count < majority && timely_count + slow_count != majority
+        };
+        !late_voters.is_empty() && self.log.list_voter_sets().iter().any(lacks_majority)
     }
 }

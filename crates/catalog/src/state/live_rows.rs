@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use userseq_model::query::UNBOUNDED_RANGE;
 use userseq_model::{
     Coverage, Error, EventBatch, ParseSettings, Timestamp, WriteHistory, create_ambiguity_error, describe_ambiguity,
 };
@@ -164,28 +165,60 @@ impl CatalogState {
         }
     }
 
-    /// Makes the replicas compare the live batches of `userseq ingest FILE` with the rows of other files, which no probe does. `load`
-    /// is about to commit with `coverage`. The batches themselves cannot tell those rows from their own file's.
+    /// Returns whether `userseq ingest FILE` has sent batches to a dataset within [`FEED_IDLE_TIMEOUT`].
+    pub(super) fn has_file_series(&self, dataset_id: DatasetId) -> bool {
+        let commit_time = self.find_writes(dataset_id).and_then(|writes| writes.file_sent_at);
+        commit_time.is_some_and(|time| self.clock <= time + FEED_IDLE_TIMEOUT)
+    }
+
+    /// Fails if the batches that follow `load`, which has `coverage`, may tie with rows of files that have neither an id nor a key.
+    /// The replicas would keep a row that contradicts another file's, and drop one that agrees with a row of its own file.
+    fn check_file_batches(&mut self, dataset: &Dataset, load: &Load, coverage: &Coverage) -> Result<(), Error> {
+        // A series of such files is a feed, of which only the first is refused for times within `MAX_LATENESS`.
+        if load.count_events() == 0 && !self.has_file_series(dataset.id) {
+            self.check_first_batch(dataset, ("file", coverage), [])?;
+        }
+        let batch_rows = coverage.select_identified_rows();
+        self.raise_loaded_until(dataset.id, &batch_rows)?;
+        let loaded_until = self.get_dataset_by_id(dataset.id)?.get_loaded_until().unwrap_or(UNBOUNDED_RANGE.start);
+        let mut compared_rows = coverage.select_unidentified_rows();
+        compared_rows.remove_range(&(loaded_until..Timestamp::MAX), None);
+        compared_rows.merge(&self.get_write_history(dataset.id).loaded.select_unidentified_rows());
+        let Some(rows) = batch_rows.find_ambiguous_rows(&compared_rows, 0) else { return Ok(()) };
+        let problem = format!(
+            "`userseq ingest` cannot tell this file's {} from rows without an event_id that it or an earlier file has in the \
+             same hours; `userseq load {} FILE` compares them row by row",
+            rows.describe([]),
+            dataset.name
+        );
+        Err(create_ambiguity_error(&dataset.name, problem))
+    }
+
+    /// Makes the replicas compare the live batches of `userseq ingest FILE` with the rows of other files, which no probe does, or
+    /// fails. `load` is about to commit with `load_history`.
     pub(super) fn compare_file_batches(
         &mut self,
         dataset: &Dataset,
         load: &Load,
-        coverage: &Coverage,
-        precedes_batches: bool,
+        load_history: &WriteHistory,
     ) -> Result<(), Error> {
-        if precedes_batches {
-            let sent_at = self.dataset_records[&dataset.id].writes.file_sent_at.replace(self.clock);
-            // A series of such files is a feed, of which only the first is refused for its times.
-            if load.count_events() == 0 && sent_at.is_none_or(|time| self.clock > time + FEED_IDLE_TIMEOUT) {
-                self.check_first_batch(dataset, ("file", coverage), [])?;
-            }
-            self.raise_loaded_until(dataset.id, &coverage.select_identified_rows())?;
+        let (history, coverage) = (self.get_write_history(dataset.id), &load_history.loaded);
+        // A file that is sent again was checked the first time, and overlaps its own rows.
+        let is_resent = !load_history.files.is_empty()
+            && load_history.files.keys().all(|source| history.files.contains_key(source))
+            && history.find_changed_file(load_history).is_none()
+            && history.loaded.covers(coverage);
+        if dataset.identity.append || (load_history.precedes_batches && is_resent) {
+            return Ok(());
+        }
+        if load_history.precedes_batches {
+            self.check_file_batches(dataset, load, coverage)?;
         }
         let earlier_loads =
             self.loads.values().filter(|other| other.dataset_id == dataset.id && other.precedes_batches);
         let overlap_ends =
             earlier_loads.map(|other| coverage.find_overlap_end(&other.coverage.select_identified_rows()));
-        match overlap_ends.max().flatten().filter(|_| !dataset.identity.append) {
+        match overlap_ends.max().flatten() {
             None => Ok(()),
             overlap_end => self.update_identity_rules(dataset.id, overlap_end),
         }

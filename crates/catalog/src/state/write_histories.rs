@@ -112,6 +112,7 @@ impl CatalogState {
             id_scheme: Some(dataset.id_scheme.clone().into()),
             loaded_until: dataset.get_loaded_until(),
             has_running_feed,
+            has_file_series: self.has_file_series(dataset.id),
             ..history
         }
     }
@@ -212,8 +213,11 @@ impl CatalogState {
         }
         self.check_loaded_rows(&load, &history, check)?;
         self.check_probe(&load, &history.loaded, check)?;
+        self.compare_file_batches(&dataset, &load, &history)?;
         let precedes_batches = std::mem::take(&mut history.precedes_batches);
-        self.compare_file_batches(&dataset, &load, &history.loaded, precedes_batches)?;
+        if std::mem::take(&mut history.has_file_series) || precedes_batches {
+            self.dataset_records[&dataset.id].writes.file_sent_at = Some(self.clock);
+        }
         if let Some(Replacement { range, base_sequence, later_writes }) = &load.replacement {
             // The events of the base are found by their identities, which such a load may have changed with the key's values.
             if dataset.key_sequence > *base_sequence && later_writes.loaded.overlaps_range(range) {

@@ -135,6 +135,15 @@ impl Coverage {
         coverage
     }
 
+    /// Returns the rows that have neither an `event_id` nor a key.
+    pub fn select_unidentified_rows(&self) -> Self {
+        let mut coverage = self.clone();
+        for TypeCoverage([_generated, other_kinds @ ..]) in coverage.0.values_mut() {
+            other_kinds.fill_with(TimeIntervals::default);
+        }
+        coverage
+    }
+
     /// Adds the rows of `other`.
     pub fn merge(&mut self, other: &Self) {
         other.0.iter().for_each(|(type_hash, entry)| self.merge_type(*type_hash, entry));

@@ -51,6 +51,9 @@ pub struct WriteHistory {
     /// Only in a backup and its restore: whether a feed is running. Without it, one is if `live` has a row.
     #[serde(default)]
     pub has_running_feed: Option<bool>,
+    /// Only in a backup and its restore: whether a load that [precedes batches](Self::precedes_batches) is less than a week old.
+    #[serde(default)]
+    pub has_file_series: bool,
 }
 
 /// Summarises the rows that were read from a file.
@@ -101,6 +104,7 @@ impl WriteHistory {
         self.null_directories.extend(other.null_directories.clone());
         self.respelled_until = self.respelled_until.max(other.respelled_until);
         self.loaded_until = self.loaded_until.max(other.loaded_until);
+        self.has_file_series |= other.has_file_series;
         self.precedes_key |= other.precedes_key;
         self.precedes_batches |= other.precedes_batches;
         self.has_running_feed = self.has_running_feed.max(other.has_running_feed);
