@@ -240,3 +240,23 @@ These are the commits from 8022675 to bfc7bcd. No fault test lost an assertion, 
 | A new loop may load each column seven times instead of five before it is cached (92dddd6). | No; accepted. | It is a bound on cost too, and the loop must still be cached by the same round. |
 | The checker finishes its live batches before an upgrade, and declares `append` before it sends more. | No; the old one could not pass. | The reviewer's own change. It follows `docs/upgrading.md`. Loads, deletions and queries still cross the restart. |
 | The checker takes the slices of a part for one file. | Yes. | The reviewer's own change. The expected value was wrong, and is still exact. |
+
+## The first changes for 0.6.0
+
+Independent models that had not written a change compared its tests with the originals, mostly by reading. No fault test has another seed, timeout or workload.
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| `test_replacement_across_key.py` and `test_generated_id_beside_key.py` accept a refusal. | Yes. | Only with the trigger. They then check the stored events and the advised remedy. |
+| `test_ingested_file_ranks.py` accepts a refusal. | No; accepted. | Both ranks are already stored by 0.5.0. It lists the pages only after it has repeated the first command, which could mask a change. |
+| `test_rejected_row_ranks.py` accepts a refusal, also in its control. | No; accepted. | No node knows the timestamps of rejected rows. The events must be unchanged and the remedy must work, but the test no longer isolates the tie. |
+| The mock broker has topic ids and leader epochs, and a truncation includes an election. | Yes. | A real truncation begins an epoch. The case of one name without topic ids is an expected failure. |
+| `test_address_changes.py` moves the voters in the order that keeps their zones. | Yes. | It avoids a set-up that the test discarded anyway. |
+| The tests of the catalog, of backups and of the workbench's saves follow new fields, versions and routes. | Yes. | No assertion was removed. |
+| A catalog test of stale commits gained an earlier load (d03f66a8). | Narrower. | Only `test_deletions_starve_load.py` covers the case without stored rows. |
+| Six SQL statements are no longer expected to be refused. | Stricter. | They are compared with PostgreSQL. |
+| The tests of a cancelled join and of a stale view are `slow`, beside smaller forms. | For `--all`, yes. | 150 rounds may miss the race of 2,000. |
+| A reported test of `is_member` in SQL was not added. | No. | `docs/tables.md` now limits that column to native queries. The behaviour is unchanged, so that is no fix. |
+
+Not reviewed by another model: the keyed scenarios of `testkit` give rows without the key their own generated ids; `test_precise_bounds.py` expects the refusal of a
+deletion that it expected to be exact, and the reported test of a keyed deletion accepts that refusal; the tests of an outer join's filter and of a domain of floats are `slow`, beside quick forms.

@@ -10,12 +10,12 @@ that its load dropped: one that was loaded as `.999999999` must match a `from` o
 
 **Fix.** That holds only where values were shortened. An `integer` never is, and a dataset that has shortened a timestamp has the setting `timestamp_rounding`. Elsewhere
 the bound is now exact. Where values were shortened, a query shortens its bound in the same way (it used to truncate beside `round`), and a deletion is refused.
-A replacement always is, since its own rows may be shortened.
+A replacement always is, since its own rows may be shortened. So is [a deletion by time](bug-nanosecond-deletion-deletes-other-events.md).
 
 **What cannot be known.** Nothing records that a decimal was rounded. The setting is stored only for half a microsecond or more, and not by releases before 0.5.0, so a dataset
 whose dropped digits were all smaller counts as exact: a `from` of such an event's own timestamp now misses it. The chance halves with each distinct nanosecond timestamp.
 The meaning of such a bound at one snapshot also changes when the setting first appears.
 
-**Cost.** A program that deletes with nanosecond times from a dataset of nanosecond events, or with a float of 17 digits, must shorten them.
+**Cost.** A program that deletes with nanosecond times, or with a float of 17 digits, must shorten them.
 
 **Tests.** `test_bound_beyond_stored_precision_is_exact_or_refused` and `test_precise_bounds.py`.

@@ -75,7 +75,7 @@ impl Iterator for IpcReader {
     }
 }
 
-/// Fails if another file lies between the blocks and the footer. The decoder reports a malformed footer.
+/// Fails if another file precedes that of the footer. The decoder reports a malformed footer.
 fn check_single_file(source: &Source) -> io::Result<()> {
     let trailer = source.read_suffix(TRAILER_BYTES)?;
     let footer_length = trailer[..].try_into().ok().and_then(|trailer| read_footer_length(trailer).ok()).unwrap_or(0);
@@ -86,7 +86,21 @@ fn check_single_file(source: &Source) -> io::Result<()> {
         block.offset().saturating_add(block.metaDataLength().into()).saturating_add(block.bodyLength())
     };
     let footer_start = source.get_byte_count().saturating_sub((footer_length + TRAILER_BYTES) as u64);
-    source.check_single_file(blocks.map(get_end).max().map_or(0, i64::unsigned_abs)..footer_start, FILE_MAGIC)
+    // A file that has the last block in its place cannot have ended before it.
+    let search_start = match blocks.max_by_key(|block| get_end(block)) {
+        Some(block) if has_block(source, block)? => get_end(block).unsigned_abs(),
+        _ => 0,
+    };
+    source.check_single_file(search_start..footer_start, FILE_MAGIC)
+}
+
+/// Returns whether a message with the body length of `block` is at its offset.
+fn has_block(source: &Source, block: &arrow_ipc::Block) -> io::Result<bool> {
+    let start = block.offset().unsigned_abs().min(source.get_byte_count());
+    let metadata = source.read_range(start..start + u64::from(block.metaDataLength().unsigned_abs()))?;
+    let message = metadata.strip_prefix(&CONTINUATION_MARKER).and_then(|rest| rest.get(size_of::<i32>()..));
+    let message = message.and_then(|bytes| arrow_ipc::root_as_message(bytes).ok());
+    Ok(message.is_some_and(|message| message.bodyLength() == block.bodyLength()))
 }
 
 /// The batches of a stream, and of those that follow its end marker.
