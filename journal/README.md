@@ -108,4 +108,4 @@ Entries describe the code as it was when they were written. [ARCHITECTURE.md](..
 - [The baseline commit](baseline.md)
 - [Checking a benchmark's answers](benchmark-checks.md)
 - [Comparing with ClickHouse on other shapes](shape-comparison.md), and [its measurements](shape-measurements.md)
-- [What the fixes of 0.4.0 cost](cost-of-fixes.md)
+- [What the fixes of 0.4.0 cost](cost-of-fixes.md), and [the first ones of 0.6.0](cost-of-fixes-0.6.0.md)
