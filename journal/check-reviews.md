@@ -257,6 +257,8 @@ Independent models that had not written a change compared its tests with the ori
 | Six SQL statements are no longer expected to be refused. | Stricter. | They are compared with PostgreSQL. |
 | The tests of a cancelled join and of a stale view are `slow`, beside smaller forms. | For `--all`, yes. | 150 rounds may miss the race of 2,000. |
 | A reported test of `is_member` in SQL was left out, and `docs/tables.md` limits that column to native queries. | No; added. | A narrower promise is no fix, so the test is an expected failure. |
-
-Not reviewed by another model: `test_files_of_other_users_keep_all_rows` accepts a refusal that stores nothing, if `load` then stores every row; the keyed scenarios of `testkit` give rows without the key their own generated ids; `test_precise_bounds.py` expects the refusal of a
-deletion that it expected to be exact, and the reported test of a keyed deletion accepts that refusal; the tests of an outer join's filter and of a domain of floats are `slow`, beside quick forms.
+| `test_files_of_other_users_keep_all_rows` accepts a refusal that stores nothing, if `load` then stores every row. | No. | An `ingest` that had to succeed may now be refused. |
+| The reported test of a keyed deletion accepts a refusal. | No. | Any 400 passes, against promise W3. |
+| The keyed scenarios of `testkit` give rows without the key their own generated ids. | No; narrower. | |
+| `test_precise_bounds.py` expects the refusal of a deletion that it expected to be exact. | Yes. | |
+| The tests of an outer join's filter and of a domain of floats are `slow`, beside quick forms. | Yes. | |
