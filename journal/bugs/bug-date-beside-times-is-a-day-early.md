@@ -6,6 +6,7 @@
 
 **Cause.** Readers spell a midnight as a date, so the fix of hourly tables also converts real dates to instants in UTC, and a cast of text to `date` ignores the zone.
 
-**Open.** Storing the offset would break the order of the text. The earlier bug misplaced every midnight of an hourly table, which is the commoner file, so its fix stays. `::timestamptz::date` is right.
+**Fix.** The reader records the columns in which it has spelled a timestamp as a date, with the zone of that midnight, and only those get times. Storing the offset instead would have broken the
+order of the text. The zone also keeps `--timezone` from shifting the midnights of Spark.
 
-**Test.** `test_dates_beside_times.py`, an expected failure.
+**Test.** `test_dates_beside_times.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** Without that setting, stored timestamps count as whole, and a bound is rounded up.
 
-**Open.** The earlier bug shortened the bounds of every dataset, also in deletions, so its fix stays. A dataset would have to record any dropped digit. Setting `timestamp_rounding=truncate` corrects the answer.
+**Fix.** Any dropped digit now stores `timestamp_rounding`, not only half a microsecond or more.
 
-**Test.** `test_nanosecond_bound.py`, an expected failure.
+**Open.** Earlier releases left no record of the digits that they dropped. Setting `timestamp_rounding=truncate` corrects the answer.
+
+**Test.** `test_nanosecond_bound.py`. The case of an earlier release is an expected failure.

@@ -12,7 +12,7 @@ that its load dropped: one that was loaded as `.999999999` must match a `from` o
 the bound is now exact. Where values were shortened, a query shortens its bound in the same way (it used to truncate beside `round`), and a deletion is refused.
 A replacement always is, since its own rows may be shortened. So is [a deletion by time](bug-nanosecond-deletion-deletes-other-events.md).
 
-**What cannot be known.** Nothing records that a decimal was rounded. The setting is stored only for half a microsecond or more, and not by releases before 0.5.0, so a dataset
+**What cannot be known.** Nothing records that a decimal was rounded. Release 0.5.0 stored the setting only for half a microsecond or more, and earlier ones never, so their dataset
 whose dropped digits were all smaller counts as exact: a `from` of such an event's own timestamp now misses it. The chance halves with each distinct nanosecond timestamp.
 The meaning of such a bound at one snapshot also changes when the setting first appears.
 

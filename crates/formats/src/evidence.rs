@@ -59,7 +59,11 @@ impl Evidence {
             Cell::Integer(value) => Self::observe_reading(itoa::Buffer::new().format(value), Self::default()),
             Cell::Float(_) | Cell::InexactNumber(_) | Cell::Decimal(_) => Self::from_type(PropertyType::Decimal),
             Cell::Boolean(_) => Self::BOOLEAN,
-            Cell::Timestamp(_) | Cell::LocalTimestamp(_) | Cell::Date(_) | Cell::Nested(_) => Self::TEXT,
+            Cell::Timestamp(_)
+            | Cell::LocalTimestamp(_)
+            | Cell::UnzonedInstant(_)
+            | Cell::Date(_)
+            | Cell::Nested(_) => Self::TEXT,
         }
     }
 

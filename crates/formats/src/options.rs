@@ -1,5 +1,6 @@
 //! The formats, and the options that adapt a file to the event model.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -153,6 +154,8 @@ pub struct ReadOptions {
     pub rejected_rows: Option<Arc<RejectedRows>>,
     /// Those of [`Self::list_named_columns`] that no stream has had so far. `None` before the first column.
     pub absent_stream_columns: Arc<Mutex<Option<Vec<String>>>>,
+    /// The columns of a standalone table in which a timestamp was spelled as a date, each with the zone of that midnight.
+    pub midnight_zones: Arc<Mutex<BTreeMap<String, TimeZone>>>,
 }
 
 impl ReadOptions {
@@ -195,6 +198,14 @@ impl ReadOptions {
     /// Returns the columns that the options name. Some input of a write must have each.
     pub fn list_named_columns(&self) -> Vec<String> {
         self.user_id_columns.iter().chain(self.renames.iter().map(|(from, _)| from)).cloned().collect()
+    }
+
+    /// Records that `column` has a midnight whose type has no zone. It is in [`Self::timezone`] if `is_local`, or else in UTC.
+    pub(crate) fn record_midnight(&self, column: &str, is_local: bool) {
+        if self.table_key.as_deref() == Some("") {
+            let zone = self.timezone.clone().filter(|_| is_local).unwrap_or(TimeZone::UTC);
+            self.midnight_zones.lock().insert(column.to_owned(), zone);
+        }
     }
 
     /// Records that a stream has `column`.

@@ -11,6 +11,8 @@ use tempfile::NamedTempFile;
 use crate::local_file::LocalFile;
 
 const SEARCH_WINDOW_BYTES: usize = 1 << 20;
+/// Enough for two magic numbers and the separator between them.
+const OVERLAP_BYTES: usize = 64 << 10;
 /// Enough for the magic number of every format and compression.
 const MAGIC_LENGTH: u64 = 8;
 
@@ -68,13 +70,18 @@ impl Source {
         Ok(self.read_suffix(suffix.len())? == suffix)
     }
 
-    /// Fails if one file that ends with `magic` is followed by another in `range`. A reader would use only the last footer.
-    pub(crate) fn check_single_file(&self, range: Range<u64>, magic: &[u8]) -> io::Result<()> {
-        let boundary = magic.repeat(2);
+    /// Fails if `range` has a `magic` number for whose previous and next bytes `is_boundary` holds. A reader would use only the last footer.
+    pub(crate) fn check_single_file(
+        &self,
+        range: Range<u64>,
+        magic: &[u8],
+        is_boundary: impl Fn(&[u8], &[u8]) -> bool,
+    ) -> io::Result<()> {
         for start in range.clone().step_by(SEARCH_WINDOW_BYTES) {
-            let window =
-                self.read_range(start..range.end.min(start + (SEARCH_WINDOW_BYTES + boundary.len()) as u64))?;
-            if memchr::memmem::find(&window, &boundary).is_some() {
+            let window = self.read_range(start..range.end.min(start + (SEARCH_WINDOW_BYTES + OVERLAP_BYTES) as u64))?;
+            if memchr::memmem::find_iter(&window, magic)
+                .any(|index| is_boundary(&window[..index], &window[index + magic.len()..]))
+            {
                 return Err(io::Error::other("it is a concatenation of several files; pass each as its own input"));
             }
         }

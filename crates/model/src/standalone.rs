@@ -3,6 +3,8 @@
 //! Their key is the number of a row, so equal rows stay apart. A column of dates is stored as text, beside an empty marker
 //! column. Exports and backups thus need nothing of their own.
 
+use std::collections::BTreeMap;
+
 use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
@@ -39,11 +41,11 @@ pub fn is_standalone_metadata(name: &str) -> bool {
 }
 
 /// Numbers `batches`, all the rows of a standalone table with the columns `schema`. Returns the columns to store.
-/// `time_zone` is that in which they were read.
+/// `midnight_zones` has the columns in which a reader has spelled a timestamp as a date, each with the zone of that midnight.
 pub fn prepare_standalone_rows(
     schema: &Schema,
     batches: &mut [EventBatch],
-    time_zone: Option<&TimeZone>,
+    midnight_zones: &BTreeMap<String, TimeZone>,
 ) -> Result<Schema> {
     let mut row_numbers = 1u64..;
     for batch in &mut *batches {
@@ -57,7 +59,7 @@ pub fn prepare_standalone_rows(
             Some((true, false)) => {
                 _ = stored.add_property(&format!("{DATE_MARKER_PREFIX}{name}"), PropertyType::Unknown)?
             }
-            Some((true, true)) => restore_midnights(batches, name, time_zone.unwrap_or(&TimeZone::UTC)),
+            Some((true, true)) if let Some(zone) = midnight_zones.get(name) => restore_midnights(batches, name, zone),
             _ => {}
         }
     }

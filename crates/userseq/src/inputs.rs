@@ -93,6 +93,7 @@ impl InputArguments {
             table_key_type: None,
             table_defaults: Default::default(),
             absent_stream_columns: Arc::default(),
+            midnight_zones: Default::default(),
             drops_properties: false,
             rejected_rows: self.rejected_rows.as_deref().map(RejectedRows::create).transpose()?.map(Arc::new),
         })

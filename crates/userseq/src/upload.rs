@@ -67,7 +67,7 @@ impl FileArguments {
         let progress = start_input_bar("Loading", &inputs);
         let batches = parse_load_inputs(inputs, schema.clone(), choose_concurrency(self.threads), progress.clone());
         let mut batches = batches.collect::<Result<Vec<_>>>()?;
-        let schema = prepare_standalone_rows(&schema, &mut batches, options.timezone.as_ref())?;
+        let schema = prepare_standalone_rows(&schema, &mut batches, &options.midnight_zones.lock())?;
         Ok((schema, Part::start(batches.into_iter().map(Ok), self.threads, progress).await?))
     }
 }

@@ -16,6 +16,7 @@ use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
 use arrow_schema::{ArrowError, DataType, Field, TimeUnit};
 use userseq_model::{Amount, MICROS_PER_DAY, PropertyType, SparseColumn, StoredDecimal};
 
+use super::INT96_ZONE;
 use super::panic_guard::run_decoder;
 use crate::parse::{Cell, format_float};
 
@@ -29,7 +30,6 @@ pub(crate) enum ArrowColumn {
     Boolean(BooleanArray),
     Timestamp(Int64Array),
     LocalTimestamp(Int64Array),
-    /// Instants of a property whose type has no zone, so that a midnight is stored as a date.
     UnzonedInstant(Int64Array),
     Date(Int64Array),
     String(StringViewArray),
@@ -73,6 +73,9 @@ impl ArrowColumn {
             }
             data_type if data_type.is_decimal() => {
                 Self::convert_decimals(array).map_or_else(|| get_strings().map(Self::Number), Ok)?
+            }
+            DataType::Timestamp(unit, Some(zone)) if **zone == *INT96_ZONE => {
+                Self::UnzonedInstant(convert_to_microseconds(get_integers()?, *unit))
             }
             DataType::Timestamp(unit, Some(_)) => Self::Timestamp(convert_to_microseconds(get_integers()?, *unit)),
             DataType::Timestamp(unit, None) => Self::LocalTimestamp(convert_to_microseconds(get_integers()?, *unit)),
@@ -145,10 +148,7 @@ impl ArrowColumn {
             Self::Boolean(array) => visit_values!(array, Cell::Boolean),
             Self::Timestamp(array) => visit_values!(array, Cell::Timestamp),
             Self::LocalTimestamp(array) => visit_values!(array, Cell::LocalTimestamp),
-            Self::UnzonedInstant(array) => visit_values!(array, |time| match time % MICROS_PER_DAY {
-                0 => Cell::Date(time),
-                _ => Cell::Timestamp(time),
-            }),
+            Self::UnzonedInstant(array) => visit_values!(array, Cell::UnzonedInstant),
             Self::Date(array) => visit_values!(array, Cell::Date),
             Self::String(array) => visit_values!(array, Cell::String),
             Self::Dictionary(array) => {
@@ -231,7 +231,7 @@ fn convert_to_microseconds(values: Int64Array, unit: TimeUnit) -> Int64Array {
     }
 }
 
-/// Returns the timestamps of `array` rounded to microseconds, if that differs from truncating them as [`ArrowColumn`] does.
+/// Returns the timestamps of `array` rounded to microseconds, if one lies between two. [`ArrowColumn`] truncates them.
 pub(super) fn round_nanoseconds(array: &ArrayRef) -> Result<Option<ArrayRef>, ArrowError> {
     let cast = |data_type| arrow_cast::cast(array, data_type);
     match array.data_type() {
@@ -242,8 +242,8 @@ pub(super) fn round_nanoseconds(array: &ArrayRef) -> Result<Option<ArrayRef>, Ar
         DataType::Timestamp(TimeUnit::Nanosecond, zone) => {
             let times = array.as_primitive::<TimestampNanosecondType>();
             let round = || times.unary::<_, TimestampMicrosecondType>(|time| time.saturating_add(500).div_euclid(1000));
-            let has_difference = times.iter().flatten().any(|time| time.rem_euclid(1000) >= 500);
-            Ok(has_difference.then(|| Arc::new(round().with_timezone_opt(zone.clone())) as ArrayRef))
+            let has_remainder = times.iter().flatten().any(|time| time % 1000 != 0);
+            Ok(has_remainder.then(|| Arc::new(round().with_timezone_opt(zone.clone())) as ArrayRef))
         }
         _ => Ok(None),
     }

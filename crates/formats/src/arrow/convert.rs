@@ -44,13 +44,7 @@ pub(crate) fn convert_record_batch(
             array = rounded;
         }
         let column = if target == Target::Dropped { Ok(ArrowColumn::Null) } else { ArrowColumn::new(field, &array) };
-        let is_int96 = matches!(field.data_type(), arrow_schema::DataType::Timestamp(_, Some(zone)) if **zone == *super::INT96_ZONE);
-        columns.push(match column.map_err(|cause| describe(&cause))? {
-            ArrowColumn::Timestamp(times) if is_int96 && matches!(target, Target::Property(_)) => {
-                ArrowColumn::UnzonedInstant(times)
-            }
-            column => column,
-        });
+        columns.push(column.map_err(|cause| describe(&cause))?);
     }
     let entries = EntryColumns::new(batch, &binding.names).map_err(|cause| describe(&cause))?;
     let converter = Converter { binding, targets, columns, entries, row_count: batch.num_rows() };

@@ -89,16 +89,17 @@ fn check_single_file(source: &Source) -> io::Result<()> {
     // A file that has the last block in its place cannot have ended before it.
     let search_start = match blocks.max_by_key(|block| get_end(block)) {
         Some(block) if has_block(source, block)? => get_end(block).unsigned_abs(),
-        _ => 0,
+        _ => FILE_MAGIC.len() as u64,
     };
-    source.check_single_file(search_start..footer_start, FILE_MAGIC)
+    // No value follows the last block, so any magic number there is that of another file, whatever separates the two.
+    source.check_single_file(search_start..footer_start, FILE_MAGIC, |_, _| true)
 }
 
 /// Returns whether a message with the body length of `block` is at its offset.
 fn has_block(source: &Source, block: &arrow_ipc::Block) -> io::Result<bool> {
     let start = block.offset().unsigned_abs().min(source.get_byte_count());
     let metadata = source.read_range(start..start + u64::from(block.metaDataLength().unsigned_abs()))?;
-    let message = metadata.strip_prefix(&CONTINUATION_MARKER).and_then(|rest| rest.get(size_of::<i32>()..));
+    let message = metadata.strip_prefix(&CONTINUATION_MARKER).unwrap_or(&metadata).get(size_of::<i32>()..);
     let message = message.and_then(|bytes| arrow_ipc::root_as_message(bytes).ok());
     Ok(message.is_some_and(|message| message.bodyLength() == block.bodyLength()))
 }

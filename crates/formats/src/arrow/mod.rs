@@ -25,8 +25,8 @@ pub(crate) const DATASET_SETTINGS_KEY: &str = "userseq.parsing";
 /// The key of the schema metadata in which a live batch has the parse settings that its values depend on.
 pub(crate) const USED_SETTINGS_KEY: &str = "userseq.used_settings";
 
-/// The zone of a column of instants whose Parquet type has none.
-const INT96_ZONE: &str = "UTC (INT96)";
+/// The zone of a column of instants whose Parquet type has none. In RFC 3339, it means UTC with an unknown local offset.
+const INT96_ZONE: &str = "-00:00";
 
 pub(crate) fn get_header(schema: &arrow_schema::Schema) -> Vec<String> {
     schema.fields().iter().map(|field| field.name().clone()).collect()

@@ -1,9 +1,10 @@
 //! Reads the row groups of a Parquet file, keeping dictionary-encoded strings as dictionaries.
 
+use std::slice;
 use std::sync::Arc;
 
 use arrow_array::RecordBatch;
-use arrow_schema::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow_schema::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
@@ -20,6 +21,8 @@ use crate::source::Source;
 use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"PAR1";
+/// The bytes between two concatenated files, up to which they are recognized.
+const MAX_SEPARATOR_BYTES: usize = 16 << 10;
 /// The key of the metadata that Spark writes. Its INT96 timestamps are instants.
 const SPARK_KEY: &str = "org.apache.spark.sql.parquet.row.metadata";
 
@@ -140,7 +143,14 @@ fn check_single_file(source: &Source, metadata: &ParquetMetaData) -> std::io::Re
     let end = ranges.filter_map(|(offset, length)| offset?.checked_add(length?)).max().unwrap_or(0);
     let trailer = source.read_suffix(size_of::<u32>() + MAGIC.len())?;
     let footer_length = trailer.first_chunk().map_or(0, |length| u32::from_le_bytes(*length)) as usize + trailer.len();
-    source.check_single_file(end.unsigned_abs()..source.get_byte_count().saturating_sub(footer_length as u64), MAGIC)
+    // A magic number may also be in a Bloom filter, or in the statistics that old writers put after a column. In those,
+    // no zero precedes it, as the last byte of the length of a footer below 16 MiB does.
+    let is_boundary = |before: &[u8], after: &[u8]| {
+        let separator_length = memchr::memmem::find(&after[..after.len().min(MAX_SEPARATOR_BYTES)], MAGIC);
+        separator_length.is_some_and(|length| before.ends_with(&[0]) || after[..length].trim_ascii().is_empty())
+    };
+    let footer_start = source.get_byte_count().saturating_sub(footer_length as u64);
+    source.check_single_file(end.unsigned_abs()..footer_start, MAGIC, is_boundary)
 }
 
 /// Some writers understate the size in the footer.
@@ -155,41 +165,43 @@ fn count_footer_bytes(row_group: &RowGroupMetaData) -> u64 {
 fn read_footer(reader: &impl ChunkReader) -> Result<ArrowReaderMetadata, ParquetError> {
     let default = ArrowReaderMetadata::load(reader, ArrowReaderOptions::new())?;
     let is_int96_utc = default.schema().metadata().contains_key(SPARK_KEY);
-    let choose = |field: &Arc<Field>| choose_type(field, field.name(), default.metadata(), is_int96_utc);
-    let fields: Vec<Field> = default.schema().fields().iter().map(choose).collect();
+    let mut chunks = default.metadata().row_groups().first().map_or(&[][..], RowGroupMetaData::columns).iter();
+    let choose = |field| choose_type(field, &mut chunks, is_int96_utc, false);
+    let fields: Vec<FieldRef> = default.schema().fields().iter().map(choose).collect();
     let schema = Schema::new_with_metadata(fields, default.schema().metadata().clone());
     ArrowReaderMetadata::try_new(default.metadata().clone(), ArrowReaderOptions::new().with_schema(Arc::new(schema)))
 }
 
-/// Returns `field`, whose dotted name is `path`, with the type in which to read it.
-fn choose_type(field: &Field, path: &str, metadata: &ParquetMetaData, is_int96_utc: bool) -> Field {
-    let mut chunks = metadata.row_groups().iter().take(1).flat_map(RowGroupMetaData::columns);
-    let chunk =
-        chunks.find(|chunk| chunk.column_descr().name() == field.name() && chunk.column_path().string() == path);
-    let data_type = match (field.data_type(), chunk) {
-        (DataType::Struct(members), _) => {
-            let choose =
-                |member: &Arc<Field>| choose_type(member, &format!("{path}.{}", member.name()), metadata, is_int96_utc);
-            DataType::Struct(members.iter().map(choose).collect())
-        }
-        (DataType::Map(entries, is_sorted), _)
-            if let DataType::Struct(members) = entries.data_type()
-                && let [key, value] = &members[..]
-                && matches!(value.data_type(), DataType::Timestamp(..)) =>
-        {
-            let value_path = format!("{path}.{}.{}", entries.name(), value.name());
-            let members = vec![key.clone(), choose_type(value, &value_path, metadata, is_int96_utc).into()];
-            DataType::Map(Field::clone(entries).with_data_type(DataType::Struct(members.into())).into(), *is_sorted)
-        }
-        // Nanoseconds would wrap around outside the years 1677 to 2262.
-        (DataType::Timestamp(_, zone), Some(chunk)) if chunk.column_type() == parquet::basic::Type::INT96 => {
-            DataType::Timestamp(TimeUnit::Microsecond, zone.clone().or_else(|| is_int96_utc.then(|| INT96_ZONE.into())))
-        }
-        (DataType::Dictionary(_, value_type), Some(chunk)) if value_type.is_string() => choose_string_type(chunk),
-        (data_type, Some(chunk)) if data_type.is_string() => choose_string_type(chunk),
-        (data_type, _) => data_type.clone(),
+/// Returns `field` with the type in which to read it. Each of its leaves takes the next of `chunks`. `is_repeated` tells
+/// whether it lies in a list or a map.
+fn choose_type(
+    field: &FieldRef,
+    chunks: &mut slice::Iter<'_, ColumnChunkMetaData>,
+    is_int96_utc: bool,
+    is_repeated: bool,
+) -> FieldRef {
+    let mut choose = |child, is_repeated| choose_type(child, chunks, is_int96_utc, is_repeated);
+    let data_type = match field.data_type() {
+        DataType::Struct(members) => DataType::Struct(members.iter().map(|it| choose(it, is_repeated)).collect()),
+        DataType::Map(entries, is_sorted) => DataType::Map(choose(entries, true), *is_sorted),
+        DataType::List(item) => DataType::List(choose(item, true)),
+        DataType::LargeList(item) => DataType::LargeList(choose(item, true)),
+        DataType::ListView(item) => DataType::ListView(choose(item, true)),
+        DataType::LargeListView(item) => DataType::LargeListView(choose(item, true)),
+        DataType::FixedSizeList(item, length) => DataType::FixedSizeList(choose(item, true), *length),
+        leaf_type => match (leaf_type, chunks.next()) {
+            // Nanoseconds would wrap around outside the years 1677 to 2262.
+            (DataType::Timestamp(_, zone), Some(chunk)) if chunk.column_type() == parquet::basic::Type::INT96 => {
+                let zone = zone.clone().or_else(|| is_int96_utc.then(|| INT96_ZONE.into()));
+                DataType::Timestamp(TimeUnit::Microsecond, zone)
+            }
+            _ if is_repeated => leaf_type.clone(),
+            (DataType::Dictionary(_, value_type), Some(chunk)) if value_type.is_string() => choose_string_type(chunk),
+            (_, Some(chunk)) if leaf_type.is_string() => choose_string_type(chunk),
+            _ => leaf_type.clone(),
+        },
     };
-    field.clone().with_data_type(data_type)
+    Field::clone(field).with_data_type(data_type).into()
 }
 
 /// Reads a string column as a dictionary only if all its pages are dictionary-encoded. The decoder would otherwise

@@ -38,6 +38,8 @@ pub(crate) enum Cell<'a> {
     Timestamp(Timestamp),
     /// An Arrow timestamp without a time zone.
     LocalTimestamp(Timestamp),
+    /// An INT96 timestamp of Spark: in UTC, although its type has no zone.
+    UnzonedInstant(Timestamp),
     /// A date, as its midnight in UTC.
     Date(Timestamp),
     /// The text of a list.
@@ -60,11 +62,13 @@ impl<'a> Cell<'a> {
             Self::Float(value) => format_float(value).into(),
             Self::Decimal(decimal) => decimal.to_amount().to_string().into(),
             Self::Boolean(value) => if value { "true" } else { "false" }.into(),
-            Self::Timestamp(time) | Self::LocalTimestamp(time) | Self::Date(time) => match (to_datetime(time), self) {
-                (Ok(datetime), Self::Date(_)) => datetime.date().to_string().into(),
-                (Ok(datetime), _) => format!("{datetime}Z").into(),
-                (Err(_), _) => time.to_string().into(),
-            },
+            Self::Timestamp(time) | Self::LocalTimestamp(time) | Self::UnzonedInstant(time) | Self::Date(time) => {
+                match (to_datetime(time), self) {
+                    (Ok(datetime), Self::Date(_)) => datetime.date().to_string().into(),
+                    (Ok(datetime), _) => format!("{datetime}Z").into(),
+                    (Err(_), _) => time.to_string().into(),
+                }
+            }
         })
     }
 
@@ -85,7 +89,11 @@ impl<'a> Cell<'a> {
             Self::Decimal(decimal) => decimal.to_amount().to_integer().ok_or(Problem::InexactId)?,
             Self::Float(_) | Self::InexactNumber(_) => return Err(Problem::InexactId),
             Self::Nested(_) => return Err(Problem::Nested),
-            Self::Boolean(_) | Self::Timestamp(_) | Self::LocalTimestamp(_) | Self::Date(_) => {
+            Self::Boolean(_)
+            | Self::Timestamp(_)
+            | Self::LocalTimestamp(_)
+            | Self::UnzonedInstant(_)
+            | Self::Date(_) => {
                 return Err(Problem::NotText);
             }
         };
@@ -96,7 +104,7 @@ impl<'a> Cell<'a> {
     pub(crate) fn to_timestamp(self, reader: &mut CellReader<'_>) -> Result<Timestamp, Problem> {
         let conventions = reader.conventions;
         let timestamp = match self {
-            Self::Timestamp(timestamp) => check_timestamp(timestamp),
+            Self::Timestamp(timestamp) | Self::UnzonedInstant(timestamp) => check_timestamp(timestamp),
             Self::LocalTimestamp(timestamp) if conventions.get_timezone().is_none() => check_timestamp(timestamp),
             Self::LocalTimestamp(timestamp) => convert_local_time(to_datetime(timestamp)?, conventions.get_timezone()),
             Self::Date(midnight) => convert_date(to_datetime(midnight)?.date(), conventions.get_timezone()),
@@ -131,10 +139,10 @@ impl<'a> Cell<'a> {
         match self {
             Self::Nested(_) => Err(Problem::Nested),
             // pandas has no other type for dates. Other rows are no evidence, since a batch may have only midnights.
-            Self::LocalTimestamp(time) if time % MICROS_PER_DAY == 0 => {
+            Self::LocalTimestamp(time) | Self::UnzonedInstant(time) if time % MICROS_PER_DAY == 0 => {
                 to_datetime(time).map(|_| Self::Date(time).format_value())
             }
-            Self::Timestamp(time) | Self::LocalTimestamp(time) | Self::Date(time) => {
+            Self::Timestamp(time) | Self::LocalTimestamp(time) | Self::UnzonedInstant(time) | Self::Date(time) => {
                 to_datetime(time).map(|_| self.format_value())
             }
             _ => self.format_value().map(|text| check_length(text, MAX_STRING_BYTES)).transpose(),

@@ -101,10 +101,11 @@ impl CellReader<'_> {
                 self.read_float_label(cell, &format!("{}.0", value as i64), column)
             }
             // A midnight is a date in every zone.
-            Cell::LocalTimestamp(time)
-                if time % MICROS_PER_DAY != 0
-                    && let Some(timezone) = self.conventions.get_timezone() =>
-            {
+            Cell::LocalTimestamp(time) | Cell::UnzonedInstant(time) if time % MICROS_PER_DAY == 0 => {
+                self.conventions.options.record_midnight(column, matches!(cell, Cell::LocalTimestamp(_)));
+                Ok(cell)
+            }
+            Cell::LocalTimestamp(time) if let Some(timezone) = self.conventions.get_timezone() => {
                 Ok(convert_property_time(time, timezone).map_or(cell, Cell::Timestamp))
             }
             _ => check_digits(cell),

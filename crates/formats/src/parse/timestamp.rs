@@ -33,13 +33,19 @@ impl CellReader<'_> {
         if scanner.0.is_empty() {
             return convert_date(date, self.conventions.get_timezone());
         }
-        let (time, may_round_up) = take_time(&mut scanner).ok_or(Problem::NotTimestamp)?;
+        let (time, remainder) = take_time(&mut scanner).ok_or(Problem::NotTimestamp)?;
         scanner.skip_spaces();
         let timestamp = convert_with_zone(date.to_datetime(time), scanner.0, self.conventions.get_timezone())?;
-        check_timestamp(timestamp + i64::from(may_round_up && self.is_rounding(text, TimestampRounding::Truncate)?))
+        let is_rounded_up = match remainder {
+            Some(is_half) => self.is_rounding(text, TimestampRounding::Truncate)? && is_half,
+            None => false,
+        };
+        check_timestamp(timestamp + i64::from(is_rounded_up))
     }
 
-    /// Returns whether `value`, which has half a microsecond or more, is rounded up. `usual` is what its writers do.
+    /// Returns whether `value`, which lies between two microseconds, is rounded. `usual` is what its writers do.
+    ///
+    /// Every such value claims the setting, even if both give the same result: without it, a query takes timestamps for exact.
     pub(crate) fn is_rounding(&mut self, value: &str, usual: TimestampRounding) -> Result<bool, Problem> {
         let option = self.conventions.options.parsing.timestamp_rounding;
         let rounding = self.choose_setting((Reserved::Timestamp.name(), value), option, None, |_| Ok(usual))?;
@@ -51,8 +57,9 @@ impl CellReader<'_> {
     pub(super) fn convert_epoch(&mut self, number: i64) -> Result<Timestamp, Problem> {
         let timestamp = truncate_epoch(number)?;
         let is_rounded_up = get_epoch_places(number).is_none()
-            && number % 1000 >= 500
-            && self.is_rounding(itoa::Buffer::new().format(number), TimestampRounding::Truncate)?;
+            && number % 1000 != 0
+            && self.is_rounding(itoa::Buffer::new().format(number), TimestampRounding::Truncate)?
+            && number % 1000 >= 500;
         Ok(timestamp + i64::from(is_rounded_up))
     }
 
@@ -69,8 +76,9 @@ impl CellReader<'_> {
         let whole = i64::try_from(parse(0)?).map_err(|_| Problem::EpochOutOfRange)?;
         truncate_epoch(whole)?;
         let scaled = parse(get_epoch_places(whole).map_or(EXTRA_PLACE_COUNT - 3, |count| EXTRA_PLACE_COUNT + count))?;
+        let remainder = scaled % MICROSECOND;
         let is_rounded_up =
-            scaled % MICROSECOND >= MICROSECOND / 2 && self.is_rounding(text, TimestampRounding::Round)?;
+            remainder != 0 && self.is_rounding(text, TimestampRounding::Round)? && remainder >= MICROSECOND / 2;
         Ok((scaled / MICROSECOND) as Timestamp + i64::from(is_rounded_up))
     }
 
@@ -212,9 +220,10 @@ fn convert_with_offset(datetime: DateTime, offset: Offset) -> Result<Timestamp, 
     check_timestamp(offset.to_timestamp(datetime).map_err(|_| Problem::TimestampOutOfRange)?.as_microsecond())
 }
 
-/// Takes the time that follows a date, without the digits past microseconds. Also returns whether those are a half or more.
+/// Takes the time that follows a date, without the digits past microseconds. Unless those are zero, also returns whether they are
+/// a half or more.
 #[inline]
-fn take_time(scanner: &mut Scanner<'_>) -> Option<(Time, bool)> {
+fn take_time(scanner: &mut Scanner<'_>) -> Option<(Time, Option<bool>)> {
     scanner.take_one_of(b"Tt ,_:")?;
     scanner.skip_spaces();
     let (mut hour, _) = scanner.take_number(2)?;
@@ -226,11 +235,12 @@ fn take_time(scanner: &mut Scanner<'_>) -> Option<(Time, bool)> {
         None => scanner.0.starts_with(|character: char| character.is_ascii_digit()),
     };
     let second = if has_seconds { take_two_digits(scanner)?.0 } else { 0 };
-    let (mut microsecond, mut may_round_up) = (0, false);
+    let (mut microsecond, mut remainder) = (0, None);
     if has_seconds && scanner.take_one_of(b".,").is_some() {
         let (fraction, length) = scanner.take_number(6)?;
         microsecond = fraction * 10_i32.pow(6 - length as u32);
-        may_round_up = matches!(scanner.take_while(usize::MAX, u8::is_ascii_digit).as_bytes(), [b'5'..=b'9', ..]);
+        let digits = scanner.take_while(usize::MAX, u8::is_ascii_digit).as_bytes();
+        remainder = digits.iter().any(|digit| *digit != b'0').then(|| digits[0] >= b'5');
     }
     scanner.skip_spaces();
     if let Some(hour_offset) = take_meridiem(scanner) {
@@ -238,7 +248,7 @@ fn take_time(scanner: &mut Scanner<'_>) -> Option<(Time, bool)> {
     }
     // A leap second is read as the second before it.
     let second = if second == 60 { 59 } else { second };
-    Some((Time::new(hour as i8, minute as i8, second as i8, microsecond * 1000).ok()?, may_round_up))
+    Some((Time::new(hour as i8, minute as i8, second as i8, microsecond * 1000).ok()?, remainder))
 }
 
 /// Takes `AM` or `PM`, but not the start of `America/Lima`; returns the hours to add.

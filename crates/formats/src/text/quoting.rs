@@ -95,57 +95,95 @@ fn describe_ambiguity(cause: &str, if_so: &str, if_not: &str) -> io::Error {
 /// What the lines of a tab-separated file show when they are split without regard to quotes.
 #[derive(Default)]
 struct LineEvidence {
-    /// Whether a field starts, and whether one ends, with a quote in a line that has not the header's number of fields. A quoted
-    /// field that holds a tab or a line end has both.
-    irregular_quotes: (bool, bool),
+    /// A field that starts or ends with a quote, in an *irregular* line: one that has not the header's number of fields.
+    has_irregular_quote: bool,
+    /// A well-formed quoted value that holds a tab or a line end, and starts or ends in an irregular line.
+    has_split_value: bool,
+    /// The line of the opening quote whose closing quote is still to come.
+    open_quote: Option<QuoteLine>,
     has_quoted_timestamp: bool,
     /// A field whose quotes a writer would have added: one that is empty or holds a quote or a comma.
     has_required_quotes: bool,
     has_needless_quotes: bool,
+    /// A field in quotes that has a doubled one, which a value hardly has by itself.
+    has_doubled_quote: bool,
     /// A quote that no writer of quotes would have left as it is.
     has_stray_quote: bool,
-    /// `\N`, `\\`, `\'` or an escaped tab or line end, which other text hardly has.
+    /// `\N`, which writers of quotes use for null too.
+    has_null_escape: bool,
+    /// `\\`, `\'` or an escaped tab or line end, which other text hardly has.
     has_typical_escape: bool,
     /// An escape such as `\t`, which may also be part of `C:\temp`.
     has_letter_escape: bool,
     has_invalid_escape: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum QuoteLine {
+    Current,
+    Regular,
+    Irregular,
+}
+
 impl LineEvidence {
     fn add_lines(&mut self, bytes: &[u8], dialect: Dialect, column_count: usize) {
-        let (mut start, mut field_index, mut outer_quotes) = (0, 0, (false, false));
+        let (mut start, mut field_index, mut has_outer_quote, mut has_closing_quote) = (0, 0, false, false);
         for end in memchr::memchr3_iter(dialect.delimiter, b'\n', b'\r', bytes).chain([bytes.len()]) {
             if end < bytes.len() && is_escaped(bytes, end) {
                 continue;
             }
-            self.add_field(&bytes[start..end], dialect.timestamp_index == Some(field_index));
-            field_index += 1;
             let field = bytes[start..end].trim_ascii();
-            outer_quotes = (outer_quotes.0 || field.starts_with(b"\""), outer_quotes.1 || field.ends_with(b"\""));
+            self.add_escapes(&bytes[start..end]);
+            match self.add_quotes(field, dialect.timestamp_index == Some(field_index)) {
+                Some(QuoteLine::Irregular) => self.has_split_value = true,
+                opening_line => has_closing_quote |= opening_line.is_some(),
+            }
+            field_index += 1;
+            has_outer_quote |= matches!(field, [b'"', ..] | [.., b'"']);
             if bytes.get(end) != Some(&dialect.delimiter) {
-                if field_index != column_count {
-                    self.irregular_quotes.0 |= outer_quotes.0;
-                    self.irregular_quotes.1 |= outer_quotes.1;
+                let is_irregular = field_index != column_count;
+                self.has_irregular_quote |= has_outer_quote && is_irregular;
+                self.has_split_value |= has_closing_quote && is_irregular;
+                self.has_stray_quote |= has_closing_quote && !is_irregular;
+                if self.open_quote == Some(QuoteLine::Current) {
+                    self.open_quote = Some(if is_irregular { QuoteLine::Irregular } else { QuoteLine::Regular });
                 }
-                (field_index, outer_quotes) = (0, (false, false));
+                (field_index, has_outer_quote, has_closing_quote) = (0, false, false);
             }
             start = end + 1;
         }
     }
 
-    fn add_field(&mut self, field: &[u8], is_timestamp: bool) {
-        match field.trim_ascii() {
+    /// Returns the line of the opening quote, if `field` closes a value that an earlier field has opened.
+    fn add_quotes(&mut self, field: &[u8], is_timestamp: bool) -> Option<QuoteLine> {
+        if self.open_quote.is_some() {
+            if are_quotes_escaped(field) && !field.ends_with(b"\\\"") {
+                return None;
+            } else if field.strip_suffix(b"\"").is_some_and(are_quotes_escaped) {
+                return self.open_quote.take();
+            }
+            (self.open_quote, self.has_stray_quote) = (None, true);
+        }
+        match field {
             [b'"', .., b'"'] if is_timestamp => self.has_quoted_timestamp = true,
             [b'"', inner @ .., b'"'] if !inner.is_empty() && !inner.iter().any(|byte| b"\",".contains(byte)) => {
                 self.has_needless_quotes = true;
             }
-            [b'"', inner @ .., b'"'] if are_quotes_escaped(inner) => self.has_required_quotes = true,
+            [b'"', inner @ .., b'"'] if are_quotes_escaped(inner) => {
+                self.has_required_quotes = true;
+                self.has_doubled_quote |= memmem::find(inner, b"\"\"").is_some();
+            }
+            [b'"', rest @ ..] if are_quotes_escaped(rest) => self.open_quote = Some(QuoteLine::Current),
             text => self.has_stray_quote |= text.contains(&b'"'),
         }
+        None
+    }
+
+    fn add_escapes(&mut self, field: &[u8]) {
         for index in memchr_iter(b'\\', field).filter(|&index| !is_escaped(field, index)) {
             let letter = field.get(index + 1).map_or(' ', |&byte| byte.into());
             match decode_escape(letter, Quoting::Escaped) {
-                None if field == b"\\N" => self.has_typical_escape = true,
+                None if field == b"\\N" => self.has_null_escape = true,
                 Some(_) if letter.is_ascii_alphanumeric() => self.has_letter_escape = true,
                 Some(_) if letter != '"' => self.has_typical_escape = true,
                 _ => self.has_invalid_escape = true,
@@ -155,21 +193,30 @@ impl LineEvidence {
 
     /// Returns the quoting if the lines show that it is one without quotes.
     fn choose_unquoted(&self) -> io::Result<Option<Quoting>> {
-        let has_escapes = self.has_typical_escape && !self.has_invalid_escape;
+        let has_escapes = (self.has_typical_escape || self.has_null_escape) && !self.has_invalid_escape;
+        let has_stray_quote = self.has_stray_quote || self.open_quote.is_some();
+        let has_quoted_value = self.has_required_quotes || self.has_needless_quotes;
         let is_quoted = self.has_quoted_timestamp
-            || (self.irregular_quotes.0 && self.irregular_quotes.1)
-            || ((self.irregular_quotes.0 || self.irregular_quotes.1) && !has_escapes)
-            || (self.has_required_quotes && !self.has_stray_quote && !has_escapes);
+            || (self.has_split_value && !(has_escapes && has_stray_quote))
+            || (!has_escapes && (self.has_irregular_quote || (self.has_required_quotes && !has_stray_quote)));
+        // A stray quote in an irregular line may be the remainder of a quoted value.
+        let may_be_quoted = self.has_split_value
+            || (has_quoted_value
+                && (self.has_doubled_quote || !self.has_typical_escape)
+                && (!has_stray_quote || self.has_irregular_quote));
         if is_quoted {
             Ok(None)
+        } else if has_escapes && may_be_quoted {
+            let cause = "the file has escapes such as \\N or \\\\, so the quotes around some fields may be part of their values";
+            Err(describe_ambiguity(cause, "escaped", "standard"))
         } else if has_escapes {
             Ok(Some(Quoting::Escaped))
         } else if self.has_letter_escape && !self.has_invalid_escape {
             Err(describe_ambiguity("\\t, \\n and the like may be escapes", "escaped", "none"))
-        } else if self.has_needless_quotes && !self.has_stray_quote {
+        } else if self.has_needless_quotes && !has_stray_quote {
             Err(describe_ambiguity("the quotes around some fields may be part of their values", "none", "standard"))
         } else {
-            Ok(self.has_stray_quote.then_some(Quoting::None))
+            Ok(has_stray_quote.then_some(Quoting::None))
         }
     }
 }

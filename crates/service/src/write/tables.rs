@@ -149,7 +149,7 @@ impl WriteService {
         let parse = move |budget: &BodyBudget| -> Result<_> {
             let (mut schema, mut body) = budget.read_table_body(bytes, format, &options, None)?;
             if is_standalone {
-                schema = prepare_standalone_rows(&schema, &mut body.batches, options.timezone.as_ref())?;
+                schema = prepare_standalone_rows(&schema, &mut body.batches, &options.midnight_zones.lock())?;
             }
             Ok((schema, body))
         };
