@@ -6,6 +6,9 @@
 
 **Cause.** A token uses the other spelling only while its own has no object, and the suffix of a handed name is not resolved.
 
-**Open.** Every handed name would have to be resolved, in HTTP and SQL. The earlier bug hid all of an advertiser's objects after any rename, so its fix stays. Handing objects under the old spelling avoids it, and an administrator can revoke the link.
+**Fix.** For a token without a filter, the suffix of a report, dashboard, table or view is resolved like the filter of a token, so one filter keeps one namespace. Preferring the old spelling
+for tokens instead would have hidden the handed object. A restore keeps every name, since a backup of 0.5.0 can have one name under both spellings.
 
-**Test.** `test_handed_report_hides_namespace.py`, an expected failure.
+**Limit.** A suffix that is a hash does not tell its filter, and is taken as it is. So is the name of a report that is saved with `is_unchecked`.
+
+**Test.** `test_handed_report_hides_namespace.py`.

@@ -8,6 +8,9 @@
 
 **Fix.** It is checked against the tables of the report's namespace.
 
-**Limit.** A token without a row filter that runs such a report still gets its own tables of those names.
+A token without a row filter that ran such a report still got its own tables of those names. Clients fetch a report and send its query, which has no namespace, so the report's routes, its
+dashboards and SQL's `report` now refuse it.
+
+**Limit.** The workbench's editor opens a report from the list, and runs its query with the tables of its own token.
 
 **Test.** `test_namespace_report_with_table.py`.

@@ -6,6 +6,7 @@
 
 **Cause.** It is no longer planned as `nth_value`, which ignored `DISTINCT`, so all values are collected.
 
-**Open.** The earlier wrong answer was worse than this refusal, so its fix stays. `nth_value` would have to keep only its first items without sorted input.
+**Fix.** Without `DISTINCT`, a constant subscript is planned as an own `nth_value`, which keeps only its first rows and needs no sorted input. Ties keep their order of arrival, so `[2]` and `[3]`
+are different rows. With `DISTINCT`, a slice or a computed subscript, all values are still collected.
 
-**Test.** `test_ordered_array_item.py`, an expected failure.
+**Test.** `test_ordered_array_item.py`, `test_array_subscripts.py`.

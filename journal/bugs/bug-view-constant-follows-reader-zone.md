@@ -6,6 +6,7 @@
 
 **Cause.** Constants are bound in the finished plan. A table function folds its arguments earlier, and a union or `lag` coerces later.
 
-**Open.** Not attempted. Constants would have to be bound while each relation is planned. A constant with an offset is right.
+**Fix.** The arguments of `generate_series` are bound while that relation is planned. In the plan, a constant is also bound as the default of `lag` or `lead`, as an item of an array, and
+in a column of `UNION`, `INTERSECT` or `EXCEPT` that any operand makes a `timestamptz`.
 
-**Test.** `test_view_time_constants.py`, an expected failure.
+**Test.** `test_view_time_constants.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The binding of a view omitted a missing column unless the text had its name.
 
-**Fix.** A view with a wildcard or a list of column aliases fails if any saved column is gone. That includes a column of a relation that the wildcard does not cover.
+**Fix.** The column keeps its position, and the view fails [if its rows depend on it](bug-unrelated-wildcard-fails-view.md).
 
 **Test.** `test_view_does_not_lose_column_silently`.

@@ -6,8 +6,6 @@ import pytest
 from support.harness import Cluster
 from support.sql_oracle import EVENTS_SQL, connect, create_oracle
 
-OPEN_BUG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="the aggregate collects all values")
-
 
 @pytest.fixture(scope="module")
 def engines():
@@ -21,7 +19,7 @@ def engines():
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_item_of_ordered_array_fits_memory_budget(engines, has_trigger):
     """The trigger is a subscript other than 1."""
     connection, oracle = engines

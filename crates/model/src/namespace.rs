@@ -4,7 +4,7 @@
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::RowFilter;
+use crate::{Error, Query, Result, RowFilter};
 
 const SEPARATOR: char = '@';
 /// A longer row filter is represented by its hash.
@@ -46,6 +46,23 @@ impl Namespace {
                 (name, Self { suffix: stored_name[name.len()..].to_owned() })
             }
             _ => (stored_name, Self::default()),
+        }
+    }
+
+    /// Returns the row filter of this namespace, unless it is the root or its suffix is a hash.
+    pub fn find_row_filter(&self) -> Option<RowFilter> {
+        RowFilter::parse(self.suffix.strip_prefix(SEPARATOR)?.split(',')).ok().filter(|it| Self::new(it) == *self)
+    }
+
+    /// Fails if a token without a row filter cannot run `query`, that of the report `stored_name`. A query has the tables of
+    /// its caller, and a report means those of its own namespace.
+    pub fn check_report_tables(stored_name: &str, query: &Query) -> Result<()> {
+        match query.derived_fields.iter().find_map(|derived| derived.derivation.find_table()) {
+            Some(table) if !Self::split_name(stored_name).1.is_root() => Err(Error::invalid_request(format!(
+                "report {stored_name:?} uses the table {:?} of its namespace, so it needs a token with that row filter",
+                table.name
+            ))),
+            _ => Ok(()),
         }
     }
 

@@ -36,6 +36,18 @@ impl CatalogState {
         Some(Principal { row_filter, datasets, ..principal.clone() })
     }
 
+    /// Returns `name` with the suffix that the tokens of its row filter use, if `principal` has no filter and `name` has the
+    /// suffix of another spelling. An object under that spelling would hide all the others from those tokens.
+    pub fn resolve_name(&self, principal: &Principal, dataset_name: Option<&str>, name: String) -> String {
+        let (local_name, namespace) = Namespace::split_name(&name);
+        let row_filter = namespace.find_row_filter().filter(|_| principal.row_filter.is_empty());
+        let reader = row_filter.map(|row_filter| Principal { row_filter, ..principal.clone() });
+        match reader.and_then(|reader| self.resolve_namespace(&reader, dataset_name)) {
+            Some(reader) => reader.get_namespace().qualify_name(local_name),
+            None => name,
+        }
+    }
+
     fn has_saved_objects(&self, dataset: &Dataset, namespace: &Namespace) -> bool {
         let records = self.dataset_records.get(&dataset.id).into_iter();
         let names = records.flat_map(|it| it.reports.keys().chain(it.dashboards.keys()).chain(it.schedules.keys()));

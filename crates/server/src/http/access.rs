@@ -150,6 +150,11 @@ impl DatasetAccess {
         authorize_dataset(&self.principal, role, &self.name).map(|()| self.name.as_str())
     }
 
+    /// Returns the caller's name for the saved object `name`, whose suffix may be another spelling of a row filter.
+    pub fn resolve_name(&self, api: &Api, name: String) -> String {
+        api.node.catalog().get_state().resolve_name(&self.principal, Some(&self.name), name)
+    }
+
     /// Checks that the caller may change the object `name` of `owner`, which is a report or another `kind`.
     pub fn authorize_owner(&self, kind: &str, name: &str, owner: &str) -> Result<()> {
         if owner != self.principal.name {

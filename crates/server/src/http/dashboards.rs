@@ -15,7 +15,7 @@ use super::access::DatasetAccess;
 use super::datasets::QuorumParameter;
 use super::error::ApiResult;
 use super::extract::{ArgumentsAnd, CreateOnly, JsonBody, NoParameters, Path, QueryString, RequestKey};
-use super::reports::describe_bound_report;
+use super::reports::{check_report_tables, describe_bound_report};
 use super::{Api, ApiState};
 
 #[derive(Deserialize)]
@@ -82,6 +82,7 @@ pub(super) async fn get_dashboard(
     ArgumentsAnd(arguments, NoParameters {}): ArgumentsAnd<NoParameters>,
 ) -> ApiResult<Json<DashboardContent>> {
     let dataset_id = read_dataset(&api.node, access.authorize_filtered_access(&api).await?).await?.id;
+    let name = access.resolve_name(&api, name);
     let (state, name) = (api.node.catalog().get_state(), access.principal.get_namespace().qualify_name(&name));
     let (mut reports, mut missing_reports, mut parameter_names) = (Vec::new(), Vec::new(), BTreeSet::new());
     for report_name in &state.get_dashboard(dataset_id, &name)?.report_names {
@@ -92,7 +93,10 @@ pub(super) async fn get_dashboard(
         parameter_names.extend(report.parameters.keys());
         let own_arguments = arguments.iter().filter(|(name, _)| report.parameters.contains_key(name));
         let report = describe_bound_report(&api, report_name, report, &Vec::from_iter(own_arguments.cloned()));
-        reports.push(report.map_err(|error| error.with_context(format!("report {report_name:?}")))?);
+        let report = report.map_err(|error| error.with_context(format!("report {report_name:?}")))?;
+        let stored_name = Namespace::split_name(&name).1.qualify_name(report_name);
+        check_report_tables(&api, &access, &stored_name, report.query.get()).await?;
+        reports.push(report);
     }
     check_argument_names(&Vec::from_iter(parameter_names), &arguments)?;
     Ok(Json(DashboardContent { reports, missing_reports }))
@@ -115,6 +119,8 @@ pub(super) async fn put_dashboard(
     JsonBody(DashboardDefinition { reports, owner, is_unchecked }): JsonBody<DashboardDefinition>,
 ) -> ApiResult<Json<userseq_api::Dashboard>> {
     let key = key.bind(&(&access.principal.name, &reports, &owner, is_create_only));
+    // A restore keeps every name.
+    let name = if is_unchecked { name } else { access.resolve_name(&api, name) };
     let stored_name = access.principal.authorize_name(&name)?;
     let (dataset_id, previous) = open_dashboard(&api, &access, key, &stored_name).await?;
     // A restore keeps the owners, whose dashboards together may exceed the quota of one.
@@ -166,6 +172,7 @@ pub(super) async fn delete_dashboard(
     RequestKey(key): RequestKey,
     Path(DashboardPath { dashboard: name }): Path<DashboardPath>,
 ) -> ApiResult<Json<Empty>> {
+    let name = access.resolve_name(&api, name);
     let (name, key) = (access.principal.get_namespace().qualify_name(&name), key.bind(&access.principal.name));
     let (dataset_id, dashboard) = open_dashboard(&api, &access, key, &name).await?;
     let command = dashboard.map(|dashboard| ChangeDashboard {

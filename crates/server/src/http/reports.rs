@@ -17,8 +17,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use userseq_api::{Empty, ReportDefinition, ReportList, bind_arguments, check_parameters};
 use userseq_catalog::{CatalogState, ChangeReport, DatasetId, IdempotencyKey, Report, ReportLink, RequestedChange};
-use userseq_model::query::QueryType;
-use userseq_model::{Error, ErrorCode, Namespace, Result, format_timestamp};
+use userseq_model::query::{QueryType, Scope};
+use userseq_model::{Error, ErrorCode, Namespace, Query, Result, format_timestamp};
 use userseq_service::{authorize_filtered_access, describe_dataset, read_dataset, read_dataset_with_quorum};
 use utoipa::IntoParams;
 
@@ -80,6 +80,28 @@ pub(super) fn describe_bound_report(
 ) -> Result<userseq_api::Report> {
     let query_json = bind_arguments(&report.query_json, &report.parameters, arguments)?;
     Ok(describe_report(api, name, &Report { query_json, ..report.clone() }))
+}
+
+/// Fails if the caller would run `query_json`, that of the report `stored_name`, with other tables than those of its namespace.
+pub(super) async fn check_report_tables(
+    api: &Api,
+    access: &DatasetAccess,
+    stored_name: &str,
+    query_json: &str,
+) -> Result<()> {
+    let (report_namespace, own_namespace) = (Namespace::split_name(stored_name).1, access.principal.get_namespace());
+    if report_namespace.is_root() || !own_namespace.is_root() {
+        return Ok(());
+    }
+    let (state, now) = (api.node.catalog().get_state(), Some(api.environment.get_wall_time()));
+    let (dataset, stored_name) = (state.get_dataset(&access.name)?.clone(), stored_name.to_owned());
+    let scopes = [report_namespace, own_namespace].map(|it| state.list_tables_in(&it, dataset.id, state.last_sequence));
+    let check_query = move |query_json: &str| {
+        let parse = |tables| Query::parse_in_scope(query_json, Scope { schema: &dataset.schema, tables, now }).ok();
+        let mut queries = scopes.iter().filter_map(|tables| parse(tables));
+        queries.try_for_each(|query| Namespace::check_report_tables(&stored_name, &query))
+    };
+    api.node.run_query_parser(query_json, check_query).await?
 }
 
 /// Returns the report of `dataset` that `principal` calls `name`.
@@ -176,8 +198,11 @@ pub(super) async fn get_report(
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
     ArgumentsAnd(arguments, NoParameters {}): ArgumentsAnd<NoParameters>,
 ) -> ApiResult<Json<userseq_api::Report>> {
+    let name = access.resolve_name(&api, name);
     let report = read_report(&api, &access.principal, &access.name, &name).await?;
-    Ok(Json(describe_bound_report(&api, &name, &report, &arguments)?))
+    let report = describe_bound_report(&api, &name, &report, &arguments)?;
+    check_report_tables(&api, &access, &name, report.query.get()).await?;
+    Ok(Json(report))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -208,6 +233,8 @@ pub(super) async fn put_report(
     let content = (query.get(), view.as_deref().map(RawValue::get), &owner, is_create_only);
     // A request without parameters keeps the key that earlier releases gave it.
     let key = if parameters.is_empty() { key.bind(&content) } else { key.bind(&(content, &parameters)) };
+    // A restore keeps every name.
+    let name = if is_unchecked { name } else { access.resolve_name(&api, name) };
     let stored_name = access.principal.authorize_name(&name)?;
     let (dataset_id, previous) = open_report(&api, &access, key, &stored_name).await?;
     if owner.as_ref().is_some_and(|owner| *owner != access.principal.name) {
@@ -259,7 +286,7 @@ pub(super) async fn delete_report(
     RequestKey(key): RequestKey,
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
 ) -> ApiResult<Json<Empty>> {
-    let name = access.principal.get_namespace().qualify_name(&name);
+    let name = access.principal.get_namespace().qualify_name(&access.resolve_name(&api, name));
     let (dataset_id, report) = open_report(&api, &access, key.bind(&()), &name).await?;
     let command =
         report.map(|report| ChangeReport { dataset_id, name, replaced_version: Some(report.version), report: None });
@@ -275,8 +302,10 @@ pub(super) async fn run_report(
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
     ArgumentsAnd(arguments, FormatParameter { format }): ArgumentsAnd<FormatParameter>,
 ) -> ApiResult<Response> {
+    let name = access.resolve_name(&api, name);
     let report = read_report(&api, &access.principal, &access.name, &name).await?;
     let query_json = bind_arguments(&report.query_json, &report.parameters, &arguments)?;
+    check_report_tables(&api, &access, &name, &query_json).await?;
     Ok(answer_query(&api, &access.principal, &access.name, &query_json, parse_result_format(format.as_deref())?)
         .await?)
 }
@@ -332,7 +361,7 @@ pub(super) async fn revoke_link(
     RequestKey(key): RequestKey,
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
 ) -> ApiResult<Json<Empty>> {
-    let name = access.principal.get_namespace().qualify_name(&name);
+    let name = access.principal.get_namespace().qualify_name(&access.resolve_name(&api, name));
     store_link(&api, &access, &key, &name, None, |_| false).await?;
     Ok(Json(Empty {}))
 }

@@ -84,7 +84,7 @@ pub(super) async fn put_table(
     CreateOnly(is_create_only): CreateOnly,
     RequestBody(body): RequestBody,
 ) -> ApiResult<Json<TableCommit>> {
-    let request = TableRequest { name, owner, request_key, is_create_only };
+    let request = TableRequest { name: access.resolve_name(&api, name), owner, request_key, is_create_only };
     Ok(Json(api.writes.put_table(&access.principal, &access.name, request, key, body).await?))
 }
 
@@ -119,6 +119,7 @@ pub(super) async fn export_table(
 ) -> ApiResult<Response> {
     let format = parse_file_format(format.as_deref())?;
     let part = ExportPart { snapshot: snapshot.map(Sequence), index: part, count: part_count };
+    let table = access.resolve_name(&api, table);
     let (export, table) = api.queries.export_table(&access.principal, &access.name, &table, part).await?;
     let key_column = Property { name: table.key.clone(), property_type: PropertyType::String };
     let (columns, output) = ([vec![key_column], table.columns.clone()].concat(), PendingOutput::default());
@@ -139,5 +140,6 @@ pub(super) async fn drop_table(
     Path(TablePath { table }): Path<TablePath>,
     RequestKey(key): RequestKey,
 ) -> ApiResult<Json<DeletionCommit>> {
+    let table = access.resolve_name(&api, table);
     Ok(Json(api.writes.drop_table(&access.principal, &access.name, &table, key).await?))
 }

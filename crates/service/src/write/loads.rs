@@ -113,10 +113,14 @@ impl WriteService {
         fingerprint: Option<u64>,
     ) -> Result<LoadHandle> {
         let Table { name, key, columns, is_shadowable, .. } = definition.to_table();
-        let (name, dataset_id) = (principal.authorize_name(&name)?, self.node.refresh_dataset(dataset).await?.id);
+        principal.authorize_name(&name)?;
+        let dataset_id = self.node.refresh_dataset(dataset).await?.id;
+        let is_restore = idempotency_key.is_some_and(|key| key.starts_with(RESTORE_KEY_PREFIX));
+        let resolve_name = |name| self.node.catalog().get_state().resolve_name(principal, Some(dataset), name);
+        let name = principal.authorize_name(&if is_restore { name } else { resolve_name(name) })?;
         let mut claim = self.create_claim(principal, dataset_id, &name, definition.owner)?;
         claim.is_shadowable |= is_shadowable;
-        claim.is_restored = claim.is_takeover && idempotency_key.is_some_and(|key| key.starts_with(RESTORE_KEY_PREFIX));
+        claim.is_restored = claim.is_takeover && is_restore;
         // A reader must not take the key of a writer's load.
         let qualified_key =
             idempotency_key.filter(|_| !is_writer(principal, dataset)).map(|key| qualify_key(principal, key));

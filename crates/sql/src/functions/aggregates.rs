@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, WindowFunctionDefinition,
 };
 
+use super::ordered_item::create_ordered_item;
 use crate::error::Result;
 
 /// The prefixes of the aggregates that subtract a row with a rounding error, which can make a variance negative.
@@ -21,6 +22,10 @@ pub(crate) const STATISTIC_PREFIXES: [&str; 5] = ["stddev", "var", "covar", "cor
 /// Returns whether it changed `call`.
 pub(super) fn correct_aggregate(call: &mut Expr) -> bool {
     let function = match call {
+        Expr::AggregateFunction(call) if let Some(function) = create_ordered_item(call) => {
+            call.func = function.into();
+            return true;
+        }
         // DataFusion would sort the input once for all calls. It reverses some for that, wrongly with `DISTINCT`.
         Expr::AggregateFunction(call)
             if !call.params.order_by.is_empty() && ["array_agg", "string_agg"].contains(&call.func.name()) =>

@@ -11,6 +11,7 @@ mod intervals;
 pub(crate) mod kernel;
 pub(crate) mod labels;
 pub(crate) mod optimizer_guards;
+mod ordered_item;
 mod percentiles;
 mod regexp_match;
 pub(crate) mod rewrite;

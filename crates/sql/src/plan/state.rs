@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use datafusion::arrow::temporal_conversions::timestamp_us_to_datetime;
 use datafusion::catalog::{CatalogProvider, CatalogProviderList, MemoryCatalogProviderList};
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
+use datafusion::logical_expr::planner::RelationPlanner;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::setup_pg_catalog;
@@ -18,8 +19,9 @@ use crate::functions::casts::TypeNames;
 use crate::functions::install_functions;
 use crate::relations::analysis::AnalysisFunction;
 use crate::relations::names::{DATABASE_NAME, DEFAULT_SCHEMA_NAME, Names};
-use crate::relations::series::SeriesFunction;
+use crate::relations::series::{SERIES_FUNCTION_NAME, SeriesFunction};
 use crate::relations::touches::TouchesFunction;
+use crate::relations::view_times::SeriesBinder;
 
 /// The functions and options that all statements share. A node that gets no SQL never builds it.
 static BASE_STATE: LazyLock<SessionState> = LazyLock::new(|| {
@@ -42,7 +44,7 @@ static BASE_STATE: LazyLock<SessionState> = LazyLock::new(|| {
         .with_physical_optimizer_rules(list_physical_rules());
     let context = SessionContext::new_with_state(builder.with_config(config).build());
     setup_pg_catalog(&context, DATABASE_NAME, EmptyContextProvider).expect("the default catalog exists");
-    context.register_udtf("generate_series", Arc::new(SeriesFunction));
+    context.register_udtf(SERIES_FUNCTION_NAME, Arc::new(SeriesFunction));
     install_functions(context.state()).expect("the functions are valid")
 });
 
@@ -61,8 +63,9 @@ pub(super) fn create_state(names: &Arc<Names>, system_catalog: Option<&SystemCat
         TypeNames { time_zone: names.scope.time_zone.clone(), reads_system_catalog: system_catalog.is_some() };
     // A view from 0.5.0 may name or sort its columns by the positions that they had in that release.
     let derived_tables = DerivedTables { reorders_join_columns: !names.is_in_unbound_view() };
-    let builder =
-        builder.with_type_planner(Arc::new(type_names)).with_relation_planners(vec![Arc::new(derived_tables)]);
+    let mut relation_planners: Vec<Arc<dyn RelationPlanner>> = vec![Arc::new(derived_tables)];
+    relation_planners.extend(names.find_view_zone()?.map(|zone| Arc::new(SeriesBinder(zone)) as _));
+    let builder = builder.with_type_planner(Arc::new(type_names)).with_relation_planners(relation_planners);
     let mut state = builder.with_config(config).with_catalog_list(Arc::new(catalogs)).build();
     for function in BASE_STATE.scalar_functions().values() {
         if let Some(function) = function.inner().with_updated_config(state.config_options()) {

@@ -11,11 +11,11 @@ use datafusion::common::{ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use userseq_model::query::{Analysis, Interval};
-use userseq_model::{Amount, FlatLayout, Query, QueryResponse, Value, has_own_limit};
+use userseq_model::{Amount, FlatLayout, Namespace, Query, QueryResponse, Value, has_own_limit};
 
 use super::names::Names;
 use super::stored::convert_type;
-use crate::error::Result;
+use crate::error::{Result, wrap_error};
 
 #[derive(Debug)]
 pub(crate) struct AnalysisFunction {
@@ -31,6 +31,9 @@ impl TableFunctionImpl for AnalysisFunction {
         let dataset = self.names.get_dataset(dataset_name)?;
         let query_json = if self.is_report { self.names.get_report(dataset_name, text)? } else { text };
         let query = self.names.parse_query(dataset_name, query_json)?;
+        if self.is_report && self.names.scope.is_root {
+            Namespace::check_report_tables(text, &query).map_err(wrap_error)?;
+        }
         if query.snapshot.or(query.min_snapshot).is_some() {
             return plan_err!(
                 "a statement reads one snapshot; use SET snapshot or SET min_snapshot instead of that field"

@@ -10,3 +10,4 @@ pub(crate) mod series;
 pub(crate) mod stored;
 pub(crate) mod touches;
 pub(crate) mod view_binding;
+pub(crate) mod view_times;

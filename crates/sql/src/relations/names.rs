@@ -15,12 +15,14 @@ use datafusion::catalog::{CatalogProvider, MemoryCatalogProvider, SchemaProvider
 use datafusion::common::{TableReference, plan_datafusion_err, plan_err};
 use datafusion::datasource::ViewTable;
 use datafusion::logical_expr::{LogicalPlanBuilder, TableType};
+use jiff::tz::TimeZone;
 use parking_lot::Mutex;
 use userseq_catalog::View;
 use userseq_model::{Query, query};
 
 use super::stored::StoredRelation;
-use super::view_binding::{bind_time_constants, format_relation_key, restore_columns};
+use super::view_binding::{check_missing_columns, format_relation_key, restore_columns};
+use super::view_times::bind_time_constants;
 use crate::error::{Result, wrap_error};
 use crate::memory::ledger::LedgerGuard;
 use crate::plan::plan_view;
@@ -118,6 +120,13 @@ impl Names {
         self.view.as_ref().is_some_and(|view| view.binding.is_none())
     }
 
+    /// Returns the zone of the time constants, if the names occur in a view whose constants would otherwise get another one.
+    pub fn find_view_zone(&self) -> Result<Option<TimeZone>> {
+        let binding = self.view.as_ref().and_then(|view| view.binding.as_ref()).filter(|_| self.has_other_zone);
+        let zone = binding.map(|binding| TimeZone::get(&binding.time_zone));
+        zone.transpose().map_err(|error| plan_datafusion_err!("{error}"))
+    }
+
     fn find_table(&self, dataset_name: &str, name: &str) -> Result<Option<StoredRelation>> {
         let name = self.view_namespace.qualify_name(name);
         let Some(entry @ (table, storage_schema)) = self.get_dataset(dataset_name)?.tables.get(&name) else {
@@ -195,8 +204,9 @@ impl Names {
         let has_other_zone = self.has_other_zone || time_zone.is_some_and(|zone| zone != &*self.scope.time_zone);
         let names = Arc::new(Self { view: Some(view.clone()), view_namespace, has_other_zone, ..self.clone() });
         let mut plan = plan_view(&names, &view.definition).await?;
-        if let Some(time_zone) = time_zone.filter(|_| has_other_zone) {
-            plan = bind_time_constants(plan, time_zone)?;
+        check_missing_columns(&plan)?;
+        if let Some(zone) = names.find_view_zone()? {
+            plan = bind_time_constants(plan, &zone)?;
         }
         // Each use copies the top operator before the statement is checked, so that must be a small one.
         let plan = LogicalPlanBuilder::from(plan).alias(TableReference::bare(name))?.build()?;

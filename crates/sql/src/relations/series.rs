@@ -10,6 +10,8 @@ use datafusion::logical_expr::{Expr, lit};
 
 use crate::error::Result;
 
+pub(crate) const SERIES_FUNCTION_NAME: &str = "generate_series";
+
 #[derive(Debug)]
 pub(crate) struct SeriesFunction;
 

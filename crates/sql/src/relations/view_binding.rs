@@ -1,27 +1,28 @@
-//! Gives the columns and the times in a view the meaning that they had when it was saved, as PostgreSQL does.
+//! Gives the relations of a view the columns that they had when it was saved, as PostgreSQL does.
+//!
+//! Invariant: a column that is gone keeps its position as a marked null, and a view fails unless its plan only passes that on
+//! to operators that drop it.
 
-use std::ops::ControlFlow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::FieldRef;
 use datafusion::catalog::TableProvider;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion, TreeNodeRewriter};
-use datafusion::common::{DFSchema, TableReference, plan_datafusion_err, plan_err};
+use datafusion::common::metadata::FieldMetadata;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{ScalarValue, TableReference, plan_err};
 use datafusion::datasource::{ViewTable, provider_as_source};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, ident, lit};
-use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
-use datafusion::sql::sqlparser::ast::{Select, SelectItem, TableFactor, Visit, Visitor};
-use jiff::Timestamp;
-use jiff::tz::TimeZone;
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder, ident};
 use userseq_catalog::View;
 use userseq_model::{BoundRelation, ViewBinding};
 
 use super::stored::StoredRelation;
-use crate::error::{Result, wrap_error};
-use crate::functions::rewrite::rewrite_expressions;
-use crate::functions::text::parse_iso_timestamp;
+use crate::error::Result;
 use crate::scope::Scope;
-use crate::statement::Statement;
+
+/// The key of the field metadata that marks a column which is gone. Its value is the error of a use.
+const MISSING_COLUMN_KEY: &str = "userseq.missing_column";
 
 pub(super) fn format_relation_key(schema_name: &str, name: &str) -> String {
     format!("{schema_name}.{name}")
@@ -58,77 +59,67 @@ pub(super) fn restore_columns(
             columns.push(ident(column));
         } else if schema.index_of(current_name).is_ok() && !view.may_use_name(column) {
             columns.push(ident(current_name).alias(column));
-        } else if view.may_use_name(column) || has_unnamed_columns(&view.definition)? {
-            return plan_err!("a view may use the column {column:?}, which {name:?} no longer has; replace the view");
+        } else {
+            let message =
+                format!("a view may use the column {column:?}, which {name:?} no longer has; replace the view");
+            if view.may_use_name(column) {
+                return plan_err!("{message}");
+            }
+            let marker = FieldMetadata::new(BTreeMap::from([(MISSING_COLUMN_KEY.to_owned(), message)]));
+            columns.push(Expr::Literal(ScalarValue::Null, Some(marker)).alias(column));
         }
     }
     let scan = LogicalPlanBuilder::scan(TableReference::bare(name), provider_as_source(relation), None)?;
     Ok(Arc::new(ViewTable::new(scan.project(columns)?.build()?, None)))
 }
 
-/// Returns whether `definition` reads columns without their names: by a wildcard, or by an alias that renames them.
-fn has_unnamed_columns(definition: &str) -> Result<bool> {
-    struct Finder;
-    impl Visitor for Finder {
-        type Break = ();
-
-        fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
-            let is_wildcard = |item| matches!(item, &SelectItem::Wildcard(..) | &SelectItem::QualifiedWildcard(..));
-            if select.projection.iter().any(is_wildcard) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+/// Fails if the rows of `plan`, that of a view, depend on a column that is gone. It can read one through `*` or an alias.
+pub(super) fn check_missing_columns(plan: &LogicalPlan) -> Result<()> {
+    check_outputs(plan)?;
+    plan.apply_with_subqueries(|operator| {
+        // These use all their columns, without an expression.
+        if matches!(operator, LogicalPlan::Distinct(Distinct::All(_)) | LogicalPlan::Union(_)) {
+            operator.inputs().into_iter().try_for_each(check_outputs)?;
         }
-
-        fn pre_visit_table_factor(&mut self, relation: &TableFactor) -> ControlFlow<()> {
-            match relation {
-                TableFactor::Table { alias: Some(alias), .. } | TableFactor::NestedJoin { alias: Some(alias), .. }
-                    if !alias.columns.is_empty() =>
-                {
-                    ControlFlow::Break(())
+        let inputs = operator.inputs().into_iter().flat_map(|input| input.schema().iter());
+        let missing_columns = Vec::from_iter(inputs.filter(|(_, field)| check_field(field).is_err()));
+        let check_operand = |operand: &Expr| {
+            match operand {
+                Expr::Column(column) => {
+                    let candidates = missing_columns.iter().filter(|(_, field)| *field.name() == column.name);
+                    for (table, field) in candidates {
+                        if table.zip(column.relation.as_ref()).is_none_or(|(left, right)| left.resolved_eq(right)) {
+                            check_field(field)?;
+                        }
+                    }
                 }
-                _ => ControlFlow::Continue(()),
+                Expr::OuterReferenceColumn(field, _) => check_field(field)?,
+                Expr::ScalarSubquery(subquery)
+                | Expr::InSubquery(InSubquery { subquery, .. })
+                | Expr::SetComparison(SetComparison { subquery, .. }) => check_outputs(&subquery.subquery)?,
+                _ => {}
             }
-        }
-    }
-    let tree = Statement::parse_all(definition).and_then(|statements| statements[0].build_tree());
-    Ok(tree.map_err(wrap_error)?.visit(&mut Finder).is_break())
-}
-
-/// Reads each quoted constant of `plan` that becomes a `timestamptz` in the zone `zone_name`.
-pub(super) fn bind_time_constants(plan: LogicalPlan, zone_name: &str) -> Result<LogicalPlan> {
-    let zone = TimeZone::get(zone_name).map_err(|error| plan_datafusion_err!("{error}"))?;
-    let bind_operator = |operator| rewrite_expressions(operator, |it, schema| bind_operands(it, schema, &zone));
-    Ok(plan.transform_up_with_subqueries(bind_operator)?.data)
-}
-
-fn bind_operands(expression: Expr, schema: &DFSchema, zone: &TimeZone) -> Result<Transformed<Expr>> {
-    let parse_constant = |operand: &Expr| {
-        let text = operand.as_literal()?.try_as_str()??;
-        Timestamp::from_microsecond(parse_iso_timestamp(text.trim(), Some(zone)).ok()?).ok()
-    };
-    if !list_operands(&expression)?.into_iter().any(|operand| parse_constant(operand).is_some()) {
-        return Ok(Transformed::no(expression));
-    }
-    let mut operand_types = match &expression {
-        Expr::Cast(_) | Expr::TryCast(_) => vec![expression.get_type(schema)],
-        _ => {
-            let coerced = TypeCoercionRewriter::new(schema).f_up(expression.clone());
-            let Ok(coerced) = coerced else { return Ok(Transformed::no(expression)) };
-            list_operands(&coerced.data)?.into_iter().map(|operand| operand.get_type(schema)).collect()
-        }
-    }
-    .into_iter();
-    expression.map_children(|operand| {
-        Ok(match (operand_types.next(), parse_constant(&operand)) {
-            (Some(Ok(DataType::Timestamp(_, Some(_)))), Some(time)) => Transformed::yes(lit(time.to_string())),
-            _ => Transformed::no(operand),
+            Ok(TreeNodeRecursion::Continue)
+        };
+        operator.apply_expressions(|expression| match operator {
+            LogicalPlan::Projection(_) if is_column(expression) => Ok(TreeNodeRecursion::Continue),
+            _ => expression.apply(check_operand),
         })
-    })
+    })?;
+    Ok(())
 }
 
-fn list_operands(expression: &Expr) -> Result<Vec<&Expr>> {
-    let mut operands = Vec::new();
-    expression.apply_children(|operand| {
-        operands.push(operand);
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    Ok(operands)
+fn is_column(expression: &Expr) -> bool {
+    match expression {
+        Expr::Alias(alias) => is_column(&alias.expr),
+        _ => matches!(expression, Expr::Column(_)),
+    }
+}
+
+fn check_outputs(plan: &LogicalPlan) -> Result<()> {
+    plan.schema().fields().iter().try_for_each(check_field)
+}
+
+fn check_field(field: &FieldRef) -> Result<()> {
+    field.metadata().get(MISSING_COLUMN_KEY).map_or(Ok(()), |message| plan_err!("{message}"))
 }

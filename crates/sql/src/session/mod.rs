@@ -239,6 +239,7 @@ impl Session {
                 Outcome::Change("DISCARD ALL", ConnectionChange::DiscardAll)
             }
             Command::CreateView { name, may_replace, definition } => {
+                let name = self.service.node.catalog().get_state().resolve_name(principal, None, name);
                 let namespace = Namespace::split_name(&principal.authorize_name(&name)?).1;
                 let PlannedQuery { plan, _budget, .. } =
                     self.plan_in_namespace((principal, &namespace), statement).await?;

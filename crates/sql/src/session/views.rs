@@ -138,8 +138,8 @@ impl SqlService {
     }
 
     pub(super) async fn drop_view(&self, principal: &Principal, name: String, may_be_absent: bool) -> Result<()> {
-        let name = principal.get_namespace().qualify_name(&name);
         let state = self.node.catalog().read_linearizable().await?;
+        let name = principal.get_namespace().qualify_name(&state.resolve_name(principal, None, name));
         match state.views.get(&name).filter(|view| view.owner == principal.name || covers_datasets(principal, view)) {
             None if may_be_absent => Ok(()),
             None => Err(Error::new(ErrorCode::NotFound, format!("view {name:?} does not exist"))),

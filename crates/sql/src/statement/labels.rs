@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    AccessExpr, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Statement, Subscript, Value,
-    visit_expressions, visit_expressions_mut,
+    AccessExpr, BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
+    FunctionArguments, Statement, Subscript, Value, visit_expressions, visit_expressions_mut,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,8 +15,10 @@ pub(super) fn label_expressions(tree: &mut Statement) {
     let _ = visit_expressions_mut(tree, |expression| {
         match expression {
             Expr::Cast { expr, .. } if has_column(expr) => add_label(expression),
-            // DataFusion would plan `array_agg(...)[n]` as `nth_value`, which ignores DISTINCT and sorts all input.
-            Expr::CompoundFieldAccess { root, access_chain } if !is_first_item(access_chain) && has_column(root) => {
+            // DataFusion would plan `array_agg(...)[n]` as `nth_value`, which ignores DISTINCT and needs a constant.
+            Expr::CompoundFieldAccess { root, access_chain }
+                if !is_nth_value(root, access_chain) && has_column(root) =>
+            {
                 if matches!(**root, Expr::Nested(_) | Expr::Function(_)) {
                     add_label(root);
                 }
@@ -59,8 +61,17 @@ fn is_numeric_cast(expression: &Expr) -> bool {
     }
 }
 
-fn is_first_item(access_chain: &[AccessExpr]) -> bool {
-    matches!(access_chain.first(), Some(AccessExpr::Subscript(Subscript::Index { index })) if index.to_string() == "1")
+/// Returns whether `access_chain` takes an item of `root` that the corrected `nth_value` can compute.
+fn is_nth_value(root: &Expr, access_chain: &[AccessExpr]) -> bool {
+    let Some(AccessExpr::Subscript(Subscript::Index { index })) = access_chain.first() else { return false };
+    match (index.to_string().parse::<u32>(), root) {
+        (Ok(1), _) => index.to_string() == "1",
+        (_, Expr::Nested(root)) => is_nth_value(root, access_chain),
+        (Ok(2..), Expr::Function(Function { args: FunctionArguments::List(list), null_treatment: None, .. })) => {
+            list.duplicate_treatment.is_none() && matches!(list.clauses[..], [FunctionArgumentClause::OrderBy(_)])
+        }
+        _ => false,
+    }
 }
 
 fn add_label(expression: &mut Expr) {

@@ -59,6 +59,7 @@ pub(super) fn name_columns(select: &mut Select) {
 pub(super) fn resolve_positions(select: &mut Select) -> Flow {
     let mut keys = Vec::new();
     if let GroupByExpr::Expressions(groups, _) = &mut select.group_by {
+        *groups = std::mem::take(groups).into_iter().flat_map(flatten_group).collect();
         for group in groups {
             if let Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) = group {
                 keys.extend(sets.iter_mut().flatten());
@@ -69,6 +70,7 @@ pub(super) fn resolve_positions(select: &mut Select) -> Flow {
         keys.extend(distinct_keys);
     }
     for key in keys {
+        unwrap_reference(key);
         let Expr::Value(ValueWithSpan { value: Value::Number(position, _), .. }) = key else { continue };
         let items = position.parse().ok().and_then(|position| select.projection.get(..position));
         let expressions = items.into_iter().flatten().map(|item| match item {
@@ -82,6 +84,15 @@ pub(super) fn resolve_positions(select: &mut Select) -> Flow {
         }
     }
     Flow::Continue(())
+}
+
+/// Returns the keys of an item of `GROUP BY`, where `(a, b)` means `a, b`.
+fn flatten_group(mut group: Expr) -> Vec<Expr> {
+    unwrap_reference(&mut group);
+    match group {
+        Expr::Tuple(keys) if !keys.is_empty() => keys.into_iter().flat_map(flatten_group).collect(),
+        key => vec![key],
+    }
 }
 
 fn has_subquery(expression: &Expr) -> bool {
@@ -98,11 +109,11 @@ fn has_subquery(expression: &Expr) -> bool {
 
 /// Only a bare name in `ORDER BY` means a column of the output. DataFusion would also prefer it within an expression.
 pub(super) fn resolve_sort_names(query: &mut Query) -> Flow {
-    let (SetExpr::Select(select), Some(OrderByKind::Expressions(keys))) =
-        (&*query.body, query.order_by.as_mut().map(|order| &mut order.kind))
-    else {
+    let Some(OrderByKind::Expressions(keys)) = query.order_by.as_mut().map(|order| &mut order.kind) else {
         return Flow::Continue(());
     };
+    keys.iter_mut().for_each(|key| unwrap_reference(&mut key.expr));
+    let SetExpr::Select(select) = &*query.body else { return Flow::Continue(()) };
     let definitions = Vec::from_iter(select.projection.iter().filter_map(|item| match item {
         SelectItem::ExprWithAlias { expr, alias } => Some((expr, alias)),
         _ => None,
@@ -111,7 +122,6 @@ pub(super) fn resolve_sort_names(query: &mut Query) -> Flow {
         let mut definitions = definitions.iter().filter(|(_, alias)| normalize_name(alias) == name);
         definitions.any(|(expression, _)| !is_column(expression) && has_column(expression, name))
     };
-    keys.iter_mut().for_each(|key| unwrap_name(&mut key.expr));
     for key in keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_) | Expr::Value(_))) {
         if let Some((_, alias)) = definitions.iter().find(|(expression, _)| **expression == key.expr) {
             key.expr = Expr::Identifier((*alias).clone());
@@ -155,11 +165,14 @@ pub(super) fn find_table_name(relation: &TableFactor) -> Option<&Ident> {
     }
 }
 
-/// Removes the parentheses around `key` if it is a name, which then still means an output.
-fn unwrap_name(key: &mut Expr) {
+/// Removes the parentheses around `key` if it is a name, a position or a list of keys, which then still refers to outputs.
+fn unwrap_reference(key: &mut Expr) {
     if let Expr::Nested(operand) = key {
-        unwrap_name(operand);
-        if matches!(**operand, Expr::Identifier(_)) {
+        unwrap_reference(operand);
+        if matches!(
+            **operand,
+            Expr::Identifier(_) | Expr::Tuple(_) | Expr::Value(ValueWithSpan { value: Value::Number(..), .. })
+        ) {
             *key = Expr::clone(operand);
         }
     }
