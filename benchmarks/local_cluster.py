@@ -38,11 +38,11 @@ def parse_cores(text: str) -> range:
     return range(int(first_core), int(last_core) + 1)
 
 
-def format_cores(cores: range) -> str:
+def format_cores(cores: Sequence[int]) -> str:
     return ",".join(map(str, cores))
 
 
-def pin_command(command: Sequence[object], cores: range | None) -> list[str]:
+def pin_command(command: Sequence[object], cores: Sequence[int] | None) -> list[str]:
     return [*(["taskset", "--cpu-list", format_cores(cores)] if cores else []), *map(str, command)]
 
 
@@ -79,6 +79,10 @@ class Node:
     process: subprocess.Popen[bytes]
     port: int
     directory: Path
+
+    @property
+    def log_path(self) -> Path:
+        return self.directory.with_suffix(".log")
 
     def read_cpu_seconds(self) -> float:
         clock_id = ctypes.c_int()
@@ -137,7 +141,7 @@ class Cluster:
         """Return whether every node sees all replicas, and a snapshot from after the monotonic `start_time`."""
         for index, node in enumerate(self.nodes):
             if node.process.poll() is not None:
-                raise RuntimeError(f"a node ended during startup; see {node.directory}.log")
+                raise RuntimeError(f"a node ended during startup; see {node.log_path}")
             try:
                 with self.open_connection(index) as connection:
                     self.send_request(connection, "/v1/ready")
@@ -171,7 +175,7 @@ def run_cluster(
     port: int,
     thread_count: int,
     node_count: int = 3,
-    cores: range | None = None,
+    cores: Sequence[int] | None = None,
     node_options: Sequence[str] = (),
     has_core_per_node: bool = False,
 ) -> Iterator[Cluster]:

@@ -16,24 +16,50 @@ Counters = dict[str, float]
 USAGE_PATH = "/usage"
 PEAK_MEMORY_NAME = "peak resident megabytes"
 TICKS_PER_SECOND = 100
+CPU_STATES = ("user", "nice", "system", "idle", "io_wait", "irq", "softirq", "steal")
 REQUEST_TIMEOUT_SECONDS = 10
 CONCURRENT_REQUEST_COUNT = 64
 
 
+def read_cpu_ticks(core: int | None = None) -> dict[str, int]:
+    """Return the ticks of `core`, or of all cores, in each of `CPU_STATES`."""
+    prefix = "cpu " if core is None else f"cpu{core} "
+    line = next(line for line in Path("/proc/stat").read_text().splitlines() if line.startswith(prefix))
+    return dict(zip(CPU_STATES, map(int, line.split()[1:]), strict=False))
+
+
+def read_task_ticks(task_path: Path) -> tuple[str, int]:
+    """Return the name and the CPU ticks of the process or thread whose directory in `/proc` is `task_path`."""
+    name, _, remainder = (task_path / "stat").read_text().partition("(")[2].rpartition(")")
+    return name, sum(map(int, remainder.split()[11:13]))
+
+
+def read_kernel_table(file_name: str) -> dict[str, int]:
+    """Return the values of `/proc/vmstat` or `/proc/meminfo` by name."""
+    rows = map(str.split, Path("/proc", file_name).read_text().splitlines())
+    return {row[0]: int(row[1]) for row in rows}
+
+
+def find_child_pid(pid_path: Path) -> int | None:
+    """Return a child of the process whose id is in `pid_path`."""
+    with contextlib.suppress(OSError, StopIteration):
+        child_lists = Path(f"/proc/{pid_path.read_text()}/task").glob("*/children")
+        return next(int(pid) for path in child_lists for pid in path.read_text().split())
+    return None
+
+
 def read_counters(node_pid: int | None) -> Counters:
     """Return the cumulative counters of this machine and of its node."""
-    user, nice, system, idle, io_wait, *others = map(float, Path("/proc/stat").read_text().split()[1:9])
-    memory_counters = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    ticks, memory_counters = read_cpu_ticks(), read_kernel_table("vmstat")
     counters = {
         "seconds": time.monotonic(),
-        "idle_ticks": idle + io_wait,
-        "all_ticks": user + nice + system + idle + io_wait + sum(others),
-        "read_megabytes": float(memory_counters["pgpgin"]) / 1e3,
-        "written_megabytes": float(memory_counters["pgpgout"]) / 1e3,
+        "idle_ticks": ticks["idle"] + ticks["io_wait"],
+        "all_ticks": sum(ticks.values()),
+        "read_megabytes": memory_counters["pgpgin"] / 1e3,
+        "written_megabytes": memory_counters["pgpgout"] / 1e3,
     }
     with contextlib.suppress(OSError):
-        fields = Path(f"/proc/{node_pid}/stat").read_text().rpartition(")")[2].split()
-        counters["node_cpu_seconds"] = (float(fields[11]) + float(fields[12])) / TICKS_PER_SECOND
+        counters["node_cpu_seconds"] = read_task_ticks(Path(f"/proc/{node_pid}"))[1] / TICKS_PER_SECOND
         status = dict(line.split(":", 1) for line in Path(f"/proc/{node_pid}/status").read_text().splitlines())
         counters[PEAK_MEMORY_NAME] = float(status.get("VmHWM", "0").split()[0]) * 1024 / 1e6
     return counters

@@ -16,6 +16,7 @@ from functools import cached_property
 from pathlib import Path
 
 from local_cluster import Record, wait_until
+from machine_usage import find_child_pid
 
 RESTART_DELAY_SECONDS = 1
 
@@ -81,11 +82,7 @@ class Machine:
         self.get_path(f"{name}.pid").unlink(missing_ok=True)
 
     def find_node_pid(self) -> int | None:
-        with contextlib.suppress(OSError, StopIteration):
-            launcher_pid = self.get_path("node.pid").read_text()
-            child_lists = Path(f"/proc/{launcher_pid}/task").glob("*/children")
-            return next(int(pid) for path in child_lists for pid in path.read_text().split())
-        return None
+        return find_child_pid(self.get_path("node.pid"))
 
     def is_port_free(self) -> bool:
         with contextlib.suppress(OSError), socket.create_server((self.arguments.host, self.arguments.port)):
