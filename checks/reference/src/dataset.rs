@@ -65,9 +65,9 @@ impl<'a> Dataset<'a> {
         let mut rows_by_user: HashMap<Id, Vec<CommittedRow>> = HashMap::default();
         for &commit in &commits {
             for batch in &commit.batches {
-                for row in 0..batch.len() {
-                    let rows = rows_by_user.entry(batch.user_ids.get(row)).or_default();
-                    rows.push(CommittedRow { event: EventRef::new(batch, row), commit });
+                for index in 0..batch.len() {
+                    let rows = rows_by_user.entry(batch.user_ids.get(index)).or_default();
+                    rows.push(CommittedRow { batch, index, commit });
                 }
             }
         }
@@ -106,7 +106,7 @@ impl<'a> Dataset<'a> {
             *counts.entry(version.committed_at).or_default() += 1;
         }
         for sequence in self.users.iter().flatten().filter_map(|version| version.removed_at) {
-            *counts.entry(sequence).or_default() -= 1;
+            *counts.entry(sequence.get()).or_default() -= 1;
         }
         counts
     }

@@ -8,65 +8,82 @@ use userseq_model::{Amount, Event, EventBatch, Id, OwnedId, Schema, Timestamp, V
 
 use crate::derived::DerivedFields;
 
-/// One row of a batch.
+/// One row of a batch. It is small, as is [`EventRef`], since a bot has ten million.
+pub struct Row<'a> {
+    batch: &'a EventBatch,
+    index: usize,
+    pub kept: Option<Box<KeptFields>>,
+}
+
+/// What a row keeps of the event that it replaces.
+pub struct KeptFields {
+    pub values: BTreeMap<String, Value>,
+    /// It applies if the row has none.
+    pub event_id: Option<OwnedId>,
+}
+
+impl<'a> Row<'a> {
+    pub fn new(batch: &'a EventBatch, index: usize) -> Self {
+        Self { batch, index, kept: None }
+    }
+
+    pub fn get_event(&self) -> EventRef<'_> {
+        EventRef { timestamp: self.batch.timestamps[self.index], row: self, derived_fields: None }
+    }
+
+    pub fn event_type(&self) -> &'a str {
+        self.batch.event_types.get(self.index).expect("event_type is never null")
+    }
+
+    /// Returns the `event_id` or the generated id.
+    pub fn get_id(&self) -> Id<'a> {
+        self.batch.event_ids.get(self.index)
+    }
+}
+
+/// A row as a query reads it.
 #[derive(Clone, Copy)]
 pub struct EventRef<'a> {
     pub timestamp: Timestamp,
-    batch: &'a EventBatch,
-    row: usize,
-    /// The values that the row kept from the event that it replaced.
-    kept_values: Option<&'a BTreeMap<String, Value>>,
-    kept_id: Option<&'a OwnedId>,
+    row: &'a Row<'a>,
     derived_fields: Option<&'a DerivedFields<'a>>,
 }
 
 impl<'a> EventRef<'a> {
-    pub fn new(batch: &'a EventBatch, row: usize) -> Self {
-        Self { timestamp: batch.timestamps[row], batch, row, kept_values: None, kept_id: None, derived_fields: None }
-    }
-
     /// Returns the event with the further properties of one query.
     pub fn with_derived_fields(self, derived_fields: &'a DerivedFields<'a>) -> Self {
         Self { derived_fields: Some(derived_fields), ..self }
     }
 
-    pub fn with_kept_values(self, kept_values: &'a BTreeMap<String, Value>, kept_id: Option<&'a OwnedId>) -> Self {
-        Self { kept_values: Some(kept_values).filter(|values| !values.is_empty()), kept_id, ..self }
-    }
-
     pub fn to_event(self) -> Event {
-        let mut event = self.batch.get_event(self.row);
-        event.properties.extend(self.kept_values.cloned().unwrap_or_default());
+        let mut event = self.row.batch.get_event(self.row.index);
+        event.properties.extend(self.row.kept.iter().flat_map(|kept| kept.values.clone()));
         event.event_id = self.event_id().map_or(event.event_id, Into::into);
         event
     }
 
     /// Returns whether the row's file has a column for the property `name`.
     pub fn has_column(self, name: &str) -> bool {
-        self.batch.find_property(name).is_some() || self.batch.file_columns.contains(name)
+        self.row.batch.find_property(name).is_some() || self.row.batch.file_columns.contains(name)
     }
 
     pub fn user_id(self) -> Id<'a> {
-        self.batch.user_ids.get(self.row)
+        self.row.batch.user_ids.get(self.row.index)
     }
 
     pub fn event_type(self) -> &'a str {
-        self.batch.event_types.get(self.row).expect("event_type is never null")
-    }
-
-    /// Returns the `event_id` or the generated id.
-    pub fn get_id(self) -> Id<'a> {
-        self.batch.event_ids.get(self.row)
+        self.row.event_type()
     }
 
     pub fn event_id(self) -> Option<Id<'a>> {
-        Some(self.get_id()).filter(|id| !id.is_generated()).or(self.kept_id.map(OwnedId::as_id))
+        let kept_id = self.row.kept.as_ref().and_then(|kept| kept.event_id.as_ref());
+        Some(self.row.get_id()).filter(|id| !id.is_generated()).or(kept_id.map(OwnedId::as_id))
     }
 
     pub fn get_property(self, name: &str) -> Value {
-        match self.batch.find_property(name) {
-            Some(column) => column.get(self.row),
-            None => self.kept_values.and_then(|values| values.get(name).cloned()).unwrap_or(Value::Null),
+        match self.row.batch.find_property(name) {
+            Some(column) => column.get(self.row.index),
+            None => self.row.kept.as_ref().and_then(|kept| kept.values.get(name).cloned()).unwrap_or(Value::Null),
         }
     }
 

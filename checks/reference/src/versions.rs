@@ -1,40 +1,33 @@
 //! Applies the commits to the events of one user, one group of ties at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 
-use userseq_model::{DeletionFilter, Id, OwnedId, Schema, Value};
+use userseq_model::{DeletionFilter, EventBatch, Id, OwnedId, Schema, Value};
 
-use crate::event::{EventRef, widen_number};
+use crate::event::{EventRef, KeptFields, Row, widen_number};
 use crate::matcher::is_match;
 use crate::{Commit, CommitKind};
 
 /// A row of a commit.
 #[derive(Clone, Copy)]
 pub struct CommittedRow<'a> {
-    pub event: EventRef<'a>,
+    pub batch: &'a EventBatch,
+    pub index: usize,
     pub commit: &'a Commit,
 }
 
 /// A copy of an event and the snapshots that hold it.
 pub struct Version<'a> {
-    row: EventRef<'a>,
-    /// Boxed, since few versions have it and a bot has ten million.
-    kept: Option<Box<KeptFields>>,
+    row: Row<'a>,
     pub committed_at: u64,
-    /// The commit that replaced or deleted it.
-    pub removed_at: Option<u64>,
-}
-
-/// What a row keeps of the event that it replaces.
-struct KeptFields {
-    values: BTreeMap<String, Value>,
-    /// It applies if the row has none.
-    event_id: Option<OwnedId>,
+    /// The commit that replaced or deleted it, which is later than `committed_at`.
+    pub removed_at: Option<NonZeroU64>,
 }
 
 impl<'a> Version<'a> {
     pub fn get_event(&self) -> EventRef<'_> {
-        self.kept.as_ref().map_or(self.row, |kept| self.row.with_kept_values(&kept.values, kept.event_id.as_ref()))
+        self.row.get_event()
     }
 
     pub fn get_event_type(&self) -> &'a str {
@@ -42,7 +35,7 @@ impl<'a> Version<'a> {
     }
 
     pub fn is_visible(&self, snapshot: u64) -> bool {
-        self.committed_at <= snapshot && self.removed_at.is_none_or(|sequence| snapshot < sequence)
+        self.committed_at <= snapshot && self.removed_at.is_none_or(|sequence| snapshot < sequence.get())
     }
 }
 
@@ -92,7 +85,8 @@ fn get_identity<'a>(version: &Version<'a>, key: &[String]) -> Option<Identity<'a
 /// Turns the rows of one user, given in commit and input order, into versions in event order.
 pub fn resolve_user<'a>(rules: &Rules, mut rows: Vec<CommittedRow<'a>>) -> Vec<Version<'a>> {
     let compare = |left: &CommittedRow<'a>, right: &CommittedRow<'a>| {
-        left.event.compare_times_and_types(right.event, rules.schema)
+        let [left, right] = [left, right].map(|row| Row::new(row.batch, row.index));
+        left.get_event().compare_times_and_types(right.get_event(), rules.schema)
     };
     // The sort is stable, so ties stay in commit and input order.
     rows.sort_by(compare);
@@ -130,8 +124,8 @@ impl<'a> Ties<'a> {
             (self.indexes, self.has_key) = (BTreeMap::new(), true);
             (0..self.versions.len()).for_each(|index| self.index_version(index, key));
         }
-        for &CommittedRow { event, commit } in rows {
-            let mut version = Version { row: event, kept: None, committed_at: commit.sequence, removed_at: None };
+        for &CommittedRow { batch, index, commit } in rows {
+            let mut version = Version { row: Row::new(batch, index), committed_at: commit.sequence, removed_at: None };
             let copies =
                 get_identity(&version, key).and_then(|identity| self.indexes.get(&identity)).into_iter().flatten();
             let copies = Vec::from_iter(copies.copied().filter(|&index| self.versions[index].removed_at.is_none()));
@@ -142,11 +136,13 @@ impl<'a> Ties<'a> {
                 continue;
             }
             for index in copies {
-                self.versions[index].removed_at = Some(commit.sequence);
-                let mut values = self.versions[index].get_event().to_event().properties;
-                values.retain(|name, _| !event.has_column(name) && !key.contains(name));
+                self.versions[index].removed_at = NonZeroU64::new(commit.sequence);
+                // Unlike `retain`, this allocates nothing for an empty map.
+                let values = self.versions[index].get_event().to_event().properties.into_iter();
+                let values =
+                    values.filter(|(name, _)| !version.get_event().has_column(name) && !key.contains(name)).collect();
                 let event_id = self.versions[index].get_event().event_id().map(OwnedId::from);
-                version.kept = Some(Box::new(KeptFields { values, event_id }));
+                version.row.kept = Some(Box::new(KeptFields { values, event_id }));
             }
             self.versions.push(version);
             self.index_version(self.versions.len() - 1, key);
@@ -182,7 +178,7 @@ impl<'a> Ties<'a> {
                     is_in_base && range.contains(&event.timestamp)
                 }
             };
-            version.removed_at = is_removed.then_some(commit.sequence);
+            version.removed_at = NonZeroU64::new(commit.sequence).filter(|_| is_removed);
         }
     }
 }

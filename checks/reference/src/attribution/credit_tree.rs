@@ -26,7 +26,8 @@ pub struct CreditTree {
 impl CreditTree {
     /// Creates a tree over touches at `timestamps`. An infinite `half_life` weighs them equally.
     pub fn new(timestamps: &[Timestamp], half_life: f64) -> Self {
-        let mut tree = Self { nodes: vec![Node::default(); timestamps.len()], credits: BTreeMap::new(), half_life };
+        let mut tree = Self { nodes: Vec::with_capacity(2 * timestamps.len()), credits: BTreeMap::new(), half_life };
+        tree.nodes.resize(timestamps.len(), Node::default());
         tree.nodes.extend(timestamps.iter().map(|&latest_timestamp| Node { latest_timestamp, weight: 1.0 }));
         for parent in (1..timestamps.len()).rev() {
             tree.nodes[parent] = tree.combine_nodes(&[2 * parent, 2 * parent + 1]);
@@ -51,10 +52,17 @@ impl CreditTree {
 
     /// Removes all credit, and calls `add_credit` with that of each touch.
     pub fn drain_credit(&mut self, mut add_credit: impl FnMut(usize, [i128; 2])) {
-        while let Some((index, credit)) = self.credits.pop_first() {
+        // Depth first, so that the touches do not all have credit at once. No ancestor of the first node has any.
+        let mut indexes = Vec::new();
+        while let Some(index) = indexes.pop().or_else(|| self.credits.keys().next().copied()) {
+            let credit = self.credits.remove(&index).expect("the node has credit");
             match index.checked_sub(self.nodes.len() / 2) {
                 Some(touch) => add_credit(touch, credit.map(|counter| counter.round() as i128)),
-                None => self.add_node_credit(&[2 * index, 2 * index + 1], credit),
+                None => {
+                    let children = [2 * index, 2 * index + 1];
+                    self.add_node_credit(&children, credit);
+                    indexes.extend(children);
+                }
             }
         }
     }

@@ -91,6 +91,7 @@ impl<'a> TouchList<'a> {
         touches.sort_unstable();
         let mut lookbacks: Vec<i64> = touches.iter().map(|(lookback, _)| *lookback).collect();
         lookbacks.dedup();
+        lookbacks.shrink_to_fit();
         Self { events, touches, lookbacks }
     }
 
