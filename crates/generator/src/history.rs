@@ -22,7 +22,7 @@ const MAX_BATCH_EVENT_COUNT: usize = PART_EVENT_COUNT as usize * 5 / 4;
 impl Generator {
     /// Returns the number of parts of the history. Each has about a million events.
     pub fn history_part_count(&self) -> usize {
-        (self.count_person_shards() + self.population.bot_count * self.count_bot_slices()) as usize
+        (self.count_person_parts() + self.population.bot_count * self.count_bot_slices()) as usize
     }
 
     /// Generates part `part_index` of the history: whole people, or a time slice of one bot.
@@ -39,47 +39,26 @@ impl Generator {
 
     fn list_history_events(&self, part_index: usize) -> Vec<GeneratedEvent> {
         assert!(part_index < self.history_part_count(), "history part {part_index} does not exist");
-        match (part_index as u64).checked_sub(self.count_person_shards()) {
-            None => self.generate_people(part_index as u64),
+        match (part_index as u64).checked_sub(self.count_person_parts()) {
+            // People are ranked by activity, so taking every n-th one balances the parts.
+            None => self.generate_people(
+                (part_index as u64..self.population.person_count).step_by(self.count_person_parts() as usize),
+            ),
             Some(index) => self.generate_bot_slice(index / self.count_bot_slices(), index % self.count_bot_slices()),
         }
     }
 
-    /// Returns the number of shards into which the users are divided. Each bot is a shard of its own.
-    pub fn user_shard_count(&self) -> usize {
-        (self.count_person_shards() + self.population.bot_count) as usize
-    }
-
-    /// Generates the whole history of the users of `shard_index`.
-    pub fn generate_shard_history(&self, shard_index: usize) -> impl Iterator<Item = EventBatch> {
-        let (person_shard_count, slice_count) = (self.count_person_shards() as usize, self.count_bot_slices() as usize);
-        let parts = match shard_index.checked_sub(person_shard_count) {
-            None => shard_index..shard_index + 1,
-            Some(bot) => person_shard_count + bot * slice_count..person_shard_count + (bot + 1) * slice_count,
-        };
-        parts.map(|part_index| self.generate_history_part(part_index))
-    }
-
-    pub(crate) fn get_shard(&self, user: User) -> usize {
-        match user.get_bot_number().filter(|&bot_number| bot_number < self.population.bot_count) {
-            Some(bot_number) => (self.count_person_shards() + bot_number) as usize,
-            None => (user.0 % self.count_person_shards()) as usize,
-        }
-    }
-
-    fn count_person_shards(&self) -> u64 {
+    pub(crate) fn count_person_parts(&self) -> u64 {
         self.population.person_event_count.div_ceil(PART_EVENT_COUNT).min(self.population.person_count)
     }
 
-    fn count_bot_slices(&self) -> u64 {
+    pub(crate) fn count_bot_slices(&self) -> u64 {
         self.population.bot_event_count.div_ceil(PART_EVENT_COUNT)
     }
 
-    /// People are ranked by activity, so taking every n-th one balances the shards.
-    fn generate_people(&self, shard_index: u64) -> Vec<GeneratedEvent> {
-        let users = (shard_index..self.population.person_count).step_by(self.count_person_shards() as usize).map(User);
+    pub(crate) fn generate_people(&self, person_indexes: impl Iterator<Item = u64>) -> Vec<GeneratedEvent> {
         let mut events = Vec::with_capacity(PART_EVENT_COUNT.min(self.config.event_count) as usize);
-        users.for_each(|user| self.generate_person(user, &mut events));
+        person_indexes.for_each(|index| self.generate_person(User(index), &mut events));
         events
     }
 
@@ -128,7 +107,7 @@ impl Generator {
             + ((fraction * MICROS_PER_DAY as f64) as i64).min(MICROS_PER_DAY - 1)
     }
 
-    fn generate_bot_slice(&self, bot_number: u64, slice_index: u64) -> Vec<GeneratedEvent> {
+    pub(crate) fn generate_bot_slice(&self, bot_number: u64, slice_index: u64) -> Vec<GeneratedEvent> {
         let (user, event_count) = (User::from_bot_number(bot_number), self.population.bot_event_count);
         let first_index = self.population.get_event_indexes(user).start;
         let positions = slice_index * PART_EVENT_COUNT..event_count.min((slice_index + 1) * PART_EVENT_COUNT);

@@ -14,13 +14,15 @@ mod ids;
 mod population;
 mod properties;
 mod random;
+mod shards;
 
 use std::ops::Range;
 
 pub use behavior::DEVICES;
 pub use config::{Config, IdStyle, Shape};
-pub use feed::{FeedPart, MAX_LATENESS};
+pub use feed::{FeedKind, MAX_LATENESS};
 pub use properties::{ADVERTISER_COUNT, CHANNELS};
+pub use shards::ShardFilter;
 use userseq_model::{DeclaredKey, PropertyType, Result, Schema, Timestamp};
 
 use crate::behavior::Behavior;

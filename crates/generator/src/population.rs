@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::random::Random;
+use crate::random::{Random, convert_to_fraction, scale_bits};
 use crate::{Config, Shape};
 
 /// The curve is tabulated over this many standard deviations either side of the mean.
@@ -74,19 +74,42 @@ impl Population {
 
     /// Draws the user of a live event.
     pub(crate) fn draw_user(&self, random: &mut Random) -> User {
+        self.draw_bot(random).unwrap_or_else(|| match random.draw_boolean(NEW_USER_SHARE) {
+            true => self.select_new_user(random.draw_bits()),
+            false => self.select_person(random.draw_bits()),
+        })
+    }
+
+    /// Returns what [`Self::draw_user`] would, if that is a bot.
+    #[inline]
+    pub(crate) fn draw_bot(&self, random: &mut Random) -> Option<User> {
         let event_index = random.draw_below(self.person_event_count + self.bot_count * self.bot_event_count);
-        if let Some(bot_event_index) = event_index.checked_sub(self.person_event_count) {
-            User::from_bot_number(bot_event_index / self.bot_event_count)
-        } else if random.draw_boolean(NEW_USER_SHARE) {
-            User(self.person_count + random.draw_below((self.person_count as f64 * NEW_USER_SHARE) as u64 + 1))
-        } else {
-            let user_share = interpolate(&self.event_shares, &self.user_shares, random.draw_fraction());
-            User(((user_share * self.person_count as f64) as u64).min(self.person_count - 1))
-        }
+        Some(User::from_bot_number(event_index.checked_sub(self.person_event_count)? / self.bot_event_count))
+    }
+
+    /// Returns the `rank_bits` by which [`Self::draw_user`] would select a person or a new user.
+    #[inline]
+    pub(crate) fn draw_rank_bits(random: &mut Random) -> u64 {
+        [(); 3].map(|()| random.draw_bits())[2]
+    }
+
+    /// Selects a person of the history in proportion to their activity. The index never falls as `rank_bits` rises.
+    pub(crate) fn select_person(&self, rank_bits: u64) -> User {
+        let user_share = interpolate(&self.event_shares, &self.user_shares, convert_to_fraction(rank_bits));
+        User(((user_share * self.person_count as f64) as u64).min(self.person_count - 1))
+    }
+
+    /// Selects a user who has no history. The index never falls as `rank_bits` rises.
+    pub(crate) fn select_new_user(&self, rank_bits: u64) -> User {
+        User(self.person_count + scale_bits(rank_bits, self.count_new_users()))
+    }
+
+    pub(crate) fn count_new_users(&self) -> u64 {
+        (self.person_count as f64 * NEW_USER_SHARE) as u64 + 1
     }
 
     /// Every person has one event, and the curve divides the rest.
-    fn count_events_before(&self, person_index: u64) -> u64 {
+    pub(crate) fn count_events_before(&self, person_index: u64) -> u64 {
         if person_index == self.person_count {
             return self.person_event_count;
         }

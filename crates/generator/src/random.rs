@@ -15,12 +15,27 @@ pub(crate) enum StreamKind {
     Identifiers,
 }
 
+/// The sequences of one seed and kind. A loop over indexes creates it once.
+#[derive(Clone, Copy)]
+pub(crate) struct Stream(u64);
+
+impl Stream {
+    pub(crate) fn new(seed: u64, stream_kind: StreamKind) -> Self {
+        Self(mix_bits(mix_bits(seed) ^ stream_kind as u64))
+    }
+
+    #[inline]
+    pub(crate) fn create_random(self, index: u64) -> Random {
+        Random(mix_bits(self.0 ^ index))
+    }
+}
+
 /// The SplitMix64 generator.
 pub(crate) struct Random(u64);
 
 impl Random {
     pub(crate) fn new(seed: u64, stream_kind: StreamKind, index: u64) -> Self {
-        Self(mix_bits(mix_bits(mix_bits(seed) ^ stream_kind as u64) ^ index))
+        Stream::new(seed, stream_kind).create_random(index)
     }
 
     /// Returns the sequence that `key` alone determines.
@@ -38,13 +53,13 @@ impl Random {
     /// Returns a uniform number from 0 up to, and without, `bound`.
     #[inline]
     pub(crate) fn draw_below(&mut self, bound: u64) -> u64 {
-        ((u128::from(self.draw_bits()) * u128::from(bound)) >> 64) as u64
+        scale_bits(self.draw_bits(), bound)
     }
 
     /// Returns a uniform number from 0 up to, and without, 1.
     #[inline]
     pub(crate) fn draw_fraction(&mut self) -> f64 {
-        (self.draw_bits() >> 11) as i64 as f64 / (1_u64 << 53) as f64
+        convert_to_fraction(self.draw_bits())
     }
 
     #[inline]
@@ -74,6 +89,18 @@ impl Zipf {
     pub(crate) fn draw_rank(&self, random: &mut Random) -> u32 {
         ((libm::exp(random.draw_fraction() * self.log_range) - 1.0) as u32).min(self.count.saturating_sub(1))
     }
+}
+
+/// Maps `bits` to a number below `bound`, in order.
+#[inline]
+pub(crate) fn scale_bits(bits: u64, bound: u64) -> u64 {
+    ((u128::from(bits) * u128::from(bound)) >> 64) as u64
+}
+
+/// Maps `bits` to a number from 0 up to, and without, 1, in order.
+#[inline]
+pub(crate) fn convert_to_fraction(bits: u64) -> f64 {
+    (bits >> 11) as i64 as f64 / (1_u64 << 53) as f64
 }
 
 /// A bijection on 64 bits in which every input bit affects every output bit.

@@ -19,8 +19,8 @@ use crate::{BenchError, Result, Verification, start_phase};
 pub use evidence::Evidence;
 pub use partial::PartialCheck;
 
-/// The live and nightly rows that are held at a time; about 5 GB.
-const PASS_ROW_COUNT: u64 = 100_000_000;
+/// The live and nightly rows whose positions are held at a time, in 8 bytes each.
+const PASS_ROW_COUNT: u64 = 30_000_000;
 /// The answers of a larger shard, which is a bot's, are computed in parallel, so that it does not finish last.
 const MAX_SERIAL_ROW_COUNT: usize = 2_000_000;
 
@@ -62,13 +62,12 @@ impl<'a> Verifier<'a> {
 
     /// Runs the reference on every `part_count`-th shard of users, starting with `part_index`.
     pub fn compute_part(&self, part_index: usize, part_count: usize, progress: &ProgressBar) -> Result<PartialCheck> {
-        let sources = shards::list_sources(&self.generator, self.evidence);
+        let sources = shards::list_sources(&self.generator, self.evidence, &self.snapshots);
         let expiries = shards::list_expiries(&self.generator, self.evidence)?;
         let shards: Vec<usize> = (part_index..self.generator.user_shard_count()).step_by(part_count).collect();
         start_phase(progress, "Checking answers", shards.len() as u64);
         let create_empty_check = || PartialCheck::new(self.evidence_hash);
-        let mut passes =
-            shards::iter_shard_commits(&self.generator, &sources, &self.snapshots, &shards, PASS_ROW_COUNT);
+        let mut passes = shards::iter_shard_commits(&self.generator, &sources, &shards, PASS_ROW_COUNT);
         passes.try_fold(create_empty_check(), |check, pass| {
             let checks = pass
                 .map(|(shard, mut commits)| {

@@ -1,50 +1,66 @@
 //! Regenerates the commits of a benchmark, split by shard of users.
 //!
-//! The generator yields the history shard by shard, but live batches and nightly parts mix all users. Those are
-//! regenerated in passes, each of which keeps the rows of as many shards as fit in a fixed amount of memory.
+//! The generator yields the history shard by shard, but the live feed and the nightly files mix all users. A pass over
+//! those records only the positions of the rows of some shards. The rows are generated when their shard is checked.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use rayon::prelude::*;
-use userseq_generator::{FeedPart, Generator};
+use userseq_generator::{FeedKind, Generator, ShardFilter};
 use userseq_reference::{Commit, CommitKind};
 
 use super::Evidence;
 use crate::Result;
 use crate::dataset::create_expiry_filter;
 
-/// The live batches that one task generates and splits.
-const CHUNK_BATCH_COUNT: usize = 1_000;
+/// The positions that one task searches.
+const MAX_SOURCE_ROW_COUNT: u64 = 1 << 20;
 const HISTORY_SEQUENCE: u64 = 1;
 
-/// Generated rows and the commit that holds them.
-#[derive(Clone, Copy)]
+/// Consecutive rows of a feed, and the commit that holds them.
 pub struct Source {
     sequence: u64,
-    /// An estimate, for sizing the passes.
-    row_count: u64,
-    rows: FeedPart,
+    kind: FeedKind,
+    positions: Range<u64>,
 }
 
-/// Lists in commit order what was committed beyond the history.
-pub fn list_sources(generator: &Generator, evidence: &Evidence) -> Vec<Source> {
+/// A row of a [`Source`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct ShardRow {
+    shard: u32,
+    /// From the first position of the source.
+    offset: u32,
+}
+
+/// Lists in commit order what was committed beyond the history. Live batches are joined into one commit unless a
+/// nightly load or a member of `snapshots` separates them.
+pub fn list_sources(generator: &Generator, evidence: &Evidence, snapshots: &BTreeSet<u64>) -> Vec<Source> {
     let Evidence { earlier_extent, live_commits, nightly_commits, .. } = evidence;
     // No query of this run saw a snapshot between the earlier commits, and a bulk copy wins over a live one in either
     // order, so the lowest sequences can stand in for theirs.
     let earlier_batches = earlier_extent.iter_live_batches().map(|index| (HISTORY_SEQUENCE + 1, index));
     let earlier_loads = (HISTORY_SEQUENCE + 2..).zip(earlier_extent.bulk.nightly_event_counts.iter().copied());
-    let row_count = generator.config().live_batch_size as u64;
-    let mut sources: Vec<Source> = earlier_batches
-        .chain(live_commits.iter().copied())
-        .map(|(sequence, index)| Source { sequence, row_count, rows: FeedPart::LiveBatch { index } })
-        .collect();
-    for (sequence, event_count) in earlier_loads.chain(nightly_commits.iter().copied()) {
-        let part_count = generator.nightly_part_count(event_count);
-        sources.extend((0..part_count).map(|index| Source {
-            sequence,
-            row_count: event_count / part_count as u64,
-            rows: FeedPart::NightlyPart { event_count, index },
-        }));
+    let loads = Vec::from_iter(earlier_loads.chain(nightly_commits.iter().copied()));
+    let mut sources = Vec::new();
+    let mut add_sources = |sequence, kind, positions: Range<u64>| {
+        let starts = positions.clone().step_by(MAX_SOURCE_ROW_COUNT as usize);
+        let ranges = starts.map(|start| start..positions.end.min(start + MAX_SOURCE_ROW_COUNT));
+        sources.extend(ranges.map(|positions| Source { sequence, kind, positions }));
+    };
+    loads.iter().for_each(|&(sequence, event_count)| add_sources(sequence, FeedKind::Nightly, 0..event_count));
+
+    let separators = BTreeSet::from_iter(loads.iter().map(|(sequence, _)| sequence).chain(snapshots).copied());
+    let mut batches = Vec::from_iter(earlier_batches.chain(live_commits.iter().copied()));
+    batches.sort_unstable();
+    for batches in batches.chunk_by_mut(|earlier, later| separators.range(earlier.0..later.0).next().is_none()) {
+        let (sequence, _) = batches[0];
+        // The order within a commit has no effect, since a live duplicate is an exact copy.
+        batches.sort_unstable_by_key(|(_, batch_index)| *batch_index);
+        for batches in batches.chunk_by(|earlier, later| earlier.1 + 1 == later.1) {
+            let [first, last] = [0, batches.len() - 1].map(|index| generator.get_batch_positions(batches[index].1));
+            add_sources(sequence, FeedKind::Live, first.start..last.end);
+        }
     }
     sources.sort_by_key(|source| source.sequence);
     sources
@@ -63,26 +79,22 @@ pub fn list_expiries(generator: &Generator, evidence: &Evidence) -> Result<Vec<C
     expiries.filter(|(_, day_count)| *day_count > 0).map(create_commit).collect()
 }
 
-/// Yields passes, which together yield each of the sorted `shards` once, with its commits. Live batches that no
-/// member of `snapshots` separates may be joined into one commit.
+/// Yields passes, which together yield each of the sorted `shards` once, with its commits. A pass holds the positions
+/// of about `pass_row_count` rows of `sources` at most.
 pub fn iter_shard_commits<'a>(
     generator: &'a Generator,
     sources: &'a [Source],
-    snapshots: &BTreeSet<u64>,
     shards: &'a [usize],
     pass_row_count: u64,
 ) -> impl Iterator<Item = impl ParallelIterator<Item = (usize, Vec<Commit>)>> {
-    let can_join = |earlier: &Source, later: &Source| {
-        matches!((earlier.rows, later.rows), (FeedPart::LiveBatch { .. }, FeedPart::LiveBatch { .. }))
-            && snapshots.range(earlier.sequence..later.sequence).next().is_none()
-    };
-    let chunks: Vec<&[Source]> = sources.chunk_by(can_join).flat_map(|run| run.chunks(CHUNK_BATCH_COUNT)).collect();
-    let pass_count = sources.iter().map(|source| source.row_count).sum::<u64>() / pass_row_count + 1;
-    let shards_per_pass = generator.user_shard_count().div_ceil(pass_count as usize).max(1);
+    let row_count: u64 = sources.iter().map(|source| source.positions.end - source.positions.start).sum();
+    let shards_per_pass = generator.user_shard_count().div_ceil((row_count / pass_row_count + 1) as usize);
     shards.chunks(shards_per_pass).map(move |shards| {
-        let later_commits = collect_commits(generator, &chunks, shards);
+        let filter = ShardFilter::new(generator, shards);
+        let rows_by_source: Vec<_> = sources.par_iter().map(|source| find_rows(&filter, source)).collect();
         // Single shards are the unit of stealing, because a bot's shard is ten times larger than the others.
-        shards.par_iter().zip(later_commits).with_max_len(1).map(|(&shard, mut commits)| {
+        shards.par_iter().with_max_len(1).map(move |&shard| {
+            let mut commits = generate_feed_commits(generator, sources, &rows_by_source, shard);
             let batches = generator.generate_shard_history(shard).collect();
             commits.push(Commit { sequence: HISTORY_SEQUENCE, kind: CommitKind::Bulk, batches });
             commits.push(Commit { sequence: 0, kind: CommitKind::Key(generator.key()), batches: Vec::new() });
@@ -91,25 +103,40 @@ pub fn iter_shard_commits<'a>(
     })
 }
 
-/// Returns the commits of `chunks` for each of `shards`.
-fn collect_commits(generator: &Generator, chunks: &[&[Source]], shards: &[usize]) -> Vec<Vec<Commit>> {
-    let split_chunks: Vec<_> = chunks
-        .par_iter()
-        .map(|chunk| generator.generate_shard_rows(chunk.iter().map(|source| source.rows), shards))
-        .collect();
-    let mut commits_by_shard: Vec<Vec<Commit>> = vec![Vec::new(); shards.len()];
-    for (chunk, batches) in chunks.iter().zip(split_chunks) {
-        let Source { sequence, rows, .. } = chunk[0];
-        let kind = if matches!(rows, FeedPart::LiveBatch { .. }) { CommitKind::Live } else { CommitKind::Bulk };
-        for (shard, batch) in batches {
-            let commits = &mut commits_by_shard[shards.partition_point(|other| *other < shard)];
-            match commits.last_mut() {
-                Some(commit) if commit.sequence == sequence => commit.batches.push(batch),
-                _ => commits.push(Commit { sequence, kind: kind.clone(), batches: vec![batch] }),
-            }
+/// Returns the rows of `source` that pass `filter`, sorted.
+fn find_rows(filter: &ShardFilter, source: &Source) -> Box<[ShardRow]> {
+    let rows = filter.find_rows(source.kind, source.positions.clone());
+    let mut rows = Box::from_iter(rows.iter().map(|&(position, shard)| ShardRow {
+        shard: shard as u32,
+        offset: (position - source.positions.start) as u32,
+    }));
+    rows.sort_unstable();
+    rows
+}
+
+/// Generates the commits of `sources` that have rows of `shard`.
+fn generate_feed_commits(
+    generator: &Generator,
+    sources: &[Source],
+    rows_by_source: &[Box<[ShardRow]>],
+    shard: usize,
+) -> Vec<Commit> {
+    let mut rows_by_source = rows_by_source.iter();
+    let generate_commit = |sources: &[Source]| {
+        let mut positions = Vec::new();
+        for (source, rows) in sources.iter().zip(&mut rows_by_source) {
+            let rows = rows[rows.partition_point(|row| row.shard < shard as u32)..].iter();
+            let rows = rows.take_while(|row| row.shard == shard as u32);
+            positions.extend(rows.map(|row| source.positions.start + u64::from(row.offset)));
         }
-    }
-    commits_by_shard
+        let Source { sequence, kind, .. } = sources[0];
+        (!positions.is_empty()).then(|| Commit {
+            sequence,
+            kind: if kind == FeedKind::Live { CommitKind::Live } else { CommitKind::Bulk },
+            batches: vec![generator.generate_feed_rows(kind, positions.into_iter())],
+        })
+    };
+    sources.chunk_by(|earlier, later| earlier.sequence == later.sequence).filter_map(generate_commit).collect()
 }
 
 #[cfg(test)]
@@ -126,7 +153,7 @@ mod tests {
         let generator =
             Generator::new(Config { event_count: 3_000, live_batch_size: 50, ..Config::default() }).unwrap();
         let (nightly_sequence, nightly_event_count) = (25, 400);
-        let live_commits = [(10, 1), (20, 0), (30, 2), (31, 3)];
+        let live_commits = [(10, 1), (20, 0), (30, 2), (31, 3), (32, 8), (33, 5), (34, 4)];
         let evidence = Evidence {
             config: generator.config().clone(),
             earlier_extent: Default::default(),
@@ -138,10 +165,10 @@ mod tests {
             answers: Vec::new(),
             event_counts: BTreeSet::new(),
         };
-        let sources = list_sources(&generator, &evidence);
-        let snapshots = BTreeSet::from([5, 20, 25, 30, 31]);
+        let snapshots = BTreeSet::from([5, 20, 25, 30, 31, 40]);
+        let sources = list_sources(&generator, &evidence, &snapshots);
         let shards = Vec::from_iter(0..generator.user_shard_count());
-        let passes: Vec<Vec<_>> = iter_shard_commits(&generator, &sources, &snapshots, &shards, 200)
+        let passes: Vec<Vec<_>> = iter_shard_commits(&generator, &sources, &shards, 200)
             .map(|pass| pass.map(|(_, commits)| commits).collect())
             .collect();
         assert!(passes.len() > 1);
