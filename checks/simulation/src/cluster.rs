@@ -15,7 +15,7 @@ use userseq_storage::MemoryDisk;
 use crate::host::{Clock, HostFaults, SimulatedHost};
 use crate::job::YieldingDisk;
 use crate::scheduler::Scheduler;
-use crate::{Crash, Network, Random};
+use crate::{Crash, Network, Random, ScanCost};
 
 pub(crate) const ZONE_COUNT: usize = 3;
 /// The time after which a client gives up on a node, such as a paused one.
@@ -182,6 +182,11 @@ impl Cluster {
     /// Delays each of the machine's blocking jobs by up to `max_delay`.
     pub fn set_job_delay(&self, index: usize, max_delay: Duration) {
         self.machines.lock()[index].faults.lock().max_job_delay = max_delay;
+    }
+
+    /// Makes the machine's scans take simulated time. A change applies from the next unit of a running scan.
+    pub fn set_scan_cost(&self, index: usize, cost: ScanCost) {
+        self.machines.lock()[index].faults.lock().scan_cost = Some(cost);
     }
 
     /// Returns the disk of the machine's current boot.

@@ -1,7 +1,7 @@
 //! One boot of one machine: its wall clock, its tasks and its blocking pool.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -12,9 +12,10 @@ use userseq_runtime::{Environment, Host, JobPriority};
 use userseq_storage::MemoryDisk;
 use userseq_storage::sync::YieldReason;
 
-use crate::Random;
-use crate::job::Job;
+use crate::job::{Job, Suspension};
+use crate::scan_thread::ScanThread;
 use crate::scheduler::{Scheduler, TaskGroup};
+use crate::{Random, ScanCost};
 
 /// 2026-01-01T00:00:00Z.
 const START_TIME: Timestamp = 1_767_225_600_000_000;
@@ -60,6 +61,8 @@ pub(crate) struct HostFaults {
     pub wrong_clock_periods: Vec<Range<Timestamp>>,
     /// The most time that a blocking job waits, beyond its normal few milliseconds.
     pub max_job_delay: Duration,
+    /// Without it, scans take only the time of their random pauses.
+    pub scan_cost: Option<ScanCost>,
 }
 
 pub(crate) struct SimulatedHost {
@@ -69,6 +72,8 @@ pub(crate) struct SimulatedHost {
     random: Random,
     faults: Arc<Mutex<HostFaults>>,
     tasks: Arc<TaskGroup>,
+    /// Starts with the first scan that has a cost.
+    scan_thread: OnceLock<Arc<ScanThread>>,
     crash: Mutex<Option<Crash>>,
     /// The crash that is due once the disk's operation count exceeds this number.
     crash_trigger: Mutex<Option<(u64, Crash)>>,
@@ -89,8 +94,8 @@ impl SimulatedHost {
         let tasks = TaskGroup::new(tracing::error_span!(parent: None, "node", address = %address));
         Arc::new_cyclic(|host| {
             let environment = Environment::new(Arc::new(HostHandle(host.clone(), clock)));
-            let (crash, crash_trigger) = Default::default();
-            Self { environment, disk, scheduler, random, faults, tasks, crash, crash_trigger }
+            let (scan_thread, crash, crash_trigger) = Default::default();
+            Self { environment, disk, scheduler, random, faults, tasks, scan_thread, crash, crash_trigger }
         })
     }
 
@@ -119,17 +124,27 @@ impl SimulatedHost {
         *self.crash_trigger.lock() = Some((self.disk.operation_count() + operation_count, crash));
     }
 
-    /// Runs `job` with random pauses, in which other jobs and tasks run.
-    async fn run_job(&self, mut job: Job) {
+    /// Runs `job` with random pauses, in which other jobs and tasks run. A scan that has a cost takes that instead.
+    async fn run_job(&self, mut job: Job, priority: JobPriority) {
+        let scan_cost = self.faults.lock().scan_cost.filter(|_| priority == JobPriority::Scan);
         let (has_pauses, mut max_long_pause) = (self.random.draw_bool(0.5), None);
-        while let Some((suspended_job, reason)) = job.resume() {
+        while let Some((suspended_job, suspension)) = job.resume(scan_cost.is_some()) {
             job = suspended_job;
+            let reason = match suspension {
+                Suspension::Storage(reason) => reason,
+                Suspension::Scan(scan) => {
+                    let scan_thread = self.scan_thread.get_or_init(|| self.start_scan_thread());
+                    scan_thread.wait_for_service(*scan, scan_cost.expect("the job was resumed with a cost")).await;
+                    continue;
+                }
+            };
             self.crash_if_due();
             if reason == YieldReason::DiskWrite {
                 max_long_pause.get_or_insert_with(|| self.random.pick(MAX_LONG_PAUSES));
             }
             let pause = match (reason, max_long_pause) {
                 (YieldReason::Blocked, _) => SHORT_PAUSE,
+                _ if scan_cost.is_some() => continue,
                 (YieldReason::Scan, _) if self.random.draw_bool(SCAN_PAUSE_PROBABILITY) => SCAN_PAUSE,
                 _ if !has_pauses || !self.random.draw_bool(PAUSE_PROBABILITY) => continue,
                 (YieldReason::Lock, Some(max_pause)) => 1..=max_pause,
@@ -138,6 +153,15 @@ impl SimulatedHost {
             sleep(self.random.draw_duration(pause)).await;
         }
         self.crash_if_due();
+    }
+
+    /// Like a job, the thread outlasts a crash, so that the scans in its queue end.
+    fn start_scan_thread(&self) -> Arc<ScanThread> {
+        let scan_thread = Arc::new(ScanThread::new());
+        let (own_thread, faults) = (scan_thread.clone(), self.faults.clone());
+        let get_cost = move || faults.lock().scan_cost.expect("a cost is never removed");
+        self.scheduler.spawn_in_group(&self.tasks, Box::pin(async move { own_thread.serve_scans(get_cost).await }));
+        scan_thread
     }
 
     fn crash_if_due(&self) {
@@ -165,7 +189,7 @@ impl Host for HostHandle {
     }
 
     /// A job starts after a random delay, so jobs complete in any order.
-    fn spawn_blocking(&self, _: JobPriority, job: Box<dyn FnOnce() + Send>) {
+    fn spawn_blocking(&self, priority: JobPriority, job: Box<dyn FnOnce() + Send>) {
         let Some(host) = self.0.upgrade() else { return };
         let max_delay = host.faults.lock().max_job_delay + host.random.pick([0, 0, 1, 4].map(Duration::from_millis));
         let delay = host.random.draw_duration(0..=max_delay.as_millis() as u64);
@@ -173,7 +197,11 @@ impl Host for HostHandle {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            host.run_job(Job::new(job)).await;
+            host.run_job(Job::new(job), priority).await;
         }));
+    }
+
+    fn get_transfer_share(&self) -> f64 {
+        self.0.upgrade().and_then(|host| Some(host.scan_thread.get()?.get_transfer_share())).unwrap_or(1.0)
     }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, Yielder};
+use userseq_engine::{SimulatedScan, set_scan_simulator};
 use userseq_storage::sync::{YieldReason, set_yield_handler};
 use userseq_storage::{Disk, DiskFile, DiskReader, MemoryDisk};
 
@@ -15,12 +16,19 @@ use userseq_storage::{Disk, DiskFile, DiskReader, MemoryDisk};
 const STACK_BYTES: usize = 2 << 20;
 
 thread_local! {
-    static CURRENT_YIELDER: Cell<Option<*const Yielder<(), YieldReason>>> = const { Cell::new(None) };
+    static CURRENT_YIELDER: Cell<Option<*const Yielder<(), Suspension>>> = const { Cell::new(None) };
     static UNUSED_STACKS: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
 }
 
+/// Why a job has yielded.
+pub(crate) enum Suspension {
+    Storage(YieldReason),
+    /// It must be resumed once the scan has been served.
+    Scan(Box<SimulatedScan>),
+}
+
 /// A job that has not finished. Dropping it unwinds its stack.
-pub(crate) struct Job(Coroutine<(), YieldReason, ()>);
+pub(crate) struct Job(Coroutine<(), Suspension, ()>);
 
 // SAFETY: `Host` requires `Send` tasks, but the scheduler polls and drops all of them on the thread of their run.
 unsafe impl Send for Job {}
@@ -36,8 +44,8 @@ impl Job {
     }
 
     /// Runs the job until it yields, or returns `None` if it finishes.
-    pub(crate) fn resume(mut self) -> Option<(Self, YieldReason)> {
-        let _guard = HandlerGuard::install();
+    pub(crate) fn resume(mut self, has_scan_cost: bool) -> Option<(Self, Suspension)> {
+        let _guard = HandlerGuard::install(has_scan_cost);
         match self.0.resume(()).as_yield() {
             Some(reason) => Some((self, reason)),
             None => {
@@ -52,7 +60,8 @@ impl Job {
 struct HandlerGuard;
 
 impl HandlerGuard {
-    fn install() -> Self {
+    fn install(has_scan_cost: bool) -> Self {
+        set_scan_simulator(has_scan_cost.then_some(|scan| suspend_job(Suspension::Scan(Box::new(scan)))));
         set_yield_handler(Some(yield_job));
         Self
     }
@@ -60,15 +69,20 @@ impl HandlerGuard {
 
 impl Drop for HandlerGuard {
     fn drop(&mut self) {
+        set_scan_simulator(None);
         set_yield_handler(None);
         CURRENT_YIELDER.set(None);
     }
 }
 
 fn yield_job(reason: YieldReason) {
+    suspend_job(Suspension::Storage(reason));
+}
+
+fn suspend_job(suspension: Suspension) {
     if let Some(yielder) = CURRENT_YIELDER.get() {
         // SAFETY: the yielder is on the stack of the running coroutine, by the invariant of this module.
-        unsafe { &*yielder }.suspend(reason);
+        unsafe { &*yielder }.suspend(suspension);
         CURRENT_YIELDER.set(Some(yielder));
     }
 }

@@ -18,6 +18,7 @@ mod processor;
 mod progress;
 mod random;
 mod runner;
+mod scan_thread;
 mod scheduler;
 mod simulation;
 
@@ -31,4 +32,5 @@ pub use processor::MessageCost;
 pub use progress::wait_until;
 pub use random::Random;
 pub use runner::{Report, run_scenario, run_seeds};
+pub use scan_thread::ScanCost;
 pub use simulation::Simulation;

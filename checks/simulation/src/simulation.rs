@@ -12,6 +12,7 @@ use userseq_catalog::CatalogState;
 use userseq_model::MICROS_PER_SECOND;
 use userseq_storage::MemoryDisk;
 
+use crate::client::USER_COUNT;
 use crate::progress::{PROGRESS_TIMEOUT, check_converged, check_garbage_collected, check_purged};
 use crate::{Client, Cluster, wait_until};
 
@@ -22,6 +23,8 @@ const BOOT_DURATION: Duration = Duration::from_millis(200);
 const SETTLING_TIME: Duration = Duration::from_secs(1);
 /// The lag of the watermark that an idle, healthy cluster must get below.
 const MAX_IDLE_LAG: i64 = 5 * MICROS_PER_SECOND;
+/// The most machines through which the final checks read. Each export reads all partitions.
+const MAX_READ_MACHINE_COUNT: usize = 32;
 
 /// One run. Cheap to clone.
 #[derive(Clone)]
@@ -40,18 +43,27 @@ impl Simulation {
 
     /// Founds a cluster of `machine_count` machines, creates a dataset and returns its clients.
     pub async fn start(&self, machine_count: usize) -> Result<Client> {
+        self.start_with_users(machine_count, USER_COUNT).await
+    }
+
+    /// Like [`Self::start`], for a dataset of up to `user_count` users.
+    pub async fn start_with_users(&self, machine_count: usize, user_count: usize) -> Result<Client> {
         for _ in 0..machine_count {
             self.cluster.add_machine();
         }
         let init = |node: userseq_cluster::Node| async move { Ok(node.catalog().init(machine_count).await?) };
         wait_until("cluster init", async || Ok(self.cluster.call(0, init).await?)).await?;
         self.wait_until_converged().await?;
-        Ok(self.create_dataset("events").await)
+        Ok(self.create_dataset_with_users("events", user_count).await)
     }
 
     /// Creates another dataset, which the workload and the final checks include.
     pub async fn create_dataset(&self, name: &'static str) -> Client {
-        let client = Client::create_dataset(self.cluster.clone(), name).await;
+        self.create_dataset_with_users(name, USER_COUNT).await
+    }
+
+    async fn create_dataset_with_users(&self, name: &'static str, user_count: usize) -> Client {
+        let client = Client::create_dataset(self.cluster.clone(), name, user_count).await;
         self.clients.lock().push(client.clone());
         client
     }
@@ -148,8 +160,9 @@ impl Simulation {
         }
         recovery?;
         let (sequence, start_time) = (self.get_last_sequence(), self.cluster.clock.get_time());
+        let machines = self.cluster.list_machines();
         for client in self.list_clients() {
-            for index in self.cluster.list_machines() {
+            for &index in machines.iter().step_by(machines.len().div_ceil(MAX_READ_MACHINE_COUNT)) {
                 wait_until("the watermark to advance", async || {
                     let watermark = client.count_events(index, sequence).await?.watermark;
                     ensure!(watermark + MAX_IDLE_LAG > start_time, "it is {watermark} at {start_time}");

@@ -17,6 +17,7 @@ use crate::request::Round;
 use crate::round_cache::RoundCache;
 use crate::scan::Plan;
 use crate::scan_output::ScanOutput;
+use crate::simulated_scan::simulate_scan;
 use crate::tasks::Tasks;
 use crate::top_groups::GroupRound;
 use crate::warnings::Observations;
@@ -171,6 +172,8 @@ impl Engine {
         inputs: &[(Snapshot, HashRange)],
         control: &ScanControl,
     ) -> Result<Partial, ScanError> {
+        let simulated_inputs = simulate_scan(request, inputs, control);
+        let inputs = simulated_inputs.as_deref().unwrap_or(inputs);
         control.use_pool(&self.memory)?;
         let outcome = control.measure_cpu(|| catch_panic(|| self.answer_round(request, inputs, control))?);
         control.lock_reservation().shrink_to(0);

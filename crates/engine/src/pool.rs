@@ -267,23 +267,23 @@ impl Job {
         });
         service_time
     }
+}
 
-    /// The tasks of a cancelled scan go first: they return at once, and it holds its memory until they have.
-    fn get_priority(&self, now: Instant) -> Duration {
-        if self.control.is_cancelled() {
-            return Duration::ZERO;
-        }
-        let service_time = self.control.get_pool_usage().service_time;
-        let delays = DELAY_RATES.map(|(range, rate)| service_time.min(range.end).saturating_sub(range.start) * rate);
-        self.control.get_order().get_position_at(now) + delays.iter().sum::<Duration>()
+/// The tasks of a cancelled scan go first: they return at once, and it holds its memory until they have.
+pub(crate) fn get_scan_priority(control: &ScanControl, now: Instant) -> Duration {
+    if control.is_cancelled() {
+        return Duration::ZERO;
     }
+    let service_time = control.get_pool_usage().service_time;
+    let delays = DELAY_RATES.map(|(range, rate)| service_time.min(range.end).saturating_sub(range.start) * rate);
+    control.get_order().get_position_at(now) + delays.iter().sum::<Duration>()
 }
 
 impl Queue {
     fn take_task(&mut self, thread_index: usize) -> Option<(Arc<Job>, usize)> {
         let open_jobs = self.jobs.iter().enumerate().filter(|(_, queued)| queued.job.accepts_thread(thread_index));
         let now = Instant::now();
-        let (index, _) = open_jobs.min_by_key(|(_, queued)| queued.job.get_priority(now))?;
+        let (index, _) = open_jobs.min_by_key(|(_, queued)| get_scan_priority(&queued.job.control, now))?;
         Some(self.take_job_task(index))
     }
 

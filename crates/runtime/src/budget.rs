@@ -46,7 +46,8 @@ enum Resource {
     BackgroundDisk,
 }
 
-pub(crate) struct Budget {
+/// The recent load of the scans, and what other work may use beside it. A simulated host has one of its own.
+pub struct Budget {
     core_count: f64,
     update_time: Instant,
     /// The recent shares of the time of all cores that scans have computed, and have waited for the disk.
@@ -57,7 +58,8 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    fn new(core_count: usize, now: Instant) -> Self {
+    /// Starts without load.
+    pub fn new(core_count: usize, now: Instant) -> Self {
         Self { core_count: core_count as f64, update_time: now, cpu_load: 0.0, disk_load: 0.0, credits: [0.0; 4] }
     }
 

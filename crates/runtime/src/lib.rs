@@ -14,7 +14,7 @@ mod rpc;
 mod traffic;
 mod transport;
 
-pub use budget::charge_disk_operation;
+pub use budget::{Budget, charge_disk_operation};
 pub use environment::{Cancelled, Environment, Task};
 pub use frame::Encoding;
 pub use host::{Host, JobPriority, SystemHost};

@@ -23,7 +23,8 @@ pub use self::load::LoadPlan;
 use crate::Cluster;
 use crate::cluster::Endpoint;
 
-const DOMAIN_SIZE: DomainSize = DomainSize { user_count: 60, max_tick_count: 64, max_step_count: 3 };
+pub(crate) const USER_COUNT: usize = 60;
+const DOMAIN_SIZE: DomainSize = DomainSize { user_count: USER_COUNT, max_tick_count: 64, max_step_count: 3 };
 /// The share of successful writes whose reply the client treats as lost, so that it sends them again.
 const REPEAT_PROBABILITY: f64 = 0.1;
 /// The share of acknowledged batches whose idempotency key is then sent with other events.
@@ -54,9 +55,10 @@ pub struct Client {
 }
 
 impl Client {
-    /// Creates the dataset `dataset` with a random schema.
-    pub(crate) async fn create_dataset(cluster: Cluster, dataset: &'static str) -> Self {
-        let domain = Arc::new(cluster.random.with_generator(|random| Domain::generate(random, DOMAIN_SIZE)));
+    /// Creates the dataset `dataset` with a random schema. Its events are drawn from `user_count` users.
+    pub(crate) async fn create_dataset(cluster: Cluster, dataset: &'static str, user_count: usize) -> Self {
+        let size = DomainSize { user_count, ..DOMAIN_SIZE };
+        let domain = Arc::new(cluster.random.with_generator(|random| Domain::generate(random, size)));
         let history = History::new(domain.schema.clone());
         let record = Record {
             history,

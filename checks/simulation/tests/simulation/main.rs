@@ -6,6 +6,7 @@ mod overload;
 mod program_races;
 mod query_races;
 mod seeds;
+mod stragglers;
 mod support;
 mod voter_faults;
 mod write_races;
