@@ -1,7 +1,6 @@
 //! Finds or loads a cached value, and keeps it alive for a reader.
 
 use std::fmt;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use hashbrown::HashMap;
@@ -11,24 +10,30 @@ use super::{CacheOwner, CacheValue, Demand, Entry, SharedEntry};
 use crate::Result;
 
 /// Refers to one value while it is in memory. Use a slot with one run only.
-pub struct CacheSlot<T>(Mutex<Weak<Entry<T>>>);
+pub struct CacheSlot<T>(Mutex<SlotState<T>>);
+
+struct SlotState<T> {
+    entry: Weak<Entry<T>>,
+    /// The [score](super::usage) of all values that the slot has had.
+    score_time: u64,
+}
 
 impl<T> CacheSlot<T> {
     /// Returns whether the value is in memory, so that using it would read nothing.
     pub(crate) fn is_loaded(&self) -> bool {
-        self.0.try_lock().is_some_and(|entry| entry.strong_count() > 0)
+        self.0.try_lock().is_some_and(|state| state.entry.strong_count() > 0)
     }
 
     /// Returns whether the value is in memory, and was last used at `time` of its cache's clock or later.
     pub(crate) fn was_used_since(&self, time: u64) -> bool {
-        let entry = self.0.try_lock().and_then(|entry| entry.upgrade());
-        entry.is_some_and(|entry| entry.last_use_time.load(Ordering::Relaxed) >= time)
+        let entry = self.0.try_lock().and_then(|state| state.entry.upgrade());
+        entry.is_some_and(|entry| entry.usage.get_last_use_time() >= time)
     }
 }
 
 impl<T> Default for CacheSlot<T> {
     fn default() -> Self {
-        Self(Mutex::default())
+        Self(Mutex::new(SlotState { entry: Weak::new(), score_time: 0 }))
     }
 }
 
@@ -54,7 +59,8 @@ impl Pins {
     ) -> Result<&T> {
         // It is dropped after the lock, so that a background job does not pause while a scan waits for the slot.
         let _deferral;
-        let mut weak_entry = slot.0.lock();
+        let mut state = slot.0.lock();
+        let SlotState { entry: weak_entry, score_time } = &mut *state;
         if !self.0.lock().contains_key(&weak_entry.as_ptr().addr()) {
             let entry = match weak_entry.upgrade() {
                 Some(entry) => entry,
@@ -64,7 +70,7 @@ impl Pins {
                 }
             };
             *weak_entry = Arc::downgrade(&entry);
-            self.insert(entry, owner);
+            self.insert(entry, owner, score_time);
         }
         // SAFETY: `self` holds an entry at this address. The weak pointer keeps the address from being reused, so it is
         // the slot's entry, and it lives unchanged until `self` is dropped.
@@ -73,12 +79,12 @@ impl Pins {
 
     /// Returns whether the value of `slot` is among these.
     pub fn contains<T>(&self, slot: &CacheSlot<T>) -> bool {
-        slot.0.try_lock().is_some_and(|entry| self.0.lock().contains_key(&entry.as_ptr().addr()))
+        slot.0.try_lock().is_some_and(|state| self.0.lock().contains_key(&state.entry.as_ptr().addr()))
     }
 
-    fn insert(&self, entry: SharedEntry, owner: Option<(&CacheOwner, Demand)>) {
+    fn insert(&self, entry: SharedEntry, owner: Option<(&CacheOwner, Demand)>, score_time: &mut u64) {
         if let Some((owner, demand)) = owner {
-            owner.record_use(&entry, demand);
+            owner.record_use(&entry, demand, score_time);
         }
         self.0.lock().insert(Arc::as_ptr(&entry).addr(), entry);
     }

@@ -77,9 +77,9 @@ fn room_is_made_only_at_the_cost_of_lower_priorities() {
     count_loads(&far_slots, Some((&owner, Demand::Speculative(1))));
     let byte_count = cache.get_statistics().byte_count;
     assert!(
-        !cache.make_room(1, byte_count, 1)
-            && cache.make_room(byte_count / 3, 0, 2)
-            && !cache.make_room(byte_count / 3, 0, 2)
+        !cache.make_room(1, byte_count, Demand::Speculative(1))
+            && cache.make_room(byte_count / 3, 0, Demand::Speculative(2))
+            && !cache.make_room(byte_count / 3, 0, Demand::Speculative(2))
     );
     assert!(near_slots.iter().all(CacheSlot::is_loaded));
 }
@@ -135,32 +135,71 @@ fn a_summary_outlasts_a_loop_over_many_columns() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_costly_value_outlasts_columns_until_it_has_long_been_unused() -> Result<()> {
-    struct CostlyValue;
+struct CostlyValue;
 
-    impl super::CacheValue for CostlyValue {
-        fn byte_count(&self) -> usize {
-            VALUE_BYTES
-        }
-
-        fn is_costly(&self) -> bool {
-            true
-        }
+impl super::CacheValue for CostlyValue {
+    fn byte_count(&self) -> usize {
+        VALUE_BYTES
     }
 
-    let ((_, owner), slot) = (create_cache(10), CacheSlot::default());
-    Pins::default().get_or_load(&slot, Some((&owner, Demand::Actual)), || Ok(CostlyValue))?;
-    count_loads(&create_slots(600), Some((&owner, Demand::Actual)));
-    assert!(slot.is_loaded());
-    count_loads(&create_slots(100), Some((&owner, Demand::Actual)));
-    assert!(!slot.is_loaded());
+    fn is_costly(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_costly_value_outlasts_columns_only_if_it_is_reused_and_until_it_has_long_been_unused() -> Result<()> {
+    let ((_, owner), slots) = (create_cache(10), [(); 2].map(|()| CacheSlot::default()));
+    for slot in [&slots[0], &slots[1], &slots[1]] {
+        Pins::default().get_or_load(slot, Some((&owner, Demand::Actual)), || Ok(CostlyValue))?;
+        count_loads(&create_slots(3), Some((&owner, Demand::Actual)));
+    }
+    let column_slots = create_slots(400);
+    for (columns, expected) in column_slots.chunks(200).zip([[false, true], [false, false]]) {
+        count_loads(columns, Some((&owner, Demand::Actual)));
+        assert_eq!(slots.each_ref().map(CacheSlot::is_loaded), expected);
+    }
     Ok(())
+}
+
+#[test]
+fn a_value_whose_slot_is_gone_is_evicted_first() {
+    let ((_, owner), [dropped_slots, new_slots]) = (create_cache(1000), [1000, 800].map(create_slots));
+    (0..3).for_each(|_| _ = count_loads(&dropped_slots, Some((&owner, Demand::Actual))));
+    drop(dropped_slots);
+    assert_eq!([(); 2].map(|()| count_loads(&new_slots, Some((&owner, Demand::Actual)))), [800, 0]);
+}
+
+#[test]
+fn values_that_are_used_often_return_after_an_eviction_and_rare_ones_do_not_displace_them() {
+    let ((cache, owner), [frequent_slots, rare_slots]) = (create_cache(1000), [800, 2400].map(create_slots));
+    let run_rounds = || {
+        let count_frequent_loads = |rare_slots| {
+            (0..2).for_each(|_| _ = count_loads(rare_slots, Some((&owner, Demand::Actual))));
+            count_loads(&frequent_slots, Some((&owner, Demand::Actual)))
+        };
+        Vec::from_iter(rare_slots.chunks(400).map(count_frequent_loads))
+    };
+    run_rounds();
+    let capacity_bytes = cache.get_statistics().capacity_bytes;
+    [capacity_bytes / 2, capacity_bytes].into_iter().for_each(|bytes| cache.set_capacity(bytes));
+    let load_counts = run_rounds();
+    assert!(load_counts[1..].iter().sum::<usize>() < 20, "{load_counts:?}");
+}
+
+#[test]
+fn a_new_value_stays_for_the_next_readers_although_it_is_not_admitted() {
+    let ((_, owner), [used_slots, new_slots]) = (create_cache(1000), [1000, 500].map(create_slots));
+    (0..3).for_each(|_| _ = count_loads(&used_slots, Some((&owner, Demand::Actual))));
+    for slots in new_slots.chunks(10) {
+        assert_eq!([(); 2].map(|()| count_loads(slots, Some((&owner, Demand::Actual)))), [10, 0]);
+    }
+    assert!(count_loads(&used_slots, Some((&owner, Demand::Actual))) < 100);
 }
 
 #[test]
 fn a_warm_up_stops_at_a_capacity_below_its_own_limit() {
     let ((cache, owner), slots) = (create_cache(100), create_slots(100));
     count_loads(&slots, Some((&owner, Demand::Speculative(1))));
-    assert!(!cache.make_room(VALUE_BYTES, usize::MAX, 1));
+    assert!(!cache.make_room(VALUE_BYTES, usize::MAX, Demand::Speculative(1)));
 }

@@ -68,7 +68,7 @@ impl CacheValue for Mapping {
         output_bytes + size_of_val(&self.numbers[..]) + self.dictionary.0.byte_count()
     }
 
-    fn is_summary(&self) -> bool {
+    fn is_costly(&self) -> bool {
         true
     }
 }

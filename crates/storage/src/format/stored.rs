@@ -128,6 +128,13 @@ impl StoredContainer {
         }
     }
 
+    /// Makes the cached values of the container the first to be evicted, unless they are used again.
+    pub fn expire_cached_values(&self) {
+        if let Content::File(file) = &self.content {
+            file.cache.expire_entries();
+        }
+    }
+
     /// Reads and verifies the bytes of all columns, without caching them.
     pub fn verify_columns(&self) -> Result<()> {
         let Trailer { column_bytes, columns_checksum, .. } = self.trailer;

@@ -18,7 +18,9 @@ const REQUESTS_PER_SAMPLING: u8 = 8;
 const KEY_PADDING: usize = 16;
 
 /// A run in memory keeps its summaries as long as itself, so those of one section are limited.
-const MAX_SUMMARY_COUNT: usize = 8;
+const MAX_MEMORY_SUMMARY_COUNT: usize = 8;
+/// A section in a file remembers this many keys. A new one replaces the least recently requested.
+const MAX_FILE_SUMMARY_COUNT: usize = 32;
 
 /// Names a summary of a section's rows, hidden ones included.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,7 +51,7 @@ impl CacheValue for Summary {
         self.0.byte_count()
     }
 
-    fn is_summary(&self) -> bool {
+    fn is_costly(&self) -> bool {
         true
     }
 }
@@ -68,22 +70,27 @@ pub(crate) struct Summaries {
     sample_requests: RequestCounter,
     /// Those of [`Section::request_row_lookup`].
     pub(super) lookup_requests: RequestCounter,
+    /// The most recently requested last.
     slots: Mutex<Vec<SummarySlot>>,
 }
 
 impl Summaries {
     /// Counts a request, and returns the slot of `key` if it is loaded or has had `min_request_count` requests.
-    fn request_slot(&self, key: SummaryKey, min_request_count: usize) -> Option<Arc<CacheSlot<Summary>>> {
+    fn request_slot(
+        &self,
+        key: SummaryKey,
+        min_request_count: usize,
+        is_in_memory: bool,
+    ) -> Option<Arc<CacheSlot<Summary>>> {
         let mut slots = self.slots.lock();
-        if slots.iter().all(|known| known.key != key) {
-            if slots.len() == MAX_SUMMARY_COUNT {
-                let is_unused = |known: &SummarySlot| Arc::strong_count(&known.slot) == 1 && !known.slot.is_loaded();
-                let unused_index = slots.iter().position(is_unused)?;
-                slots.remove(unused_index);
-            }
-            slots.push(SummarySlot { key: key.clone(), slot: Arc::default(), request_count: 0 });
+        let known_slot = slots.iter().position(|known| known.key == key).map(|index| slots.remove(index));
+        if slots.len() == if is_in_memory { MAX_MEMORY_SUMMARY_COUNT } else { MAX_FILE_SUMMARY_COUNT } {
+            let is_unused = |known: &SummarySlot| Arc::strong_count(&known.slot) == 1 && !known.slot.is_loaded();
+            let replaced_index = if is_in_memory { slots.iter().position(is_unused)? } else { 0 };
+            slots.remove(replaced_index);
         }
-        let SummarySlot { slot, request_count, .. } = slots.iter_mut().find(|known| known.key == key)?;
+        let known_slot = known_slot.unwrap_or_else(|| SummarySlot { key, slot: Arc::default(), request_count: 0 });
+        let SummarySlot { slot, request_count, .. } = slots.push_mut(known_slot);
         let is_granted = slot.is_loaded() || *request_count + 1 >= min_request_count;
         *request_count = if is_granted { 0 } else { *request_count + 1 };
         is_granted.then(|| slot.clone())
@@ -125,14 +132,16 @@ impl<'a> Section<'a> {
     }
 
     /// Returns the summary `key` if it is cached. Otherwise `compute` makes it at the request number `min_request_count`,
-    /// and earlier ones get nothing. So does a request to a section that has too many other summaries in memory.
+    /// and earlier ones get nothing. So does a request to a section of a run in memory that has too many other summaries.
     pub fn request_summary(
         &self,
         key: SummaryKey,
         min_request_count: usize,
         compute: impl FnOnce() -> Result<Vec<u64>>,
     ) -> Result<Option<&'a [u64]>> {
-        let Some(slot) = self.descriptor.summaries.request_slot(key, min_request_count) else { return Ok(None) };
+        let Some(slot) = self.descriptor.summaries.request_slot(key, min_request_count, self.run.is_in_memory()) else {
+            return Ok(None);
+        };
         Ok(Some(&self.run.container.get_or_compute(&slot, |_| compute().map(Summary))?.0))
     }
 }

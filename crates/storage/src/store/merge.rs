@@ -236,6 +236,7 @@ impl<'a> Merge<'a> {
         expired_layers.extend(evict_retired_layers(&mut state));
         drop(state);
         drop(expired_layers);
+        self.inputs.iter().flat_map(|input| &input.runs).for_each(|run| run.run.stored.expire_cached_values());
         Ok(())
     }
 }

@@ -131,7 +131,7 @@ impl Store {
     }
 
     /// Reads the columns that pass `is_needed` in the blocks that intersect `ranges`. Without a `budget`, they displace
-    /// others as a scan's would. Returns `false` if it stopped at the limits of the budget.
+    /// all that are not in use. Returns `false` if it stopped for lack of room.
     fn read_columns(
         &self,
         runs: &[LayerRun],
@@ -140,6 +140,7 @@ impl Store {
         is_needed: impl Fn(ColumnId) -> bool,
     ) -> Result<bool> {
         let demand = budget.map_or(Demand::Expected, |budget| Demand::Speculative(budget.priority));
+        let max_cache_bytes = budget.map_or(usize::MAX, |budget| budget.max_cache_bytes);
         for LayerRun { run, .. } in runs.iter().filter(|run| run.run.is_cacheable()) {
             let block_indexes: BTreeSet<usize> =
                 ranges.iter().flat_map(|range| run.find_block_indexes(*range)).collect();
@@ -158,9 +159,7 @@ impl Store {
                     let missing_bytes =
                         columns.filter(|column| !column.is_loaded()).map(|column| column.get_byte_range().len());
                     let missing_bytes = missing_bytes.fold(0, usize::saturating_add);
-                    if let Some(WarmUpBudget { priority, max_cache_bytes }) = budget
-                        && missing_bytes > 0
-                        && !self.options.column_cache.make_room(missing_bytes, max_cache_bytes, priority)
+                    if missing_bytes > 0 && !self.options.column_cache.make_room(missing_bytes, max_cache_bytes, demand)
                     {
                         return Ok(false);
                     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId, Sequence};
-use userseq_storage::{ColumnCache, MemoryDisk, Slice, Store, StoreOptions, WarmUpBudget};
+use userseq_storage::{ColumnCache, MemoryDisk, Slice, Store, StoreOptions, SummaryKey, WarmUpBudget};
 
 use crate::model::{DIRECTORY, create_schema};
 
@@ -60,6 +60,41 @@ fn a_load_and_a_new_base_are_cached_where_the_store_was() -> Result<()> {
         assert_eq!(store.warm_up_ranges(&[HashRange::FULL], &store.list_used_columns(), budget)?, is_complete);
     }
     assert_eq!(scan_range(&store, &cache, HashRange::FULL)?, 0);
+    Ok(())
+}
+
+#[test]
+fn new_runs_displace_no_serving_column_and_replace_those_of_a_merge_after_it() -> Result<()> {
+    let (store, cache) = open_store()?;
+    store.apply_load(Sequence(1), store.prepare_load(&create_schema(1), &[create_slice(10)])?)?;
+    scan_range(&store, &cache, HashRange::FULL)?;
+    let base_bytes = cache.get_statistics().byte_count;
+    cache.set_capacity(base_bytes * 5 / 4);
+    scan_range(&store, &cache, HashRange::FULL)?;
+    let load = store.prepare_load(&create_schema(1), &[create_slice(20)])?;
+    store.warm_up_load(&load, &[])?;
+    assert_eq!(scan_range(&store, &cache, HashRange::FULL)?, 0);
+
+    store.apply_load(Sequence(2), load)?;
+    cache.set_capacity(base_bytes * 9 / 4);
+    (0..3).try_for_each(|_| scan_range(&store, &cache, HashRange::FULL).map(drop))?;
+    store.compact()?;
+    scan_range(&store, &cache, HashRange::FULL)?;
+    assert_eq!(scan_range(&store, &cache, HashRange::FULL)?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_section_in_a_file_grants_any_number_of_summaries() -> Result<()> {
+    let (store, _) = open_store()?;
+    store.apply_load(Sequence(1), store.prepare_load(&create_schema(1), &[create_slice(10)])?)?;
+    let reader = store.snapshot(Sequence(1))?.runs()[0].run().open_reader();
+    let section = reader.read_block(0)?.sections().next().unwrap();
+    for property_index in 0..100 {
+        let summary =
+            section.request_summary(SummaryKey::Codes { property_index }, 1, || Ok(vec![property_index as u64]))?;
+        assert_eq!(summary, Some(&[property_index as u64][..]));
+    }
     Ok(())
 }
 
