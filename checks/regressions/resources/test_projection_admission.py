@@ -17,9 +17,6 @@ FULL_REACH = {
     "cache": False,
 }
 MONTH_REACH = {**FULL_REACH, "from": "2026-10-27"}
-OPEN_BUG = pytest.mark.xfail(
-    raises=pytest.fail.Exception, reason="Projections are admitted by the largest recent query, and keyed by spelling"
-)
 
 
 def load_history(cluster, event_count):
@@ -49,7 +46,7 @@ def get_projection_bytes(cluster):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_one_query_of_whole_history_does_not_disable_projection(has_trigger):
     """Steps: build the projection of reach over 30 days, run one reach over 390 days (the trigger), and repeat the first."""
     with Cluster(1, node_options=["--memory-limit", "400MB"]) as cluster:
@@ -66,7 +63,7 @@ def test_one_query_of_whole_history_does_not_disable_projection(has_trigger):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_trigger", [pytest.param(True, marks=OPEN_BUG), False])
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_rename_does_not_duplicate_projection(has_trigger):
     """Steps: build the projection of reach by `campaign`, rename that property (the trigger), and repeat the query."""
     with Cluster(1, node_options=["--memory-limit", "400MB"]) as cluster:

@@ -137,8 +137,8 @@ impl Engine {
         let (tasks, thread_count) =
             (Tasks { pool: &self.pool, control: &ScanControl::new(usize::MAX) }, self.pool.worker_count());
         *tasks.control.lock_reservation() = self.memory.reserve(0)?;
-        let Some(inputs) =
-            Inputs::new((inputs, definition.start_time), &self.dictionaries, &self.projections, thread_count)
+        let dictionaries = &self.dictionaries.select_dataset(definition.dataset_id);
+        let Some(inputs) = Inputs::new((inputs, definition.start_time), dictionaries, &self.projections, thread_count)
         else {
             return Ok(true);
         };
@@ -158,8 +158,10 @@ impl Engine {
         self.projections.get_statistics()
     }
 
-    /// Drops the scan outputs that no round has used since the previous call, and the projections of removed runs.
+    /// Drops the scan outputs that no round has used since the previous call, the projections of removed runs, and
+    /// those that queries have stopped using.
     pub fn evict_idle_outputs(&self) {
+        self.projections.expire_projections();
         self.projections.collect_garbage();
         self.outputs.evict_idle_entries();
     }
@@ -244,11 +246,12 @@ impl Engine {
         let analysis = get_analysis(query);
         let reads = analysis.describe_reads(query);
         let (inputs, _mapping_readers) = &derive_fields(Tasks { pool: &self.pool, control }, request, inputs)?;
+        let dictionaries = &self.dictionaries.select_dataset(request.get_dataset_id());
         let plan = Tasks { pool: &self.pool, control }
-            .run_charged(|| Plan::new(query, &request.schema, reads, inputs, &self.dictionaries));
+            .run_charged(|| Plan::new(query, &request.schema, reads, inputs, dictionaries));
         let plan = Arc::new(plan??);
         let evict_finished_outputs = &|| self.outputs.evict_finished_entries();
-        let (Self { pool, dictionaries, projections, .. }, plan) = (self, &plan);
+        let (Self { pool, projections, .. }, plan) = (self, &plan);
         let output =
             analysis.scan(&Scan { request, plan, pool, control, dictionaries, projections, evict_finished_outputs })?;
         let inputs = control.list_kept_inputs(inputs);

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use indexmap::IndexMap;
 use parking_lot::Mutex;
+use userseq_model::query::{FIRST_DERIVED_INDEX, Field};
 use userseq_storage::{Run, StorageError};
 
 pub(crate) use self::code_map::CodeMap;
@@ -18,9 +19,21 @@ pub(crate) use self::strings::{SharedDictionary, Strings};
 /// A dictionary is rebuilt when it has this many more entries than twice those of the live runs.
 const GARBAGE_ALLOWANCE: usize = 1 << 16;
 
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum PropertyKey {
+    /// The index in the schema, which a rename keeps.
+    Stored(usize),
+    /// The name in the query, since the index differs between queries.
+    Derived(String),
+}
+
+/// By dataset and property; the least recently used first.
+type Dictionaries = IndexMap<(u64, PropertyKey), Arc<Mutex<PropertyDictionary>>>;
+
 pub(crate) struct DictionaryCache {
-    /// By name; the least recently used first.
-    properties: Mutex<IndexMap<String, Arc<Mutex<PropertyDictionary>>>>,
+    properties: Arc<Mutex<Dictionaries>>,
+    /// The dataset whose fields are translated.
+    dataset_id: u64,
     /// A run with more codes is translated on demand.
     pub max_eager_code_count: usize,
 }
@@ -34,19 +47,27 @@ struct PropertyDictionary {
 
 impl Default for DictionaryCache {
     fn default() -> Self {
-        Self { properties: Mutex::default(), max_eager_code_count: 1 << 14 }
+        Self { properties: Arc::default(), dataset_id: 0, max_eager_code_count: 1 << 14 }
     }
 }
 
 impl DictionaryCache {
-    /// Returns the node's dictionary of the property `name`, and the code map of each of `runs`.
+    /// Returns a handle of the same cache for the fields of `dataset_id`.
+    pub fn select_dataset(&self, dataset_id: u64) -> Self {
+        Self { properties: self.properties.clone(), dataset_id, ..*self }
+    }
+
+    /// Returns the node's dictionary of the property `field`, and the code map of each of `runs`.
     pub fn translate_runs<'a>(
         &self,
-        name: &str,
-        property_index: usize,
+        field: &Field,
         runs: impl Iterator<Item = &'a Arc<Run>>,
     ) -> Result<(SharedDictionary, Vec<Arc<CodeMap>>), StorageError> {
-        let property = self.touch_property(name);
+        let property_index = field.property_index.expect("the field is a property");
+        let property = self.touch_property(match property_index {
+            ..FIRST_DERIVED_INDEX => PropertyKey::Stored(property_index),
+            _ => PropertyKey::Derived(field.name.clone()),
+        });
         let mut property = property.lock();
         property.collect_garbage();
         let code_maps = runs.map(|run| property.get_code_map(run, property_index, self.max_eager_code_count));
@@ -54,22 +75,22 @@ impl DictionaryCache {
         Ok((property.strings.clone(), code_maps))
     }
 
-    fn touch_property(&self, name: &str) -> Arc<Mutex<PropertyDictionary>> {
-        let mut properties = self.properties.lock();
-        let (name, property) = properties.shift_remove_entry(name).unwrap_or_else(|| (name.to_owned(), Arc::default()));
-        properties.entry(name).or_insert(property).clone()
+    fn touch_property(&self, key: PropertyKey) -> Arc<Mutex<PropertyDictionary>> {
+        let (key, mut properties) = ((self.dataset_id, key), self.properties.lock());
+        let property = properties.shift_remove(&key).unwrap_or_default();
+        properties.entry(key).or_insert(property).clone()
     }
 
     /// Drops properties until the others take at most `max_byte_count` bytes, and returns what they take. The most
     /// recently used ones that fit are kept.
     pub fn trim(&self, max_byte_count: usize) -> usize {
-        let properties = Vec::from_iter(self.properties.lock().iter().map(|(name, it)| (name.clone(), it.clone())));
-        properties.into_iter().rev().fold(0, |kept_bytes, (name, property)| {
+        let properties = Vec::from_iter(self.properties.lock().iter().map(|(key, it)| (key.clone(), it.clone())));
+        properties.into_iter().rev().fold(0, |kept_bytes, (key, property)| {
             let total_bytes = kept_bytes + property.lock().memory_bytes();
             if total_bytes <= max_byte_count {
                 return total_bytes;
             }
-            self.properties.lock().shift_remove(&name);
+            self.properties.lock().shift_remove(&key);
             kept_bytes
         })
     }

@@ -10,7 +10,7 @@ use userseq_storage::{RunView, Snapshot, StorageError};
 
 use super::budget::{BuildBudget, BuildError};
 use super::build::MAX_PLANE_COUNT;
-use super::cache::{Admission, Origin, Projection, ProjectionCache, Request, Subject};
+use super::cache::{Admission, Extent, Origin, Projection, ProjectionCache, Request, Subject};
 use super::cell::{Cell, CellParts, MAX_MERGED_SPAN, overlaps_times};
 use super::columns::BoundColumn;
 use super::rows::{Attribute, RowSource};
@@ -157,8 +157,11 @@ impl<'a> Inputs<'a> {
         let request = Request {
             subject: &subject,
             attributes: &Vec::from_iter(attributes.iter().map(|column| column.field.clone())),
-            start_time: times.start,
-            row_count: self.inputs.iter().zip(&row_counts).map(scale_rows).sum(),
+            extent: Extent {
+                start_time: times.start,
+                row_count: self.inputs.iter().zip(&row_counts).map(scale_rows).sum(),
+                hash_count: self.inputs.iter().map(|(_, range)| range.width()).sum(),
+            },
             origin,
         };
         let Some(admission) = self.cache.admit_request(&request) else { return Ok(None) };
@@ -174,7 +177,8 @@ impl<'a> Inputs<'a> {
             }
             _ => {}
         }
-        let (request_time, row_count, requested_count) = (admission.request_time, request.row_count, attributes.len());
+        let (request_time, row_count, requested_count) =
+            (admission.request_time, request.extent.row_count, attributes.len());
         let Some(projection) = self.choose_projection(&subject, &admission, key.as_ref()) else { return Ok(None) };
         let Some(attributes) = self.choose_attributes((&subject, &projection), &admission.attributes, attributes)?
         else {

@@ -22,6 +22,8 @@ use crate::{MemoryPool, ProjectionState, ScanControl};
 /// A request weighs half as much after this many scans.
 const HALF_LIFE_SCAN_COUNT: f64 = 4000.0;
 const MIN_ADMITTED_SCORE: f64 = 10.0;
+/// A projection with a lower score is dropped.
+const MIN_KEPT_SCORE: f64 = 1.0;
 /// A projection is also admitted after the first number of requests within the second number of scans.
 const ADMITTED_BURST: (usize, u64) = (3, 30);
 /// Two requests reach it, unless a half-life lies between them. That is enough to add an attribute or a funnel's step.
@@ -31,8 +33,11 @@ const DISPLACEMENT_FACTOR: f64 = 2.0;
 const KEYED_BENEFIT_FACTOR: f64 = 8.0;
 const MAX_DEMAND_COUNT: usize = 256;
 const MAX_ATTRIBUTE_DEMAND_COUNT: usize = 16;
-/// A warm-up covers the time ranges of this many requests.
+/// A warm-up covers the time ranges of this many requests, except the outliers.
 const REMEMBERED_RANGE_COUNT: usize = 32;
+/// At most one in the first number of requests is an outlier: it has over the second number of times the rows per user of
+/// all others.
+const OUTLIER_LIMITS: (usize, f64) = (8, 2.0);
 /// The estimate for a projection that was never built.
 const DEFAULT_BYTES_PER_ROW: f64 = 3.5;
 const DEFAULT_BYTES_PER_EXACT_ROW: f64 = 20.0;
@@ -111,20 +116,37 @@ struct Demand {
     subject: Subject,
     score: Score,
     attribute_scores: Vec<(Field, Score)>,
-    /// The clock, the start of the time range and the rows of the latest requests, the last first.
-    requests: VecDeque<(u64, Timestamp, usize)>,
+    /// The clock and the extent of the latest requests, the last first.
+    requests: VecDeque<(u64, Extent)>,
     bytes_per_row: f64,
-    /// What the rows of the largest of those take.
+    /// What the rows of the largest of those take, and the earliest of their start times. Outliers do not count.
     expected_bytes: usize,
+    start_time: Timestamp,
+    /// A request with more is an outlier.
+    max_rows_per_hash: f64,
     projection: Option<Arc<Projection>>,
+}
+
+/// The rows that a request reads.
+#[derive(Clone, Copy)]
+pub(super) struct Extent {
+    pub start_time: Timestamp,
+    pub row_count: usize,
+    /// The number of user hashes.
+    pub hash_count: u128,
+}
+
+impl Extent {
+    fn get_rows_per_hash(self) -> f64 {
+        self.row_count as f64 / self.hash_count as f64
+    }
 }
 
 /// A request for the rows of a [`Subject`].
 pub(super) struct Request<'a> {
     pub subject: &'a Subject,
     pub attributes: &'a [Field],
-    pub start_time: Timestamp,
-    pub row_count: usize,
+    pub extent: Extent,
     pub origin: Origin,
 }
 
@@ -211,16 +233,30 @@ impl ProjectionCache {
         self.clock.load(Ordering::Relaxed)
     }
 
-    /// Records `request`. Returns nothing if it should be answered without a projection.
+    /// Records `request`. Returns nothing if it should be answered without a projection. A request whose own rows
+    /// exceed the capacity is not recorded.
     pub(super) fn admit_request(&self, request: &Request) -> Option<Admission> {
         let (now, mut demands) = (self.get_time(), self.demands.lock());
         let mut demand = take_demand(&mut demands, request.subject, now);
-        match request.origin {
+        let weight = match request.origin {
             // A funnel asks for its starts again if its later steps are refused.
-            Origin::Query if demand.requests.front().is_some_and(|(time, ..)| *time == now) => {}
-            Origin::Query if self.forced_cell_rows.is_none() => demand.record_request(request, now, 1.0),
-            Origin::WarmUp if !demand.requests.is_empty() => {}
-            _ => demand.record_request(request, now, MIN_ADMITTED_SCORE),
+            Origin::Query if demand.requests.front().is_some_and(|(time, ..)| *time == now) => None,
+            Origin::Query if self.forced_cell_rows.is_none() => Some(1.0),
+            Origin::WarmUp if !demand.requests.is_empty() => None,
+            _ => Some(MIN_ADMITTED_SCORE),
+        };
+        if let Some(weight) = weight {
+            if demand.estimate_bytes(request.extent) > self.capacity_bytes {
+                demands.push(demand);
+                return None;
+            }
+            demand.record_request(request, now, weight);
+            demand.choose_extent(self.capacity_bytes);
+        }
+        // It would replace the cells by as many as its own rows need.
+        if (request.origin, self.forced_cell_rows) == (Origin::Query, None) && demand.is_outlier(request.extent) {
+            demands.push(demand);
+            return None;
         }
 
         let is_displaceable = |other: &Demand| other.get_benefit(now) * DISPLACEMENT_FACTOR <= demand.get_benefit(now);
@@ -319,6 +355,14 @@ impl ProjectionCache {
         projections.iter().flat_map(|projection| projection.list_cells()).collect()
     }
 
+    /// Drops the projections that queries have stopped using.
+    pub fn expire_projections(&self) {
+        let (now, mut demands) = (self.get_time(), self.demands.lock());
+        let expired_demands = demands.iter_mut().filter(|demand| demand.score.get_value(now) < MIN_KEPT_SCORE);
+        let _projections = Vec::from_iter(expired_demands.filter_map(|demand| demand.projection.take()));
+        drop(demands);
+    }
+
     /// Drops the parts that no snapshot can use any more.
     pub fn collect_garbage(&self) {
         self.list_cells().iter().for_each(|cell| cell.collect_garbage());
@@ -388,13 +432,7 @@ impl ProjectionCache {
 
     /// Returns each projection with its subject and the earliest time that was recently requested.
     pub(super) fn list_projections(&self) -> Vec<(Subject, Arc<Projection>, Timestamp)> {
-        let describe = |demand: &Demand| {
-            Some((
-                demand.subject.clone(),
-                demand.projection.clone()?,
-                demand.requests.iter().map(|(_, time, _)| *time).min()?,
-            ))
-        };
+        let describe = |demand: &Demand| Some((demand.subject.clone(), demand.projection.clone()?, demand.start_time));
         self.demands.lock().iter().filter_map(describe).collect()
     }
 }
@@ -410,9 +448,20 @@ fn take_demand(demands: &mut Vec<Demand>, subject: &Subject, now: u64) -> Demand
 
 impl Demand {
     fn new(subject: &Subject) -> Self {
-        let (score, attribute_scores, requests, expected_bytes, projection) = Default::default();
+        let (score, attribute_scores, requests, expected_bytes, start_time, max_rows_per_hash, projection) =
+            Default::default();
         let bytes_per_row = if subject.parent.is_some() { DEFAULT_BYTES_PER_EXACT_ROW } else { DEFAULT_BYTES_PER_ROW };
-        Self { subject: subject.clone(), score, attribute_scores, requests, bytes_per_row, expected_bytes, projection }
+        Self {
+            subject: subject.clone(),
+            score,
+            attribute_scores,
+            requests,
+            bytes_per_row,
+            expected_bytes,
+            start_time,
+            max_rows_per_hash,
+            projection,
+        }
     }
 
     fn get_benefit(&self, now: u64) -> f64 {
@@ -429,10 +478,29 @@ impl Demand {
     fn record_request(&mut self, request: &Request, now: u64, weight: f64) {
         self.score.add(now, weight);
         self.requests.truncate(REMEMBERED_RANGE_COUNT - 1);
-        self.requests.push_front((now, request.start_time, request.row_count));
-        let row_count = self.requests.iter().map(|(.., row_count)| *row_count).fold(0, usize::max);
-        self.expected_bytes = (row_count as f64 * self.bytes_per_row) as usize;
+        self.requests.push_front((now, request.extent));
         self.record_attributes(request.attributes.iter(), now, weight);
+    }
+
+    fn estimate_bytes(&self, extent: Extent) -> usize {
+        (extent.row_count as f64 * self.bytes_per_row) as usize
+    }
+
+    fn is_outlier(&self, extent: Extent) -> bool {
+        extent.get_rows_per_hash() > self.max_rows_per_hash
+    }
+
+    /// Sets what the projection covers from the requests that fit `capacity_bytes`, of which there must be one.
+    fn choose_extent(&mut self, capacity_bytes: usize) {
+        let extents = self.requests.iter().map(|(_, extent)| *extent);
+        let mut extents = Vec::from_iter(extents.filter(|extent| self.estimate_bytes(*extent) <= capacity_bytes));
+        extents.sort_by(|left, right| right.get_rows_per_hash().total_cmp(&left.get_rows_per_hash()));
+        let (outlier_divisor, outlier_factor) = OUTLIER_LIMITS;
+        let usual_extent = extents[extents.len().div_ceil(outlier_divisor).min(extents.len() - 1)];
+        self.max_rows_per_hash = outlier_factor * usual_extent.get_rows_per_hash();
+        extents.retain(|extent| !self.is_outlier(*extent));
+        self.expected_bytes = extents.iter().map(|extent| self.estimate_bytes(*extent)).fold(0, usize::max);
+        self.start_time = extents.iter().map(|extent| extent.start_time).fold(Timestamp::MAX, Timestamp::min);
     }
 
     fn record_attributes<'a>(&mut self, fields: impl Iterator<Item = &'a Field>, now: u64, weight: f64) {

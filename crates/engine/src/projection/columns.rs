@@ -64,8 +64,7 @@ impl BoundColumn {
     pub fn new(field: &Field, views: &[RunView], dictionaries: &DictionaryCache) -> Result<Self, StorageError> {
         let (ids, id_count) = match field.property_type {
             PropertyType::String => {
-                let (index, runs) = (get_property_index(field), views.iter().map(RunView::run));
-                let (dictionary, code_maps) = dictionaries.translate_runs(&field.name, index, runs)?;
+                let (dictionary, code_maps) = dictionaries.translate_runs(field, views.iter().map(RunView::run))?;
                 let has_all_ids = code_maps.iter().all(|code_map| code_map.get_ids().is_some());
                 let id_count = has_all_ids.then(|| dictionary.read().entries().len() + 1);
                 (BoundIds::Text(dictionary, code_maps), id_count)

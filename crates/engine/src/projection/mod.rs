@@ -17,6 +17,8 @@ mod binding;
 mod budget;
 mod build;
 mod cache;
+#[cfg(test)]
+mod cache_tests;
 mod cell;
 mod chains;
 mod columns;

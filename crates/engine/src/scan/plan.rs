@@ -300,9 +300,9 @@ impl Planner<'_> {
                 self.event_types.iter().for_each(|name| _ = dictionary.write().intern(name));
                 (Some(dictionary), Vec::new())
             }
-            Some(index) if property_type == PropertyType::String => {
+            Some(_) if property_type == PropertyType::String => {
                 let runs = self.runs.iter().map(|run| run.view.run());
-                let (dictionary, code_maps) = self.dictionaries.translate_runs(&field.name, index, runs)?;
+                let (dictionary, code_maps) = self.dictionaries.translate_runs(field, runs)?;
                 (Some(dictionary), code_maps)
             }
             Some(_) => (None, Vec::new()),

@@ -135,8 +135,8 @@ pub enum Analysis {
     Timeline(Timeline),
 }
 
-/// A property or `event_type`, resolved against the schema.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// A property or `event_type`, resolved against the schema. The names of a renamed property give equal fields.
+#[derive(Clone, Debug, Eq)]
 pub struct Field {
     /// The name in the query.
     pub name: String,
@@ -144,6 +144,14 @@ pub struct Field {
     pub property_index: Option<usize>,
     /// The type of the values.
     pub property_type: PropertyType,
+}
+
+impl PartialEq for Field {
+    fn eq(&self, other: &Self) -> bool {
+        let is_stored = self.property_index.is_some_and(|index| index < FIRST_DERIVED_INDEX);
+        (self.property_index, self.property_type) == (other.property_index, other.property_type)
+            && (is_stored || self.name == other.name)
+    }
 }
 
 /// Keeps the users whose number of matches in `range` is within `counts`.
