@@ -7,6 +7,7 @@ use std::ops::Range;
 use userseq_model::{HashRange, Timestamp};
 use userseq_storage::{Block, RunReader, Section, StorageError};
 
+use super::buckets::Buckets;
 use super::columns::{BoundColumn, CHUNK_ROWS};
 use super::id_runs::IdRuns;
 use super::part::{PackedNumbers, Part, PartAttribute, PartSection, RANK_WORD_COUNT, WORD_BITS, gallop, pack_flags};
@@ -116,6 +117,7 @@ pub(super) fn build_part(source: &RowSource, run_indexes: &[usize], cell: HashRa
     let mut planes = vec![vec![0; word_count]; source.count_planes()];
     let mut segment_ends = vec![0; word_count];
     transpose_records(&records, &mut buckets, &mut planes, &mut segment_ends);
+    let buckets = if source.has_exact_times { Buckets::default() } else { Buckets::new(buckets) };
     group_ends
         .iter()
         .map(|end| *end as usize - 1)

@@ -21,11 +21,13 @@ use super::nearest::{DISTANCE_UNIT_BITS, Distance, NO_DISTANCE, WindowBounds, se
 use super::part::{Part, WORD_BITS, gallop};
 use super::ranked_mask::RankedMask;
 use crate::scan::NEVER;
-use crate::scan::simd::{prefetch_address, vectorize};
+use crate::scan::simd::vectorize;
 
 const NO_START: Timestamp = -NEVER;
 /// How many links ahead the buckets of their starts are prefetched.
-const PREFETCH_DISTANCE: usize = 48;
+const PREFETCH_DISTANCE: usize = 16;
+/// The links whose starts are located before their buckets are read.
+const LOCATED_LINK_COUNT: usize = 64;
 
 /// The parts of one step in a cell.
 pub(super) struct StepParts<'a> {
@@ -84,14 +86,14 @@ impl Starts<'_> {
 
     fn read_time(&mut self, (part_index, bound): (usize, &BoundPart), row: usize) -> Result<Timestamp, StorageError> {
         let part = &*bound.part;
-        let (user, key, bucket) = (part.get_user(row), part.get_key(row), part.buckets[row]);
+        let (user, key, bucket) = (part.get_user(row), part.get_key(row), part.get_bucket(row));
         let exact_rows = match self.exact_rows.entry((part_index, user, bucket)) {
             Entry::Occupied(entry) => entry.into_mut(),
             entry => {
                 entry.insert_entry(read_buckets(self.step.cell_parts.source, bound, vec![(user, bucket)])?).into_mut()
             }
         };
-        let rank = part.get_bucket_rank(row);
+        let rank = part.get_bucket_rank(row, bucket);
         Ok(exact_rows[exact_rows.partition_point(|exact| exact.key < key) + rank].time)
     }
 }
@@ -249,24 +251,26 @@ fn lower_ages(
     (times, ages): (&[Timestamp], &mut [Distance]),
     undecided_rows: &mut Vec<u32>,
 ) {
-    let (mask, buckets, scale) = (mask.as_slices(), &part.buckets[..], part.scale);
-    vectorize(
-        #[inline(always)]
-        move || {
-            for (index, link) in links.iter().enumerate() {
-                let later_end = links.get(index + PREFETCH_DISTANCE).map_or(0, |link| link.end);
-                prefetch_address(buckets.as_ptr().wrapping_add(later_end as usize).wrapping_sub(1).cast());
+    let (mask, buckets, scale) = (mask.as_slices(), &part.buckets, part.scale);
+    dispatch!(Level::new(), simd => {
+        let mut starts = [(0, (0, 0)); LOCATED_LINK_COUNT];
+        for (chunk, first_index) in links.chunks(LOCATED_LINK_COUNT).zip((0..).step_by(LOCATED_LINK_COUNT)) {
+            let mut len = 0;
+            for (link, index) in chunk.iter().zip(first_index..) {
+                buckets.prefetch_row(links.get(index + PREFETCH_DISTANCE).map_or(0, |link| link.end as usize - 1));
                 let end = mask.find_end_before(link.end);
-                let (has_start, row) = (end > link.start, link.row as usize);
-                let bucket = buckets[select_unpredictable(has_start, end, link.end) as usize - 1];
-                let age =
-                    select_unpredictable(has_start, to_distance(times[row] - scale.get_start(bucket)), NO_DISTANCE);
-                ages[row] = age.min(ages[row]);
+                let row = select_unpredictable(end > link.start, end, link.end) as usize - 1;
+                starts[len] = (link.row, buckets.locate_row(simd, row));
+                len += usize::from(end > link.start);
+            }
+            for &(row, location) in &starts[..len] {
+                let (bucket, age) = (buckets.read_located(location), &mut ages[row as usize]);
+                *age = to_distance(times[row as usize] - scale.get_start(bucket)).min(*age);
                 if bucket.wrapping_add(1) <= 1 {
                     std::hint::cold_path();
-                    undecided_rows.extend(has_start.then_some(link.row));
+                    undecided_rows.push(row);
                 }
             }
-        },
-    );
+        }
+    });
 }

@@ -8,8 +8,8 @@ use std::ops::Range;
 use userseq_model::Timestamp;
 use userseq_storage::StorageError;
 
+use super::buckets::BucketBound;
 use super::cell::BoundPart;
-use super::kernels::match_buckets;
 use super::part::{WORD_BITS, gallop};
 use super::rows::{RowChunk, RowSource};
 use crate::memory::{TemporaryCharge, abort_if_cancelled, push_charged, sort_charged};
@@ -30,34 +30,34 @@ impl ExactRow {
     }
 }
 
-/// Clears in `mask` the rows of `bound` outside `times`, which must overlap those of the part. See [`match_buckets`] for
-/// `is_sparse`.
+/// Clears in `mask` the rows of `bound` outside `times`, which must overlap those of the part.
 pub(super) fn match_times(
     source: &RowSource,
     bound: &BoundPart,
     times: &Range<Timestamp>,
-    (mask, is_sparse): (&mut [u64], bool),
+    mask: &mut [u64],
 ) -> Result<(), StorageError> {
-    let (part, mut boundary_rows, _charge) = (&*bound.part, Vec::new(), TemporaryCharge::begin());
+    let (part, mut cut_rows, _charge) = (&*bound.part, Vec::new(), TemporaryCharge::begin());
     let times = times.start.max(part.times.start)..times.end.min(part.times.end);
-    if times == part.times {
-        return Ok(());
-    }
-    let (first_bucket, last_bucket) = (part.scale.get_bucket(times.start), part.scale.get_bucket(times.end - 1));
-    let cuts_first = times.start > part.scale.get_times(first_bucket).start.max(part.times.start);
-    let cuts_last = times.end < part.scale.get_times(last_bucket).end.min(part.times.end);
-    let inner = u32::from(first_bucket) + u32::from(cuts_first)..u32::from(last_bucket) + u32::from(!cuts_last);
-    match_buckets(part, (inner, first_bucket..=last_bucket), (mask, is_sparse), &mut boundary_rows);
-
     let mut rows = Vec::new();
-    boundary_rows.into_iter().for_each(|row| push_charged(&mut rows, (part.get_user(row as usize), row as usize)));
+    for (is_start, time, part_time) in [(true, times.start, part.times.start), (false, times.end, part.times.end)] {
+        if time != part_time {
+            let bucket = part.scale.get_bucket(time - i64::from(!is_start));
+            let bucket_times = part.scale.get_times(bucket);
+            let is_cut = time != if is_start { bucket_times.start } else { bucket_times.end };
+            part.buckets.retain_rows(BucketBound { bucket, is_start, is_cut }, mask, &mut cut_rows);
+            for row in cut_rows.drain(..).map(|row| row as usize) {
+                push_charged(&mut rows, (part.get_user(row), row, bucket));
+            }
+        }
+    }
     rows.sort_unstable();
-    let exact_rows = read_buckets(source, bound, rows.iter().map(|(user, row)| (*user, part.buckets[*row])).collect())?;
+    let exact_rows = read_buckets(source, bound, rows.iter().map(|(user, _, bucket)| (*user, *bucket)).collect())?;
     let mut start = 0;
-    for (user, row) in rows {
-        let first = (user, part.get_key(row), part.scale.get_times(part.buckets[row]).start);
+    for (user, row, bucket) in rows {
+        let first = (user, part.get_key(row), part.scale.get_times(bucket).start);
         start = gallop(start..exact_rows.len(), |index| exact_rows[index].get_order() < first);
-        let exact = exact_rows[start + part.get_bucket_rank(row)];
+        let exact = exact_rows[start + part.get_bucket_rank(row, bucket)];
         assert_eq!(
             (exact.user, exact.key),
             (user, first.1),

@@ -1,53 +1,15 @@
 //! The loops over the bitmaps of a part.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
-use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, u16x32};
+use fearless_simd::{Level, dispatch};
 use userseq_model::query::Field;
 
 use super::part::{Part, WORD_BITS};
-use crate::scan::simd::{deposit_bits, prefetch_address, vectorize};
+use crate::scan::simd::{deposit_bits, vectorize};
 
 /// The words that a filter processes together, which fit the first-level cache.
 const BLOCK_WORD_COUNT: usize = 128;
-const PREFETCH_WORD_COUNT: usize = 32;
-
-/// Clears in `mask` the rows of `part` whose bucket is not in `inner`. Lists in `boundary_rows` those of them in `outer`.
-/// With `is_sparse`, it reads only the buckets of the words that have rows.
-pub(super) fn match_buckets(
-    part: &Part,
-    (inner, outer): (Range<u32>, RangeInclusive<u16>),
-    (mask, is_sparse): (&mut [u64], bool),
-    boundary_rows: &mut Vec<u32>,
-) {
-    let (outer_start, outer_span) = (*outer.start(), outer.end() - outer.start());
-    let (inner_start, inner_span) = (inner.start as u16, inner.len().saturating_sub(1) as u16);
-    let inner_bits = if inner.is_empty() { 0 } else { u64::MAX };
-    let blocks = &part.buckets.as_chunks::<WORD_BITS>().0[..mask.len()];
-    let indexes = Vec::from_iter((0..if is_sparse { mask.len() } else { 0 }).filter(|index| mask[*index] != 0));
-    let get_index = |position: usize| indexes.get(position).copied().unwrap_or(position);
-    let index_count = if is_sparse { indexes.len() } else { mask.len() };
-    dispatch!(Level::new(), simd => {
-        for position in 0..index_count {
-            let (index, later_block) = (get_index(position), blocks.as_ptr().wrapping_add(get_index(position + PREFETCH_WORD_COUNT)));
-            let (mut is_inner, mut is_outer) = (0, 0);
-            for (half, buckets) in blocks[index].as_chunks::<32>().0.iter().enumerate() {
-                prefetch_address(later_block.cast::<u16>().wrapping_add(32 * half).cast());
-                let buckets = u16x32::load_array_ref(simd, buckets);
-                is_inner |= (buckets - inner_start).simd_le(inner_span).to_bitmask() << (32 * half);
-                is_outer |= (buckets - outer_start).simd_le(outer_span).to_bitmask() << (32 * half);
-            }
-            let mut is_boundary = mask[index] & is_outer & !(is_inner & inner_bits);
-            mask[index] &= is_inner & inner_bits;
-            while is_boundary != 0 {
-                std::hint::cold_path();
-                boundary_rows.push((index * WORD_BITS) as u32 + is_boundary.trailing_zeros());
-                is_boundary &= is_boundary - 1;
-            }
-        }
-    });
-}
 
 /// The ids of an attribute that equal `value` without their lowest `free_bit_count` bits.
 #[derive(Clone, Copy, Debug, PartialEq)]

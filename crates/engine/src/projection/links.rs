@@ -82,8 +82,9 @@ fn list_links(second: (&RowSource, &BoundPart), other: (&RowSource, &BoundPart))
                 continue;
             }
             let bucket = other_part.scale.get_bucket(time);
-            position = gallop(position..end, |row| other_part.buckets[row] < bucket);
-            if position < end && other_part.buckets[position] == bucket {
+            let is_before = |row: usize| other_part.compare_bucket(row, bucket).is_lt();
+            position = if is_before(end - 1) { end } else { gallop(position..end - 1, is_before) };
+            if position < end && other_part.compare_bucket(position, bucket).is_eq() {
                 let user = other_part.segment_users.get(other_segment);
                 push_charged(&mut tied_links, ((user, key, time), links.len()));
             }

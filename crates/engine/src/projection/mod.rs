@@ -14,6 +14,7 @@
 //! them. `journal/projections.md` has the measurements and the rejected designs.
 
 mod binding;
+mod buckets;
 mod budget;
 mod build;
 mod cache;

@@ -106,7 +106,7 @@ impl NearestRows {
         for link in links {
             let (row, time) = (link.row as usize, second.exact_times[link.row as usize]);
             distances[row] = to_distance(if has_starts {
-                let bucket = other.buckets[link.end as usize - 1];
+                let bucket = other.get_bucket(link.end as usize - 1);
                 buckets[row] = if bucket == NO_BUCKET { u16::MAX } else { bucket };
                 time - other.scale.get_start(bucket)
             } else {

@@ -3,6 +3,7 @@
 //! A *segment* is the rows of one key and one user, and a *group* those of one key. Hidden rows are included.
 //! Rows of equal times are in the order of [`Part::sections`], and then of their section.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::atomic::AtomicI64;
 use std::sync::{Arc, Weak};
@@ -12,6 +13,7 @@ use userseq_model::query::Field;
 use userseq_model::{HashRange, Timestamp};
 use userseq_storage::{Block, RunReader, Section, StorageError, WeakRunView};
 
+use super::buckets::Buckets;
 use super::columns::{BoundColumn, IdSpace};
 use super::id_runs::IdRuns;
 use super::links::Links;
@@ -35,8 +37,8 @@ pub(super) struct Part {
     /// Contains the time of each row.
     pub times: Range<Timestamp>,
     pub scale: TimeScale,
-    /// The time of each row, padded like a bitmap.
-    pub buckets: Vec<u16>,
+    /// The time of each row. It is empty if there are `exact_times`.
+    pub buckets: Buckets,
     /// Empty unless the projection [has them](super::rows::RowSource::has_exact_times).
     pub exact_times: Vec<Timestamp>,
     pub attributes: Vec<PartAttribute>,
@@ -150,10 +152,23 @@ impl Part {
         self.segment_users.get(self.find_segment(row))
     }
 
-    /// Returns how many earlier rows have the segment and the bucket of `row`.
-    pub fn get_bucket_rank(&self, row: usize) -> usize {
+    pub fn get_bucket(&self, row: usize) -> u16 {
+        self.exact_times.get(row).map_or_else(|| self.buckets.get_bucket(row), |time| self.scale.get_bucket(*time))
+    }
+
+    /// Compares the bucket of `row` with `bucket`. It is faster than [`Self::get_bucket`].
+    #[inline]
+    pub fn compare_bucket(&self, row: usize, bucket: u16) -> Ordering {
+        match self.exact_times.get(row) {
+            Some(time) => self.scale.get_bucket(*time).cmp(&bucket),
+            None => self.buckets.compare_row(row, bucket),
+        }
+    }
+
+    /// Returns how many earlier rows have the segment of `row` and its `bucket`.
+    pub fn get_bucket_rank(&self, row: usize, bucket: u16) -> usize {
         let segment = self.find_segment(row);
-        let is_tied = |other: usize| self.buckets[other] == self.buckets[row] && self.find_segment(other) == segment;
+        let is_tied = |other: usize| self.compare_bucket(other, bucket).is_eq() && self.find_segment(other) == segment;
         gallop(0..row, |offset| is_tied(row - 1 - offset))
     }
 
@@ -189,7 +204,7 @@ impl Part {
             self.sections.iter().map(|section| size_of::<PartSection>() + get_heap_bytes(&section.users));
         size_of::<Self>()
             + section_bytes.sum::<usize>()
-            + get_heap_bytes(&self.buckets)
+            + self.buckets.memory_bytes()
             + get_heap_bytes(&self.exact_times)
             + self.links.lock().iter().map(|(_, links)| links.memory_bytes()).sum::<usize>()
             + self.attributes.iter().flat_map(|attribute| &attribute.planes).map(get_heap_bytes).sum::<usize>()

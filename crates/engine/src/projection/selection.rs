@@ -160,17 +160,16 @@ impl ProjectedSelection {
 
     fn match_rows(&self, cell: &BoundCell, bound: &BoundPart) -> Result<Vec<u64>, StorageError> {
         let (source, part) = (&self.projection.source, &*bound.part);
-        let (mut mask, mut is_sparse) = (part.select_all_rows(), false);
+        let mut mask = part.select_all_rows();
         for condition in &self.conditions {
             let attribute = part.get_attribute(&condition.field);
             match &attribute.id_runs {
                 Some(id_runs) => id_runs.retain_rows(&condition.accepted, &mut mask),
                 None => retain_prefixes(&attribute.planes, &condition.prefixes, &mut mask),
             }
-            is_sparse |= attribute.id_runs.is_some();
         }
         if !source.has_exact_times {
-            match_times(source, bound, &self.get_visible_times(bound), (&mut mask, is_sparse))?;
+            match_times(source, bound, &self.get_visible_times(bound), &mut mask)?;
         }
         bound.visibility.iter().for_each(|visibility| visibility.hidden_rows.subtract_from(&mut mask));
         if self.skips_null_key && part.group_keys[0] == 0 {

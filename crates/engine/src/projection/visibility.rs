@@ -207,6 +207,6 @@ fn locate_rows(
 
 /// Returns those of `rows`, which belong to one segment, that lie in `bucket`.
 fn find_bucket_rows(part: &Part, rows: Range<usize>, bucket: u16) -> Range<usize> {
-    let start = gallop(rows.clone(), |row| part.buckets[row] < bucket);
-    start..gallop(start..rows.end, |row| part.buckets[row] == bucket)
+    let start = gallop(rows.clone(), |row| part.compare_bucket(row, bucket).is_lt());
+    start..gallop(start..rows.end, |row| part.compare_bucket(row, bucket).is_eq())
 }
