@@ -18,6 +18,8 @@ pub(super) const CAPACITY: usize = 512;
 const PREFETCH_DISTANCE: usize = 32;
 /// The samples, and then the rows, that the last step of a search compares at once.
 const COMPARED_COUNT: usize = 16;
+/// The loads for that many rows reach into the following ones.
+const READ_ROWS: u32 = COMPARED_COUNT as u32 + 2;
 
 /// Some rows of the entry of one probe.
 #[derive(Clone, Copy, Default)]
@@ -81,7 +83,8 @@ impl SpanList {
         // The loop has three stages, each of which loads what the next one reads.
         for index in 0..if seeks.is_empty() { 0 } else { seeks.len() + 2 * PREFETCH_DISTANCE } {
             if let Some((samples, seek)) = samples.zip(seeks.get(index)) {
-                for row in [seek.start, seek.start.midpoint(seek.end), seek.end] {
+                let end = seek.end.max(seek.start + (COMPARED_COUNT * ROWS_PER_TIME_SAMPLE) as u32);
+                for row in [seek.start, seek.start.midpoint(end), end] {
                     prefetch_address(samples.keys.as_ptr().wrapping_add(row as usize / ROWS_PER_TIME_SAMPLE).cast());
                 }
             }
@@ -90,8 +93,8 @@ impl SpanList {
                 if let Some(samples) = samples {
                     search_samples(simd, seek, samples, step_count);
                 }
-                prefetch_row(&timestamps, seek.start as usize);
-                prefetch_row(&timestamps, seek.end as usize);
+                prefetch_row(&timestamps, seek.start as usize / 8 * 8);
+                prefetch_row(&timestamps, seek.end.max(seek.start / 8 * 8 + READ_ROWS) as usize);
             }
             if let Some(seek) = seeks.get(index.wrapping_sub(2 * PREFETCH_DISTANCE)) {
                 let (row, span) =
@@ -196,14 +199,16 @@ fn search_samples<S: Simd>(simd: S, seek: &mut Seek, TimeSamples { keys, shift, 
     // The first sample that is not below the target is one of those from `first` to `first + count`, inclusive.
     let mut first = (seek.start as usize).div_ceil(ROWS_PER_TIME_SAMPLE);
     let (mut count, mut step) = ((seek.end as usize).div_ceil(ROWS_PER_TIME_SAMPLE) - first, 0);
-    let end = first + count;
+    let (start, end) = (first, first + count);
     while (step < step_count) | (count > COMPARED_COUNT) {
         let half = count / 2;
         first = select_unpredictable(keys[first + half] < target_key, first + half, first);
         (count, step) = (count - half, step + 1);
     }
-    let is_below = u32x16::from_slice(simd, &keys[first..first + COMPARED_COUNT]).simd_lt(target_key).to_bitmask();
-    let next = first + (is_below & ((1 << count) - 1)).count_ones() as usize;
+    // The vector stays within the prefetched samples, if those are enough.
+    let offset = first.min(end.saturating_sub(COMPARED_COUNT).max(start));
+    let is_below = u32x16::from_slice(simd, &keys[offset..offset + COMPARED_COUNT]).simd_lt(target_key).to_bitmask();
+    let next = first + (is_below >> (first - offset) & ((1 << count) - 1)).count_ones() as usize;
     seek.start = seek.start.max(((next * ROWS_PER_TIME_SAMPLE) as u32 + 1).saturating_sub(ROWS_PER_TIME_SAMPLE as u32));
     // The sample of an equal key may still be before the target.
     if shift == 0 || next == end || keys[next] != target_key {
